@@ -1,0 +1,20 @@
+//! From a user's vector to the bytes that a tablet keeps.
+//!
+//! A [`Space`] turns a vector into a *point*: checked, scaled to unit length under cosine, padded
+//! and rotated. A *code* is a point minus an immutable anchor, quantized as finely as the point's
+//! neighbourhood needs. No code depends on a trained codebook, so a retrain invalidates none.
+//! Many points travel as one flat slice, [`Space::width`] values each.
+#![allow(unused_variables, dead_code)]
+
+mod anchors;
+mod encode;
+pub mod kmeans;
+mod record;
+mod score;
+mod space;
+
+pub use anchors::{AnchorId, Anchors, CodeError};
+pub use encode::{Encoded, encode_group};
+pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
+pub use score::Scorer;
+pub use space::{DIMS, Metric, Space, SpaceError, VectorError};

@@ -1,0 +1,69 @@
+//! The file system, reduced to the calls whose crash behaviour cellsync reasons about.
+//!
+//! At a power loss, each write since its file's last [`File::sync`] may be kept, lost or torn at
+//! a sector, in any order. So may each change to a folder since its last [`Disk::sync_dir`].
+//! After a failed sync, the writes before it may never reach the disk, whatever later syncs say.
+
+use std::any::Any;
+use std::fmt::Debug;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// Held for as long as a folder is in use.
+pub type Lock = Box<dyn Any + Send + Sync>;
+
+/// A file system. A full one fails with [`io::ErrorKind::StorageFull`].
+pub trait Disk: Debug + Send + Sync {
+    /// Opens an existing file to read and write.
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Creates an empty file that only its owner can read. It fails if the name is taken.
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Creates a folder and its missing parents, durably.
+    fn create_dir_all(&self, dir: &Path) -> io::Result<()>;
+    /// The names in a folder, sorted.
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
+    /// Moves a file, replacing any at `to`.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Removes a name. Open handles and mapped bytes stay valid.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Removes a folder and all in it. A missing one is no error.
+    fn remove_dir_all(&self, dir: &Path) -> io::Result<()>;
+    /// Makes a folder's creations, renames and removals durable.
+    fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+    /// Bytes that can still be written under `dir`.
+    fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
+    /// Claims a folder, or fails with [`io::ErrorKind::WouldBlock`] if another has.
+    fn lock(&self, dir: &Path) -> io::Result<Lock>;
+}
+
+/// An open file.
+pub trait File: Debug + Send + Sync {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `buffer` from `offset`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes` at `offset`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts the file, or extends it with zeros.
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Makes earlier writes durable.
+    fn sync(&self) -> io::Result<()>;
+    /// Written bytes, without a copy. They must not be overwritten or cut off while the result
+    /// lives. Its address is aligned as `range.start` is, up to 64 bytes.
+    fn map(&self, range: Range<u64>) -> io::Result<Bytes>;
+    /// Tells the page cache what will happen to a range. It may be ignored.
+    fn advise(&self, range: Range<u64>, advice: Advice);
+}
+
+/// A hint to the page cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// Searches will read this: load and map it now, so that they take no page faults.
+    Warm,
+    /// This won't be read soon: free its memory first.
+    Cold,
+}

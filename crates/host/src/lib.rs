@@ -1,0 +1,69 @@
+//! Everything that cellsync takes from the machine that it runs on.
+//!
+//! Product code reaches the disk, the calendar and randomness only through a [`Host`], and waits
+//! only on `tokio::time`. So a simulator can run that same code from one seed.
+
+mod disk;
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+pub use disk::{Advice, Disk, File, Lock};
+
+/// The calendar. It may jump either way, so no promise rests on it.
+pub trait Clock: Debug + Send + Sync {
+    /// Milliseconds since 1970.
+    fn unix_ms(&self) -> u64;
+}
+
+/// A source of unguessable bytes.
+pub trait Entropy: Debug + Send + Sync {
+    /// Overwrites `bytes`.
+    fn fill(&self, bytes: &mut [u8]);
+}
+
+/// A machine, real or simulated.
+#[derive(Clone, Debug)]
+pub struct Host {
+    /// Its file system.
+    pub disk: Arc<dyn Disk>,
+    /// Its calendar.
+    pub clock: Arc<dyn Clock>,
+    /// Its randomness.
+    pub entropy: Arc<dyn Entropy>,
+    /// Whether work may move to other threads. A simulator says no, which fixes the order of events.
+    pub threads: bool,
+}
+
+impl Host {
+    /// The machine that this process runs on.
+    pub fn real() -> Host {
+        todo!()
+    }
+
+    /// A machine on `disk`, whose randomness follows from `seed` and whose calendar follows
+    /// `tokio::time`.
+    pub fn simulated(disk: Arc<dyn Disk>, seed: u64) -> Host {
+        todo!("{disk:?} {seed}")
+    }
+
+    /// Fresh random bytes.
+    pub fn random<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.entropy.fill(&mut bytes);
+        bytes
+    }
+
+    /// Runs slow or blocking `work` without holding up the async runtime.
+    pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if !self.threads {
+            return work();
+        }
+        match tokio::task::spawn_blocking(work).await {
+            Ok(value) => value,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! What can go wrong in an index.
+
+/// The result of an index operation.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// A failed operation. The index stays as it was at its last commit.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The disk failed or is full.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// A record or anchor can't be stored.
+    #[error("{0}")]
+    Invalid(String),
+    /// Stored bytes failed a check.
+    #[error("the index is damaged: {0}")]
+    Damaged(String),
+    /// The files are of a newer format.
+    #[error("the index has format {0}, which this build can't read")]
+    Format(u32),
+}

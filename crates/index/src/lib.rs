@@ -1,0 +1,23 @@
+//! A persistent vector index with one writer and any number of lock-free readers.
+//!
+//! The *shelf* keeps immutable blobs in mapped files and commits sets of them atomically. On it
+//! stand the *records*, which are the truth, and the *leaves*, which make search quick and can
+//! always be recomputed from the records. A [`Snapshot`] is one commit of both.
+#![allow(unused_variables, dead_code)]
+
+mod error;
+mod filter;
+mod leaves;
+mod records;
+mod search;
+mod shelf;
+mod snapshot;
+mod transaction;
+mod writer;
+
+pub use error::{Error, Result};
+pub use filter::Filter;
+pub use search::{Found, Hit, MAX_K, Query, Work, search};
+pub use snapshot::Snapshot;
+pub use transaction::{Original, Transaction};
+pub use writer::Index;

@@ -1,0 +1,1 @@
+//! Arithmetic on whole vectors and on record codes.

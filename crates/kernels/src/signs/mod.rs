@@ -1,0 +1,1 @@
+//! Scanning blocks of one-bit codes.

@@ -66,4 +66,6 @@ pub enum Advice {
     Warm,
     /// This won't be read soon: free its memory first.
     Cold,
+    /// This was read in passing: free its memory, except where a mapping uses it.
+    Passed,
 }

@@ -4,11 +4,16 @@
 //! only on `tokio::time`. So a simulator can run that same code from one seed.
 
 mod disk;
+mod memory;
+mod real;
+mod simulated;
 
 use std::fmt::Debug;
 use std::sync::Arc;
 
 pub use disk::{Advice, Disk, File, Lock};
+pub use memory::{Counters, Fault, MemoryDisk};
+pub use real::RealDisk;
 
 /// The calendar. It may jump either way, so no promise rests on it.
 pub trait Clock: Debug + Send + Sync {
@@ -38,13 +43,23 @@ pub struct Host {
 impl Host {
     /// The machine that this process runs on.
     pub fn real() -> Host {
-        todo!()
+        Host {
+            disk: Arc::new(RealDisk),
+            clock: Arc::new(real::SystemClock),
+            entropy: Arc::new(real::SystemEntropy),
+            threads: true,
+        }
     }
 
     /// A machine on `disk`, whose randomness follows from `seed` and whose calendar follows
-    /// `tokio::time`.
+    /// `tokio::time`, from the start of 2030 at this call.
     pub fn simulated(disk: Arc<dyn Disk>, seed: u64) -> Host {
-        todo!("{disk:?} {seed}")
+        Host {
+            disk,
+            clock: Arc::new(simulated::RuntimeClock::start()),
+            entropy: Arc::new(simulated::SeededEntropy::new(seed)),
+            threads: false,
+        }
     }
 
     /// Fresh random bytes.

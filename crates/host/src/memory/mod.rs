@@ -1,0 +1,364 @@
+//! A disk in memory that fails in every way that [`Disk`] allows, from a seed.
+
+mod inode;
+mod tree;
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Advice, Disk, File, Lock};
+use tree::{SharedInode, Tree};
+
+const MAP_ALIGNMENT: usize = 64;
+
+/// What [`MemoryDisk::inject`] does to a call that changes the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The power goes during the call. Every call fails until [`MemoryDisk::restart`].
+    PowerLoss,
+    /// The process dies during the call. Every call fails until [`MemoryDisk::restart`].
+    Kill,
+    /// The call fails. A write may be partly done. After a sync, reads still see the data, but
+    /// some of it will never reach the medium.
+    Error,
+    /// Like [`Fault::Error`], but it waits for a sync.
+    SyncError,
+}
+
+/// What a [`MemoryDisk`] has been asked to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Calls that change the disk or sync it: the points at which a [`Fault`] can strike.
+    pub changes: u64,
+    /// Calls of [`File::write_at`].
+    pub writes: u64,
+    /// The bytes in them.
+    pub bytes_written: u64,
+    /// Syncs of files and of folders.
+    pub syncs: u64,
+    /// Injected faults that have struck.
+    pub faults: u64,
+}
+
+struct State {
+    tree: Tree,
+    rng: ChaCha8Rng,
+    /// Counts the deaths of the process. Handles and locks of earlier lives are void.
+    life: u64,
+    halted: bool,
+    locks: BTreeSet<PathBuf>,
+    capacity: Option<u64>,
+    /// The fault, and the value of `counters.changes` from which it strikes.
+    injected: Option<(u64, Fault)>,
+    counters: Counters,
+}
+
+impl State {
+    fn end_life(&mut self) {
+        self.life += 1;
+        self.locks.clear();
+    }
+
+    fn lose_power(&mut self) {
+        self.tree.lose_power(&mut self.rng);
+        self.end_life();
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity.map_or(1 << 40, |capacity| capacity.saturating_sub(self.tree.used_bytes()))
+    }
+
+    /// Counts one change, and carries it out, in part if a fault strikes it.
+    fn change<T>(
+        &mut self,
+        is_sync: bool,
+        partly: impl FnOnce(&mut State),
+        wholly: impl FnOnce(&mut State) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let now = self.counters.changes;
+        self.counters.changes += 1;
+        self.counters.syncs += u64::from(is_sync);
+        let is_due = |&mut (from, fault): &mut (u64, Fault)| {
+            from <= now && (is_sync || fault != Fault::SyncError)
+        };
+        let Some((_, fault)) = self.injected.take_if(is_due) else { return wholly(self) };
+        self.counters.faults += 1;
+        // A sync that a kill interrupts leaves its pages dirty.
+        if !(is_sync && fault == Fault::Kill) {
+            partly(self);
+        }
+        match fault {
+            Fault::PowerLoss => self.lose_power(),
+            Fault::Kill => self.end_life(),
+            Fault::Error | Fault::SyncError => return Err(io::Error::other("input/output error")),
+        }
+        self.halted = true;
+        Err(dead())
+    }
+}
+
+fn dead() -> io::Error {
+    io::Error::other("the simulated process has died")
+}
+
+/// A simulated disk. Clones are the same disk.
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+impl fmt::Debug for MemoryDisk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("MemoryDisk")
+    }
+}
+
+impl MemoryDisk {
+    /// An empty disk, whose faults follow from `seed`.
+    pub fn new(seed: u64) -> Arc<MemoryDisk> {
+        Arc::new(MemoryDisk(Arc::new(Mutex::new(State {
+            tree: Tree::default(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            life: 0,
+            halted: false,
+            locks: BTreeSet::new(),
+            capacity: None,
+            injected: None,
+            counters: Counters::default(),
+        }))))
+    }
+
+    /// A backup: a separate disk that durably holds the files as they read now.
+    pub fn copy(&self, seed: u64) -> Arc<MemoryDisk> {
+        let copy = MemoryDisk::new(seed);
+        copy.0.lock().tree = self.0.lock().tree.copy();
+        copy
+    }
+
+    /// Cuts the power and restarts. Each unsynced change is kept, lost or torn.
+    pub fn lose_power(&self) {
+        self.0.lock().lose_power();
+        self.restart();
+    }
+
+    /// Kills the process, if a fault has not, and lets a new one start. Open files and locks are
+    /// void, the page cache stays, and a fault that has yet to strike is called off.
+    pub fn restart(&self) {
+        let mut state = self.0.lock();
+        state.end_life();
+        state.halted = false;
+        state.injected = None;
+    }
+
+    /// Lets `after` more changes succeed, and strikes the next. It replaces any earlier fault.
+    pub fn inject(&self, after: u64, fault: Fault) {
+        let mut state = self.0.lock();
+        state.injected = Some((state.counters.changes.saturating_add(after), fault));
+    }
+
+    /// Whether a fault has ended the process, and [`MemoryDisk::restart`] is yet to be called.
+    pub fn is_halted(&self) -> bool {
+        self.0.lock().halted
+    }
+
+    /// Limits the total size of the files, or lifts the limit.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity = bytes;
+    }
+
+    /// The total size of the files.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().tree.used_bytes()
+    }
+
+    /// Every file's path and size, sorted by path.
+    pub fn files(&self) -> Vec<(PathBuf, u64)> {
+        let state = self.0.lock();
+        let files = state.tree.files.iter();
+        files.map(|(path, inode)| (path.clone(), inode.lock().cached.len() as u64)).collect()
+    }
+
+    /// Flips a file's `bit`, counted from its start. Bytes that were mapped before don't change.
+    pub fn flip_bit(&self, path: &Path, bit: u64) -> io::Result<()> {
+        self.0.lock().tree.file(path).map(|inode| inode.lock().flip_bit(bit as usize))
+    }
+
+    /// The totals since the disk was made.
+    pub fn counters(&self) -> Counters {
+        self.0.lock().counters
+    }
+
+    fn running(&self) -> io::Result<MutexGuard<'_, State>> {
+        Some(self.0.lock()).filter(|state| !state.halted).ok_or_else(dead)
+    }
+
+    fn change_tree<T>(&self, change: impl FnOnce(&mut Tree) -> io::Result<T>) -> io::Result<T> {
+        self.running()?.change(false, |_| {}, |state| change(&mut state.tree))
+    }
+
+    fn handle(&self, inode: SharedInode) -> Arc<dyn File> {
+        Arc::new(MemoryFile { disk: self.clone(), life: self.0.lock().life, inode })
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let inode = self.running()?.tree.file(path)?;
+        Ok(self.handle(inode))
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let inode = self.change_tree(|tree| tree.create(path))?;
+        Ok(self.handle(inode))
+    }
+
+    fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
+        self.change_tree(|tree| {
+            tree.create_folders(dir);
+            Ok(())
+        })
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        self.running()?.tree.list(dir)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.change_tree(|tree| tree.rename(from, to))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.change_tree(|tree| tree.remove(path))
+    }
+
+    fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
+        self.change_tree(|tree| {
+            tree.remove_folder(dir);
+            Ok(())
+        })
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        let sync = |state: &mut State| state.tree.check_folder(dir).map(|()| state.tree.sync(dir));
+        self.running()?.change(true, |_| {}, sync)
+    }
+
+    fn free_bytes(&self, _dir: &Path) -> io::Result<u64> {
+        Ok(self.running()?.free_bytes())
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<Lock> {
+        let mut state = self.running()?;
+        state.tree.check_folder(dir)?;
+        if !state.locks.insert(dir.to_owned()) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        Ok(Box::new(MemoryLock { disk: self.clone(), life: state.life, dir: dir.to_owned() }))
+    }
+}
+
+struct MemoryLock {
+    disk: MemoryDisk,
+    life: u64,
+    dir: PathBuf,
+}
+
+impl Drop for MemoryLock {
+    fn drop(&mut self) {
+        let mut state = self.disk.0.lock();
+        if state.life == self.life {
+            state.locks.remove(&self.dir);
+        }
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    life: u64,
+    inode: SharedInode,
+}
+
+impl fmt::Debug for MemoryFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("MemoryFile")
+    }
+}
+
+impl MemoryFile {
+    fn running(&self) -> io::Result<MutexGuard<'_, State>> {
+        Some(self.disk.0.lock()).filter(|state| state.life == self.life).ok_or_else(dead)
+    }
+
+    /// The size that the file can grow to.
+    fn size_limit(&self, state: &State) -> u64 {
+        let free = state.free_bytes();
+        self.inode.lock().cached.len() as u64 + free
+    }
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        let _state = self.running()?;
+        Ok(self.inode.lock().cached.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let _state = self.running()?;
+        let inode = self.inode.lock();
+        let bytes = inode.cached.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
+        buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.running()?;
+        state.counters.writes += 1;
+        state.counters.bytes_written += bytes.len() as u64;
+        let fitting = bytes.len().min(self.size_limit(&state).saturating_sub(offset) as usize);
+        let write = |len: usize| self.inode.lock().write(offset as usize, &bytes[..len]);
+        let partly = |state: &mut State| write(state.rng.random_range(0..=fitting));
+        state.change(false, partly, |_| {
+            write(fitting);
+            if fitting == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+        })
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        let resize = |state: &mut State| {
+            if size > self.size_limit(state) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.inode.lock().resize(size as usize);
+            Ok(())
+        };
+        self.running()?.change(false, |_| {}, resize)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let partly = |state: &mut State| self.inode.lock().sync_partly(&mut state.rng);
+        self.running()?.change(true, partly, |_| {
+            self.inode.lock().sync();
+            Ok(())
+        })
+    }
+
+    fn map(&self, range: Range<u64>) -> io::Result<Bytes> {
+        if range.end > self.size()? || range.start > range.end {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let len = (range.end - range.start) as usize;
+        let mut copy = vec![0; len + MAP_ALIGNMENT];
+        let skip = (range.start as usize).wrapping_sub(copy.as_ptr().addr()) % MAP_ALIGNMENT;
+        self.read_at(range.start, &mut copy[skip..][..len])?;
+        Ok(Bytes::from(copy).slice(skip..skip + len))
+    }
+
+    fn advise(&self, _range: Range<u64>, _advice: Advice) {}
+}

@@ -1,0 +1,246 @@
+//! The machine that this process runs on.
+
+use std::fs;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use memmap2::{Mmap, MmapOptions, UncheckedAdvice};
+use parking_lot::Mutex;
+
+use crate::{Advice, Clock, Disk, Entropy, File, Lock};
+
+/// Addresses cost nothing, so a file's mapping leaves room for it to grow.
+const LEAST_MAPPING_BYTES: u64 = 64 << 20;
+/// The kernel cuts a longer request to read ahead down to the device's limit.
+const READ_AHEAD_BYTES: usize = 128 << 10;
+/// Touching one byte in this many reaches every page, whatever the page size.
+const SMALLEST_PAGE_BYTES: usize = 4096;
+
+#[derive(Debug)]
+pub(crate) struct SystemClock;
+
+impl Clock for SystemClock {
+    fn unix_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct SystemEntropy;
+
+impl Entropy for SystemEntropy {
+    fn fill(&self, bytes: &mut [u8]) {
+        getrandom::fill(bytes).expect("the operating system gives no random bytes");
+    }
+}
+
+/// The operating system's file system.
+#[derive(Clone, Copy, Debug)]
+pub struct RealDisk;
+
+fn private_file() -> fs::OpenOptions {
+    let mut options = fs::OpenOptions::new();
+    options.read(true).write(true).mode(0o600);
+    options
+}
+
+impl Disk for RealDisk {
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(RealFile::wrap(private_file().open(path)?))
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(RealFile::wrap(private_file().create_new(true).open(path)?))
+    }
+
+    fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
+        let dir = std::path::absolute(dir)?;
+        let missing: Vec<_> = dir.ancestors().take_while(|folder| !folder.exists()).collect();
+        fs::create_dir_all(&dir)?;
+        missing.iter().filter_map(|folder| folder.parent()).try_for_each(|up| self.sync_dir(up))
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(dir)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
+        match fs::remove_dir_all(dir) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        fs::File::open(dir)?.sync_all()
+    }
+
+    fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
+        let volume = rustix::fs::statvfs(dir)?;
+        Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<Lock> {
+        let folder = fs::File::open(dir)?;
+        folder.try_lock()?;
+        Ok(Box::new(FolderLock(folder)))
+    }
+}
+
+struct FolderLock(fs::File);
+
+impl Drop for FolderLock {
+    fn drop(&mut self) {
+        // Closing alone leaves the lock with any child that was forked meanwhile.
+        let _ = self.0.unlock();
+    }
+}
+
+#[derive(Debug)]
+struct RealFile {
+    file: fs::File,
+    view: Mutex<View>,
+}
+
+/// The newest mapping of a file. Older ones last as long as the bytes cut from them.
+#[derive(Debug, Default)]
+struct View {
+    mapping: Option<Arc<Mmap>>,
+    /// The file is at least this long. Reading a mapping past the file's end kills the process.
+    known_size: u64,
+}
+
+/// Keeps a mapping alive for as long as one range of it is in use.
+struct Window(Arc<Mmap>, Range<usize>);
+
+impl AsRef<[u8]> for Window {
+    fn as_ref(&self) -> &[u8] {
+        &self.0[self.1.clone()]
+    }
+}
+
+impl RealFile {
+    fn wrap(file: fs::File) -> Arc<dyn File> {
+        Arc::new(RealFile { file, view: Mutex::default() })
+    }
+
+    fn window(&self, range: Range<u64>) -> io::Result<Window> {
+        let mut view = self.view.lock();
+        if range.end > view.known_size {
+            view.known_size = self.size()?;
+        }
+        if range.end > view.known_size || range.start > range.end {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let mapping = match view.mapping.clone() {
+            Some(mapping) if range.end <= mapping.len() as u64 => mapping,
+            _ => view.mapping.insert(Arc::new(self.map_with_room(view_len(range.end)?)?)).clone(),
+        };
+        Ok(Window(mapping, range.start as usize..range.end as usize))
+    }
+
+    #[allow(unsafe_code)]
+    fn map_with_room(&self, len: usize) -> io::Result<Mmap> {
+        // SAFETY: only ranges inside the file are handed out, and `File::map` binds the caller,
+        // who holds the folder's lock, to leave them unchanged while they are in use.
+        let mapping = unsafe { MmapOptions::new().len(len).map(&self.file)? };
+        // Under memory pressure, a fault should read the one page that it needs.
+        mapping.advise(memmap2::Advice::Random)?;
+        Ok(mapping)
+    }
+
+    fn warm(&self, range: Range<u64>) -> io::Result<()> {
+        let window = self.window(range)?;
+        let Window(mapping, range) = &window;
+        for start in range.clone().step_by(READ_AHEAD_BYTES) {
+            let len = READ_AHEAD_BYTES.min(range.end - start);
+            mapping.advise_range(memmap2::Advice::WillNeed, start, len)?;
+        }
+        let bytes = window.as_ref();
+        for byte in bytes.iter().step_by(SMALLEST_PAGE_BYTES).chain(bytes.last()) {
+            std::hint::black_box(*byte);
+        }
+        Ok(())
+    }
+
+    #[allow(unsafe_code)]
+    fn unmap(&self, range: Range<u64>) -> io::Result<()> {
+        let Window(mapping, range) = self.window(range)?;
+        // SAFETY: the mapping is shared and read-only, so a later read finds the same bytes.
+        unsafe {
+            mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, range.start, range.len())
+        }
+    }
+
+    /// Frees the cached pages inside `range` that are clean and not mapped.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    fn evict(&self, range: Range<u64>) -> io::Result<()> {
+        let len = std::num::NonZeroU64::new(range.end - range.start);
+        Ok(rustix::fs::fadvise(&self.file, range.start, len, rustix::fs::Advice::DontNeed)?)
+    }
+
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    fn evict(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn view_len(end: u64) -> io::Result<usize> {
+    usize::try_from(end.next_power_of_two().max(LEAST_MAPPING_BYTES)).map_err(io::Error::other)
+}
+
+impl File for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.view.lock().known_size = 0;
+        self.file.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn map(&self, range: Range<u64>) -> io::Result<Bytes> {
+        Ok(Bytes::from_owner(self.window(range)?))
+    }
+
+    fn advise(&self, range: Range<u64>, advice: Advice) {
+        if range.is_empty() {
+            return;
+        }
+        // A hint that fails costs only time.
+        let _ = match advice {
+            Advice::Warm => self.warm(range),
+            Advice::Cold => self.unmap(range.clone()).and_then(|()| self.evict(range)),
+            Advice::Passed => self.evict(range),
+        };
+    }
+}

@@ -1,0 +1,108 @@
+//! The wrapper around every message: `CSYN`, format, kind, body length (u32), body, xxh3 (u64).
+//!
+//! Bodies are postcard, and integers in the wrapper are little-endian. Nothing else passes for a
+//! message, so a login page that answers 200 confirms nothing.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The version of the protocol.
+pub const FORMAT: u8 = 1;
+/// The bytes that [`sealed_len`] needs.
+pub const HEADER_BYTES: usize = 10;
+const CHECKSUM_BYTES: usize = 8;
+const MAGIC: [u8; 4] = *b"CSYN";
+
+/// Which message an envelope holds. The numbers are part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Kind {
+    Token = 1,
+    Poll = 2,
+    PollReply = 3,
+    UploadHead = 4,
+    Frame = 5,
+    UploadReply = 6,
+    Resource = 7,
+    Pack = 8,
+    Receipts = 9,
+    Table = 10,
+    AnchorList = 11,
+    MemberLists = 12,
+    RecordLists = 13,
+}
+
+/// Something that travels in an envelope.
+pub trait Message: Serialize {
+    /// Its kind.
+    const KIND: Kind;
+}
+
+macro_rules! message {
+    ($name:ident $(<$lifetime:lifetime>)?) => {
+        impl $crate::Message for $name $(<$lifetime>)? {
+            const KIND: $crate::Kind = $crate::Kind::$name;
+        }
+    };
+}
+pub(crate) use message;
+
+/// Why bytes are not the message that was expected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    /// They come from something else, such as a Wi-Fi login page.
+    #[error("the data is not a cellsync message")]
+    Foreign,
+    /// They are of another protocol version.
+    #[error("the message has format {0}, and this build speaks format {FORMAT}")]
+    Format(u8),
+    /// They end early.
+    #[error("the message is cut off")]
+    Cut,
+    /// They fail their checksum.
+    #[error("the message is damaged")]
+    Damaged,
+    /// They are whole, but make no sense.
+    #[error("the message is malformed: {0}")]
+    Malformed(&'static str),
+}
+
+/// Encodes a message, which must be under 4 GiB.
+pub fn seal<M: Message>(message: &M) -> Vec<u8> {
+    let header = [MAGIC.as_slice(), &[FORMAT, M::KIND as u8, 0, 0, 0, 0]].concat();
+    let mut bytes = postcard::to_io(message, header).expect("writing to memory can't fail");
+    let body_len = u32::try_from(bytes.len() - HEADER_BYTES).expect("messages are bounded");
+    bytes[6..HEADER_BYTES].copy_from_slice(&body_len.to_le_bytes());
+    let checksum = xxh3_64(&bytes);
+    bytes.extend(checksum.to_le_bytes());
+    bytes
+}
+
+/// The whole length of the envelope that `bytes` start with.
+pub fn sealed_len(bytes: &[u8]) -> Result<usize, WireError> {
+    if !bytes.starts_with(&MAGIC[..bytes.len().min(MAGIC.len())]) {
+        return Err(WireError::Foreign);
+    }
+    let &[.., format, _, a, b, c, d] = bytes.first_chunk::<HEADER_BYTES>().ok_or(WireError::Cut)?;
+    if format != FORMAT {
+        return Err(WireError::Format(format));
+    }
+    Ok((u32::from_le_bytes([a, b, c, d]) as usize).saturating_add(HEADER_BYTES + CHECKSUM_BYTES))
+}
+
+/// Decodes the one message that `bytes` hold.
+pub fn open<'a, M: Message + Deserialize<'a>>(bytes: &'a [u8]) -> Result<M, WireError> {
+    let len = sealed_len(bytes)?;
+    if bytes.len() < len {
+        return Err(WireError::Cut);
+    }
+    let (covered, checksum) = bytes.split_at(len - CHECKSUM_BYTES);
+    if checksum != xxh3_64(covered).to_le_bytes() {
+        return Err(WireError::Damaged);
+    }
+    if covered[5] != M::KIND as u8 {
+        return Err(WireError::Malformed("it is of another kind"));
+    }
+    postcard::from_bytes(&covered[HEADER_BYTES..])
+        .map_err(|_| WireError::Malformed("its body doesn't parse"))
+}

@@ -1,0 +1,117 @@
+//! What a device can download. Each resource is one envelope whose bytes don't change, so a
+//! download resumes at any offset.
+
+use std::ops::Range;
+
+use cellsync_codec::{AnchorId, Cell, Record};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::envelope::message;
+use crate::{Anchor, CellState, Digest};
+
+/// The most records, or anchors, that one [`Resource`] asks for.
+pub const MAX_FETCH_RECORDS: usize = 8192;
+
+/// Names a download within a region. Versions are those of published manifests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resource {
+    /// A [`crate::Pack`].
+    Pack(Digest),
+    /// The asking device's [`crate::Receipts`].
+    Receipts {
+        /// They belong to versions above this.
+        after: u64,
+        /// And at or below this.
+        through: u64,
+    },
+    /// A [`Table`].
+    Table {
+        /// Of this version.
+        version: u64,
+    },
+    /// An [`AnchorList`].
+    Anchors {
+        /// Of this version.
+        version: u64,
+        /// Rising.
+        ids: Vec<AnchorId>,
+    },
+    /// [`MemberLists`].
+    Members {
+        /// Of this version.
+        version: u64,
+        /// Rising.
+        cells: Vec<Cell>,
+    },
+    /// [`RecordLists`].
+    Records {
+        /// Of this version.
+        version: u64,
+        /// By rising cell.
+        picks: Vec<Pick>,
+    },
+}
+message!(Resource);
+
+/// Some of a cell's records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pick {
+    /// The cell.
+    pub cell: Cell,
+    /// Rising positions among its records, in `Member` order.
+    pub positions: Vec<Range<u32>>,
+}
+
+/// What a manifest's content digest stands for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// By cell number.
+    pub cells: Vec<CellState>,
+    /// Each anchor's id and [`Table::anchor_hash`], by rising id.
+    pub anchors: Vec<(AnchorId, u64)>,
+    /// About how long a record is, for sizing requests.
+    pub mean_record_bytes: u32,
+}
+message!(Table);
+
+impl Table {
+    /// Tells an anchor from one with the same id in a history that was lost.
+    pub fn anchor_hash(anchor: &[u8]) -> u64 {
+        xxh3_64(anchor)
+    }
+}
+
+/// The anchors asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnchorList<'a>(#[serde(borrow)] pub Vec<Anchor<'a>>);
+message!(AnchorList<'_>);
+
+/// Which records a cell has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellMembers {
+    /// The cell.
+    pub cell: Cell,
+    /// Their digests, little-endian, in `Member` order.
+    pub digests: Vec<[u8; 8]>,
+}
+
+/// The members of each cell asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberLists(pub Vec<CellMembers>);
+message!(MemberLists);
+
+/// The records of one [`Pick`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellRecords<'a> {
+    /// The cell.
+    pub cell: Cell,
+    /// In `Member` order.
+    #[serde(borrow)]
+    pub records: Vec<Record<'a>>,
+}
+
+/// The records of each pick asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordLists<'a>(#[serde(borrow)] pub Vec<CellRecords<'a>>);
+message!(RecordLists<'_>);

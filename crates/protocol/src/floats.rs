@@ -1,0 +1,76 @@
+//! Lossless packing of vectors for upload.
+//!
+//! An embedding's exponents take few values, while its mantissas are noise. Splitting the floats
+//! into byte planes lets an entropy coder see that, and saves about a sixth.
+
+use half::f16;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use zstd::zstd_safe::CParameter;
+
+use crate::{Dtype, WireError};
+
+/// Some vectors' values, end to end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedVectors {
+    /// One compressed plane for each byte of a value, lowest first.
+    planes: Vec<ByteBuf>,
+}
+
+impl PackedVectors {
+    /// Packs `values` at the precision of `dtype`.
+    pub fn pack(values: &[f32], dtype: Dtype) -> PackedVectors {
+        let words: Vec<u32> = match dtype {
+            // With the sign moved to the bottom, the top byte is exactly the exponent.
+            Dtype::F32 => values.iter().map(|x| x.to_bits().rotate_left(1)).collect(),
+            Dtype::F16 => values.iter().map(|&x| f16::from_f32(x).to_bits().into()).collect(),
+        };
+        let plane = |byte: usize| {
+            let bytes: Vec<u8> = words.iter().map(|word| (word >> (8 * byte)) as u8).collect();
+            ByteBuf::from(entropy_code(&bytes))
+        };
+        PackedVectors { planes: (0..value_bytes(dtype)).map(plane).collect() }
+    }
+
+    /// Unpacks exactly `count` values.
+    pub fn unpack(&self, count: usize, dtype: Dtype) -> Result<Vec<f32>, WireError> {
+        const MISFIT: WireError = WireError::Malformed("its vectors don't fit the collection");
+        if self.planes.len() != value_bytes(dtype) {
+            return Err(MISFIT);
+        }
+        let mut decoder = zstd::bulk::Decompressor::new().map_err(|_| MISFIT)?;
+        let mut words = vec![0u32; count];
+        let mut bytes = vec![0u8; count];
+        for (byte, plane) in self.planes.iter().enumerate() {
+            if decoder.decompress_to_buffer(plane, bytes.as_mut_slice()).ok() != Some(count) {
+                return Err(MISFIT);
+            }
+            for (word, &value) in words.iter_mut().zip(&bytes) {
+                *word |= u32::from(value) << (8 * byte);
+            }
+        }
+        Ok(match dtype {
+            Dtype::F32 => words.into_iter().map(|w| f32::from_bits(w.rotate_right(1))).collect(),
+            Dtype::F16 => words.into_iter().map(|w| f16::from_bits(w as u16).to_f32()).collect(),
+        })
+    }
+}
+
+fn value_bytes(dtype: Dtype) -> usize {
+    match dtype {
+        Dtype::F32 => 4,
+        Dtype::F16 => 2,
+    }
+}
+
+/// Compresses bytes that are skewed but independent.
+pub(crate) fn entropy_code(bytes: &[u8]) -> Vec<u8> {
+    let compress = || {
+        let mut coder = zstd::bulk::Compressor::new(1)?;
+        // A match that occurs by chance costs more than its literals, so look for as few as possible.
+        coder.set_parameter(CParameter::MinMatch(7))?;
+        coder.set_parameter(CParameter::HashLog(6))?;
+        coder.compress(bytes)
+    };
+    compress().expect("the parameters are valid and the output is memory")
+}

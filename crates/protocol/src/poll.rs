@@ -1,0 +1,104 @@
+//! Asking the cloud what to do next about one region.
+
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::message;
+use crate::{Digest, Held, Manifest, Position};
+
+/// The most of [`Health::last_error`] that a device sends, so that an idle poll stays small.
+pub const MAX_ERROR_BYTES: usize = 80;
+
+/// Where a device stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Poll {
+    /// Random, and echoed, so that a stale or replayed reply is recognised.
+    pub nonce: [u8; 8],
+    /// The manifest that it searches, once its first download is complete.
+    pub holds: Option<Held>,
+    /// Whether it has lost records of that manifest.
+    pub damaged: bool,
+    /// The version up to which it has applied its receipts.
+    pub receipts_through: u64,
+    /// The last of its writes to this region that the cloud has confirmed.
+    pub confirmed: Option<Position>,
+    /// For the fleet view.
+    pub health: Health,
+}
+message!(Poll);
+
+/// How a device is doing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    /// Writes not yet confirmed.
+    pub pending: u64,
+    /// Room on its disk.
+    pub free_bytes: u64,
+    /// Its version of cellsync.
+    pub build: String,
+    /// The start of its last error.
+    pub last_error: Option<String>,
+}
+
+/// The answer to a [`Poll`]. It reflects every write confirmed before the poll arrived.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PollReply {
+    /// [`Poll::nonce`].
+    pub nonce: [u8; 8],
+    /// The device's regions now. It writes to the first.
+    pub assigned: Vec<String>,
+    /// The version that covers every confirmed write and the region's current epoch.
+    pub head: u64,
+    /// How many confirmed held captures the device goes on searching.
+    pub keep_captures: u64,
+    /// The cloud doesn't have [`Poll::confirmed`], so the device must offer its writes again.
+    pub lost_writes: bool,
+    /// What to do.
+    pub next: Next,
+}
+message!(PollReply);
+
+/// What a device should do about a region.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Next {
+    /// Nothing: it holds `head`, whole, with all its receipts.
+    InStep,
+    /// Ask again soon: `head` isn't published yet.
+    Wait,
+    /// Take this step, then ask again.
+    Step(Step),
+    /// Keep what it has: its manifest isn't in the cloud's history, and no operator has restored it.
+    Forked,
+    /// The region is no longer one of its own.
+    Unassigned,
+}
+
+/// One move towards the head. It never leads to a lower version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// Where it leads.
+    pub target: Manifest,
+    /// How to get there.
+    pub route: Route,
+    /// If the device has receipts to fetch with it: the version after which they start.
+    pub receipts_after: Option<u64>,
+    /// The device is leaving a lost history for a restored one. What its old receipts said is
+    /// void, and the new ones start from version 0.
+    pub restored: bool,
+}
+
+/// How a [`Step`] reaches its target.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Route {
+    /// The device holds it already, and lacks only receipts.
+    Stay,
+    /// By one pack.
+    Pack {
+        /// The digest of its envelope.
+        digest: Digest,
+        /// The length of its envelope.
+        bytes: u64,
+    },
+    /// By comparing cells and fetching the records that it lacks: a first download, a repair, or a
+    /// gap that no kept pack bridges.
+    Compare,
+}

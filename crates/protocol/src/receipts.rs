@@ -1,0 +1,33 @@
+//! What became of a device's own writes.
+//!
+//! A pack can't tell: it is shared by a region's devices, held captures are in none, and merging
+//! erases a record that came and went. So the cloud keeps a ledger for each device, in log order.
+//! A receipt belongs to the version that its write made. One whose write made no version, a held
+//! capture's, belongs to the next.
+
+use cellsync_codec::Key;
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+use crate::envelope::message;
+
+/// One line of a device's ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Receipt {
+    /// A stream's writes that no earlier receipt covered, up to this one, are in the log. Its
+    /// deletes have taken effect.
+    Logged {
+        /// The last of them.
+        upto: Position,
+        /// Whether its adds joined the region. If not, they are held.
+        shared: bool,
+    },
+    /// One of the device's ids was deleted, or upserted by the back office. That ends each capture
+    /// with this id that an earlier receipt covered.
+    Touched(Key),
+}
+
+/// A device's receipts for a span of versions, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipts(pub Vec<Receipt>);
+message!(Receipts);

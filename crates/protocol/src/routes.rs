@@ -1,0 +1,25 @@
+//! The URL paths of the sync protocol. Every request carries the device's token as a bearer key.
+//!
+//! A download that the cloud no longer keeps answers 410, and the device polls again.
+
+use crate::Digest;
+
+/// `POST` a [`crate::Poll`] here.
+pub fn poll(region: &str) -> String {
+    format!("/sync/v1/regions/{region}/poll")
+}
+
+/// `POST` an [upload](crate::UploadHead) here.
+pub fn upload(region: &str) -> String {
+    format!("/sync/v1/regions/{region}/upload")
+}
+
+/// `GET` a pack here, with `Range: bytes=OFFSET-` to resume.
+pub fn pack(region: &str, digest: Digest) -> String {
+    format!("/sync/v1/regions/{region}/packs/{digest}")
+}
+
+/// `POST` any other [`crate::Resource`] here, to get its bytes from `offset` on.
+pub fn fetch(region: &str, offset: u64) -> String {
+    format!("/sync/v1/regions/{region}/fetch?offset={offset}")
+}

@@ -1,0 +1,115 @@
+//! Sending a device's writes, so that each takes effect exactly once.
+//!
+//! An upload's body is an [`UploadHead`] and then any number of [`Frame`]s, each in its own
+//! envelope. If the link drops, the cloud keeps the frames that arrived whole. A body with no
+//! frames only asks how far the cloud has got.
+
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::message;
+use crate::{Collection, PackedVectors, WireError};
+
+/// The longest body of an upload.
+pub const MAX_UPLOAD_BYTES: usize = 4 << 20;
+/// The most streams that an upload names.
+pub const MAX_UPLOAD_STREAMS: usize = 256;
+/// The most writes in a frame.
+pub const MAX_FRAME_WRITES: usize = 64;
+
+/// Names the writes that a device makes to one region while it is open. It is random, so a
+/// restored or copied folder can't reuse a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub [u8; 12]);
+
+/// Names one write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// Its stream.
+    pub stream: StreamId,
+    /// Its number there, from 1.
+    pub seq: u64,
+}
+
+/// The start of an upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadHead {
+    /// Random, and echoed, so that a stale or replayed reply is recognised.
+    pub nonce: [u8; 8],
+    /// The streams whose marks the reply should give.
+    pub streams: Vec<StreamId>,
+}
+message!(UploadHead);
+
+/// One write to the id `DEVICE/key`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// The id, less the device's name.
+    pub key: String,
+    /// What it does.
+    pub action: Action,
+}
+
+/// What a [`Write`] does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Adds the frame's next vector.
+    Add {
+        /// JSON text, or empty for none.
+        payload: String,
+    },
+    /// Deletes the id.
+    Delete,
+}
+
+/// Consecutive writes of one stream.
+///
+/// The cloud keeps each stream's *mark*: the number of its last logged write. It skips the writes
+/// at or below the mark, and logs the others only if `after` is logged too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame {
+    /// The first write's name.
+    pub first: Position,
+    /// The write before it that the device can still send to this region, of any stream. That
+    /// keeps a delete behind its add, and steps over writes that were refused, damaged or expired.
+    pub after: Option<Position>,
+    /// At most [`MAX_FRAME_WRITES`].
+    pub writes: Vec<Write>,
+    /// One vector for each add.
+    pub vectors: PackedVectors,
+}
+message!(Frame);
+
+impl Frame {
+    /// The adds' vectors, end to end.
+    pub fn unpack_vectors(&self, collection: &Collection) -> Result<Vec<f32>, WireError> {
+        let numbered = self.first.seq > 0 && self.first.seq < u64::MAX / 2;
+        if !numbered || !(1..=MAX_FRAME_WRITES).contains(&self.writes.len()) {
+            return Err(WireError::Malformed("its writes are too many, none or misnumbered"));
+        }
+        let adds = self.writes.iter().filter(|write| write.action != Action::Delete).count();
+        self.vectors.unpack(adds * collection.dim, collection.dtype)
+    }
+}
+
+/// A write that the cloud will never take.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    /// Which.
+    pub position: Position,
+    /// Why.
+    pub reason: String,
+}
+
+/// The answer to an upload, sent once what it logged is durable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadReply {
+    /// [`UploadHead::nonce`].
+    pub nonce: [u8; 8],
+    /// The mark of each of [`UploadHead::streams`], or 0 for none. If it shows that a frame's
+    /// `after` is missing, the cloud has lost writes, and the device offers them again.
+    pub marks: Vec<u64>,
+    /// Where the cloud stopped. The mark stays before it until the device itself steps over it, so
+    /// a lost reply can't make it look confirmed.
+    pub refused: Option<Refusal>,
+}
+message!(UploadReply);

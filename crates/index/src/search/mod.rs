@@ -1,6 +1,6 @@
 //! The top k over several snapshots at once.
 
-use cellsync_codec::Record;
+use cellsync_codec::{Record, Scorer};
 
 use crate::{Filter, Snapshot};
 
@@ -51,5 +51,19 @@ pub struct Found<'a> {
 
 /// Searches `parts`, which share one space, as if they were one index. It takes no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
-    todo!()
+    let mut scorer = Scorer::default();
+    let mut scored = Vec::new();
+    for (part, Snapshot { records, .. }) in parts.iter().enumerate() {
+        scorer.aim(records.anchors(), query.point);
+        for row in (0..records.end()).filter(|&row| records.is_live(row)) {
+            let Some(code) = records.code(row) else { continue };
+            scored.push((scorer.distance(records.anchors(), code), part, row));
+        }
+    }
+    let work = Work { rescored: scored.len() as u32, ..Work::default() };
+    scored.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let hits = scored.into_iter().filter_map(|(distance, part, row)| {
+        Some(Hit { part, distance, record: parts[part].records.checked(row)? })
+    });
+    Found { hits: hits.take(query.k).collect(), work }
 }

@@ -1,0 +1,53 @@
+//! A region's log as the publisher reads it: what took effect, in order, with repeats removed.
+
+use cellsync_protocol::{Digest, Position};
+
+use crate::Result;
+
+/// A record as it was given.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Given {
+    pub id: String,
+    /// JSON text, or empty for none.
+    pub payload: String,
+    pub vector: Vec<f32>,
+}
+
+/// One effect of a logged write.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Change {
+    /// The back office wrote a record.
+    Upsert(Given),
+    /// A capture joined the region. Its `Logged` comes after it.
+    Share(Given),
+    /// The back office or a device deleted an id. A device's own `Logged` comes before it.
+    Delete(String),
+    /// A device's stream is logged this far. Held captures show only as this.
+    Logged { device: String, upto: Position, shared: bool },
+    /// The back office wrote every record of these staged parts.
+    Import { parts: Vec<Digest> },
+    /// The region follows this epoch's centroids from here on.
+    Epoch(u32),
+    /// An operator declared this history the true one. Versions jump past any issued before.
+    Restore,
+}
+
+/// What one slot of the log did.
+#[derive(Clone, Debug)]
+pub(crate) struct Commit {
+    pub slot: u64,
+    /// Each change with the version that it belongs to. That is the version that its write made
+    /// or, for a `Logged` of held captures, the next. `Import`, `Epoch` and `Restore` are each
+    /// alone in their commit.
+    pub changes: Vec<(u64, Change)>,
+    /// The region's version after it.
+    pub version: u64,
+}
+
+/// Reads one region's log.
+#[async_trait::async_trait]
+pub(crate) trait History: Send + Sync {
+    /// The next commits after `slot`, a bounded amount, and none at the end. Slots count from 1.
+    /// It loads no held capture's vector.
+    async fn after(&self, slot: u64) -> Result<Vec<Commit>>;
+}

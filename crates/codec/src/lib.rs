@@ -17,4 +17,4 @@ pub use anchors::{AnchorId, Anchors, CodeError};
 pub use encode::{Encoded, encode_group};
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
 pub use score::Scorer;
-pub use space::{DIMS, Metric, Space, SpaceError, VectorError};
+pub use space::{DIMS, MAX_MAGNITUDE, Metric, Space, SpaceError, UnknownMetric, VectorError};

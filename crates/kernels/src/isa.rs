@@ -10,7 +10,7 @@ pub enum Level {
     /// AVX2 with FMA, F16C and BMI2.
     #[cfg(target_arch = "x86_64")]
     Avx2,
-    /// All of `Avx2`, and AVX-512 F, BW, DQ, VL, VBMI, VBMI2 and VNNI.
+    /// All of `Avx2`, and AVX-512 F, BW, DQ, VL, VBMI, VBMI2 and VNNI, and GFNI.
     #[cfg(target_arch = "x86_64")]
     Avx512,
     /// Baseline NEON.
@@ -59,7 +59,7 @@ fn detect() -> Vec<Level> {
         if has!("avx2", "fma", "f16c", "bmi2", "popcnt") {
             levels.push(Level::Avx2);
             if has!("avx512f", "avx512bw", "avx512dq", "avx512vl")
-                && has!("avx512vbmi", "avx512vbmi2", "avx512vnni")
+                && has!("avx512vbmi", "avx512vbmi2", "avx512vnni", "gfni")
             {
                 levels.push(Level::Avx512);
             }

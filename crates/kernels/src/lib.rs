@@ -4,8 +4,12 @@
 //! an [`Isa`]. The scalar version is the reference that tests hold the others to.
 #![allow(unsafe_code)]
 
+mod cache;
 pub mod dense;
 mod isa;
 pub mod signs;
+mod simd;
+pub mod trellis;
 
+pub use cache::prefetch;
 pub use isa::{Isa, Level};

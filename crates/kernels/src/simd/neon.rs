@@ -1,0 +1,135 @@
+//! A vector as four NEON registers.
+
+use std::arch::aarch64::*;
+use std::arch::asm;
+
+use bytemuck::cast;
+
+use super::{Simd, intrinsics};
+
+/// `DOT` tells whether the processor has the dot product instructions.
+#[derive(Clone, Copy)]
+pub(crate) struct Neon<const DOT: bool>(());
+
+impl Neon<false> {
+    pub(crate) const BASELINE: Self = Neon(());
+}
+
+impl Neon<true> {
+    #[inline]
+    #[target_feature(enable = "dotprod")]
+    pub(crate) fn with_dot_product() -> Self {
+        Neon(())
+    }
+}
+
+type Floats = [float32x4_t; 4];
+type Ints = [int32x4_t; 4];
+
+/// Evaluates `$body` for all four registers.
+macro_rules! each {
+    ($i:ident => $body:expr) => {
+        [
+            {
+                let $i = 0;
+                $body
+            },
+            {
+                let $i = 1;
+                $body
+            },
+            {
+                let $i = 2;
+                $body
+            },
+            {
+                let $i = 3;
+                $body
+            },
+        ]
+    };
+}
+
+/// `vdotq_s32`, which is not stable yet.
+#[inline]
+#[target_feature(enable = "dotprod")]
+fn sdot(mut sums: int32x4_t, a: int8x16_t, b: int8x16_t) -> int32x4_t {
+    // SAFETY: the feature is enabled, and the instruction touches only these registers.
+    unsafe {
+        asm!(
+            "sdot {0:v}.4s, {1:v}.16b, {2:v}.16b",
+            inout(vreg) sums, in(vreg) a, in(vreg) b,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sums
+}
+
+impl<const DOT: bool> Simd for Neon<DOT> {
+    type Floats = Floats;
+    type Ints = Ints;
+
+    const SUMS: usize = 4;
+
+    intrinsics! {
+        fn add(a: Floats, b: Floats) -> Floats { each!(i => vaddq_f32(a[i], b[i])) }
+        fn sub(a: Floats, b: Floats) -> Floats { each!(i => vsubq_f32(a[i], b[i])) }
+        fn mul(a: Floats, b: Floats) -> Floats { each!(i => vmulq_f32(a[i], b[i])) }
+        fn min(a: Floats, b: Floats) -> Floats { each!(i => vminq_f32(a[i], b[i])) }
+        fn to_floats(a: Ints) -> Floats { each!(i => vcvtq_f32_s32(a[i])) }
+
+        fn mul_add(a: Floats, b: Floats, c: Floats) -> Floats {
+            each!(i => vfmaq_f32(c[i], a[i], b[i]))
+        }
+
+        fn at_most(a: Floats, b: Floats) -> u16 {
+            let bits = each!(i => {
+                let weights = cast([1u32 << (4 * i), 2 << (4 * i), 4 << (4 * i), 8 << (4 * i)]);
+                vandq_u32(vcleq_f32(a[i], b[i]), weights)
+            });
+            vaddvq_u32(vorrq_u32(vorrq_u32(bits[0], bits[1]), vorrq_u32(bits[2], bits[3]))) as u16
+        }
+
+        fn swap<const GAP>(a: Floats) -> Floats {
+            each!(i => match GAP {
+                1 => vrev64q_f32(a[i]),
+                2 => vextq_f32::<2>(a[i], a[i]),
+                _ => a[i ^ (GAP / 4)],
+            })
+        }
+
+        fn byte<const BYTE>(a: Ints) -> Ints {
+            // An index past the table gives zero.
+            let (first, none) = (BYTE as u32, 0xffff_ff00);
+            let pick = cast([none + first, none + first + 4, none + first + 8, none + first + 12]);
+            each!(i => cast(vqtbl1q_u8(cast(a[i]), pick)))
+        }
+
+        fn dot4(sums: Ints, a: Ints, b: Ints) -> Ints {
+            each!(i => {
+                let (a, b) = (cast(a[i]), cast(b[i]));
+                if DOT {
+                    sdot(sums[i], a, b)
+                } else {
+                    let low = vmull_s8(vget_low_s8(a), vget_low_s8(b));
+                    vpadalq_s16(sums[i], vpaddq_s16(low, vmull_high_s8(a, b)))
+                }
+            })
+        }
+
+        fn spread(low: [u64; 2], high: &[[u8; 8]]) -> Ints {
+            const ONES: u64 = 0x0101_0101_0101_0101;
+            let bit = cast([0x8040_2010_0804_0201_u64; 2]);
+            let mut bytes = [vdupq_n_u8(0); 4];
+            for p in (0..2 + high.len().min(6)).rev() {
+                let plane = if p < 2 { low[p] } else { u64::from_le_bytes(high[p - 2]) };
+                let plane = cast([plane; 2]);
+                bytes = each!(i => {
+                    let source = cast([2 * i as u64 * ONES, (2 * i as u64 + 1) * ONES]);
+                    vsliq_n_u8::<1>(vtstq_u8(vqtbl1q_u8(plane, source), bit), bytes[i])
+                });
+            }
+            cast(bytes)
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The reference: what each operation means, in plain Rust.
+
+use std::array::from_fn;
+
+use bytemuck::cast;
+
+use super::{LANES, Simd};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Scalar;
+
+type Floats = [f32; LANES];
+type Ints = [i32; LANES];
+
+impl Simd for Scalar {
+    type Floats = Floats;
+    type Ints = Ints;
+
+    const SUMS: usize = 2;
+
+    fn add(self, a: Floats, b: Floats) -> Floats {
+        from_fn(|i| a[i] + b[i])
+    }
+
+    fn sub(self, a: Floats, b: Floats) -> Floats {
+        from_fn(|i| a[i] - b[i])
+    }
+
+    fn mul(self, a: Floats, b: Floats) -> Floats {
+        from_fn(|i| a[i] * b[i])
+    }
+
+    fn mul_add(self, a: Floats, b: Floats, c: Floats) -> Floats {
+        from_fn(|i| a[i].mul_add(b[i], c[i]))
+    }
+
+    fn min(self, a: Floats, b: Floats) -> Floats {
+        from_fn(|i| a[i].min(b[i]))
+    }
+
+    fn swap<const GAP: usize>(self, a: Floats) -> Floats {
+        from_fn(|i| a[i ^ GAP])
+    }
+
+    fn at_most(self, a: Floats, b: Floats) -> u16 {
+        (0..LANES).map(|i| u16::from(a[i] <= b[i]) << i).sum()
+    }
+
+    fn to_floats(self, a: Ints) -> Floats {
+        a.map(|lane| lane as f32)
+    }
+
+    fn byte<const BYTE: usize>(self, a: Ints) -> Ints {
+        a.map(|lane| lane.to_ne_bytes()[BYTE].into())
+    }
+
+    fn dot4(self, sums: Ints, a: Ints, b: Ints) -> Ints {
+        let [a, b]: [[[i8; 4]; LANES]; 2] = cast([a, b]);
+        from_fn(|i| (0..4).fold(sums[i], |sum, j| sum + i32::from(a[i][j]) * i32::from(b[i][j])))
+    }
+
+    fn spread(self, low: [u64; 2], high: &[[u8; 8]]) -> Ints {
+        let high = high.iter().take(6).map(|&plane| u64::from_le_bytes(plane));
+        let mut bytes = [0u8; 64];
+        for (p, plane) in low.into_iter().chain(high).enumerate() {
+            for (i, byte) in bytes.iter_mut().enumerate() {
+                *byte |= ((plane >> i) as u8 & 1) << p;
+            }
+        }
+        cast(bytes)
+    }
+}

@@ -1,21 +1,19 @@
 //! A fast random rotation: rounds of sign flips and Walsh-Hadamard transforms.
 
-use std::f32::consts::FRAC_1_SQRT_2;
-
 use bytemuck::cast;
 
 use crate::Isa;
 use crate::simd::{Block, LANES, Simd, blocks, blocks_mut, dispatch};
 
-const ROUNDS: usize = 4;
+/// The transform needs a power of two, so each round covers the front (0), the middle (1) or the
+/// back (2) of the point.
+const ROUNDS: [usize; 5] = [0, 2, 1, 0, 2];
 
 /// An orthogonal map that spreads any vector evenly over the coordinates.
-///
-/// The transform needs a power of two. For other widths it covers the front and the back of the
-/// point in turn, and each round ends by mixing the two halves.
 #[derive(Clone, Debug)]
 pub struct Rotation {
-    /// For each round and coordinate, a random sign times the scale that keeps lengths.
+    width: usize,
+    /// For each round and covered value, a random sign times the scale that keeps lengths.
     factors: Vec<f32>,
 }
 
@@ -23,65 +21,43 @@ impl Rotation {
     /// A rotation of `width` values, a multiple of 64, that follows from the tosses of `coin`.
     pub fn new(width: usize, mut coin: impl FnMut() -> bool) -> Rotation {
         assert!(width > 0 && width.is_multiple_of(64));
-        let mixing = if width.is_power_of_two() { 1.0 } else { FRAC_1_SQRT_2 };
-        let mut factors = Vec::with_capacity(ROUNDS * width);
-        for round in 0..ROUNDS {
-            let span = span(width, round);
-            let inside = mixing / (span.len() as f32).sqrt();
-            for i in 0..width {
-                let scale = if span.contains(&i) { inside } else { mixing };
-                factors.push(if coin() { scale } else { -scale });
-            }
-        }
-        Rotation { factors }
+        let covered = 1 << width.ilog2();
+        let scale = (covered as f32).sqrt().recip();
+        let factors = (0..ROUNDS.len() * covered).map(|_| if coin() { scale } else { -scale });
+        Rotation { width, factors: factors.collect() }
     }
 
     /// Rotates `point` in place.
     pub fn apply(&self, isa: Isa, point: &mut [f32]) {
-        assert_eq!(point.len() * ROUNDS, self.factors.len());
-        let factors = &self.factors[..];
-        dispatch!(isa, rotate(factors: &[f32], point: &mut [f32]))
+        assert_eq!(point.len(), self.width);
+        let (factors, point) = (blocks(&self.factors), blocks_mut(point));
+        dispatch!(isa, rotate(factors: &[Block], point: &mut [Block]))
     }
 }
 
-/// The coordinates that a round's transform covers.
 #[inline(always)]
-fn span(width: usize, round: usize) -> std::ops::Range<usize> {
-    let len = 1 << width.ilog2();
-    if round.is_multiple_of(2) { 0..len } else { width - len..width }
-}
-
-#[inline(always)]
-fn rotate<S: Simd>(s: S, factors: &[f32], point: &mut [f32]) {
-    let width = point.len();
-    for (round, factors) in factors.chunks_exact(width).enumerate() {
-        for (block, factors) in blocks_mut(point).iter_mut().zip(blocks(factors)) {
-            for i in 0..4 {
-                block[i] = cast(s.mul(s.load(&block[i]), s.load(&factors[i])));
-            }
+fn rotate<S: Simd>(s: S, factors: &[Block], point: &mut [Block]) {
+    let len = factors.len() / ROUNDS.len();
+    for (place, factors) in ROUNDS.into_iter().zip(factors.chunks_exact(len)) {
+        let start = (point.len() - len) * place / 2;
+        let covered = &mut point[start..][..len];
+        for (block, factors) in covered.iter_mut().zip(factors) {
+            transform_block(s, block, factors);
         }
-        let covered = blocks_mut(&mut point[span(width, round)]);
-        for block in covered.iter_mut() {
-            transform_block(s, block);
-        }
-        let mut len = 2;
-        while len <= covered.len() {
-            for run in covered.chunks_exact_mut(len) {
+        for stage in 0..len.ilog2() {
+            for run in covered.chunks_exact_mut(2 << stage) {
                 mix_halves(s, run.as_flattened_mut());
             }
-            len *= 2;
-        }
-        if !width.is_power_of_two() {
-            mix_halves(s, blocks_mut(point).as_flattened_mut());
         }
     }
 }
 
-/// The transform's first six stages, which stay in registers.
+/// The sign flips and the transform's first six stages, which stay in registers.
 #[inline(always)]
-fn transform_block<S: Simd>(s: S, block: &mut Block) {
-    for vector in block.iter_mut() {
-        let mixed = mix_lanes::<S, 2>(s, mix_lanes::<S, 1>(s, s.load(vector)));
+fn transform_block<S: Simd>(s: S, block: &mut Block, factors: &Block) {
+    for (vector, factors) in block.iter_mut().zip(factors) {
+        let flipped = s.mul(s.load(vector), s.load(factors));
+        let mixed = mix_lanes::<S, 2>(s, mix_lanes::<S, 1>(s, flipped));
         *vector = cast(mix_lanes::<S, 8>(s, mix_lanes::<S, 4>(s, mixed)));
     }
     mix_halves(s, &mut block[..2]);

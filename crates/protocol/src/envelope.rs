@@ -30,6 +30,7 @@ pub enum Kind {
     AnchorList = 11,
     MemberLists = 12,
     RecordLists = 13,
+    BundleHead = 14,
 }
 
 /// Something that travels in an envelope.
@@ -90,8 +91,8 @@ pub fn sealed_len(bytes: &[u8]) -> Result<usize, WireError> {
     Ok((u32::from_le_bytes([a, b, c, d]) as usize).saturating_add(HEADER_BYTES + CHECKSUM_BYTES))
 }
 
-/// Decodes the one message that `bytes` hold.
-pub fn open<'a, M: Message + Deserialize<'a>>(bytes: &'a [u8]) -> Result<M, WireError> {
+/// Checks that `bytes` are one whole envelope, and returns its kind's number and its body.
+pub fn unseal(bytes: &[u8]) -> Result<(u8, &[u8]), WireError> {
     let len = sealed_len(bytes)?;
     if bytes.len() < len {
         return Err(WireError::Cut);
@@ -100,9 +101,14 @@ pub fn open<'a, M: Message + Deserialize<'a>>(bytes: &'a [u8]) -> Result<M, Wire
     if checksum != xxh3_64(covered).to_le_bytes() {
         return Err(WireError::Damaged);
     }
-    if covered[5] != M::KIND as u8 {
+    Ok((covered[5], &covered[HEADER_BYTES..]))
+}
+
+/// Decodes the one message that `bytes` hold.
+pub fn open<'a, M: Message + Deserialize<'a>>(bytes: &'a [u8]) -> Result<M, WireError> {
+    let (kind, body) = unseal(bytes)?;
+    if kind != M::KIND as u8 {
         return Err(WireError::Malformed("it is of another kind"));
     }
-    postcard::from_bytes(&covered[HEADER_BYTES..])
-        .map_err(|_| WireError::Malformed("its body doesn't parse"))
+    postcard::from_bytes(body).map_err(|_| WireError::Malformed("its body doesn't parse"))
 }

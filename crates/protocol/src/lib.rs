@@ -22,7 +22,9 @@ pub use collection::{
     Collection, Dtype, MAX_NAME_BYTES, RecordError, capture_id, check_id, check_name,
     check_payload, split_capture_id,
 };
-pub use envelope::{FORMAT, HEADER_BYTES, Kind, Message, WireError, open, seal, sealed_len};
+pub use envelope::{
+    FORMAT, HEADER_BYTES, Kind, Message, WireError, open, seal, sealed_len, unseal,
+};
 pub use fetch::{
     AnchorList, CellMembers, CellRecords, MAX_FETCH_RECORDS, MemberLists, Pick, RecordLists,
     Resource, Table,

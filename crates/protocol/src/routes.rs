@@ -4,6 +4,10 @@
 
 use crate::Digest;
 
+/// The type of every successful reply. A device keeps no byte of any other: the middle of a
+/// resumed download has no header, so nothing else would tell it from a login page.
+pub const CONTENT_TYPE: &str = "application/x-cellsync";
+
 /// `POST` a [`crate::Poll`] here.
 pub fn poll(region: &str) -> String {
     format!("/sync/v1/regions/{region}/poll")

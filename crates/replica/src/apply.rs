@@ -1,0 +1,75 @@
+//! Writing downloaded changes into a transaction. `versions` holds each cell's version.
+
+use bytes::Bytes;
+use cellsync_codec::AnchorId;
+use cellsync_index::Transaction;
+use cellsync_protocol::{AnchorList, Pack, RecordLists, open};
+
+use crate::compare::Plan;
+use crate::{Error, Result};
+
+pub(crate) fn pack(change: &mut Transaction, versions: &mut Vec<u64>, pack: &Pack) -> Result<()> {
+    for anchor in &pack.new_anchors {
+        change.add_anchor(anchor.id, anchor.bytes)?;
+    }
+    for delta in &pack.cells {
+        for &key in &delta.removed {
+            // If damage has taken the record first, the outcome is still right.
+            change.remove(delta.cell, key)?;
+        }
+    }
+    if let Some(moves) = &pack.moves {
+        let mut moves = moves.reader()?;
+        change.regroup(|member| moves.next_from(member.cell))?;
+    }
+    for delta in &pack.cells {
+        for &record in &delta.inserted {
+            change.insert(delta.cell, record)?;
+        }
+    }
+    for &id in &pack.dropped_anchors {
+        change.drop_anchor(id);
+    }
+
+    versions.resize(change.cells().len(), 0);
+    if pack.moves.is_some() {
+        versions.fill(pack.to);
+        return Ok(());
+    }
+    for delta in &pack.cells {
+        if let Some(version) = versions.get_mut(usize::from(delta.cell)) {
+            *version = pack.to.checked_sub(delta.age).ok_or(Error::Mismatch)?;
+        }
+    }
+    Ok(())
+}
+
+/// Leaves exactly the target's anchors, and only records that the target has, each in its cell.
+pub(crate) fn plan(change: &mut Transaction, versions: &mut Vec<u64>, plan: &Plan) -> Result<()> {
+    for envelope in &plan.anchors {
+        for anchor in open::<AnchorList>(envelope)?.0 {
+            change.add_anchor(anchor.id, anchor.bytes)?;
+        }
+    }
+    if !plan.placement.is_settled() {
+        change.regroup(|member| plan.placement.cell_of(member))?;
+    }
+    let is_kept = |id: &AnchorId| plan.table.anchors.binary_search_by_key(id, |a| a.0).is_ok();
+    let held = change.anchors().iter().map(|(id, _)| id);
+    for id in held.filter(|id| !is_kept(id)).collect::<Vec<_>>() {
+        change.drop_anchor(id);
+    }
+    *versions = plan.table.cells.iter().map(|state| state.version).collect();
+    Ok(())
+}
+
+pub(crate) fn batches(change: &mut Transaction, batches: &[Bytes]) -> Result<()> {
+    for envelope in batches {
+        for list in open::<RecordLists>(envelope)?.0 {
+            for record in list.records {
+                change.insert(list.cell, record)?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,169 @@
+//! A region at one version in one file, to seed a tablet with no network.
+//!
+//! The file is a run of envelopes: a head, the table, the anchors, and each cell's records.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+
+use bytes::Bytes;
+use cellsync_codec::{Cell, Record};
+use cellsync_protocol::{
+    AnchorList, CellMembers, CellRecords, Collection, Kind, Manifest, MemberLists, Message, Pick,
+    RecordLists, Resource, Route, Step, Table, WireError, open, seal, sealed_len, unseal,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::compare::{anchor_batches, record_batches, whole_cells};
+use crate::{Error, Result, Sink, Source};
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Head {
+    collection: Collection,
+    region: String,
+    manifest: Manifest,
+}
+
+impl Message for Head {
+    const KIND: Kind = Kind::BundleHead;
+}
+
+/// A checked bundle, which serves as the [`Source`] of its own [`Bundle::step`]. It holds no secret.
+#[derive(Debug)]
+pub struct Bundle {
+    head: Head,
+    table: Bytes,
+    anchors: Vec<Bytes>,
+    cells: BTreeMap<Cell, Vec<Bytes>>,
+}
+
+impl Bundle {
+    /// Writes `manifest`'s records from `source`.
+    pub async fn write(
+        out: &mut (dyn Write + Send),
+        collection: &Collection,
+        region: &str,
+        manifest: &Manifest,
+        source: &dyn Source,
+    ) -> Result<()> {
+        let (collection, region) = (collection.clone(), region.to_owned());
+        out.write_all(&seal(&Head { collection, region, manifest: manifest.clone() }))?;
+
+        let version = manifest.version;
+        let table: Table = open(&read_whole(source, &Resource::Table { version }).await?)?;
+        out.write_all(&seal(&table))?;
+        for resource in anchor_batches(version, &table, table.anchors.iter().map(|a| a.0).collect())
+        {
+            out.write_all(&read_whole(source, &resource).await?)?;
+        }
+        for resource in record_batches(version, &table, whole_cells(&table)) {
+            // One cell to an envelope lets a reader go straight to the cells that it lacks.
+            for list in open::<RecordLists>(&read_whole(source, &resource).await?)?.0 {
+                out.write_all(&seal(&RecordLists(vec![list])))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks a whole file, which is best mapped.
+    pub fn open(mut bytes: Bytes) -> Result<Bundle> {
+        let head: Head = open(&next_envelope(&mut bytes)?)?;
+        let table = next_envelope(&mut bytes)?;
+        open::<Table>(&table)?;
+        let mut bundle = Bundle { head, table, anchors: Vec::new(), cells: BTreeMap::new() };
+        let mut count = 0;
+        while !bytes.is_empty() {
+            let envelope = next_envelope(&mut bytes)?;
+            if unseal(&envelope)?.0 == Kind::AnchorList as u8 {
+                bundle.anchors.push(envelope);
+                continue;
+            }
+            let [list] = &open::<RecordLists>(&envelope)?.0[..] else {
+                return Err(WireError::Malformed("its cells are run together").into());
+            };
+            count += list.records.len() as u64;
+            bundle.cells.entry(list.cell).or_default().push(envelope.clone());
+        }
+        if count == bundle.head.manifest.count { Ok(bundle) } else { Err(WireError::Cut.into()) }
+    }
+
+    /// The collection that it was made from.
+    pub fn collection(&self) -> &Collection {
+        &self.head.collection
+    }
+
+    /// The region that it holds.
+    pub fn region(&self) -> &str {
+        &self.head.region
+    }
+
+    /// The step that brings a replica to the bundle's version.
+    pub fn step(&self) -> Step {
+        let target = self.head.manifest.clone();
+        Step { target, route: Route::Compare, receipts_after: None, restored: false }
+    }
+
+    fn records(&self, cell: Cell) -> Result<Vec<Record<'_>>> {
+        let mut records = Vec::new();
+        for envelope in self.cells.get(&cell).ok_or(Error::Gone)? {
+            records.extend(open::<RecordLists>(envelope)?.0.into_iter().flat_map(|l| l.records));
+        }
+        Ok(records)
+    }
+
+    fn members(&self, cell: Cell) -> Result<CellMembers> {
+        let digests = self.records(cell)?.iter().map(|r| r.digest().to_le_bytes()).collect();
+        Ok(CellMembers { cell, digests })
+    }
+
+    fn picked(&self, pick: &Pick) -> Result<CellRecords<'_>> {
+        let all = self.records(pick.cell)?;
+        let mut records = Vec::new();
+        for run in &pick.positions {
+            records.extend(all.get(run.start as usize..run.end as usize).ok_or(Error::Gone)?);
+        }
+        Ok(CellRecords { cell: pick.cell, records })
+    }
+
+    fn answer(&self, resource: &Resource) -> Result<Vec<u8>> {
+        Ok(match resource {
+            Resource::Table { .. } => self.table.to_vec(),
+            Resource::Anchors { ids, .. } => {
+                let mut anchors = Vec::new();
+                for envelope in &self.anchors {
+                    let list = open::<AnchorList>(envelope)?.0.into_iter();
+                    anchors.extend(list.filter(|anchor| ids.binary_search(&anchor.id).is_ok()));
+                }
+                seal(&AnchorList(anchors))
+            }
+            Resource::Members { cells, .. } => {
+                seal(&MemberLists(cells.iter().map(|&c| self.members(c)).collect::<Result<_>>()?))
+            }
+            Resource::Records { picks, .. } => {
+                seal(&RecordLists(picks.iter().map(|p| self.picked(p)).collect::<Result<_>>()?))
+            }
+            Resource::Pack(_) | Resource::Receipts { .. } => return Err(Error::Gone),
+        })
+    }
+}
+
+#[async_trait::async_trait]
+impl Source for Bundle {
+    async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
+        sink(self.answer(resource)?.get(offset as usize..).unwrap_or_default())
+    }
+}
+
+fn next_envelope(bytes: &mut Bytes) -> Result<Bytes> {
+    let len = sealed_len(bytes)?;
+    if len <= bytes.len() { Ok(bytes.split_to(len)) } else { Err(WireError::Cut.into()) }
+}
+
+async fn read_whole(source: &dyn Source, resource: &Resource) -> Result<Vec<u8>> {
+    let mut whole = Vec::new();
+    let mut sink = |bytes: &[u8]| {
+        whole.extend_from_slice(bytes);
+        Ok(())
+    };
+    source.read(resource, 0, &mut sink).await?;
+    Ok(whole)
+}

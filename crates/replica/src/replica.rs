@@ -1,0 +1,207 @@
+//! An index, and the manifest that it holds.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cellsync_codec::{Anchors, CellSum, Space};
+use cellsync_host::Disk;
+use cellsync_index::{Index, Snapshot};
+use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
+use serde::{Deserialize, Serialize};
+
+use crate::download::{Content, Progress};
+use crate::staging::Staging;
+use crate::{Download, Error, Part, Result, apply};
+
+const INDEX_DIR: &str = "index";
+const STAGING_DIR: &str = "staging";
+/// The first byte of a note.
+const NOTE_FORMAT: u8 = 1;
+/// A smaller pack is cheaper to download again after a restart than to remember by a commit.
+const REMEMBERED_PACK_BYTES: u64 = 16 << 10;
+
+/// What each commit of the index says about itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Note {
+    manifest: Option<Manifest>,
+    /// The epoch that the records are grouped by, known even during the first download.
+    epoch: u32,
+    cell_versions: Vec<u64>,
+    /// Without it a restart would poll again, be given a newer step and waste what it had staged.
+    pending: Option<Step>,
+}
+
+impl Note {
+    fn decode(bytes: &[u8]) -> Result<Note> {
+        match bytes.split_first() {
+            None => Ok(Note::default()),
+            // A note that claims nothing is always safe: the records are compared again.
+            Some((&NOTE_FORMAT, body)) => Ok(postcard::from_bytes(body).unwrap_or_default()),
+            Some((&format, _)) => Err(cellsync_index::Error::Format(format.into()).into()),
+        }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_io(self, vec![NOTE_FORMAT]).expect("writing to memory can't fail")
+    }
+
+    /// Whether these cells and anchors are exactly its manifest's.
+    fn describes(&self, cells: &[CellSum], anchors: &Anchors) -> bool {
+        let versions = self.cell_versions.iter().copied().chain(std::iter::repeat(0));
+        let cells = cells.iter().zip(versions).map(|(&sum, version)| CellState { version, sum });
+        let content = content_digest(cells, anchors.digest());
+        self.manifest.as_ref().is_some_and(|manifest| manifest.content == content)
+    }
+}
+
+/// What a search of the region sees.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// The records.
+    pub snapshot: Snapshot,
+    /// None until the first download is complete.
+    pub manifest: Option<Manifest>,
+    /// Whether the snapshot is exactly that manifest. With a manifest, false means damage.
+    pub complete: bool,
+}
+
+/// One region's folder. The caller holds its lock.
+#[derive(Debug)]
+pub struct Replica {
+    disk: Arc<dyn Disk>,
+    dir: PathBuf,
+    index: Index,
+    note: Note,
+}
+
+impl Replica {
+    /// Opens the folder, or creates it.
+    pub fn open(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Replica> {
+        let index = Index::open(disk.clone(), &dir.join(INDEX_DIR), space)?;
+        let note = Note::decode(index.snapshot().note())?;
+        Ok(Replica { disk, dir: dir.to_owned(), index, note })
+    }
+
+    /// The last commit.
+    pub fn view(&self) -> View {
+        let snapshot = self.index.snapshot();
+        let complete =
+            !snapshot.is_damaged() && self.note.describes(snapshot.cells(), snapshot.anchors());
+        View { snapshot, manifest: self.note.manifest.clone(), complete }
+    }
+
+    /// A step that was begun and not finished, even before a restart. Finish it before polling.
+    pub fn pending(&self) -> Option<&Step> {
+        self.note.pending.as_ref()
+    }
+
+    /// Starts a step, or takes it up again. One that leads backwards is refused.
+    pub fn begin(&mut self, step: Step) -> Result<Download> {
+        if let Some(held) = &self.note.manifest
+            && step.target.version <= held.version
+            && step.target != *held
+        {
+            return Err(WireError::Malformed("its step leads backwards").into());
+        }
+        let is_long = match step.route {
+            Route::Stay => false,
+            Route::Pack { bytes, .. } => bytes > REMEMBERED_PACK_BYTES,
+            Route::Compare => step.target.count > 0,
+        };
+        if is_long && self.pending() != Some(&step) {
+            let note = Note { pending: Some(step.clone()), ..self.note.clone() };
+            self.index.begin().commit(&note.encode())?;
+        }
+        self.note.pending = Some(step.clone());
+
+        let parent = self.dir.join(STAGING_DIR);
+        let staging = Staging::open(self.disk.clone(), parent, step.target.digest())?;
+        let regrouped = self.note.epoch != step.target.epoch || step.restored;
+        let progress = Progress::Begun { base: self.index.snapshot(), regrouped };
+        Ok(Download { step, staging, from: self.version(), progress })
+    }
+
+    /// Commits a part. Only the last changes the manifest.
+    pub fn install(&mut self, part: Part) -> Result<()> {
+        match self.commit(&part) {
+            Ok(()) => {
+                // The commit stands even if this fails, and the next step clears up.
+                let _ = part.staging.clear();
+                Ok(())
+            }
+            Err(Error::Mismatch | Error::Index(cellsync_index::Error::Invalid(_))) => {
+                // Comparing needs no starting point, so it mends whatever kept a pack from fitting.
+                let is_pack = matches!(part.step.route, Route::Pack { .. });
+                let retry = is_pack && part.from == self.version();
+                self.note.pending = retry.then_some(Step { route: Route::Compare, ..part.step });
+                part.staging.clear()?;
+                Err(Error::Mismatch)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn commit(&mut self, part: &Part) -> Result<()> {
+        if part.from != self.version() {
+            return Err(Error::Mismatch);
+        }
+        let mut note = Note { epoch: part.step.target.epoch, ..self.note.clone() };
+        let mut change = self.index.begin();
+        match &part.content {
+            Content::Nothing => {}
+            Content::Pack(bytes) => {
+                apply::pack(&mut change, &mut note.cell_versions, &open(bytes)?)?
+            }
+            Content::Batches { plan, is_first, batches } => {
+                if *is_first {
+                    apply::plan(&mut change, &mut note.cell_versions, plan)?;
+                }
+                apply::batches(&mut change, batches)?;
+            }
+        }
+        if part.is_last() {
+            note.manifest = Some(part.step.target.clone());
+            note.pending = None;
+            if !note.describes(change.cells(), change.anchors()) {
+                return Err(Error::Mismatch);
+            }
+        }
+        change.commit(&note.encode())?;
+        self.note = note;
+        Ok(())
+    }
+
+    fn version(&self) -> Option<u64> {
+        self.note.manifest.as_ref().map(|manifest| manifest.version)
+    }
+
+    /// Forgets the pending step. A restart may bring it back, to be abandoned again.
+    pub fn abandon(&mut self) {
+        self.note.pending = None;
+    }
+
+    /// Whether [`Replica::maintain`] has anything to do.
+    pub fn is_busy(&self) -> bool {
+        // During a first download, each part would undo the regrouping done after the last.
+        let worthwhile = self.note.manifest.is_some() || self.index.snapshot().is_damaged();
+        worthwhile && self.index.is_busy()
+    }
+
+    /// One short step of [`Index::maintain`].
+    pub fn maintain(&mut self) -> Result<()> {
+        if self.is_busy() {
+            self.index.maintain()?;
+        }
+        Ok(())
+    }
+
+    /// See [`Index::scrub`].
+    pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
+        Ok(self.index.scrub(bytes)?)
+    }
+
+    /// Reads a whole folder without changing it, and describes each fault.
+    pub fn verify(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Vec<String>> {
+        Ok(Index::verify(disk, &dir.join(INDEX_DIR), space)?)
+    }
+}

@@ -1,0 +1,15 @@
+//! Where a replica's data comes from: the cloud, a bundle, or a node's own publisher.
+
+use cellsync_protocol::Resource;
+
+use crate::Result;
+
+/// Takes a download's bytes as they arrive.
+pub type Sink<'a> = dyn FnMut(&[u8]) -> Result<()> + Send + 'a;
+
+/// Serves one region's resources.
+#[async_trait::async_trait]
+pub trait Source: Send + Sync {
+    /// Passes a resource's bytes from `offset` on to `sink`.
+    async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()>;
+}

@@ -1,0 +1,111 @@
+//! Downloads on their way in, kept on disk so that a cut or a restart loses none of their bytes.
+//!
+//! Nothing here is synced. What a power loss spoils fails its checksum and is fetched again.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellsync_host::{Disk, File};
+use cellsync_protocol::{Digest, HEADER_BYTES, Resource, WireError, sealed_len, unseal};
+
+use crate::{Error, Result, Source};
+
+/// The folder of one step's downloads.
+#[derive(Clone, Debug)]
+pub(crate) struct Staging {
+    disk: Arc<dyn Disk>,
+    dir: PathBuf,
+}
+
+impl Staging {
+    /// Opens the folder for the step that leads to `target`, and removes those of other steps.
+    pub fn open(disk: Arc<dyn Disk>, parent: PathBuf, target: Digest) -> Result<Staging> {
+        let own = target.to_string();
+        disk.create_dir_all(&parent.join(&own))?;
+        for name in disk.list(&parent)?.into_iter().filter(|name| *name != own) {
+            disk.remove_dir_all(&parent.join(name))?;
+        }
+        Ok(Staging { disk, dir: parent.join(own) })
+    }
+
+    /// A whole, checked envelope. Only the part that isn't here yet is read from `source`.
+    pub async fn fetch(&self, source: &dyn Source, resource: &Resource) -> Result<Bytes> {
+        let path = self.dir.join(Digest::of_value(resource).to_string());
+        loop {
+            let file = match self.disk.open(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(&path)?,
+                file => file?,
+            };
+            let resumed = file.size()? > 0;
+            match complete(&*file, source, resource).await {
+                Err(Error::Wire(error)) => {
+                    self.disk.remove_file(&path)?;
+                    // The fault may lie in what was here before, so the source gets a fresh try.
+                    if !resumed {
+                        return Err(error.into());
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Frees the space of all that has been downloaded.
+    pub fn clear(&self) -> Result<()> {
+        for name in self.disk.list(&self.dir)? {
+            self.disk.remove_file(&self.dir.join(name))?;
+        }
+        Ok(())
+    }
+}
+
+async fn complete(file: &dyn File, source: &dyn Source, resource: &Resource) -> Result<Bytes> {
+    let start = file.size()?;
+    let mut partial = Partial { file, size: start, whole_size: None };
+    if !partial.is_whole()? {
+        let outcome = source.read(resource, start, &mut |bytes| partial.append(bytes)).await;
+        // A link may drop just after the last byte.
+        if !partial.is_whole()? {
+            outcome?;
+            let ended_early = WireError::Cut;
+            let moved = partial.size > start;
+            return Err(if moved { Error::Source(ended_early.into()) } else { ended_early.into() });
+        }
+    }
+    let bytes = file.map(0..partial.size)?;
+    unseal(&bytes)?;
+    if matches!(resource, Resource::Pack(digest) if *digest != Digest::of(&bytes)) {
+        return Err(WireError::Malformed("it is not the pack that was asked for").into());
+    }
+    Ok(bytes)
+}
+
+/// An envelope that is being written.
+struct Partial<'a> {
+    file: &'a dyn File,
+    size: u64,
+    whole_size: Option<u64>,
+}
+
+impl Partial<'_> {
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_at(self.size, bytes)?;
+        self.size += bytes.len() as u64;
+        self.is_whole().map(drop)
+    }
+
+    /// Fails as soon as the bytes can't be one envelope.
+    fn is_whole(&mut self) -> Result<bool> {
+        if self.whole_size.is_none() && self.size >= HEADER_BYTES as u64 {
+            let mut header = [0; HEADER_BYTES];
+            self.file.read_at(0, &mut header)?;
+            self.whole_size = Some(sealed_len(&header)? as u64);
+        }
+        match self.whole_size {
+            Some(whole_size) if self.size > whole_size => Err(WireError::Damaged.into()),
+            whole_size => Ok(whole_size == Some(self.size)),
+        }
+    }
+}

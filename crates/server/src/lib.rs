@@ -1,1 +1,20 @@
-//! server
+//! The HTTP conventions that a cloud node and a device share, and a device's local API.
+//!
+//! Bodies are [JSON](Json) of a stated size, every request carries a [`Key`], and every failure is
+//! an [`ApiError`].
+
+mod body;
+mod error;
+mod json;
+mod key;
+mod listen;
+mod search;
+mod values;
+
+pub use body::{MAX_BODY_BYTES, MAX_RECORDS, check_count, discard, read_body};
+pub use error::{ApiError, ErrorBody, ErrorDetail, with_json_errors};
+pub use json::{Json, parse};
+pub use key::{Key, KeyError, bearer, require_key};
+pub use listen::serve;
+pub use search::{DEFAULT_K, HitView, MAX_SEARCH_BYTES, SearchRequest, search_response};
+pub use values::{Payload, Vector};

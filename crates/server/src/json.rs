@@ -1,0 +1,118 @@
+//! JSON in and out, with errors that name the record and the cause.
+
+use std::collections::BTreeMap;
+
+use axum::extract::{FromRequest, Request};
+use axum::http::HeaderValue;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_path_to_error::{Path, Segment};
+
+use crate::{ApiError, MAX_BODY_BYTES, read_body};
+
+/// What Python and JavaScript write for numbers that JSON doesn't have.
+const NON_FINITE: [&str; 2] = ["NaN", "Infinity"];
+/// A message quotes the request, so it needs a bound of its own.
+const MAX_MESSAGE_CHARS: usize = 600;
+
+/// A JSON body of at most [`MAX_BODY_BYTES`], whatever its `Content-Type`; or a JSON answer.
+#[derive(Clone, Debug)]
+pub struct Json<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        parse(&read_body(request.into_body(), MAX_BODY_BYTES).await?).map(Json)
+    }
+}
+
+impl<T: Serialize> IntoResponse for Json<T> {
+    fn into_response(self) -> Response {
+        match serde_json::to_vec(&self.0) {
+            Ok(body) => json_response(body),
+            Err(error) => ApiError::internal(error).into_response(),
+        }
+    }
+}
+
+pub(crate) fn json_response(body: Vec<u8>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}
+
+/// Parses a body, which must be a JSON object. An empty body counts as `{}`.
+pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+    let text = str::from_utf8(body)
+        .map_err(|error| ApiError::invalid(format!("the body is not UTF-8: {error}")))?;
+    let text = match text.trim_start_matches('\u{feff}').trim_ascii() {
+        "" => "{}",
+        text if text.starts_with('{') => text,
+        _ => return Err(ApiError::invalid("the body must be a JSON object")),
+    };
+    serde_json::from_str(text).map_err(|error| {
+        let message = explain::<T>(text, &error);
+        ApiError::invalid(message.chars().take(MAX_MESSAGE_CHARS).collect::<String>())
+    })
+}
+
+/// Parses again, this time tracking the path, so that good requests don't pay for it.
+fn explain<'a, T: Deserialize<'a>>(text: &'a str, error: &serde_json::Error) -> String {
+    let line = text.split('\n').nth(error.line().saturating_sub(1)).unwrap_or_default();
+    let rest = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
+    let cause = match NON_FINITE.iter().find(|token| rest.starts_with(**token)) {
+        Some(token) if error.is_syntax() => format!("{token} is not a finite number"),
+        _ if error.is_data() => error.to_string(),
+        _ => format!("bad JSON: {error}"),
+    };
+    let mut reader = serde_json::Deserializer::from_str(text);
+    match serde_path_to_error::deserialize::<_, T>(&mut reader) {
+        Err(tracked) if tracked.path().iter().any(|step| !matches!(step, Segment::Unknown)) => {
+            let name = record_name(text, tracked.path()).unwrap_or_default();
+            format!("{}{name}: {cause}", tracked.path())
+        }
+        _ => cause,
+    }
+}
+
+/// The id or key of the record that a path such as `upsert[3].vector[17]` leads into.
+fn record_name(text: &str, path: &Path) -> Option<String> {
+    type Fields<'a> = BTreeMap<String, &'a RawValue>;
+    let mut steps = path.iter();
+    let (Segment::Map { key: list }, Segment::Seq { index }) = (steps.next()?, steps.next()?)
+    else {
+        return None;
+    };
+    let text = outside_strings(text, |bare, out| {
+        out.push_str(&NON_FINITE.iter().fold(bare.to_owned(), |s, token| s.replace(token, "0")));
+    });
+    let lists: Fields = serde_json::from_str(&text).ok()?;
+    let records: Vec<&RawValue> = serde_json::from_str(lists.get(list)?.get()).ok()?;
+    let record: Fields = serde_json::from_str(records.get(*index)?.get()).ok()?;
+    ["id", "key"]
+        .iter()
+        .find_map(|field| Some(format!(" ({field} {:.130})", record.get(*field)?.get())))
+}
+
+/// Copies JSON text, with each stretch between string literals written by `rewrite`.
+pub(crate) fn outside_strings(mut text: &str, rewrite: impl Fn(&str, &mut String)) -> String {
+    let mut out = String::with_capacity(text.len());
+    while let Some(open) = text.find('"') {
+        rewrite(&text[..open], &mut out);
+        let mut escaped = false;
+        let length = text[open + 1..].bytes().position(|byte| {
+            let closes = byte == b'"' && !escaped;
+            escaped = byte == b'\\' && !escaped;
+            closes
+        });
+        let end = length.map_or(text.len(), |length| open + length + 2);
+        out.push_str(&text[open..end]);
+        text = &text[end..];
+    }
+    rewrite(text, &mut out);
+    out
+}

@@ -1,0 +1,93 @@
+//! A search's request and answer, which are the same on a device and in the cloud.
+
+use std::time::Duration;
+
+use axum::extract::{FromRequest, Request};
+use axum::response::Response;
+use cellsync_index::{Filter, MAX_K};
+use serde::{Deserialize, Serialize};
+
+use crate::json::json_response;
+use crate::{ApiError, Vector, parse, read_body};
+
+/// The hits that a search returns unless it asks for another number.
+pub const DEFAULT_K: usize = 10;
+/// The longest body of a search.
+pub const MAX_SEARCH_BYTES: usize = 1 << 20;
+
+/// A search, with its `k` checked. It is an extractor.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SearchRequest {
+    /// The query.
+    pub vector: Vector,
+    k: Option<usize>,
+    /// Which records may be hits.
+    pub filter: Option<Filter>,
+    /// Search only this region.
+    pub region: Option<String>,
+    /// Search only the device's own captures.
+    #[serde(default)]
+    pub own_captures: bool,
+}
+
+impl SearchRequest {
+    /// How many hits it asks for.
+    pub fn k(&self) -> usize {
+        self.k.unwrap_or(DEFAULT_K)
+    }
+}
+
+impl<S: Sync> FromRequest<S> for SearchRequest {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        let search: Self = parse(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)?;
+        match search.k() {
+            1..=MAX_K => Ok(search),
+            k => Err(ApiError::invalid(format!("k is {k}, but must be from 1 to {MAX_K}"))),
+        }
+    }
+}
+
+/// One hit of an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct HitView<'a> {
+    /// The record's id.
+    pub id: &'a str,
+    /// Its region.
+    pub region: &'a str,
+    /// Cosine similarity, dot product or squared distance.
+    pub score: f32,
+    /// JSON text that was checked when it was written, or empty for none.
+    pub payload: &'a str,
+}
+
+/// The answer to a search. It is written by hand so that payloads are copied, and not parsed again.
+pub fn search_response<'a>(
+    hits: impl IntoIterator<Item = HitView<'a>>,
+    versions: &impl Serialize,
+    complete: bool,
+    took: Duration,
+) -> Response {
+    fn put(out: &mut Vec<u8>, before: &str, value: &(impl Serialize + ?Sized)) {
+        out.extend_from_slice(before.as_bytes());
+        serde_json::to_writer(out, value).expect("plain values can be written to memory");
+    }
+    let mut out = Vec::with_capacity(2048);
+    out.extend_from_slice(br#"{"hits":["#);
+    for (rank, hit) in hits.into_iter().enumerate() {
+        put(&mut out, if rank == 0 { r#"{"id":"# } else { r#",{"id":"# }, hit.id);
+        put(&mut out, r#","region":"#, hit.region);
+        put(&mut out, r#","score":"#, &hit.score);
+        let payload = if hit.payload.is_empty() { "null" } else { hit.payload };
+        for text in [r#","payload":"#, payload, "}"] {
+            out.extend_from_slice(text.as_bytes());
+        }
+    }
+    put(&mut out, r#"],"versions":"#, versions);
+    put(&mut out, r#","complete":"#, &complete);
+    put(&mut out, r#","took_us":"#, &took.as_nanos().div_ceil(1000));
+    out.push(b'}');
+    json_response(out)
+}

@@ -1,0 +1,80 @@
+//! A record's vector and payload as they travel in JSON.
+
+use serde::de::{self, SeqAccess, Visitor};
+use serde::ser::{self, SerializeSeq};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+
+use crate::json::outside_strings;
+
+/// Far above any collection's dimension. It stops a long list of zeros from filling memory.
+const MAX_VALUES: usize = 1 << 16;
+/// The one float32 whose shortest decimal turns into its neighbour when read by way of a float64,
+/// as Python and JavaScript do.
+const DOUBLY_ROUNDED: f32 = 7.038531e-26;
+
+/// A list of float32 values, which survive the trip bit for bit.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Vector(pub Vec<f32>);
+
+impl Serialize for Vector {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut list = serializer.serialize_seq(Some(self.0.len()))?;
+        for &value in &self.0 {
+            if value.abs() == DOUBLY_ROUNDED {
+                list.serialize_element(&f64::from(value))?;
+            } else {
+                list.serialize_element(&value)?;
+            }
+        }
+        list.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Vector {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Vector, D::Error> {
+        struct Values;
+        impl<'de> Visitor<'de> for Values {
+            type Value = Vector;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                f.write_str("a list of numbers")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vector, A::Error> {
+                let mut values = Vec::new();
+                while let Some(value) = list.next_element()? {
+                    if values.len() == MAX_VALUES {
+                        return Err(de::Error::custom("the vector has far too many values"));
+                    }
+                    values.push(value);
+                }
+                values.shrink_to_fit();
+                Ok(Vector(values))
+            }
+        }
+        deserializer.deserialize_seq(Values)
+    }
+}
+
+/// A payload's JSON text as given, less the white space between tokens. `null` is the empty text.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Payload(pub String);
+
+impl Serialize for Payload {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0.is_empty() {
+            return serializer.serialize_none();
+        }
+        let raw: &RawValue = serde_json::from_str(&self.0).map_err(ser::Error::custom)?;
+        raw.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Payload {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Payload, D::Error> {
+        let raw = Option::<Box<RawValue>>::deserialize(deserializer)?;
+        let text = raw.as_deref().map_or("", RawValue::get);
+        Ok(Payload(outside_strings(text, |bare, out| out.extend(bare.split_ascii_whitespace()))))
+    }
+}

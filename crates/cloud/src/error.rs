@@ -1,5 +1,7 @@
 //! What can go wrong on a node.
 
+use std::sync::Arc;
+
 /// The result of a node's operation.
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -18,13 +20,35 @@ pub enum Error {
     /// It names something that has been collected.
     #[error("{0}")]
     Gone(String),
+    /// The node has too much to do, or lost its place. A write's outcome is unknown. Try again.
+    #[error("{0}")]
+    Unavailable(String),
     /// Stored bytes failed a check.
     #[error("{0}")]
     Damaged(String),
     /// The object store failed. A write's outcome is unknown.
     #[error("the object store failed: {0}")]
-    Store(std::sync::Arc<object_store::Error>),
+    Store(Arc<object_store::Error>),
     /// The node's own disk failed.
     #[error("the cache failed: {0}")]
-    Cache(std::sync::Arc<std::io::Error>),
+    Cache(Arc<std::io::Error>),
+}
+
+impl Error {
+    /// A wrong request, with `cause` as the message.
+    pub(crate) fn invalid(cause: impl ToString) -> Error {
+        Error::Invalid(cause.to_string())
+    }
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Error {
+        Error::Store(Arc::new(error))
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        Error::Cache(Arc::new(error))
+    }
 }

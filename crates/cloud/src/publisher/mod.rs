@@ -92,9 +92,15 @@ pub(crate) struct Epoch {
 #[derive(Clone, Debug)]
 pub(crate) enum Training {
     Trained(Epoch),
-    TooFew { records: u64, needed: u64 },
+    TooFew {
+        records: u64,
+        needed: u64,
+    },
     /// The new centroids fit the canary worse, by this factor, and were dropped.
-    Worse { canary: String, factor: f32 },
+    Worse {
+        canary: String,
+        factor: f32,
+    },
 }
 
 /// One for each node.

@@ -1,0 +1,272 @@
+//! A hash-chained log of numbered objects, which any number of nodes may read and append to.
+//!
+//! A slot is won by creating it. That alone would do if slots were never removed. But a writer
+//! that was paused can create a slot that has been collected, and a reader can take a collected
+//! slot for the end. So a collector first raises the [floor](floor), and nobody trusts a create or
+//! a read until they have seen, afterwards, that the floor is not above it.
+//!
+//! ```text
+//! FOLDER/slots/N        an entry, then any body
+//! FOLDER/checkpoints/N  the state after slot N
+//! FOLDER/floors/K       the first slot that the Kth collection kept
+//! ```
+
+mod checkpoint;
+mod coalesce;
+mod floor;
+mod slot;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use cellsync_protocol::Digest;
+use futures::future::try_join_all;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::{Error, Result, stored};
+use coalesce::Coalesced;
+use floor::Floor;
+use slot::Slots;
+pub(crate) use slot::{Body, Piece, Slot};
+
+/// How often a read, or a write that keeps losing its slot, starts again before it gives up.
+pub(crate) const ATTEMPTS: usize = 32;
+/// The most slots that are requested at once.
+const READ_AHEAD: u64 = 16;
+
+/// What a log's entries add up to. It is cloned for each commit.
+pub(crate) trait State:
+    Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static
+{
+    /// What a slot holds.
+    type Entry: Serialize + DeserializeOwned + Send + Sync + 'static;
+
+    /// Takes in the entry of slot number `slot`.
+    fn apply(&mut self, slot: u64, entry: &Self::Entry);
+}
+
+/// A log as of one slot. Slots count from 1, so the default is the empty log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tip<S> {
+    pub slot: u64,
+    /// That slot's digest, which stands for the whole history.
+    pub digest: Digest,
+    pub state: S,
+}
+
+impl<S: State> Tip<S> {
+    fn advance(&mut self, slot: &Slot<S::Entry>) {
+        self.state.apply(slot.number, &slot.entry);
+        (self.slot, self.digest) = (slot.number, slot.digest);
+    }
+}
+
+/// One node's view of one log.
+pub(crate) struct Log<S: State> {
+    context: Arc<Context>,
+    folder: Path,
+    slots: Slots<S::Entry>,
+    floor: Floor,
+    /// Absent until the first read.
+    tip: Mutex<Option<Arc<Tip<S>>>>,
+    refreshes: Coalesced<Result<Arc<Tip<S>>>>,
+}
+
+impl<S: State> Log<S> {
+    /// Reads nothing yet.
+    pub fn new(context: Arc<Context>, folder: Path) -> Log<S> {
+        Log {
+            slots: Slots::new(context.store.clone(), folder.clone().join("slots")),
+            floor: Floor::new(context.store.clone(), folder.clone().join("floors")),
+            context,
+            folder,
+            tip: Mutex::default(),
+            refreshes: Coalesced::default(),
+        }
+    }
+
+    /// The newest tip that this node has seen. It may be stale.
+    pub fn seen(&self) -> Option<Arc<Tip<S>>> {
+        self.tip.lock().clone()
+    }
+
+    /// A tip that covers every append that returned before this call, on any node.
+    pub async fn refresh(&self) -> Result<Arc<Tip<S>>> {
+        self.refreshes.run(self.read_to_end()).await
+    }
+
+    /// Appends `entry` directly after `tip`. There is no new tip if another writer took that slot:
+    /// refresh, and decide again. After an error the outcome is unknown.
+    pub async fn append(
+        &self,
+        tip: &Tip<S>,
+        entry: S::Entry,
+        body: Body,
+    ) -> Result<Option<Arc<Tip<S>>>> {
+        let (slot, bytes) = Slot::seal(&self.context, tip.slot + 1, tip.digest, entry, body);
+        let won = self.slots.create(&slot, bytes).await?;
+        let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip))?;
+        if slot.number < floor {
+            self.tip.lock().take();
+            return Err(Error::Unavailable("the log moved on while this node was paused".into()));
+        }
+        if !rooted && tip.slot >= floor {
+            // The store was put back to a backup under this node, so the slot follows nothing.
+            self.tip.lock().take();
+            if won {
+                self.slots.delete(slot.number).await?;
+            }
+            return Err(Error::Unavailable("the store has lost the end of a log".into()));
+        }
+        if !won {
+            return Ok(None);
+        }
+        let mut next = tip.clone();
+        next.advance(&slot);
+        self.slots.remember(Arc::new(slot));
+        let next = self.install(Arc::new(next));
+        if next.slot.is_multiple_of(self.context.tuning.checkpoint_slots) {
+            self.checkpoint_soon(next.clone());
+        }
+        Ok(Some(next))
+    }
+
+    /// Appends the entry, if any, that `decide` makes of the newest state, and returns the tip
+    /// that results. It asks again whenever another writer gets in first.
+    pub async fn update(
+        &self,
+        mut decide: impl FnMut(&S) -> Result<Option<S::Entry>>,
+    ) -> Result<Arc<Tip<S>>> {
+        for _ in 0..ATTEMPTS {
+            let tip = self.refresh().await?;
+            let Some(entry) = decide(&tip.state)? else { return Ok(tip) };
+            if let Some(tip) = self.append(&tip, entry, Body::default()).await? {
+                return Ok(tip);
+            }
+        }
+        Err(self.contended())
+    }
+
+    /// Committed slots: those numbered `first` to `last`, where `last` is at most a tip's.
+    /// They are [`Error::Gone`] once collected.
+    pub async fn read(&self, first: u64, last: u64) -> Result<Vec<Arc<Slot<S::Entry>>>> {
+        let remembered = (first..=last).map(|number| self.slots.recall(number));
+        if let Some(slots) = remembered.collect() {
+            return Ok(slots);
+        }
+        let slots = try_join_all((first..=last).map(|number| self.slots.get(number))).await?;
+        match slots.into_iter().collect() {
+            Some(slots) if first >= self.floor().await? => Ok(slots),
+            _ => Err(self.absent(first).await),
+        }
+    }
+
+    /// Pieces of a slot's body, given in order, each checked against its digest.
+    pub async fn pieces(
+        &self,
+        slot: &Slot<S::Entry>,
+        pieces: &[Piece],
+    ) -> Result<Vec<bytes::Bytes>> {
+        match self.slots.pieces(slot, pieces).await? {
+            Some(pieces) => Ok(pieces),
+            None => Err(self.absent(slot.number).await),
+        }
+    }
+
+    /// The first slot that has not been collected.
+    pub async fn floor(&self) -> Result<u64> {
+        self.floor.read().await
+    }
+
+    /// Removes the slots before `keep_from`, but never the newest.
+    pub async fn collect(&self, keep_from: u64) -> Result<()> {
+        let tip = self.refresh().await?;
+        let keep_from = keep_from.min(tip.slot);
+        if keep_from > self.floor().await? {
+            checkpoint::save(&self.context.store, &self.checkpoints(), &tip).await?;
+            self.floor.raise(keep_from).await?;
+        }
+        self.slots.delete_before(self.floor().await?).await
+    }
+
+    /// The error of a writer that has used up its [`ATTEMPTS`].
+    pub fn contended(&self) -> Error {
+        Error::Unavailable(format!("other nodes keep changing the log {}", self.folder))
+    }
+
+    async fn read_to_end(&self) -> Result<Arc<Tip<S>>> {
+        let mut known = self.seen();
+        for _ in 0..ATTEMPTS {
+            let resumed = known.is_some();
+            let start = match known.take() {
+                Some(tip) => tip,
+                None => self.load_checkpoint().await?,
+            };
+            // A node that is far behind gets there sooner from a checkpoint.
+            let limit = if resumed { 2 * self.context.tuning.checkpoint_slots } else { u64::MAX };
+            let Some((tip, slots)) = self.follow(start.clone(), limit).await? else { continue };
+            let rooted = async { Ok(tip.slot > start.slot || self.is_stored(&start).await?) };
+            let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), rooted)?;
+            if rooted && floor <= start.slot.max(1) {
+                if !resumed {
+                    self.tip.lock().take();
+                }
+                slots.into_iter().for_each(|slot| self.slots.remember(slot));
+                return Ok(self.install(tip));
+            }
+        }
+        Err(stored::damaged(&self.folder, "has no usable checkpoint, or its chain is broken"))
+    }
+
+    /// Applies the slots after `tip` up to the first that is missing, and returns the last few.
+    /// It gives up if they are not `tip`'s descendants, or number more than `limit`.
+    async fn follow(&self, mut tip: Arc<Tip<S>>, limit: u64) -> Result<Option<Followed<S>>> {
+        let (start, mut window) = (tip.slot, 1);
+        let mut last = Vec::new();
+        while tip.slot - start <= limit {
+            let numbers = (1..=window).map(|ahead| self.slots.get(tip.slot + ahead));
+            for slot in try_join_all(numbers).await? {
+                let Some(slot) = slot else { return Ok(Some((tip, last))) };
+                if slot.parent != tip.digest {
+                    return Ok(None);
+                }
+                Arc::make_mut(&mut tip).advance(&slot);
+                last.push(slot);
+            }
+            last.drain(..last.len().saturating_sub(READ_AHEAD as usize));
+            window = (tip.slot - start).min(READ_AHEAD);
+        }
+        Ok(None)
+    }
+
+    /// Whether the store still has the slot that `tip` ends with.
+    async fn is_stored(&self, tip: &Tip<S>) -> Result<bool> {
+        Ok(tip.slot == 0 || self.slots.has(tip.slot, tip.digest).await?)
+    }
+
+    fn install(&self, tip: Arc<Tip<S>>) -> Arc<Tip<S>> {
+        let mut seen = self.tip.lock();
+        if seen.as_ref().is_none_or(|seen| seen.slot < tip.slot) {
+            *seen = Some(tip.clone());
+        }
+        tip
+    }
+
+    /// Why a slot that a tip covers can't be read.
+    async fn absent(&self, number: u64) -> Error {
+        match self.floor().await {
+            Ok(floor) if number < floor => {
+                Error::Gone(format!("slot {number} of {} has passed its retention", self.folder))
+            }
+            Ok(_) => stored::damaged(&self.folder, &format!("lacks a slot from {number} on")),
+            Err(error) => error,
+        }
+    }
+}
+
+type Followed<S> = (Arc<Tip<S>>, Vec<Arc<Slot<<S as State>::Entry>>>);

@@ -1,0 +1,1 @@
+//! The log under races, pauses and lost replies.

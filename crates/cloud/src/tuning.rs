@@ -1,0 +1,51 @@
+//! A node's intervals, retentions and sizes.
+
+use std::time::Duration;
+
+/// The defaults suit production. A simulator shrinks them, to cross every threshold quickly.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How long one call of the object store may take.
+    pub store_timeout: Duration,
+    /// Slots of a log between its checkpoints.
+    pub checkpoint_slots: u64,
+    /// How long a region's log keeps its captures, and the records that were since deleted.
+    pub retention: Duration,
+    /// How often the store is swept for what has passed its retention.
+    pub collect_interval: Duration,
+    /// How often a node tells the others that it is alive. Five missed beats count as death.
+    pub heartbeat_interval: Duration,
+    /// How often a node saves what it has heard of devices' health.
+    pub health_interval: Duration,
+    /// Streams of a device whose marks stay in a log's state. Older ones move to an archive.
+    pub recent_streams: usize,
+    /// Back-office writes to a region whose request ids are remembered.
+    pub recent_requests: usize,
+    /// The size at which a commit takes no more writes.
+    pub commit_bytes: usize,
+    /// The size at which the frames of an upload that is still arriving are logged.
+    pub upload_chunk_bytes: usize,
+    /// How long such frames wait at most.
+    pub upload_chunk_delay: Duration,
+    /// The bytes of writes that a node holds in memory before it refuses more.
+    pub write_buffer_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            store_timeout: Duration::from_secs(30),
+            checkpoint_slots: 64,
+            retention: Duration::from_secs(30 * 24 * 3600),
+            collect_interval: Duration::from_secs(6 * 3600),
+            heartbeat_interval: Duration::from_millis(500),
+            health_interval: Duration::from_secs(2),
+            recent_streams: 8,
+            recent_requests: 1024,
+            commit_bytes: 32 << 20,
+            upload_chunk_bytes: 1 << 20,
+            upload_chunk_delay: Duration::from_secs(4),
+            write_buffer_bytes: 1 << 30,
+        }
+    }
+}

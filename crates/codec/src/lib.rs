@@ -4,9 +4,9 @@
 //! and rotated. A *code* is a point minus an immutable anchor, quantized as finely as the point's
 //! neighbourhood needs. No code depends on a trained codebook, so a retrain invalidates none.
 //! Many points travel as one flat slice, [`Space::width`] values each.
-#![allow(unused_variables, dead_code)]
 
 mod anchors;
+mod code;
 mod encode;
 pub mod kmeans;
 mod record;
@@ -14,7 +14,7 @@ mod score;
 mod space;
 
 pub use anchors::{AnchorId, Anchors, CodeError};
-pub use encode::{Encoded, encode_group};
+pub use encode::{Encoded, encode_group, encode_group_finer};
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
 pub use score::Scorer;
 pub use space::{DIMS, MAX_MAGNITUDE, Metric, Space, SpaceError, UnknownMetric, VectorError};

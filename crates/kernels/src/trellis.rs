@@ -36,7 +36,7 @@ pub const fn subsets(path: u64, previous: u64) -> [u64; 2] {
 pub struct Coded<'a> {
     /// `bits` words for each block.
     pub planes: &'a [[u8; 8]],
-    /// From 1 to [`MAX_BITS`].
+    /// Up to [`MAX_BITS`]. With none, the vector is zero.
     pub bits: usize,
     /// What the outermost levels approach.
     pub scale: f32,
@@ -115,7 +115,7 @@ impl Coded<'_> {
     }
 
     fn checked(&self, point: &[f32]) -> &Self {
-        assert!((1..=MAX_BITS).contains(&self.bits));
+        assert!(self.bits <= MAX_BITS);
         assert_eq!(self.planes.len() * 64, self.bits * point.len());
         self
     }
@@ -145,6 +145,9 @@ impl<'a, S: Simd> Reader<'a, S> {
     /// The next 64 values of `t`.
     #[inline(always)]
     fn next_block(&mut self) -> [S::Floats; 4] {
+        if self.bits == 0 {
+            return [self.s.splat(0.0); 4];
+        }
         let (block, rest) = self.planes.split_at(self.bits);
         let path = u64::from_le_bytes(block[0]);
         let low = self.s.spread(subsets(path, self.previous_path), &block[1..]);

@@ -1,0 +1,119 @@
+//! How crowded a point's neighbourhood is, and so how large an error its code may have.
+
+use cellsync_kernels::Isa;
+use cellsync_kernels::dense::{self, BATCH};
+
+use super::Group;
+
+/// The share of its true neighbours that a query in a featureless crowd may lose to one width's
+/// codes. Widths are rounded up, so the usual loss is 0.7 times this.
+const LOSS: f32 = 0.018;
+/// An error of `e` among points `d` apart loses up to this many times `e / d` of the neighbours.
+const MAX_PRESSURE: f32 = 2.0;
+/// The size of a crowd that has half of that pressure.
+const HALF_PRESSURE_COUNT: f32 = 50.0;
+/// The hits that recall is promised for.
+const TOP: u32 = 10;
+/// Squared distances are counted by their top bits: eight shells to a doubling.
+const SHELL_SHIFT: u32 = 20;
+
+/// The points within some distance of one.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ball {
+    pub radius: f32,
+    /// How many there are, with the one in the middle and its copies.
+    pub count: u32,
+}
+
+/// What surrounds one point.
+pub(super) struct Neighbourhood {
+    /// By rising radius. The first has radius zero, and holds the point and its copies.
+    pub balls: Vec<Ball>,
+    /// The largest error that its code may have.
+    pub tolerance: f32,
+}
+
+/// The neighbourhoods of the points at `positions`, and each point's squared distance to the
+/// nearest of those that is no copy of it.
+pub(super) fn survey(group: &Group, positions: &[usize]) -> (Vec<Neighbourhood>, Vec<f32>) {
+    let mut neighbourhoods = Vec::with_capacity(positions.len());
+    let mut nearest = vec![f32::INFINITY; group.len()];
+    let mut table = vec![[0.0; BATCH]; group.len()];
+    let mut shells: Vec<[u32; BATCH]> = Vec::new();
+    for batch in positions.chunks(BATCH) {
+        let padded: [usize; BATCH] = std::array::from_fn(|i| batch[i % batch.len()]);
+        dense::squared_distances(
+            Isa::best(),
+            padded.map(|i| group.point(i)),
+            &group.points,
+            &mut table,
+        );
+        let fingerprints = padded.map(|i| group.members[i].fingerprint);
+        let (mut innermost, mut outermost) = (u32::MAX, 0);
+        for ((distances, other), nearest) in table.iter_mut().zip(&group.members).zip(&mut nearest)
+        {
+            let mut least = f32::INFINITY.to_bits();
+            for (distance, fingerprint) in distances.iter_mut().zip(fingerprints) {
+                // Copies tie, so nothing needs to tell them apart.
+                if fingerprint == other.fingerprint {
+                    *distance = 0.0;
+                } else {
+                    least = least.min(distance.to_bits());
+                    outermost = outermost.max(distance.to_bits());
+                }
+            }
+            innermost = innermost.min(least);
+            *nearest = nearest.min(f32::from_bits(least));
+        }
+        // Shell 0 counts what is at no distance.
+        let first = (innermost.min(outermost) >> SHELL_SHIFT).saturating_sub(1);
+        shells.clear();
+        shells.resize(((outermost >> SHELL_SHIFT) - first + 1) as usize, [0; BATCH]);
+        for distances in &table {
+            for (i, distance) in distances.iter().enumerate() {
+                shells[(distance.to_bits() >> SHELL_SHIFT).saturating_sub(first) as usize][i] += 1;
+            }
+        }
+        for (i, &position) in batch.iter().enumerate() {
+            let mut balls = vec![Ball { radius: 0.0, count: shells[0][i] }];
+            for (shell, counts) in
+                (first..).zip(&shells).skip(1).filter(|(_, counts)| counts[i] > 0)
+            {
+                let radius = f32::from_bits((shell + 1) << SHELL_SHIFT).sqrt();
+                balls.push(Ball { radius, count: balls[balls.len() - 1].count + counts[i] });
+            }
+            let tolerance = tolerance(&balls, group.length(position)) / group.fineness;
+            neighbourhoods.push(Neighbourhood { balls, tolerance });
+        }
+    }
+    (neighbourhoods, nearest)
+}
+
+/// The least tolerance that a neighbour at `distance` can bring about.
+pub(super) fn least_tolerance(distance: f32) -> f32 {
+    LOSS * distance / MAX_PRESSURE
+}
+
+/// Near the tenth hit, two points swap places if their errors outweigh the gap between their
+/// scores. Gaps shrink as a ball gets smaller or fuller, so the tightest ball decides.
+fn tolerance(balls: &[Ball], length: f32) -> f32 {
+    // Users see scores, so these stay near the truth. Below the floor, rounding is all there is.
+    let (floor, ceiling) = ((length * f32::EPSILON / 8.0).max(1e-30), length / 32.0);
+    let (copies, all) = (balls[0].count - 1, balls[balls.len() - 1].count);
+    let others = &balls[1..];
+    let radius_of =
+        |count: u32| others.iter().find(|ball| ball.count >= count).map(|ball| ball.radius);
+    let Some(median) = radius_of((all + copies).div_ceil(2)) else {
+        return (length / 4096.0).max(floor);
+    };
+    let top = radius_of(copies + TOP + 1);
+    let tightest = others.iter().map(|ball| {
+        let count = (ball.count - copies) as f32;
+        // Where the top ten stand out from a ball, few of its points compete with them.
+        let contrast = top.map_or(1.0, |top| (ball.radius / top).max(1.0));
+        least_tolerance(ball.radius) * (count + HALF_PRESSURE_COUNT) / count * contrast * contrast
+    });
+    // A small group is taken as the start of a crowd.
+    let crowd = if all - copies < 200 { least_tolerance(median) } else { ceiling };
+    tightest.fold(crowd.min(ceiling), f32::min).max(floor)
+}

@@ -1,0 +1,220 @@
+//! Choosing an anchor and a width for each point.
+//!
+//! [`density`] finds how large an error each point can bear, [`placement`] finds the anchor that
+//! makes that cheapest, and [`viterbi`] writes the bits. All pairs of a group are compared, so a
+//! big group is first cut into parts.
+
+mod density;
+mod placement;
+mod viterbi;
+
+use bytes::Bytes;
+use cellsync_kernels::{Isa, dense};
+use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::code::{Code, anchor_of, set_anchor};
+use crate::kmeans::{self, Centroids};
+use crate::{AnchorId, Anchors};
+
+/// The most pairs that are compared without cutting a group into parts.
+const MAX_PAIRS: usize = 1 << 22;
+/// The size that parts aim for.
+const PART_POINTS: usize = 1000;
+/// The most parts of one cut.
+const MAX_PARTS: usize = 256;
+/// Cuts by k-means before a group is taken to have no structure left.
+const MAX_CUTS: usize = 12;
+/// A settled code is too coarse once its error is this many times what a fresh one may have.
+const SLACK: f32 = 1.6;
+
+/// The outcome of [`encode_group`].
+#[derive(Clone, Debug, Default)]
+pub struct Encoded {
+    /// One code for each fresh point, in order.
+    pub codes: Vec<Vec<u8>>,
+    /// New anchors that those codes need, with consecutive rising ids.
+    pub anchors: Vec<(AnchorId, Bytes)>,
+    /// Positions of settled codes whose neighbourhood is now too dense for them, rising. To mend
+    /// one, encode the group again with its original among the fresh points.
+    pub too_coarse: Vec<usize>,
+}
+
+impl Encoded {
+    /// Moves the new anchors to the ids from `first` on, so that groups can be encoded in parallel.
+    /// `first` must be above the ids of the old anchors.
+    pub fn renumber(&mut self, first: AnchorId) {
+        let Some(&(old_first, _)) = self.anchors.first() else { return };
+        let repoint = |code: &mut [u8]| {
+            if let Some(id) = anchor_of(code).filter(|&id| id >= old_first) {
+                set_anchor(code, id - old_first + first);
+            }
+        };
+        self.codes.iter_mut().for_each(|code| repoint(code));
+        for ((id, anchor), new_id) in self.anchors.iter_mut().zip(first..) {
+            let mut bytes = anchor.to_vec();
+            repoint(&mut bytes);
+            (*id, *anchor) = (new_id, bytes.into());
+        }
+    }
+}
+
+/// Encodes `fresh` points finely enough to tell them from each other and from the `settled` codes
+/// of the same group, usually a cell. A group may have any size and shape, but it should hold the
+/// fresh points' nearest neighbours. New anchors take the ids from `first_free` on, which must be
+/// above all of `anchors`. Malformed settled codes are ignored.
+pub fn encode_group(
+    anchors: &Anchors,
+    first_free: AnchorId,
+    settled: &[&[u8]],
+    fresh: &[f32],
+) -> Encoded {
+    encode_group_finer(anchors, first_free, settled, fresh, 0)
+}
+
+/// [`encode_group`], with `extra_bits` more bits a value. Each one halves the loss of recall.
+pub fn encode_group_finer(
+    anchors: &Anchors,
+    first_free: AnchorId,
+    settled: &[&[u8]],
+    fresh: &[f32],
+    extra_bits: u8,
+) -> Encoded {
+    if fresh.is_empty() {
+        return Encoded::default();
+    }
+    let group = Group::new(anchors, settled, fresh, extra_bits);
+    let mut encoded = encode(anchors, first_free, &group, MAX_CUTS);
+    encoded.too_coarse.sort_unstable();
+    encoded
+}
+
+/// Fresh points, and after them the decoded settled ones.
+struct Group {
+    width: usize,
+    points: Vec<f32>,
+    members: Vec<Member>,
+    /// How many are fresh.
+    fresh: usize,
+    /// What every tolerance is divided by.
+    fineness: f32,
+}
+
+/// What is known of a point besides its place. Only a settled one has more than a fingerprint.
+#[derive(Clone, Copy, Default)]
+struct Member {
+    fingerprint: u16,
+    /// Its place among the caller's settled codes.
+    position: usize,
+    anchor: Option<AnchorId>,
+    /// Roughly its distance to that anchor.
+    reach: f32,
+    /// Roughly its distance to its original.
+    error: f32,
+}
+
+impl Group {
+    fn new(anchors: &Anchors, settled: &[&[u8]], fresh: &[f32], extra_bits: u8) -> Group {
+        let width = anchors.space().width();
+        let mut points = Vec::with_capacity(fresh.len() + settled.len() * width);
+        points.extend_from_slice(fresh);
+        let fingerprints =
+            fresh.chunks(width).map(|point| xxh3_64(bytemuck::cast_slice(point)) as u16);
+        let mut members: Vec<_> =
+            fingerprints.map(|fingerprint| Member { fingerprint, ..Member::default() }).collect();
+        let mut point = vec![0.0; width];
+        for (position, bytes) in settled.iter().enumerate() {
+            let code = anchors
+                .decode(bytes, &mut point)
+                .and_then(|()| Code::parse(anchors.space(), bytes));
+            if let Ok(Code { anchor, fingerprint, residual, .. }) = code {
+                let (reach, error) =
+                    (viterbi::length_of(&residual, width), viterbi::error_of(&residual, width));
+                members.push(Member { fingerprint, position, anchor, reach, error });
+                points.extend_from_slice(&point);
+            }
+        }
+        let fineness = (1 << extra_bits.min(16)) as f32;
+        Group { width, points, members, fresh: fresh.len() / width, fineness }
+    }
+
+    fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    fn point(&self, position: usize) -> &[f32] {
+        &self.points[position * self.width..][..self.width]
+    }
+
+    fn length(&self, position: usize) -> f32 {
+        dense::dot(Isa::best(), self.point(position), self.point(position)).sqrt()
+    }
+
+    /// The points at `positions`, which rise.
+    fn part(&self, positions: &[usize]) -> Group {
+        Group {
+            points: Vec::from_iter(positions.iter().map(|&i| self.point(i))).concat(),
+            members: positions.iter().map(|&i| self.members[i]).collect(),
+            fresh: positions.partition_point(|&i| i < self.fresh),
+            ..*self
+        }
+    }
+
+    /// The positions of each part. Near points share one, for as long as `cuts` remain.
+    fn cut(&self, cuts: usize) -> Vec<Vec<usize>> {
+        let all = Vec::from_iter(0..self.len());
+        if cuts > 0 {
+            let k = self.len().div_ceil(PART_POINTS).min(MAX_PARTS);
+            let sample =
+                Vec::from_iter(all.iter().copied().step_by((self.len() / (k * 128)).max(1)));
+            let centroids =
+                Centroids::train_for(self.width, &self.part(&sample).points, k, 5, cuts as u64);
+            let parts = kmeans::members(centroids.count(), &centroids.assign(&self.points));
+            if parts.iter().all(|part| part.len() < self.len()) {
+                return parts;
+            }
+        }
+        all.chunks(PART_POINTS).map(<[usize]>::to_vec).collect()
+    }
+}
+
+fn distance(a: &[f32], b: &[f32]) -> f32 {
+    dense::squared_distance(Isa::best(), a, b).sqrt()
+}
+
+fn encode(anchors: &Anchors, first_free: AnchorId, group: &Group, cuts: usize) -> Encoded {
+    if group.fresh * group.len() <= MAX_PAIRS {
+        let (neighbourhoods, nearest_fresh) =
+            density::survey(group, &Vec::from_iter(0..group.fresh));
+        let encoded = placement::encode(anchors, first_free, group, &neighbourhoods);
+        return Encoded { too_coarse: too_coarse(group, &nearest_fresh), ..encoded };
+    }
+    let mut parts = group.cut(cuts);
+    parts.retain(|part| part.first().is_some_and(|&first| first < group.fresh));
+    let encode_part =
+        |part: &Vec<usize>| encode(anchors, first_free, &group.part(part), cuts.saturating_sub(1));
+    let outcomes: Vec<_> = parts.par_iter().map(encode_part).collect();
+    let mut whole = Encoded { codes: vec![Vec::new(); group.fresh], ..Encoded::default() };
+    for (part, mut outcome) in parts.into_iter().zip(outcomes) {
+        outcome.renumber(first_free + whole.anchors.len() as AnchorId);
+        whole.anchors.extend(outcome.anchors);
+        whole.too_coarse.extend(outcome.too_coarse);
+        for (position, code) in part.into_iter().zip(outcome.codes) {
+            whole.codes[position] = code;
+        }
+    }
+    whole
+}
+
+/// The settled codes that fresh points have crowded. Only those near one are surveyed.
+fn too_coarse(group: &Group, nearest_fresh: &[f32]) -> Vec<usize> {
+    let exceeds = |i: usize, tolerance: f32| group.members[i].error > SLACK * tolerance;
+    let suspect =
+        |&i: &usize| exceeds(i, density::least_tolerance(nearest_fresh[i].sqrt()) / group.fineness);
+    let suspects: Vec<_> = (group.fresh..group.len()).filter(suspect).collect();
+    let surveyed = suspects.iter().zip(density::survey(group, &suspects).0);
+    surveyed
+        .filter(|(i, around)| exceeds(**i, around.tolerance))
+        .map(|(&i, _)| group.members[i].position)
+        .collect()
+}

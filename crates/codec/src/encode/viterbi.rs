@@ -1,0 +1,162 @@
+//! Trellis-coded quantization: the sequence of levels nearest to a residual.
+//!
+//! The path's last three bits are the state, and each step may use one of two subsets of the
+//! levels. Choosing the whole path at once saves half a bit a value over rounding each alone.
+
+use std::array::from_fn;
+
+use cellsync_kernels::trellis::{CURVE, Coded, position, subsets};
+
+use crate::code::storable_scale;
+
+const STATES: usize = 8;
+/// A code's error is about this many times the residual's length, halved for each bit.
+const ERROR_PER_LENGTH: f32 = 1.36;
+/// The usual scale, in standard deviations of the residual's values.
+const SCALE_PER_DEVIATION: f32 = 3.2;
+
+/// The subset that a step uses, by the path's last four bits, the newest lowest.
+const SUBSET: [usize; 2 * STATES] = {
+    let mut table = [0; 2 * STATES];
+    let mut recent = 0;
+    while recent < 2 * STATES {
+        let [low, high] = subsets((recent as u64).reverse_bits(), 0);
+        table[recent] = ((low >> 63) + 2 * (high >> 63)) as usize;
+        recent += 1;
+    }
+    table
+};
+
+/// The bits a value that bring a residual of `length` within `tolerance`, before rounding up.
+pub(super) fn bits_needed(length: f32, tolerance: f32) -> f32 {
+    if length <= tolerance { 0.0 } else { log2(ERROR_PER_LENGTH * length / tolerance) }
+}
+
+/// A logarithm that is the same on every platform, and good to 0.01.
+pub(super) fn log2(value: f32) -> f32 {
+    let bits = value.to_bits();
+    let fraction = f32::from_bits(bits & 0x7f_ffff | 0x3f80_0000) - 1.0;
+    (bits >> 23) as f32 - 127.0 + fraction + 0.34 * fraction * (1.0 - fraction)
+}
+
+/// Roughly how long the residual was that became `coded`.
+pub(super) fn length_of(coded: &Coded, width: usize) -> f32 {
+    coded.scale / SCALE_PER_DEVIATION * (width as f32).sqrt()
+}
+
+/// Roughly how far `coded` is from its original.
+pub(super) fn error_of(coded: &Coded, width: usize) -> f32 {
+    let shrink = if coded.bits == 0 { 1.0 } else { ERROR_PER_LENGTH / (1 << coded.bits) as f32 };
+    length_of(coded, width) * shrink
+}
+
+/// A residual's planes and scale.
+pub(super) struct Quantized {
+    planes: Vec<[u8; 8]>,
+    bits: usize,
+    scale: f32,
+}
+
+impl Quantized {
+    /// Codes `residual`, which has the given `length`, in `bits` bits a value.
+    pub fn new(residual: &[f32], length: f32, bits: usize) -> Quantized {
+        let deviation = length / (residual.len() as f32).sqrt();
+        if bits == 0 {
+            let scale = storable_scale(SCALE_PER_DEVIATION * deviation);
+            return Quantized { planes: Vec::new(), bits, scale };
+        }
+        // Clipping the peak costs more, the finer the code.
+        let peak =
+            residual.iter().map(|value| value.abs().to_bits()).max().map_or(0.0, f32::from_bits);
+        let scale = peak / (1.0 + 2.0 / (1 << bits) as f32);
+        let scale = storable_scale(scale.max(f32::MIN_POSITIVE));
+        Quantized { planes: best_planes(residual, bits, scale), bits, scale }
+    }
+
+    pub fn coded(&self) -> Coded<'_> {
+        Coded { planes: &self.planes, bits: self.bits, scale: self.scale }
+    }
+}
+
+/// One block's choices: for each subset and value, its nearest level.
+struct Choices {
+    /// The level's number, divided by four.
+    quarters: [[u16; 64]; 4],
+    squared_errors: [[f32; 64]; 4],
+}
+
+fn best_planes(residual: &[f32], bits: usize, scale: f32) -> Vec<[u8; 8]> {
+    let blocks: Vec<_> =
+        residual.as_chunks().0.iter().map(|block| choices(block, bits, scale)).collect();
+
+    // For each step, bit `state` is the oldest bit of the best way into that state.
+    let mut origins = vec![[0u8; 64]; blocks.len()];
+    let mut costs: [f32; STATES] = from_fn(|state| if state == 0 { 0.0 } else { f32::INFINITY });
+    for (block, origins) in blocks.iter().zip(&mut origins) {
+        for (i, origins) in origins.iter_mut().enumerate() {
+            let way = |recent: usize| costs[recent / 2] + block.squared_errors[SUBSET[recent]][i];
+            let (zero, one): ([f32; STATES], [f32; STATES]) =
+                (from_fn(way), from_fn(|state| way(state + STATES)));
+            *origins = (0..STATES).map(|state| u8::from(one[state] < zero[state]) << state).sum();
+            costs =
+                from_fn(|state| if one[state] < zero[state] { one[state] } else { zero[state] });
+        }
+    }
+
+    let mut state = (0..STATES).min_by_key(|&state| costs[state].to_bits()).unwrap_or(0);
+    let mut planes = vec![[0; 8]; blocks.len() * bits];
+    for ((block, origins), planes) in blocks.iter().zip(&origins).zip(planes.chunks_mut(bits)).rev()
+    {
+        // Each value's bits, in the order of the planes.
+        let mut values = [0u16; 64];
+        for i in (0..64).rev() {
+            let recent = state + STATES * usize::from(origins[i] >> state & 1);
+            values[i] = block.quarters[SUBSET[recent]][i] << 1 | state as u16 & 1;
+            state = recent / 2;
+        }
+        transpose(&values, planes);
+    }
+    planes
+}
+
+fn choices(block: &[f32; 64], bits: usize, scale: f32) -> Choices {
+    let [c0, c1, c2] = CURVE;
+    let level = |t: f32| t * (c0 + t * t * (c1 + t * t * c2));
+    let values: [f32; 64] = from_fn(|i| block[position(i)] / scale);
+    // Newton's method finds where on the curve each value lies.
+    let mut places = values.map(|value| (value / c0).clamp(-1.0, 1.0));
+    for _ in 0..2 + bits / 3 {
+        for (t, value) in places.iter_mut().zip(values) {
+            let square = *t * *t;
+            *t -= (level(*t) - value) / (c0 + square * (3.0 * c1 + square * (5.0 * c2)));
+        }
+    }
+    let half = (1 << bits) as f32;
+    let mut choices = Choices { quarters: [[0; 64]; 4], squared_errors: [[0.0; 64]; 4] };
+    for subset in 0..4 {
+        let first = subset as f32 + 0.5 - half;
+        for i in 0..64 {
+            /// Adding this leaves a small number, rounded, in the low bits of the sum.
+            const ROUNDER: f32 = (1 << 23) as f32;
+            let quarter = ((places[i] * half - first) / 4.0).clamp(0.0, half / 2.0 - 1.0) + ROUNDER;
+            let error = values[i] - level((first + 4.0 * (quarter - ROUNDER)) * half.recip());
+            choices.quarters[subset][i] = quarter.to_bits() as u16;
+            choices.squared_errors[subset][i] = error * error;
+        }
+    }
+    choices
+}
+
+/// Makes bit `i` of plane `p` from bit `p` of value `i`.
+fn transpose(values: &[u16; 64], planes: &mut [[u8; 8]]) {
+    for (planes, shift) in planes.chunks_mut(8).zip([0, 8]) {
+        let bytes = values.map(|value| (value >> shift) as u8);
+        for (p, plane) in planes.iter_mut().enumerate() {
+            for (out, &eight) in plane.iter_mut().zip(bytes.as_chunks().0) {
+                // The product gathers the lowest bit of each byte in the top byte.
+                let lowest = u64::from_le_bytes(eight) >> p & 0x0101_0101_0101_0101;
+                *out = (lowest.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+            }
+        }
+    }
+}

@@ -1,1 +1,200 @@
 //! Scanning blocks of one-bit codes.
+//!
+//! A code is the signs of a vector, read as `y`, a vector of ±1. A *block* holds [`LANES`] codes,
+//! laid out alike for every processor:
+//!
+//! | Bytes | Content |
+//! | --- | --- |
+//! | `2 * width` | for each run of 8 coordinates, one byte of signs from each lane |
+//! | 64 | for each lane, its two [`Factors`] as bfloat16: `scale`, then `add` |
+//!
+//! A [`Table`] holds a query's product with every pattern of four signs, so one byte shuffle
+//! multiplies four coordinates of a whole block.
+
+#[cfg(target_arch = "aarch64")]
+mod neon;
+mod table;
+#[cfg(test)]
+mod tests;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use std::array::from_fn;
+
+use half::bf16;
+
+pub use self::table::Table;
+use crate::{Isa, Level};
+
+/// Codes in a block.
+pub const LANES: usize = 16;
+
+const FACTOR_BYTES: usize = 4 * LANES;
+
+/// The signs of 64 coordinates in every lane, or the table entries for half of those coordinates.
+type Stripe = [u8; 8 * LANES];
+
+/// Bytes in a block of codes of `width` coordinates, which is a multiple of 64.
+pub const fn block_bytes(width: usize) -> usize {
+    width / 8 * LANES + FACTOR_BYTES
+}
+
+/// The two numbers that turn a code's product with a query into a distance.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Factors {
+    /// Added to the distance.
+    pub add: f32,
+    /// Multiplies the product.
+    pub scale: f32,
+}
+
+impl Factors {
+    /// Marks an unused lane, which is within no limit.
+    pub const UNUSED: Factors = Factors { add: f32::NAN, scale: 0.0 };
+
+    /// The factors of a block's `lane`.
+    #[inline]
+    pub fn read(block: &[u8], lane: usize) -> Factors {
+        let half = |at| bf16::from_le_bytes([block[at], block[at + 1]]).to_f32();
+        let at = block.len() - FACTOR_BYTES + 4 * lane;
+        Factors { scale: half(at), add: half(at + 2) }
+    }
+
+    /// Stores them, rounded, for a block's `lane`.
+    pub fn write(self, block: &mut [u8], lane: usize) {
+        let at = block.len() - FACTOR_BYTES + 4 * lane;
+        block[at..at + 2].copy_from_slice(&bf16::from_f32(self.scale).to_le_bytes());
+        block[at + 2..at + 4].copy_from_slice(&bf16::from_f32(self.add).to_le_bytes());
+    }
+}
+
+/// Stores the signs of `vector` in a block's `lane`. Zero counts as positive.
+pub fn write_signs(block: &mut [u8], lane: usize, vector: &[f32]) {
+    assert_eq!(block.len(), block_bytes(vector.len()));
+    for (bytes, run) in block.as_chunks_mut::<LANES>().0.iter_mut().zip(vector.as_chunks::<8>().0) {
+        bytes[lane] = (0..8).fold(0, |byte, bit| byte | u8::from(run[bit] >= 0.0) << bit);
+    }
+}
+
+/// Copies one lane's signs and factors between blocks.
+pub fn copy_lane(from: &[u8], from_lane: usize, to: &mut [u8], to_lane: usize) {
+    assert_eq!(from.len(), to.len());
+    let signs = from[..from.len() - FACTOR_BYTES].as_chunks::<LANES>().0;
+    for (to, from) in to.as_chunks_mut::<LANES>().0.iter_mut().zip(signs) {
+        to[to_lane] = from[from_lane];
+    }
+    Factors::read(from, from_lane).write(to, to_lane);
+}
+
+/// How a scan turns a code into its *bound*, the distance that it is unlikely to be under:
+/// `offset + weight * add - scale * (<y, query> + margin)`.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// The part of the distance that all the codes share.
+    pub offset: f32,
+    /// Multiplies [`Factors::add`].
+    pub weight: f32,
+    /// The error to allow for in the product.
+    pub margin: f32,
+    /// The highest bound of interest.
+    pub limit: f32,
+}
+
+/// Takes the results of a scan.
+pub trait Sink {
+    /// Called before each block is read, so that memory can be prefetched at the scan's pace.
+    fn before_block(&mut self) {}
+
+    /// Takes the next block's bounds, with a bit set in `within` for each that is within the
+    /// limit. [`Factors::read`] reads `factors`.
+    fn take(&mut self, bounds: [f32; LANES], within: u16, factors: &[u8]);
+}
+
+/// Keeps every bound, with infinity for those past the limit.
+impl Sink for Vec<f32> {
+    #[inline(always)]
+    fn take(&mut self, bounds: [f32; LANES], within: u16, _: &[u8]) {
+        let start = self.len();
+        self.extend_from_slice(&bounds);
+        for lane in lanes(!within) {
+            self[start + lane] = f32::INFINITY;
+        }
+    }
+}
+
+/// The lanes whose bits are set, rising.
+#[inline(always)]
+pub fn lanes(mut bits: u16) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lane = (bits != 0).then_some(bits.trailing_zeros() as usize);
+        bits &= bits.wrapping_sub(1);
+        lane
+    })
+}
+
+/// Gives `sink` the bounds of each whole block of `blocks`, in order.
+pub fn scan(isa: Isa, table: &Table, blocks: &[u8], terms: Terms, sink: &mut impl Sink) {
+    let scan = Scan { table, blocks, terms, step: table.step, base: table.bias + terms.margin };
+    match isa.level() {
+        Level::Scalar => scan.run(sink, |block| scalar_bounds(&scan, block)),
+        // SAFETY: an `Isa` proves that this processor runs its level.
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx2 => unsafe { x86::scan_avx2(&scan, sink) },
+        // SAFETY: as above.
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx512 => unsafe { x86::scan_avx512(&scan, sink) },
+        // SAFETY: as above.
+        #[cfg(target_arch = "aarch64")]
+        Level::Neon | Level::NeonDot => unsafe { neon::scan(&scan, sink) },
+    }
+}
+
+/// One call of [`scan`]. A sum of table entries stands for `<y, query> + margin` as
+/// `sum * step + base`.
+#[derive(Clone, Copy)]
+struct Scan<'a> {
+    table: &'a Table,
+    blocks: &'a [u8],
+    terms: Terms,
+    step: f32,
+    base: f32,
+}
+
+/// One block, taken apart.
+#[derive(Clone, Copy)]
+struct Block<'a> {
+    signs: &'a [Stripe],
+    factors: &'a [u8; FACTOR_BYTES],
+}
+
+impl Scan<'_> {
+    /// The loop that every level shares. `bounds` gives a block's bounds, and a bit for each lane
+    /// that is within the limit.
+    #[inline(always)]
+    fn run(&self, sink: &mut impl Sink, bounds: impl Fn(Block<'_>) -> ([f32; LANES], u16)) {
+        for block in self.blocks.chunks_exact(block_bytes(self.table.width())) {
+            sink.before_block();
+            let (signs, factors) = block.split_last_chunk().expect("a block ends in its factors");
+            let (bounds, within) = bounds(Block { signs: signs.as_chunks().0, factors });
+            sink.take(bounds, within, factors);
+        }
+    }
+}
+
+fn scalar_bounds(scan: &Scan<'_>, block: Block<'_>) -> ([f32; LANES], u16) {
+    let mut sums = [0_u32; LANES];
+    for (signs, entries) in block.signs.iter().zip(scan.table.stripes()) {
+        for (at, &byte) in signs.iter().enumerate() {
+            let (run, lane) = (at / LANES * LANES, at % LANES);
+            sums[lane] += u32::from(entries.low[run + usize::from(byte & 15)]);
+            sums[lane] += u32::from(entries.high[run + usize::from(byte >> 4)]);
+        }
+    }
+    let Terms { offset, weight, limit, .. } = scan.terms;
+    let bounds = from_fn(|lane| {
+        let Factors { add, scale } = Factors::read(block.factors, lane);
+        let product = (sums[lane] as f32).mul_add(scan.step, scan.base);
+        (-scale).mul_add(product, weight.mul_add(add, offset))
+    });
+    (bounds, (0..LANES).map(|lane| u16::from(bounds[lane] <= limit) << lane).sum())
+}

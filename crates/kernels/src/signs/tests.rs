@@ -1,0 +1,89 @@
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const WIDTHS: [usize; 5] = [64, 128, 384, 960, 4096];
+const EVERYTHING: Terms = Terms { offset: 0.0, weight: 1.0, margin: 0.0, limit: f32::INFINITY };
+
+fn vector(rng: &mut ChaCha8Rng, width: usize) -> Vec<f32> {
+    (0..width).map(|_| rng.random_range(-1.0..1.0)).collect()
+}
+
+fn scanned(isa: Isa, query: &[f32], blocks: &[u8], terms: Terms) -> Vec<f32> {
+    let (mut table, mut bounds) = (Table::default(), Vec::new());
+    table.fill(isa, query);
+    scan(isa, &table, blocks, terms, &mut bounds);
+    bounds
+}
+
+#[test]
+fn every_level_matches_the_reference_on_any_bytes() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for width in WIDTHS {
+        let query = vector(&mut rng, width);
+        let blocks: Vec<u8> = (0..5 * block_bytes(width) + 7).map(|_| rng.random()).collect();
+        let terms = Terms { offset: 0.5, weight: -2.0, margin: 0.25, limit: 1.0 };
+        let expected = scanned(Isa::SCALAR, &query, &blocks[1..], terms);
+        assert!((10..70).contains(&expected.iter().filter(|&&bound| bound <= 1.0).count()));
+        for &isa in Isa::supported() {
+            assert_eq!(scanned(isa, &query, &blocks[1..], terms), expected, "{isa:?}");
+        }
+    }
+}
+
+#[test]
+fn a_scan_gives_the_product_of_the_query_and_the_signs() {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    for width in WIDTHS {
+        let query = vector(&mut rng, width);
+        let length = query.iter().map(|value| value * value).sum::<f32>().sqrt();
+        let mut block = vec![0; block_bytes(width)];
+        let mut products = Vec::new();
+        for lane in 0..LANES {
+            let code = vector(&mut rng, width);
+            write_signs(&mut block, lane, &code);
+            Factors { add: 0.0, scale: -1.0 }.write(&mut block, lane);
+            products.push(query.iter().zip(&code).map(|(q, c)| q * c.signum()).sum::<f32>());
+        }
+        for &isa in Isa::supported() {
+            let bounds = scanned(isa, &query, &block, EVERYTHING);
+            assert_eq!(bounds.len(), LANES);
+            for (bound, product) in bounds.iter().zip(&products) {
+                assert!((bound - product).abs() < 0.15 * length, "{isa:?} {width}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_largest_sum_does_not_overflow() {
+    let ones = [1.0; 4096];
+    let mut block = vec![0; block_bytes(4096)];
+    for lane in 0..LANES {
+        write_signs(&mut block, lane, &ones);
+        Factors { add: 0.0, scale: -1.0 }.write(&mut block, lane);
+    }
+    for &isa in Isa::supported() {
+        let bounds = scanned(isa, &ones, &block, EVERYTHING);
+        assert!(bounds.len() == LANES && bounds.iter().all(|bound| (bound - 4096.0).abs() < 1.0));
+    }
+}
+
+#[test]
+fn a_copied_lane_scans_alike_and_unused_lanes_never_show() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    let query = vector(&mut rng, 128);
+    let mut from = vec![0; block_bytes(128)];
+    (0..LANES).for_each(|lane| Factors::UNUSED.write(&mut from, lane));
+    let mut to = from.clone();
+    write_signs(&mut from, 3, &vector(&mut rng, 128));
+    Factors { add: 1.5, scale: 0.25 }.write(&mut from, 3);
+    copy_lane(&from, 3, &mut to, 14);
+    for &isa in Isa::supported() {
+        let mut expected = [f32::INFINITY; LANES];
+        expected[14] = scanned(isa, &query, &from, EVERYTHING)[3];
+        assert!(expected[14].is_finite());
+        assert_eq!(scanned(isa, &query, &to, EVERYTHING), expected);
+    }
+}

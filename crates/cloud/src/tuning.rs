@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::PublishTuning;
+
 /// The defaults suit production. A simulator shrinks them, to cross every threshold quickly.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -29,6 +31,8 @@ pub struct Tuning {
     pub upload_chunk_delay: Duration,
     /// The bytes of writes that a node holds in memory before it refuses more.
     pub write_buffer_bytes: usize,
+    /// The publisher's own.
+    pub publish: PublishTuning,
 }
 
 impl Default for Tuning {
@@ -46,6 +50,25 @@ impl Default for Tuning {
             upload_chunk_bytes: 1 << 20,
             upload_chunk_delay: Duration::from_secs(4),
             write_buffer_bytes: 1 << 30,
+            publish: PublishTuning::default(),
+        }
+    }
+}
+
+impl Tuning {
+    /// Thresholds so low that a few minutes and a hundred records cross them all, for simulations.
+    pub fn tiny() -> Tuning {
+        Tuning {
+            store_timeout: Duration::from_secs(5),
+            checkpoint_slots: 4,
+            retention: Duration::from_secs(120),
+            collect_interval: Duration::from_secs(30),
+            recent_streams: 1,
+            recent_requests: 16,
+            commit_bytes: 4 << 10,
+            upload_chunk_bytes: 1 << 10,
+            publish: PublishTuning::tiny(),
+            ..Tuning::default()
         }
     }
 }

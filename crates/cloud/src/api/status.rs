@@ -1,0 +1,101 @@
+//! What the cloud reports about itself and its devices.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{CaptureMode, CollectionSettings};
+
+/// The whole cloud at a glance.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Its collection.
+    pub collection: CollectionSettings,
+    /// The newest epoch. A region may still be on an older one.
+    pub epoch: u32,
+    /// By name.
+    pub nodes: Vec<NodeStatus>,
+    /// By name.
+    pub regions: Vec<RegionStatus>,
+    /// By name.
+    pub devices: Vec<DeviceStatus>,
+    /// What an operator should look into.
+    pub warnings: Vec<String>,
+}
+
+/// One node, as the answering node sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The URL at which the other nodes reach it.
+    pub url: String,
+    /// Its version of cellsync.
+    pub build: String,
+    /// Whether its heartbeat is going.
+    pub up: bool,
+    /// How many regions it writes.
+    pub regions: usize,
+}
+
+/// One region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionStatus {
+    /// Its name.
+    pub name: String,
+    /// The version of its last confirmed write.
+    pub version: u64,
+    /// The newest version that devices can download.
+    pub published: u64,
+    /// That version's epoch.
+    pub epoch: u32,
+    /// That version's records.
+    pub count: u64,
+    /// What it does with captures.
+    pub captures: CaptureMode,
+    /// The adds that it has ever confirmed.
+    pub confirmed_captures: u64,
+    /// The devices that search it.
+    pub devices: usize,
+}
+
+/// What most needs attention about a device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// It reported an error, or holds a version that the cloud has lost.
+    Failing,
+    /// Its disk is nearly full.
+    ShortOfSpace,
+    /// It hasn't polled for longer than a tablet is expected to be offline.
+    Silent,
+    /// At its last poll it had versions to download or writes to upload.
+    Behind,
+    /// It has never polled.
+    NeverSeen,
+    /// At its last poll it had nothing to do.
+    InStep,
+    /// Its token no longer works.
+    Revoked,
+}
+
+/// One device, as of its last poll.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceStatus {
+    /// Its name.
+    pub name: String,
+    /// What it is assigned to search. It writes to the first.
+    pub regions: Vec<String>,
+    /// What most needs attention.
+    pub condition: Condition,
+    /// Why, in words. It is empty if all is well.
+    pub reason: String,
+    /// The version that it holds of each region.
+    pub versions: BTreeMap<String, u64>,
+    /// When it last polled.
+    pub last_seen_unix_ms: Option<u64>,
+    /// Its writes not yet confirmed.
+    pub pending: Option<u64>,
+    /// Room on its disk.
+    pub free_bytes: Option<u64>,
+    /// Its version of cellsync.
+    pub build: Option<String>,
+}

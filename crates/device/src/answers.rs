@@ -1,0 +1,122 @@
+//! What a device answers. As JSON, each type is the body of the local HTTP API's answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// The answer to a search.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    /// Best first.
+    pub hits: Vec<Hit>,
+    /// The version searched, of each region whose first download is complete.
+    pub versions: Arc<BTreeMap<String, u64>>,
+    /// False during a first download or a repair, when records may be missing.
+    pub complete: bool,
+    /// The time that the search took.
+    pub took_us: u64,
+}
+
+/// One result of a search.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hit {
+    /// Unique in its region.
+    pub id: String,
+    /// Its region.
+    pub region: Arc<str>,
+    /// Cosine similarity, dot product or squared distance.
+    pub score: f32,
+    /// JSON text.
+    #[serde(default, with = "json_text")]
+    pub payload: Option<String>,
+}
+
+/// A record, found by its id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Unique in its region.
+    pub id: String,
+    /// Its region.
+    pub region: Arc<str>,
+    /// JSON text.
+    #[serde(default, with = "json_text")]
+    pub payload: Option<String>,
+    /// As given, if it is a capture of this device's. Of other records it has only codes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vector: Option<Vec<f32>>,
+}
+
+/// How a device stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Status {
+    /// The version searched, of each region whose first download is complete.
+    pub versions: BTreeMap<String, u64>,
+    /// Those versions' epochs.
+    pub epochs: BTreeMap<String, u32>,
+    /// How many records a search covers, local captures included.
+    pub count: u64,
+    /// Local writes that the cloud has yet to confirm, including those that it refused.
+    pub pending: u64,
+    /// False during a first download or a repair, when records may be missing.
+    pub complete: bool,
+    /// Whether upkeep has work left. Searches are right meanwhile.
+    pub busy: bool,
+    /// What is going wrong now, or else the latest of `refused` and `damage`.
+    pub last_error: Option<String>,
+    /// The device's name.
+    pub device: String,
+    /// Its regions. It writes to the first.
+    pub regions: Vec<String>,
+    /// Writes that the cloud will never take. Each stays until its id is deleted.
+    pub refused: Vec<Refused>,
+    /// Damage that was found lately in the capture log.
+    pub damage: Vec<String>,
+    /// The share of the true top ten that searches find, as the device last measured it.
+    pub estimated_recall: Option<f32>,
+    /// Bytes of request bodies since the device was opened.
+    pub sent_bytes: u64,
+    /// Bytes of reply bodies since the device was opened.
+    pub received_bytes: u64,
+}
+
+/// A write that the cloud will never take.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refused {
+    /// Its id.
+    pub id: String,
+    /// The cloud's reason.
+    pub reason: String,
+}
+
+/// How far a sync has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Bytes of request bodies since the sync began.
+    pub sent_bytes: u64,
+    /// Bytes of reply bodies since the sync began.
+    pub received_bytes: u64,
+    /// Local writes that the cloud has yet to confirm.
+    pub pending: u64,
+    /// How many records a search covers.
+    pub count: u64,
+    /// How many records the regions will have after the downloads under way.
+    pub target_count: u64,
+}
+
+/// Keeps a payload as text in Rust, and embeds it as it is in JSON.
+mod json_text {
+    use serde::ser::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use serde_json::value::RawValue;
+
+    pub fn serialize<S: Serializer>(text: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
+        let raw = text.as_deref().map(serde_json::from_str::<&RawValue>);
+        raw.transpose().map_err(S::Error::custom)?.serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<String>, D::Error> {
+        Ok(Option::<Box<RawValue>>::deserialize(from)?.map(|raw| raw.get().to_owned()))
+    }
+}

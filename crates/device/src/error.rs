@@ -1,0 +1,171 @@
+//! What can go wrong on a device, grouped by what the caller should do about it.
+
+use std::io;
+use std::path::PathBuf;
+
+use cellsync_codec::VectorError;
+use cellsync_protocol::RecordError;
+
+/// The result of a device's call.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// A failed call. [`Error::kind`] says what to do about it.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// One record of an add, or one id of a delete, breaks a rule.
+    #[error("record {index}: {cause}")]
+    Record {
+        /// Its position in the call, from 0.
+        index: usize,
+        /// The rule.
+        cause: RecordError,
+    },
+    /// The query vector doesn't fit the collection.
+    #[error("the query: {0}")]
+    Query(#[from] VectorError),
+    /// Some other argument or option is wrong.
+    #[error("{0}")]
+    Invalid(String),
+    /// The id isn't under this device's name.
+    #[error("the id {id:?} is not this device's to write: its own start with \"{device}/\"")]
+    ForeignId {
+        /// The id.
+        id: String,
+        /// This device's name.
+        device: String,
+    },
+    /// The device already holds a capture with this key and other content.
+    #[error("record {index}: {id:?} exists with other content; delete it or use another key")]
+    Conflict {
+        /// The record's position in the call, from 0.
+        index: usize,
+        /// Its id.
+        id: String,
+    },
+    /// The token, model, bundle or settings don't belong with this folder or with each other.
+    #[error("{0}")]
+    Mismatch(String),
+    /// The folder was written by a newer build.
+    #[error("the folder has format {0}, which this build can't read")]
+    Format(u32),
+    /// Another process, or another [`crate::Device`], has the folder open.
+    #[error("{} is already open, in this process or another", .0.display())]
+    InUse(PathBuf),
+    /// There is no room for an add or a download.
+    #[error("the disk is full")]
+    DiskFull,
+    /// The disk failed.
+    #[error("the disk failed: {0}")]
+    Io(io::Error),
+    /// Stored bytes failed a check.
+    #[error("{0}")]
+    Damaged(String),
+    /// The cloud doesn't accept the token.
+    #[error("the cloud refused this device's token: {0}")]
+    Unauthorized(String),
+    /// The cloud's history no longer includes what this device holds.
+    #[error(
+        "the cloud has lost history of region {0}; the device keeps what it has, and follows the \
+         cloud again after an operator runs `cellsync restore`"
+    )]
+    Forked(String),
+    /// The cloud will never take a write that a sync was waiting for.
+    #[error("the cloud refused {id:?}, which stays on the device: {reason}")]
+    Refused {
+        /// The write's id.
+        id: String,
+        /// The cloud's reason.
+        reason: String,
+    },
+    /// A sync ran out of time. Its progress is kept.
+    #[error("the sync timed out{}", cause.as_ref().map_or(String::new(), |c| format!(": {c}")))]
+    Timeout {
+        /// The last thing that went wrong meanwhile.
+        cause: Option<String>,
+    },
+    /// A sync used up its bytes. Its progress is kept.
+    #[error("the sync used up its byte budget")]
+    Budget,
+    /// A sync was cancelled. Its progress is kept.
+    #[error("the sync was cancelled")]
+    Cancelled,
+    /// The device was closed.
+    #[error("the device is closed")]
+    Closed,
+}
+
+/// The remedy for an [`Error`]. After the first five kinds nothing has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// Correct the call.
+    Invalid,
+    /// Write only this device's own ids.
+    Forbidden,
+    /// Use another key, or delete the capture first.
+    Conflict,
+    /// Close the folder's other user.
+    InUse,
+    /// Open the device again.
+    Closed,
+    /// Free some space, and retry.
+    DiskFull,
+    /// Check the disk. A write may or may not have been saved: retry it with the same keys.
+    Storage,
+    /// Sync again: it goes on from where it stopped.
+    Timeout,
+    /// The sync stopped as asked.
+    Stopped,
+    /// Ask the cloud's operator.
+    Cloud,
+}
+
+impl Error {
+    /// What to do about it.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Error::Record { .. }
+            | Error::Query(_)
+            | Error::Invalid(_)
+            | Error::Mismatch(_)
+            | Error::Format(_) => ErrorKind::Invalid,
+            Error::ForeignId { .. } => ErrorKind::Forbidden,
+            Error::Conflict { .. } => ErrorKind::Conflict,
+            Error::InUse(_) => ErrorKind::InUse,
+            Error::Closed => ErrorKind::Closed,
+            Error::DiskFull => ErrorKind::DiskFull,
+            Error::Io(_) | Error::Damaged(_) => ErrorKind::Storage,
+            Error::Timeout { .. } => ErrorKind::Timeout,
+            Error::Budget | Error::Cancelled => ErrorKind::Stopped,
+            Error::Unauthorized(_) | Error::Forked(_) | Error::Refused { .. } => ErrorKind::Cloud,
+        }
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::DiskFull,
+            _ => Error::Io(error),
+        }
+    }
+}
+
+impl From<cellsync_index::Error> for Error {
+    fn from(error: cellsync_index::Error) -> Error {
+        match error {
+            cellsync_index::Error::Io(error) => error.into(),
+            cellsync_index::Error::Format(format) => Error::Format(format),
+            other => Error::Damaged(other.to_string()),
+        }
+    }
+}
+
+impl From<cellsync_replica::Error> for Error {
+    fn from(error: cellsync_replica::Error) -> Error {
+        match error {
+            cellsync_replica::Error::Index(error) => error.into(),
+            other => Error::Damaged(other.to_string()),
+        }
+    }
+}

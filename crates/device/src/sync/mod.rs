@@ -1,0 +1,3 @@
+//! Keeping in step with the cloud.
+
+pub mod transport;

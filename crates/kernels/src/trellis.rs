@@ -13,9 +13,9 @@ use crate::simd::{Simd, blocks, blocks_mut, dispatch};
 /// The most bits a value.
 pub const MAX_BITS: usize = 13;
 
-/// A level is `scale * t * (c0 + c1 t^2 + c2 t^4)`, for `t` evenly spaced between -1 and 1. That
+/// A level is `scale * t * (CURVE[0] + CURVE[1] * t^4)`, for `t` evenly spaced between -1 and 1. That
 /// puts levels closer together near zero, where a rotated vector has most of its values.
-pub const CURVE: [f32; 3] = [0.62, 0.10, 0.28];
+pub const CURVE: [f32; 2] = [0.53, 0.47];
 
 /// Which value of a block bit `i` of a plane belongs to. Each byte of a lane then makes a vector.
 pub const fn position(i: usize) -> usize {
@@ -81,15 +81,15 @@ impl Coded<'_> {
         #[inline(always)]
         fn kernel<S: Simd>(s: S, coded: &Coded, point: &[f32]) -> f32 {
             let mut reader = Reader::new(s, coded, -coded.scale);
-            let mut sum = s.splat(0.0);
+            let mut sums = [s.splat(0.0); 2];
             for point in blocks(point) {
                 let block = reader.next_block();
                 for i in 0..4 {
                     let gap = reader.add_levels(block[i], s.load(&point[i]));
-                    sum = s.mul_add(gap, gap, sum);
+                    sums[i % 2] = s.mul_add(gap, gap, sums[i % 2]);
                 }
             }
-            s.sum(sum)
+            s.sum(s.add(sums[0], sums[1]))
         }
         let coded = self.checked(point);
         dispatch!(isa, kernel(coded: &Coded, point: &[f32]) -> f32)
@@ -100,15 +100,15 @@ impl Coded<'_> {
         #[inline(always)]
         fn kernel<S: Simd>(s: S, coded: &Coded, point: &[f32]) -> f32 {
             let mut reader = Reader::new(s, coded, coded.scale);
-            let mut sum = s.splat(0.0);
+            let mut sums = [s.splat(0.0); 2];
             for point in blocks(point) {
                 let block = reader.next_block();
                 for i in 0..4 {
                     let levels = reader.add_levels(block[i], s.splat(0.0));
-                    sum = s.mul_add(levels, s.load(&point[i]), sum);
+                    sums[i % 2] = s.mul_add(levels, s.load(&point[i]), sums[i % 2]);
                 }
             }
-            s.sum(sum)
+            s.sum(s.add(sums[0], sums[1]))
         }
         let coded = self.checked(point);
         dispatch!(isa, kernel(coded: &Coded, point: &[f32]) -> f32)
@@ -127,55 +127,55 @@ struct Reader<'a, S: Simd> {
     planes: &'a [[u8; 8]],
     bits: usize,
     previous_path: u64,
-    /// From one level's `t` to the next.
-    spacing: f32,
-    curve: [S::Floats; 3],
+    curve: [S::Floats; 2],
 }
 
 impl<'a, S: Simd> Reader<'a, S> {
     #[inline(always)]
     fn new(s: S, coded: &Coded<'a>, scale: f32) -> Self {
-        let Coded { planes, bits, .. } = *coded;
-        let spacing = f32::from_bits((127 - bits as u32) << 23);
-        let curve =
-            [s.splat(scale * CURVE[0]), s.splat(scale * CURVE[1]), s.splat(scale * CURVE[2])];
-        Reader { s, planes, bits, previous_path: 0, spacing, curve }
+        let curve = [s.splat(scale * CURVE[0]), s.splat(scale * CURVE[1])];
+        Reader { s, planes: coded.planes, bits: coded.bits, previous_path: 0, curve }
     }
 
     /// The next 64 values of `t`.
     #[inline(always)]
     fn next_block(&mut self) -> [S::Floats; 4] {
-        if self.bits == 0 {
-            return [self.s.splat(0.0); 4];
-        }
+        let s = self.s;
         let (block, rest) = self.planes.split_at(self.bits);
-        let path = u64::from_le_bytes(block[0]);
-        let low = self.s.spread(subsets(path, self.previous_path), &block[1..]);
-        (self.planes, self.previous_path) = (rest, path);
-        let lowest = [self.s.splat(self.spacing / 2.0 - 1.0); 4];
-        let t = self.add_bytes(low, self.spacing, lowest);
-        if self.bits <= 7 {
-            return t;
+        let Some((&path, planes)) = block.split_first() else { return [s.splat(0.0); 4] };
+        let path = u64::from_le_bytes(path);
+        let spacing = f32::from_bits((127 - self.bits as u32) << 23);
+        let low = s.spread(subsets(path, self.previous_path), planes);
+        let mut t = self.scale_bytes(low, spacing, spacing / 2.0 - 1.0);
+        if planes.len() > 6 {
+            let high = self.scale_bytes(s.spread([0; 2], &planes[6..]), spacing * 64.0, 0.0);
+            for i in 0..4 {
+                t[i] = s.add(t[i], high[i]);
+            }
         }
-        self.add_bytes(self.s.spread([0; 2], &block[7..]), self.spacing * 64.0, t)
+        (self.planes, self.previous_path) = (rest, path);
+        t
     }
 
+    /// `byte * unit + offset`, exactly. Bit 8 of a float counts `unit`, a power of two, if the
+    /// float is `2^15` times that; so the bytes need no conversion.
     #[inline(always)]
-    fn add_bytes(&self, bytes: S::Ints, weight: f32, to: [S::Floats; 4]) -> [S::Floats; 4] {
-        let (s, weight) = (self.s, self.s.splat(weight));
+    fn scale_bytes(&self, bytes: S::Ints, unit: f32, offset: f32) -> [S::Floats; 4] {
+        let s = self.s;
+        let (base, excess) = (s.splat(unit * 32768.0), s.splat(unit * 32768.0 - offset));
         [
-            s.mul_add(s.to_floats(s.byte::<0>(bytes)), weight, to[0]),
-            s.mul_add(s.to_floats(s.byte::<1>(bytes)), weight, to[1]),
-            s.mul_add(s.to_floats(s.byte::<2>(bytes)), weight, to[2]),
-            s.mul_add(s.to_floats(s.byte::<3>(bytes)), weight, to[3]),
+            s.sub(s.graft::<0>(base, bytes), excess),
+            s.sub(s.graft::<1>(base, bytes), excess),
+            s.sub(s.graft::<2>(base, bytes), excess),
+            s.sub(s.graft::<3>(base, bytes), excess),
         ]
     }
 
     /// Adds the levels at `t` to `to`, rounding only the result.
     #[inline(always)]
     fn add_levels(&self, t: S::Floats, to: S::Floats) -> S::Floats {
-        let (s, [c0, c1, c2]) = (self.s, self.curve);
+        let (s, [linear, steep]) = (self.s, self.curve);
         let square = s.mul(t, t);
-        s.mul_add(t, s.mul_add(s.mul_add(c2, square, c1), square, c0), to)
+        s.mul_add(t, s.mul_add(s.mul(square, square), steep, linear), to)
     }
 }

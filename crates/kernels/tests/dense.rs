@@ -172,7 +172,7 @@ fn levels(coded: Coded) -> Vec<f32> {
         let number = stored + 2 * (back(0) ^ back(1) ^ back(3)) + back(2);
         let t = (number as f32 + 0.5) / (1 << coded.bits) as f32 - 1.0;
         levels[i / 64 * 64 + position(i % 64)] =
-            coded.scale * (CURVE[0] * t + CURVE[1] * t.powi(3) + CURVE[2] * t.powi(5));
+            coded.scale * (CURVE[0] * t + CURVE[1] * t.powi(5));
     }
     levels
 }

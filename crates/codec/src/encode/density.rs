@@ -7,11 +7,13 @@ use super::Group;
 
 /// The share of its true neighbours that a query in a featureless crowd may lose to one width's
 /// codes. Widths are rounded up, so the usual loss is 0.7 times this.
-const LOSS: f32 = 0.018;
+const LOSS: f32 = 0.02;
 /// An error of `e` among points `d` apart loses up to this many times `e / d` of the neighbours.
 const MAX_PRESSURE: f32 = 2.0;
 /// The size of a crowd that has half of that pressure.
-const HALF_PRESSURE_COUNT: f32 = 50.0;
+const HALF_PRESSURE_COUNT: f32 = 24.0;
+/// The most that a top ten's standing out counts for. Queries far from all points see none of it.
+const MAX_CONTRAST: f32 = 1.15;
 /// The hits that recall is promised for.
 const TOP: u32 = 10;
 /// Squared distances are counted by their top bits: eight shells to a doubling.
@@ -108,9 +110,10 @@ fn tolerance(balls: &[Ball], length: f32) -> f32 {
     };
     let top = radius_of(copies + TOP + 1);
     let tightest = others.iter().map(|ball| {
-        let count = (ball.count - copies) as f32;
+        // A pair seldom straddles the tenth place, so it hardly counts.
+        let count = (ball.count - copies) as f32 - 1.5;
         // Where the top ten stand out from a ball, few of its points compete with them.
-        let contrast = top.map_or(1.0, |top| (ball.radius / top).max(1.0));
+        let contrast = top.map_or(1.0, |top| (ball.radius / top).clamp(1.0, MAX_CONTRAST));
         least_tolerance(ball.radius) * (count + HALF_PRESSURE_COUNT) / count * contrast * contrast
     });
     // A small group is taken as the start of a crowd.

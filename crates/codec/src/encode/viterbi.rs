@@ -11,7 +11,9 @@ use crate::code::storable_scale;
 
 const STATES: usize = 8;
 /// A code's error is about this many times the residual's length, halved for each bit.
-const ERROR_PER_LENGTH: f32 = 1.36;
+const ERROR_PER_LENGTH: f32 = 1.23;
+/// The scale that gives the least error, relative to the residual's largest value.
+const SCALE_PER_PEAK: f32 = 1.012;
 /// The usual scale, in standard deviations of the residual's values.
 const SCALE_PER_DEVIATION: f32 = 3.2;
 
@@ -65,11 +67,9 @@ impl Quantized {
             let scale = storable_scale(SCALE_PER_DEVIATION * deviation);
             return Quantized { planes: Vec::new(), bits, scale };
         }
-        // Clipping the peak costs more, the finer the code.
         let peak =
             residual.iter().map(|value| value.abs().to_bits()).max().map_or(0.0, f32::from_bits);
-        let scale = peak / (1.0 + 2.0 / (1 << bits) as f32);
-        let scale = storable_scale(scale.max(f32::MIN_POSITIVE));
+        let scale = storable_scale((peak * SCALE_PER_PEAK).max(f32::MIN_POSITIVE));
         Quantized { planes: best_planes(residual, bits, scale), bits, scale }
     }
 
@@ -120,15 +120,15 @@ fn best_planes(residual: &[f32], bits: usize, scale: f32) -> Vec<[u8; 8]> {
 }
 
 fn choices(block: &[f32; 64], bits: usize, scale: f32) -> Choices {
-    let [c0, c1, c2] = CURVE;
-    let level = |t: f32| t * (c0 + t * t * (c1 + t * t * c2));
+    let [linear, steep] = CURVE;
+    let fourth = |t: f32| (t * t) * (t * t);
+    let level = |t: f32| t * (linear + steep * fourth(t));
     let values: [f32; 64] = from_fn(|i| block[position(i)] / scale);
     // Newton's method finds where on the curve each value lies.
-    let mut places = values.map(|value| (value / c0).clamp(-1.0, 1.0));
-    for _ in 0..2 + bits / 3 {
+    let mut places = values.map(|value| (value / linear).clamp(-1.0, 1.0));
+    for _ in 0..3 + bits / 6 {
         for (t, value) in places.iter_mut().zip(values) {
-            let square = *t * *t;
-            *t -= (level(*t) - value) / (c0 + square * (3.0 * c1 + square * (5.0 * c2)));
+            *t -= (level(*t) - value) / (linear + 5.0 * steep * fourth(*t));
         }
     }
     let half = (1 << bits) as f32;

@@ -58,17 +58,19 @@ pub fn squared_distances(
 ) {
     #[inline(always)]
     fn kernel<S: Simd>(s: S, batch: [&[f32]; BATCH], others: &[f32], out: &mut [[f32; BATCH]]) {
-        let vectors = batch[0].len() / LANES;
-        let mut rows: [&[[f32; LANES]]; BATCH] = [&[]; BATCH];
+        // Each is read once for every other point, so it pays to align and interleave them.
+        let mut columns = vec![[s.splat(0.0); BATCH]; batch[0].len() / LANES];
         for i in 0..BATCH {
-            rows[i] = &batch[i].as_chunks().0[..vectors];
+            for (column, vector) in columns.iter_mut().zip(batch[i].as_chunks().0) {
+                column[i] = s.load(vector);
+            }
         }
-        for (other, out) in others.as_chunks().0.chunks_exact(vectors).zip(out) {
+        for (other, out) in others.as_chunks().0.chunks_exact(columns.len()).zip(out) {
             for first in (0..BATCH).step_by(S::SUMS) {
                 let mut sums = [s.splat(0.0); BATCH];
-                for v in 0..vectors {
+                for (vector, column) in other.iter().zip(&columns) {
                     for i in 0..S::SUMS {
-                        let gap = s.sub(s.load(&other[v]), s.load(&rows[first + i][v]));
+                        let gap = s.sub(s.load(vector), column[first + i]);
                         sums[i] = s.mul_add(gap, gap, sums[i]);
                     }
                 }

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Simd, intrinsics};
+use super::{Simd, graft_shuffle, intrinsics};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Avx2(());
@@ -67,9 +67,9 @@ impl Simd for Avx2 {
             })
         }
 
-        fn byte<const BYTE>(a: Ints) -> Ints {
-            let (shift, mask) = (_mm256_set1_epi32(8 * BYTE as i32), _mm256_set1_epi32(0xff));
-            each!(i => _mm256_and_si256(_mm256_srlv_epi32(a[i], shift), mask))
+        fn graft<const BYTE>(base: Floats, a: Ints) -> Floats {
+            let shuffle = cast([graft_shuffle(BYTE); 2]);
+            each!(i => _mm256_or_ps(base[i], cast(_mm256_shuffle_epi8(a[i], shuffle))))
         }
 
         fn dot4(sums: Ints, a: Ints, b: Ints) -> Ints {

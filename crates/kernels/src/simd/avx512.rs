@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Simd, intrinsics};
+use super::{Simd, graft_shuffle, intrinsics};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Avx512(());
@@ -53,9 +53,9 @@ impl Simd for Avx512 {
             }
         }
 
-        fn byte<const BYTE>(a: __m512i) -> __m512i {
-            let shifted = _mm512_srlv_epi32(a, _mm512_set1_epi32(8 * BYTE as i32));
-            _mm512_and_si512(shifted, _mm512_set1_epi32(0xff))
+        fn graft<const BYTE>(base: __m512, a: __m512i) -> __m512 {
+            let shuffle = cast([graft_shuffle(BYTE); 4]);
+            cast(_mm512_mask_shuffle_epi8(cast(base), 0x2222_2222_2222_2222, a, shuffle))
         }
 
         fn dot4(sums: __m512i, biased: __m512i, b: __m512i) -> __m512i {

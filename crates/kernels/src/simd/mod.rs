@@ -41,8 +41,8 @@ pub(crate) trait Simd: Copy {
     /// Bit `i` tells whether lane `i` of `a` is at most that of `b`.
     fn at_most(self, a: Self::Floats, b: Self::Floats) -> u16;
     fn to_floats(self, a: Self::Ints) -> Self::Floats;
-    /// Byte `BYTE` of each lane, as an unsigned integer.
-    fn byte<const BYTE: usize>(self, a: Self::Ints) -> Self::Ints;
+    /// `base`, whose bits 8 to 15 are clear, with byte `BYTE` of each lane of `a` there.
+    fn graft<const BYTE: usize>(self, base: Self::Floats, a: Self::Ints) -> Self::Floats;
     /// Adds to each lane the products of its four bytes in `biased` and in `b`. Before the bias
     /// both are from -127 to 127.
     fn dot4(self, sums: Self::Ints, biased: Self::Ints, b: Self::Ints) -> Self::Ints;
@@ -80,6 +80,14 @@ pub(crate) trait Simd: Copy {
         let a = self.min(a, self.swap::<2>(a));
         cast::<_, [f32; LANES]>(self.min(a, self.swap::<1>(a)))[0]
     }
+}
+
+/// For [`Simd::graft`]: a shuffle of 16 bytes that moves byte `byte` of each lane to its second
+/// byte. The other indices are out of range, which every instruction set reads as "none".
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+const fn graft_shuffle(byte: usize) -> [u32; 4] {
+    let first = 0xffff_00ff | (byte as u32) << 8;
+    [first, first + 0x400, first + 0x800, first + 0xc00]
 }
 
 /// Four vectors: the unit that every point's width is a multiple of.

@@ -5,7 +5,7 @@ use std::arch::asm;
 
 use bytemuck::cast;
 
-use super::{Simd, intrinsics};
+use super::{Simd, graft_shuffle, intrinsics};
 
 /// `DOT` tells whether the processor has the dot product instructions.
 #[derive(Clone, Copy)]
@@ -98,11 +98,8 @@ impl<const DOT: bool> Simd for Neon<DOT> {
             })
         }
 
-        fn byte<const BYTE>(a: Ints) -> Ints {
-            // An index past the table gives zero.
-            let (first, none) = (BYTE as u32, 0xffff_ff00);
-            let pick = cast([none + first, none + first + 4, none + first + 8, none + first + 12]);
-            each!(i => cast(vqtbl1q_u8(cast(a[i]), pick)))
+        fn graft<const BYTE>(base: Floats, a: Ints) -> Floats {
+            each!(i => cast(vqtbx1q_u8(cast(base[i]), cast(a[i]), cast(graft_shuffle(BYTE)))))
         }
 
         fn dot4(sums: Ints, a: Ints, b: Ints) -> Ints {

@@ -50,8 +50,8 @@ impl Simd for Scalar {
         a.map(|lane| lane as f32)
     }
 
-    fn byte<const BYTE: usize>(self, a: Ints) -> Ints {
-        a.map(|lane| lane.to_ne_bytes()[BYTE].into())
+    fn graft<const BYTE: usize>(self, base: Floats, a: Ints) -> Floats {
+        from_fn(|i| f32::from_bits(base[i].to_bits() | u32::from(a[i].to_ne_bytes()[BYTE]) << 8))
     }
 
     fn dot4(self, sums: Ints, a: Ints, b: Ints) -> Ints {

@@ -50,6 +50,10 @@ pub trait File: Debug + Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Cuts the file, or extends it with zeros.
     fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Extends the file with zeros that take up space on the disk.
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.set_size(size)
+    }
     /// Makes earlier writes durable.
     fn sync(&self) -> io::Result<()>;
     /// Written bytes, without a copy. They must not be overwritten or cut off while the result

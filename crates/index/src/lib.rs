@@ -8,6 +8,7 @@
 mod error;
 mod filter;
 mod leaves;
+mod originals;
 mod records;
 mod search;
 mod shelf;
@@ -16,8 +17,9 @@ mod transaction;
 mod writer;
 
 pub use error::{Error, Result};
-pub use filter::Filter;
+pub use filter::{Filter, FilterError, MAX_FILTER_FIELDS, MAX_FILTER_VALUES};
+pub use originals::Original;
 pub use search::{Found, Hit, MAX_K, Query, Work, search};
 pub use snapshot::Snapshot;
-pub use transaction::{Original, Transaction};
+pub use transaction::Transaction;
 pub use writer::Index;

@@ -1,6 +1,7 @@
 //! One commit of an index, as readers see it.
 
-use cellsync_codec::{Anchors, CellSum, Member, Record};
+use bytes::Bytes;
+use cellsync_codec::{Anchors, CellSum, Key, Member, Record};
 
 use crate::leaves::Leaves;
 use crate::records::Records;
@@ -10,6 +11,7 @@ use crate::records::Records;
 pub struct Snapshot {
     pub(crate) records: Records,
     pub(crate) leaves: Leaves,
+    pub(crate) note: Bytes,
 }
 
 impl Snapshot {
@@ -20,7 +22,7 @@ impl Snapshot {
 
     /// What the writer stored with this commit. It is empty in a new index.
     pub fn note(&self) -> &[u8] {
-        todo!()
+        &self.note
     }
 
     /// The anchors that the records' codes need.
@@ -30,27 +32,35 @@ impl Snapshot {
 
     /// Each cell's sum, by cell number. Cells past the end are empty.
     pub fn cells(&self) -> &[CellSum] {
-        todo!()
+        self.records.sums()
     }
 
     /// Every record's place, in [`Member`] order. It reads no record.
     pub fn members(&self) -> impl Iterator<Item = Member> {
-        std::iter::empty()
+        self.records.members()
     }
 
     /// The record with this id.
     pub fn get(&self, id: &str) -> Option<Record<'_>> {
-        todo!()
+        let rows = self.records.rows_of([Key::of(id)]);
+        rows.into_iter().filter_map(|row| self.records.checked(row)).find(|record| record.id == id)
     }
 
-    /// The same commit, with these ids hidden from search, `get` and `count`. Nothing is written.
-    pub fn without<'a>(&self, ids: impl IntoIterator<Item = &'a str>) -> Snapshot {
-        todo!()
+    /// Whether a record has this key. It reads no record.
+    pub fn contains(&self, key: Key) -> bool {
+        !self.records.rows_of([key]).is_empty()
+    }
+
+    /// The same commit, with these keys hidden from everything but `cells`. Nothing is written.
+    pub fn without(&self, keys: impl IntoIterator<Item = Key>) -> Snapshot {
+        let mut rest = self.clone();
+        rest.records.hide(&self.records.rows_of(keys));
+        rest
     }
 
     /// Whether a reader has met damage that [`crate::Index::maintain`] has yet to drop.
     pub fn is_damaged(&self) -> bool {
-        todo!()
+        self.records.is_damaged()
     }
 
     /// The share of the true top ten that calibration last saw a search find.

@@ -1,76 +1,135 @@
 //! An atomic change to an index.
 
-use cellsync_codec::{AnchorId, Anchors, Cell, CellSum, Key, Member, Record};
+use std::io;
 
-use crate::{Index, Result, Snapshot};
+use bytes::Bytes;
+use cellsync_codec::{
+    AnchorId, Anchors, Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record,
+};
 
-/// A vector that has no code yet.
-#[derive(Clone, Debug)]
-pub struct Original {
-    /// Its id.
-    pub id: String,
-    /// JSON text, or empty for none.
-    pub payload: String,
-    /// The projected vector.
-    pub point: Vec<f32>,
-}
+use crate::leaves::Leaves;
+use crate::records::{Draft, Row};
+use crate::shelf::{Label, Shelf};
+use crate::{Error, Result, Snapshot};
 
 /// Changes that become visible and durable together. Each call sees the ones before it. Records
 /// stream to disk as they come, so memory stays small however many there are.
+///
+/// After [`Error::Invalid`] it can go on. After any other error it can only be dropped.
 #[derive(Debug)]
 pub struct Transaction<'a> {
-    index: &'a mut Index,
+    pub(crate) shelf: &'a mut Shelf,
+    pub(crate) draft: Draft,
+    pub(crate) leaves: Leaves,
+    /// The rows from here on are not in the leaves yet.
+    searchable_end: Row,
+    last: &'a mut Snapshot,
+    has_failed: bool,
 }
 
-impl Transaction<'_> {
+impl<'a> Transaction<'a> {
+    pub(crate) fn new(shelf: &'a mut Shelf, last: &'a mut Snapshot) -> Transaction<'a> {
+        let (draft, leaves) = (Draft::new(last.records.clone()), last.leaves.clone());
+        let searchable_end = last.records.end();
+        Transaction { shelf, draft, leaves, searchable_end, last, has_failed: false }
+    }
+
+    /// Runs a step that leaves the draft half changed if the disk fails.
+    pub(crate) fn attempt<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.has_failed {
+            return Err(io::Error::other("an earlier step of this transaction failed").into());
+        }
+        step(self).inspect_err(|error| self.has_failed = !matches!(error, Error::Invalid(_)))
+    }
+
     /// Adds or replaces an anchor.
     pub fn add_anchor(&mut self, id: AnchorId, anchor: &[u8]) -> Result<()> {
-        todo!()
+        self.shelf.grow();
+        self.attempt(|this| this.draft.set_anchor(id, Some(anchor), this.shelf))
     }
 
     /// Drops an anchor that no record will need.
     pub fn drop_anchor(&mut self, id: AnchorId) {
-        todo!()
+        // A failure is remembered, and fails the commit.
+        let _ = self.attempt(|this| this.draft.set_anchor(id, None, this.shelf));
     }
 
-    /// Adds a record. The caller removes any other with its id.
+    /// Adds a record, after its anchors. The caller removes any other with its id.
     pub fn insert(&mut self, cell: Cell, record: Record<'_>) -> Result<()> {
-        todo!()
-    }
-
-    /// Encodes vectors here and adds them to cell 0, replacing any with their ids. `point_of`
-    /// gives back an earlier one's point, for when its code has become too coarse.
-    pub fn upsert_originals(
-        &mut self,
-        originals: &[Original],
-        point_of: &dyn Fn(&str) -> Option<Vec<f32>>,
-    ) -> Result<()> {
-        todo!()
+        check_text(record.id, record.payload)?;
+        self.anchors().check(record.code).map_err(|error| invalid(record.id, error))?;
+        self.shelf.grow();
+        self.attempt(|this| this.draft.insert(cell, record, this.shelf))
     }
 
     /// Removes the record of `cell` with this key, and says whether there was one.
     pub fn remove(&mut self, cell: Cell, key: Key) -> Result<bool> {
-        todo!()
+        self.attempt(|this| this.draft.remove(cell, key, this.shelf))
     }
 
     /// Visits every record in [`Member`] order, and moves it to the cell returned, or removes it
     /// for `None`. No record or leaf is read or rewritten.
     pub fn regroup(&mut self, place: impl FnMut(Member) -> Option<Cell>) -> Result<()> {
-        todo!()
+        self.attempt(|this| this.draft.regroup(place, this.shelf))
     }
 
     /// Each cell's sum so far, by cell number. Cells past the end are empty.
     pub fn cells(&self) -> &[CellSum] {
-        todo!()
+        self.draft.records.sums()
     }
 
     /// The anchors so far.
     pub fn anchors(&self) -> &Anchors {
-        todo!()
+        self.draft.records.anchors()
     }
 
-    /// Makes the change durable, with a `note` of the caller's.
-    pub fn commit(self, note: &[u8]) -> Result<Snapshot> {
-        todo!()
+    /// The index as it would be after a commit.
+    pub(crate) fn preview(&mut self, note: Bytes) -> Result<Snapshot> {
+        self.draft.flush(self.shelf)?;
+        let records = self.draft.records.clone();
+        if self.searchable_end < records.end() {
+            self.leaves.insert(self.searchable_end..records.end(), &records, self.shelf)?;
+            self.searchable_end = records.end();
+        }
+        Ok(Snapshot { records, leaves: self.leaves.clone(), note })
     }
+
+    /// Makes the change durable, with a `note` of the caller's. After an error the index is as it
+    /// was, though a crash before the next commit may leave it with the whole change.
+    pub fn commit(self, note: &[u8]) -> Result<Snapshot> {
+        self.commit_with(Bytes::copy_from_slice(note))
+    }
+
+    /// Commits upkeep, which leaves the note alone.
+    pub(crate) fn commit_upkeep(self) -> Result<()> {
+        let note = self.last.note.clone();
+        self.commit_with(note).map(drop)
+    }
+
+    fn commit_with(mut self, note: Bytes) -> Result<Snapshot> {
+        let next = self.attempt(|this| this.preview(note))?;
+        self.shelf.commit(Label { head: next.records.head(), note: next.note.clone() })?;
+        *self.last = next.clone();
+        Ok(next)
+    }
+}
+
+impl Drop for Transaction<'_> {
+    fn drop(&mut self) {
+        self.shelf.roll_back();
+    }
+}
+
+pub(crate) fn invalid(id: &str, cause: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!("record {id:.MAX_ID_BYTES$?}: {cause}"))
+}
+
+pub(crate) fn check_text(id: &str, payload: &str) -> Result<()> {
+    for (name, text, limit) in [("id", id, MAX_ID_BYTES), ("payload", payload, MAX_PAYLOAD_BYTES)] {
+        if text.len() > limit {
+            let cause = format!("its {name} has {} bytes, and the limit is {limit}", text.len());
+            return Err(invalid(id, cause));
+        }
+    }
+    Ok(())
 }

@@ -1,55 +1,160 @@
 //! The single writer of an index folder.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use cellsync_codec::Space;
 use cellsync_host::Disk;
 
-use crate::{Result, Snapshot, Transaction};
+use crate::leaves::Leaves;
+use crate::records::{self, Draft, Records};
+use crate::shelf::{Findings, Shelf};
+use crate::{Error, Result, Snapshot, Transaction};
 
 /// An open index folder. The caller holds the folder's lock.
 ///
 /// Damage never fails an open, and never brings back an older commit or a removed record. The
 /// index drops what it can't read, which shows in [`Snapshot::cells`]; at worst it opens empty.
 #[derive(Debug)]
-pub struct Index {}
+pub struct Index {
+    shelf: Shelf,
+    last: Snapshot,
+    /// How far the key table has been purged.
+    purge_cursor: usize,
+}
+
+/// A kind of upkeep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Chore {
+    Audit,
+    Warm,
+    Compact,
+    Reclaim,
+    TendLeaves,
+}
 
 impl Index {
     /// Opens the last commit, or creates an empty index.
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Index> {
-        todo!()
+        let mut shelf = Shelf::open(disk, dir)?;
+        let (records, is_intact) = Records::load(&space, &shelf)?;
+        let mut draft = Draft::new(records);
+        if !is_intact || shelf.missing().iter().any(|id| !id.is_of_leaves()) {
+            draft.audit(&mut shelf)?;
+        }
+        let leaves = Leaves::load(&space, &draft.records, &mut shelf)?;
+        let last = Snapshot { records: draft.records, leaves, note: shelf.label().note.clone() };
+        let damaged = shelf.missing();
+        let mut index = Index { shelf, last, purge_cursor: 0 };
+        index.act_on(&Findings { moved: Vec::new(), damaged })?;
+        index.shelf.keep_warm(records::is_searched);
+        Ok(index)
     }
 
     /// The last commit.
     pub fn snapshot(&self) -> Snapshot {
-        todo!()
+        self.last.clone()
     }
 
     /// Starts a change. Dropping it without a commit undoes it.
     pub fn begin(&mut self) -> Transaction<'_> {
-        todo!()
+        Transaction::new(&mut self.shelf, &mut self.last)
     }
 
     /// Whether [`Index::maintain`] has anything to do.
     pub fn is_busy(&self) -> bool {
-        todo!()
+        self.chores().next().is_some()
+    }
+
+    /// What is due, the most urgent first.
+    fn chores(&self) -> impl Iterator<Item = Chore> + use<> {
+        let Index { shelf, last: Snapshot { records, leaves, .. }, .. } = self;
+        let chores = [
+            (Chore::Audit, records.is_damaged()),
+            (Chore::Warm, shelf.is_cold()),
+            (Chore::Compact, shelf.is_very_wasteful()),
+            (Chore::TendLeaves, leaves.has_work(records)),
+            (Chore::Reclaim, records.is_wasteful(shelf)),
+            (Chore::Compact, shelf.is_wasteful()),
+        ];
+        chores.into_iter().filter(|&(_, is_due)| is_due).map(|(chore, _)| chore)
     }
 
     /// One short step of upkeep: dropping damage, warming, tending leaves or reclaiming disk.
     /// Apart from damage, it changes no record.
     pub fn maintain(&mut self) -> Result<()> {
-        todo!()
+        let mut outcome = Ok(());
+        for chore in self.chores() {
+            outcome = self.carry_out(chore);
+            // A chore that the disk has no room for must not block one that would make room.
+            if !matches!(&outcome, Err(Error::Io(error)) if error.kind() == ErrorKind::StorageFull) {
+                break;
+            }
+        }
+        outcome
+    }
+
+    fn carry_out(&mut self, chore: Chore) -> Result<()> {
+        let mut change = Transaction::new(&mut self.shelf, &mut self.last);
+        let Transaction { shelf, draft, leaves, .. } = &mut change;
+        match chore {
+            Chore::Audit => draft.audit(shelf)?,
+            Chore::Warm => shelf.warm(),
+            Chore::Compact => {
+                let findings = shelf.compact()?;
+                change.act_on(&findings)?;
+            }
+            Chore::Reclaim => draft.reclaim(&mut self.purge_cursor, shelf)?,
+            Chore::TendLeaves => {
+                shelf.grow();
+                leaves.maintain(&draft.records, shelf)?;
+            }
+        }
+        change.commit_upkeep()
     }
 
     /// Checks about `bytes` more of the stored blobs, and drops or mends the damaged ones.
     /// Returns true at the end of each full pass.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
-        todo!()
+        let (findings, is_done) = self.shelf.scrub(bytes)?;
+        self.act_on(&findings)?;
+        Ok(is_done)
+    }
+
+    fn act_on(&mut self, findings: &Findings) -> Result<()> {
+        let mut change = self.begin();
+        change.act_on(findings)?;
+        change.commit_upkeep()
     }
 
     /// Reads a whole folder without changing it, and describes each fault.
     pub fn verify(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Vec<String>> {
-        todo!()
+        let shelf = Shelf::read(disk, dir)?;
+        let (records, _) = Records::load(&space, &shelf)?;
+        Ok([shelf.faults()?, records.faults()].concat())
+    }
+}
+
+impl Transaction<'_> {
+    /// Passes the shelf's findings to the owners of the blobs.
+    fn act_on(&mut self, findings: &Findings) -> Result<()> {
+        let Transaction { shelf, draft, leaves, .. } = self;
+        for &id in &findings.moved {
+            if !id.is_of_leaves() {
+                draft.records.moved(id, shelf);
+            } else if let Some(bytes) = shelf.get(id).filter(|_| !findings.damaged.contains(&id)) {
+                leaves.moved(id, bytes);
+            }
+        }
+        let (of_leaves, of_records): (Vec<_>, Vec<_>) =
+            findings.damaged.iter().partition(|id| id.is_of_leaves());
+        if !of_records.is_empty() {
+            draft.audit(shelf)?;
+        }
+        if !of_leaves.is_empty() {
+            leaves.mend(&of_leaves, &draft.records, shelf)?;
+        }
+        Ok(())
     }
 }

@@ -1,44 +1,246 @@
 //! The records of one commit, by row.
+//!
+//! The truth is the *pages* of records, the anchors, a liveness bit and a cell for each row. The
+//! key table and the cells' sums follow from those, and an audit can make them again.
 
-use cellsync_codec::{Anchors, Record};
+mod anchors;
+mod audit;
+mod cells;
+mod column;
+mod draft;
+mod keys;
+mod page;
+mod pages;
+mod reclaim;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record, Space};
+use cellsync_kernels::prefetch;
+use serde::{Deserialize, Serialize};
+
+use crate::shelf::{BlobId, Shelf};
+use crate::{Error, Result};
+use cells::Cells;
+use column::Column;
+pub(crate) use draft::Draft;
+use keys::Keys;
+use pages::{BLOCK_ROWS, Pages};
 
 /// A record's number on this device. It never changes and is never reused.
 pub(crate) type Row = u32;
 
+/// The kinds of the records' blobs.
+mod kind {
+    pub const PAGE: u8 = 0;
+    pub const ANCHORS: u8 = 1;
+    pub const FRAGMENT: u8 = 16;
+    pub const KEYS: u8 = 17;
+    pub const CELLS: u8 = 18;
+    pub const LIVE: u8 = 19;
+    pub const SUMS: u8 = 20;
+    pub const BURIED: u8 = 21;
+}
+
+/// Whether searches read the blobs of a kind.
+pub(crate) fn is_searched(kind: u8) -> bool {
+    matches!(kind, kind::PAGE | kind::ANCHORS | kind::FRAGMENT | 32..)
+}
+
+/// What the records keep in each commit's label.
+#[derive(Serialize, Deserialize)]
+struct Head {
+    dim: usize,
+    metric: Metric,
+    end: Row,
+    is_damaged: bool,
+}
+
 /// Immutable, and cheap to clone. No method panics, whatever the row or the bytes on disk.
 #[derive(Clone, Debug)]
-pub(crate) struct Records {}
+pub(crate) struct Records {
+    pages: Pages,
+    anchors: Anchors,
+    /// A bit for each row.
+    live: Column<u64, { kind::LIVE }>,
+    count: usize,
+    cells: Cells,
+    sums: Column<CellSum, { kind::SUMS }>,
+    keys: Keys,
+    /// For each block, how many dead rows still take up space in it.
+    buried: Column<u16, { kind::BURIED }>,
+    /// Shared by all commits since the last audit, so that any reader can call for the next.
+    is_damaged: Arc<AtomicBool>,
+}
 
 impl Records {
+    /// Maps the last commit. Unless it also returns true, it must be audited before it is used.
+    pub fn load(space: &Space, shelf: &Shelf) -> Result<(Records, bool)> {
+        let (dim, metric) = (space.dim(), space.metric());
+        let head = postcard::from_bytes(&shelf.label().head);
+        let head = head.unwrap_or(Head { dim, metric, end: 0, is_damaged: false });
+        if (head.dim, head.metric) != (dim, metric) {
+            return Err(Error::Invalid(format!(
+                "the index holds {} vectors of {} values, not {metric} vectors of {dim}",
+                head.metric, head.dim
+            )));
+        }
+        let mut anchors = Anchors::new(space.clone());
+        let mut is_intact = true;
+        for (_, group) in shelf.blobs(kind::ANCHORS) {
+            is_intact &= anchors::load_group(&mut anchors, &group);
+        }
+        let live: Column<u64, _> = Column::load(shelf, &mut is_intact);
+        let records = Records {
+            pages: Pages::load(shelf, head.end),
+            anchors,
+            count: live.iter().map(|word| word.count_ones() as usize).sum(),
+            live,
+            cells: Cells::load(shelf),
+            sums: Column::load(shelf, &mut is_intact),
+            keys: Keys::load(shelf),
+            buried: Column::load(shelf, &mut is_intact),
+            is_damaged: Arc::new(head.is_damaged.into()),
+        };
+        Ok((records, is_intact))
+    }
+
+    /// An index that never had a record has no head, so opening one writes nothing.
+    pub fn head(&self) -> Bytes {
+        if self.end() == 0 {
+            return Bytes::new();
+        }
+        let (dim, metric) = (self.anchors.space().dim(), self.anchors.space().metric());
+        let head = Head { dim, metric, end: self.end(), is_damaged: self.is_damaged() };
+        postcard::to_stdvec(&head).expect("plain data").into()
+    }
+
+    /// Takes one of the records' blobs from the shelf again.
+    pub fn moved(&mut self, id: BlobId, shelf: &Shelf) {
+        let Some(blob) = shelf.blob(id) else { return };
+        match id.kind {
+            kind::PAGE | kind::FRAGMENT => self.pages.moved(id, blob.unchecked().clone()),
+            kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),
+            kind::KEYS => self.keys.moved(id.number, blob),
+            kind::CELLS => self.cells.set(id.number, Some(blob)),
+            _ => {}
+        }
+    }
+
     pub fn anchors(&self) -> &Anchors {
-        todo!()
+        &self.anchors
     }
 
     /// One past the highest row ever given out.
     pub fn end(&self) -> Row {
-        todo!()
+        self.pages.end()
     }
 
     /// How many rows are live.
     pub fn count(&self) -> usize {
-        todo!()
+        self.count
     }
 
     /// One bit test.
+    #[inline]
     pub fn is_live(&self, row: Row) -> bool {
-        todo!()
+        is_set(&self.live, row)
+    }
+
+    fn live_among(&self, rows: Range<Row>) -> impl Iterator<Item = Row> {
+        rows.filter(|&row| self.is_live(row))
+    }
+
+    fn set_live(&mut self, row: Row, is_live: bool) {
+        if self.is_live(row) != is_live {
+            *self.live.at(row as usize / 64) ^= 1 << (row % 64);
+            self.count = if is_live { self.count + 1 } else { self.count - 1 };
+        }
     }
 
     /// Starts loading what [`Records::code`] reads to find the row.
-    pub fn prefetch_place(&self, row: Row) {}
+    #[inline]
+    pub fn prefetch_place(&self, row: Row) {
+        if let Some(slot) = self.pages.find(row).and_then(|(page, index)| page::slot(page, index)) {
+            prefetch(slot);
+        }
+    }
 
     /// Where a row's code lies, found without touching it. The bytes are not checked.
+    #[inline]
     pub fn code(&self, row: Row) -> Option<&[u8]> {
-        todo!()
+        self.pages.find(row).and_then(|(page, index)| page::code(page, index))
     }
 
     /// A whole record, if it matches its digest. A mismatch is noted for the writer to repair.
     pub fn checked(&self, row: Row) -> Option<Record<'_>> {
-        todo!()
+        let record = self.with_digest(row).map(|(record, _)| record);
+        if record.is_none() && self.is_live(row) {
+            self.note_damage();
+        }
+        record
     }
+
+    fn with_digest(&self, row: Row) -> Option<(Record<'_>, u64)> {
+        self.pages.find(row).and_then(|(page, index)| page::checked(page, index))
+    }
+
+    /// Calls for an audit.
+    pub fn note_damage(&self) {
+        self.is_damaged.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    pub fn sums(&self) -> &[CellSum] {
+        &self.sums
+    }
+
+    /// The live rows' places in order, but for those that damage hides.
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        let cells = self.cells.by_block();
+        if cells.contains(&None) || !self.keys.is_intact() {
+            self.note_damage();
+        }
+        self.keys.iter().filter(|entry| self.is_live(entry.row)).filter_map(move |entry| {
+            let block = (*cells.get((entry.row / BLOCK_ROWS) as usize)?)?;
+            let cell = *block.get((entry.row % BLOCK_ROWS) as usize)?;
+            Some(Member { key: Key(entry.key), digest: entry.digest, cell })
+        })
+    }
+
+    /// The live rows that have any of these keys.
+    pub fn rows_of(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Row> {
+        let (mut rows, mut unknown) = (Vec::new(), BTreeSet::new());
+        for key in keys {
+            match self.keys.find(key.0) {
+                Some(entries) => rows.extend(entries.iter().map(|entry| entry.row)),
+                None => drop(unknown.insert(key)),
+            }
+        }
+        rows.retain(|&row| self.is_live(row));
+        if !unknown.is_empty() {
+            // Until the key table is mended, only a scan gives the right answer.
+            self.note_damage();
+            let has_key = |&row: &Row| self.checked(row).is_some_and(|r| unknown.contains(&r.key()));
+            rows.extend(self.live_among(0..self.end()).filter(has_key));
+        }
+        rows
+    }
+
+    /// Makes rows look dead to readers. The result must never be written.
+    pub fn hide(&mut self, rows: &[Row]) {
+        rows.iter().for_each(|&row| self.set_live(row, false));
+    }
+}
+
+#[inline]
+fn is_set(words: &[u64], row: Row) -> bool {
+    words.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
 }

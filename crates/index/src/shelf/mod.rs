@@ -1,42 +1,348 @@
 //! Named, immutable blobs in mapped files, committed atomically.
+//!
+//! Blobs are appended to *volumes*, and a *journal* says which lie where. A commit syncs the
+//! volumes, then the journal, and only then deletes volumes. `docs/index-format.md` has the rest.
+
+mod folder;
+mod journal;
+mod reserve;
+mod upkeep;
+mod volumes;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use cellsync_host::Disk;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
+use folder::Folder;
+use journal::{Commit, Condition, Journal};
+use reserve::Reserve;
+pub(crate) use upkeep::Findings;
+use volumes::{ALIGNMENT, Stream, Volumes};
 
-/// A blob's name. Kinds below 32 belong to the records, and the rest to the leaves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// The version of everything in an index's folder.
+const FORMAT: u32 = 1;
+/// No blob takes more of a checkpoint.
+const JOURNAL_BYTES_PER_BLOB: u64 = 32;
+/// Room for a few removals, however small the index.
+const LEAST_RESERVE_BYTES: u64 = 16 << 10;
+
+/// A blob's name. Its kind says whose it is, and how long it is expected to live:
+///
+/// | Kinds | Owner | Life |
+/// | --- | --- | --- |
+/// | 0 to 15 | records | long |
+/// | 16 to 31 | records | brief |
+/// | 32 to 63 | leaves | long |
+/// | from 64 | leaves | brief |
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct BlobId {
     pub kind: u8,
     pub number: u32,
 }
 
+impl BlobId {
+    pub fn is_of_leaves(self) -> bool {
+        self.kind >= 32
+    }
+
+    fn first_stream(self) -> Stream {
+        match self.kind {
+            16..32 | 64.. => Stream::Brief,
+            _ => self.lasting_stream(),
+        }
+    }
+
+    /// Where it goes once it has outlived its volume.
+    fn lasting_stream(self) -> Stream {
+        if self.is_of_leaves() { Stream::Leaves } else { Stream::Records }
+    }
+}
+
+/// Where a blob lies, and what its bytes hash to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Place {
+    volume: u32,
+    offset: u32,
+    len: u32,
+    #[serde(with = "postcard::fixint::le")]
+    checksum: u64,
+}
+
+impl Place {
+    fn range(&self) -> Range<u64> {
+        self.offset.into()..u64::from(self.offset) + u64::from(self.len)
+    }
+
+    fn padded_len(&self) -> u64 {
+        u64::from(self.len).next_multiple_of(ALIGNMENT)
+    }
+}
+
+/// Mapped bytes that a reader can check without the shelf.
+#[derive(Clone, Debug)]
+pub(crate) struct Blob {
+    bytes: Bytes,
+    checksum: u64,
+}
+
+impl Blob {
+    /// The bytes, if they match their checksum. It reads them all.
+    pub fn checked(&self) -> Option<&Bytes> {
+        (xxh3_64(&self.bytes) == self.checksum).then_some(&self.bytes)
+    }
+
+    /// The bytes, which may hold flipped bits.
+    pub fn unchecked(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+/// What a commit stores besides blobs. It lies in the journal, so it is never damaged.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Label {
+    /// The index's own few bytes.
+    pub head: Bytes,
+    /// The caller's, written only when they change.
+    pub note: Bytes,
+}
+
 /// The writer's view: the last commit, plus what was put and removed since.
-pub(crate) struct Shelf {}
+#[derive(Debug)]
+pub(crate) struct Shelf {
+    volumes: Volumes,
+    journal: Journal,
+    condition_at_open: Condition,
+    reserve: Reserve,
+    places: BTreeMap<BlobId, Place>,
+    label: Label,
+    /// Where the last commit has each blob that was put or removed since.
+    replaced: BTreeMap<BlobId, Option<Place>>,
+    /// Whether the change under way adds data, and so must leave the reserve alone.
+    is_growing: bool,
+    /// Whether the journal may hold a commit that was rolled back.
+    has_failed: bool,
+    progress: upkeep::Progress,
+}
 
 impl Shelf {
-    /// A blob's mapped bytes, aligned to 64. They are not checked, and may hold flipped bits.
-    pub fn get(&self, id: BlobId) -> Option<Bytes> {
-        todo!()
+    /// Reads the last commit, and changes nothing.
+    pub fn read(disk: Arc<dyn Disk>, dir: &Path) -> Result<Shelf> {
+        let folder = Folder::new(disk, dir);
+        let (journal, commits, condition_at_open) = Journal::read(folder.clone())?;
+        let (mut places, mut label) = (BTreeMap::new(), Label::default());
+        for commit in commits {
+            label = Label { head: commit.head, note: commit.note.unwrap_or(label.note) };
+            for (id, place) in commit.blobs {
+                match place {
+                    Some(place) => places.insert(id, place),
+                    None => places.remove(&id),
+                };
+            }
+        }
+        Ok(Shelf {
+            volumes: Volumes::open(folder.clone(), places.values())?,
+            journal,
+            condition_at_open,
+            reserve: Reserve::open(folder)?,
+            places,
+            label,
+            replaced: BTreeMap::new(),
+            is_growing: false,
+            has_failed: false,
+            progress: upkeep::Progress::default(),
+        })
+    }
+
+    /// Reads the last commit, makes it durable, and clears away what a crash left.
+    pub fn open(disk: Arc<dyn Disk>, dir: &Path) -> Result<Shelf> {
+        disk.create_dir_all(dir)?;
+        let mut shelf = Shelf::read(disk, dir)?;
+        shelf.journal.sync()?;
+        if let Condition::OneCopy | Condition::Lost = shelf.condition_at_open {
+            match shelf.checkpoint(&shelf.label.clone()) {
+                // The next commit tries again, and meanwhile the index can be searched.
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(shelf),
+                outcome => outcome?,
+            }
+        }
+        shelf.volumes.remove_unused();
+        Ok(shelf)
+    }
+
+    /// The last commit's.
+    pub fn label(&self) -> &Label {
+        &self.label
+    }
+
+    /// A blob with its checksum. One that is missing from the disk has no bytes.
+    pub fn blob(&self, id: BlobId) -> Option<Blob> {
+        self.places.get(&id).map(|place| self.blob_at(place))
+    }
+
+    fn blob_at(&self, place: &Place) -> Blob {
+        Blob { bytes: self.volumes.map(place).unwrap_or_default(), checksum: place.checksum }
     }
 
     /// Every blob of a kind, by rising number. It reads none of them.
+    pub fn blobs(&self, kind: u8) -> impl Iterator<Item = (u32, Blob)> {
+        self.places_of(kind).map(|(id, place)| (id.number, self.blob_at(place)))
+    }
+
+    fn places_of(&self, kind: u8) -> impl Iterator<Item = (&BlobId, &Place)> {
+        self.places.range(BlobId { kind, number: 0 }..=BlobId { kind, number: u32::MAX })
+    }
+
+    /// A blob's mapped bytes, aligned to 64. They are not checked, and may hold flipped bits.
+    pub fn get(&self, id: BlobId) -> Option<Bytes> {
+        self.blob(id).map(|blob| blob.bytes)
+    }
+
+    /// [`Shelf::blobs`], as bytes.
     pub fn list(&self, kind: u8) -> Vec<(u32, Bytes)> {
-        todo!()
+        self.blobs(kind).map(|(number, blob)| (number, blob.bytes)).collect()
     }
 
     /// Reads a blob and compares it with its checksum. Call it before copying from a blob.
     pub fn is_intact(&self, id: BlobId) -> bool {
-        todo!()
+        self.blob(id).is_some_and(|blob| blob.checked().is_some())
+    }
+
+    /// Whether a blob exists, and is not intact.
+    pub fn is_damaged(&self, id: BlobId) -> bool {
+        self.places.contains_key(&id) && !self.is_intact(id)
+    }
+
+    /// The blobs that a missing or cut file has taken with it. It reads nothing.
+    pub fn missing(&self) -> Vec<BlobId> {
+        let missing = self.places.iter().filter(|(_, place)| !self.volumes.has(place));
+        missing.map(|(&id, _)| id).collect()
     }
 
     /// Writes a blob, replacing any of that name, and returns its mapped bytes.
     pub fn put(&mut self, id: BlobId, bytes: &[u8]) -> Result<Bytes> {
-        todo!()
+        Ok(self.put_blob(id, bytes)?.bytes)
+    }
+
+    /// [`Shelf::put`], with the checksum.
+    pub fn put_blob(&mut self, id: BlobId, bytes: &[u8]) -> Result<Blob> {
+        self.store(id, id.first_stream(), bytes, xxh3_64(bytes))
+    }
+
+    fn store(&mut self, id: BlobId, stream: Stream, bytes: &[u8], checksum: u64) -> Result<Blob> {
+        if !self.is_growing {
+            self.reserve.make_room(bytes.len() as u64);
+        }
+        let place = self.volumes.append(stream, bytes, checksum)?;
+        let bytes = self.volumes.map(&place)?;
+        self.change(id, Some(place));
+        Ok(Blob { bytes, checksum })
     }
 
     /// Forgets a blob. Snapshots that hold its bytes can still read them.
     pub fn remove(&mut self, id: BlobId) {
-        todo!()
+        if self.places.contains_key(&id) {
+            self.change(id, None);
+        }
+    }
+
+    /// Forgets the blobs of a kind whose numbers are `first` or more.
+    pub fn remove_from(&mut self, kind: u8, first: u32) {
+        let ids = self.places_of(kind).map(|(&id, _)| id).filter(|id| id.number >= first);
+        ids.collect::<Vec<_>>().into_iter().for_each(|id| self.remove(id));
+    }
+
+    fn change(&mut self, id: BlobId, place: Option<Place>) {
+        let old = self.set_place(id, place);
+        self.replaced.entry(id).or_insert(old);
+    }
+
+    fn set_place(&mut self, id: BlobId, place: Option<Place>) -> Option<Place> {
+        place.inspect(|place| self.volumes.count_in(place));
+        let old = match place {
+            Some(place) => self.places.insert(id, place),
+            None => self.places.remove(&id),
+        };
+        old.inspect(|old| self.volumes.count_out(old))
+    }
+
+    /// Declares that the change under way adds data. A full disk then refuses it.
+    pub fn grow(&mut self) {
+        self.is_growing = true;
+    }
+
+    /// Makes the changes durable. After an error, the caller rolls back.
+    pub fn commit(&mut self, label: Label) -> Result<()> {
+        if self.replaced.is_empty() && label == self.label && !self.has_failed {
+            self.is_growing = false;
+            return Ok(());
+        }
+        self.volumes.sync()?;
+        if self.is_growing {
+            self.reserve.hold(self.reserve_target())?;
+        }
+        self.has_failed = true;
+        if self.journal.needs_checkpoint() {
+            self.checkpoint(&label)?;
+        } else {
+            let blobs = self.replaced.keys().map(|id| (*id, self.places.get(id).copied()));
+            let note = (label.note != self.label.note).then(|| label.note.clone());
+            let commit = Commit { head: label.head.clone(), note, blobs: blobs.collect() };
+            self.journal.append(&commit, |bytes| self.reserve.make_room(bytes))?;
+        }
+        self.has_failed = false;
+        self.label = label;
+        let replaced = std::mem::take(&mut self.replaced);
+        self.note_commit(&replaced);
+        self.tidy();
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, label: &Label) -> io::Result<()> {
+        let commit = Commit {
+            head: label.head.clone(),
+            note: Some(label.note.clone()),
+            blobs: self.places.iter().map(|(&id, &place)| (id, Some(place))).collect(),
+        };
+        self.journal.checkpoint(&commit, |bytes| self.reserve.make_room(bytes))
+    }
+
+    /// Goes back to the last commit.
+    pub fn roll_back(&mut self) {
+        let has_written = self.is_growing || !self.replaced.is_empty();
+        for (id, old) in std::mem::take(&mut self.replaced) {
+            self.set_place(id, old);
+        }
+        // A commit that failed in the journal may yet be found there, and would need its volumes.
+        if has_written && self.journal.is_certain() {
+            self.tidy();
+        }
+        self.is_growing = false;
+    }
+
+    fn tidy(&mut self) {
+        self.is_growing = false;
+        self.volumes.remove_unused();
+        // What is missing is taken later, and until then nothing can grow.
+        let _ = self.reserve.refill(self.reserve_target());
+    }
+
+    /// Enough to empty any one volume, and to write a checkpoint.
+    fn reserve_target(&self) -> u64 {
+        let checkpoint =
+            self.places.len() as u64 * JOURNAL_BYTES_PER_BLOB + self.label.note.len() as u64;
+        LEAST_RESERVE_BYTES + self.volumes.fullest_bytes() + 2 * checkpoint
+    }
+
+    /// Whether the disk is so full that the reserve has been broken into.
+    pub fn is_short_of_space(&self) -> bool {
+        !self.places.is_empty() && self.reserve.size() < self.reserve_target()
     }
 }

@@ -1,0 +1,81 @@
+//! The one answer to damage: read every record, drop the unreadable, and recompute the rest.
+//!
+//! A flipped bit in a page costs one record, or two if it hits a slot. One in the liveness bits,
+//! the cells or the anchors costs the rows that its blob speaks for. Any other costs nothing.
+
+use std::sync::Arc;
+
+use super::draft::count_in;
+use super::keys::Entry;
+use super::pages::{BLOCK_ROWS, block_rows};
+use super::{Draft, Records, anchors, kind};
+use crate::Result;
+use crate::shelf::{BlobId, Shelf};
+
+impl Draft {
+    /// Leaves no damaged blob of the records on the shelf, and makes the sums true.
+    pub fn audit(&mut self, shelf: &mut Shelf) -> Result<()> {
+        self.flush(shelf)?;
+        self.records.is_damaged = Arc::default();
+        self.drop_damaged_anchors(shelf);
+        let are_keys_lost = !self.records.keys.is_intact();
+        if are_keys_lost {
+            self.records.keys.clear(shelf);
+        }
+        let before = self.records.clone();
+        let (mut sums, mut buried) = (Vec::new(), Vec::new());
+        for block in 0..before.end().div_ceil(BLOCK_ROWS) {
+            let rows = block_rows(block, before.end());
+            let cells = before.cells.of_block(block).unwrap_or_default();
+            for row in before.live_among(rows.clone()) {
+                let usable = before.with_digest(row).zip(cells.get((row - rows.start) as usize));
+                match usable.filter(|((record, _), _)| before.anchors.check(record.code).is_ok()) {
+                    Some(((record, digest), &cell)) => {
+                        count_in(&mut sums, cell, digest);
+                        if are_keys_lost {
+                            self.add_key(Entry { key: record.key().0, digest, row }, shelf)?;
+                        }
+                    }
+                    None => self.records.set_live(row, false),
+                }
+            }
+            if !self.is_block_intact(block, shelf) {
+                self.repack(block, shelf)?;
+            }
+            let records = &self.records;
+            let is_buried = |&row: &u32| !records.is_live(row) && records.code(row).is_some();
+            buried.push(rows.filter(is_buried).count() as u16);
+        }
+        self.records.live.reset(self.records.live.to_vec());
+        self.records.sums.reset(sums);
+        self.records.buried.reset(buried);
+        self.flush(shelf)
+    }
+
+    fn drop_damaged_anchors(&mut self, shelf: &mut Shelf) {
+        let damaged = shelf.blobs(kind::ANCHORS).filter(|(_, blob)| blob.checked().is_none());
+        for number in damaged.map(|(number, _)| number).collect::<Vec<_>>() {
+            anchors::ids_in(number).for_each(|id| self.records.anchors.remove(id));
+            shelf.remove(BlobId { kind: kind::ANCHORS, number });
+        }
+    }
+}
+
+impl Records {
+    /// Describes each way in which the pages, the key table and the sums disagree.
+    pub fn faults(&self) -> Vec<String> {
+        let is_usable = |row| self.checked(row).is_some_and(|r| self.anchors.check(r.code).is_ok());
+        let unusable = self.live_among(0..self.end()).filter(|&row| !is_usable(row)).count();
+        let (mut sums, mut listed) = (vec![Default::default(); self.sums.len()], 0);
+        for member in self.members() {
+            count_in(&mut sums, member.cell, member.digest);
+            listed += 1;
+        }
+        let faults = [
+            (unusable > 0, format!("{unusable} records can't be read")),
+            (listed != self.count, format!("{listed} of {} records are listed", self.count)),
+            (sums != *self.sums, "the cells' sums don't match their records".to_owned()),
+        ];
+        faults.into_iter().filter(|(is_so, _)| *is_so).map(|(_, fault)| fault).collect()
+    }
+}

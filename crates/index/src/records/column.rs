@@ -1,0 +1,73 @@
+//! A small array that lives on the heap and is saved in chunks, only where it changed.
+
+use std::collections::BTreeSet;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Result;
+use crate::shelf::{BlobId, Shelf};
+
+/// Cheap to clone: the first change to a clone copies it. It grows with default values as needed.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Column<T, const KIND: u8> {
+    values: Arc<Vec<T>>,
+    unsaved: BTreeSet<usize>,
+}
+
+/// Values in a chunk.
+const CHUNK: usize = 128;
+
+impl<T, const KIND: u8> Deref for Column<T, KIND> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        &self.values
+    }
+}
+
+impl<T: Clone + Default + Serialize + DeserializeOwned, const KIND: u8> Column<T, KIND> {
+    /// A damaged chunk gets default values, and clears `is_intact`.
+    pub fn load(shelf: &Shelf, is_intact: &mut bool) -> Self {
+        let (mut values, mut unsaved) = (Vec::new(), BTreeSet::new());
+        for (number, blob) in shelf.blobs(KIND) {
+            let chunk = blob.checked().and_then(|bytes| postcard::from_bytes::<Vec<T>>(bytes).ok());
+            if chunk.is_none() {
+                unsaved.insert(number as usize);
+            }
+            values.resize(number as usize * CHUNK, T::default());
+            values.extend(chunk.unwrap_or_default());
+        }
+        *is_intact &= unsaved.is_empty();
+        Column { values: Arc::new(values), unsaved }
+    }
+
+    pub fn at(&mut self, index: usize) -> &mut T {
+        self.unsaved.insert(index / CHUNK);
+        let values = Arc::make_mut(&mut self.values);
+        if values.len() <= index {
+            values.resize(index + 1, T::default());
+        }
+        &mut values[index]
+    }
+
+    /// Replaces every value, and has every chunk that the shelf holds saved again.
+    pub fn reset(&mut self, values: Vec<T>) {
+        self.unsaved.extend(0..self.len().max(values.len()).div_ceil(CHUNK));
+        self.values = Arc::new(values);
+    }
+
+    pub fn save(&mut self, shelf: &mut Shelf) -> Result<()> {
+        for number in std::mem::take(&mut self.unsaved) {
+            let id = BlobId { kind: KIND, number: number as u32 };
+            match self.values.chunks(CHUNK).nth(number) {
+                Some(chunk) => drop(shelf.put(id, &postcard::to_stdvec(chunk).expect("plain data"))?),
+                None => shelf.remove(id),
+            }
+        }
+        Ok(())
+    }
+}

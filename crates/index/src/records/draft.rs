@@ -1,0 +1,219 @@
+//! The records of a commit in the making.
+//!
+//! Nothing is copied from a blob before it has been checked, or a flipped bit would gain a fresh
+//! checksum. When a check fails, the draft audits itself and then carries on.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use cellsync_codec::{AnchorId, Cell, CellSum, Key, Member, Record};
+
+use super::keys::Entry;
+use super::page::PageWriter;
+use super::pages::{BLOCK_ROWS, block_rows};
+use super::{Records, Row, anchors, is_set};
+use crate::shelf::{BlobId, Shelf};
+use crate::{Error, Result};
+
+/// Limits on what waits on the heap: about 9 MB of keys and 2 MB of anchors.
+const MOST_NEW_KEYS: usize = 1 << 18;
+const MOST_ANCHOR_GROUPS: usize = 256;
+/// The last block is left unused, so that no block's end overflows.
+const MOST_ROWS: Row = Row::MAX - BLOCK_ROWS;
+
+#[derive(Debug)]
+pub(crate) struct Draft {
+    /// Its liveness bits, sums and anchors are up to date. The rest waits for [`Draft::flush`].
+    pub records: Records,
+    new_rows: PageWriter,
+    new_cells: Vec<Cell>,
+    new_keys: BTreeSet<Entry>,
+    changed_anchors: BTreeSet<BlobId>,
+}
+
+impl Draft {
+    pub fn new(records: Records) -> Draft {
+        Draft {
+            records,
+            new_rows: PageWriter::default(),
+            new_cells: Vec::new(),
+            new_keys: BTreeSet::new(),
+            changed_anchors: BTreeSet::new(),
+        }
+    }
+
+    /// Adds, replaces or drops an anchor.
+    pub fn set_anchor(&mut self, id: AnchorId, to: Option<&[u8]>, shelf: &mut Shelf) -> Result<()> {
+        let group = anchors::group_of(id);
+        if !self.changed_anchors.contains(&group) && shelf.is_damaged(group) {
+            self.audit(shelf)?;
+        }
+        match to.map(|anchor| self.records.anchors.insert(id, Bytes::copy_from_slice(anchor))) {
+            Some(Err(error)) => return Err(Error::Invalid(format!("anchor {id}: {error}"))),
+            Some(Ok(())) => {}
+            None => self.records.anchors.remove(id),
+        }
+        self.changed_anchors.insert(group);
+        if self.changed_anchors.len() > MOST_ANCHOR_GROUPS {
+            self.flush_anchors(shelf)?;
+        }
+        Ok(())
+    }
+
+    /// Adds a record that is known to be within the limits.
+    pub fn insert(&mut self, cell: Cell, record: Record<'_>, shelf: &mut Shelf) -> Result<()> {
+        let row = self.records.end() + self.new_cells.len() as Row;
+        if row >= MOST_ROWS {
+            return Err(Error::Invalid(format!("an index can take {MOST_ROWS} records in its life")));
+        }
+        if self.new_cells.is_empty() && !self.is_block_intact(row / BLOCK_ROWS, shelf) {
+            self.audit(shelf)?;
+        }
+        let digest = record.digest();
+        self.new_rows.push(Some((record, digest)));
+        self.new_cells.push(cell);
+        self.records.set_live(row, true);
+        self.records.sums.at(cell.into()).add(digest);
+        self.add_key(Entry { key: record.key().0, digest, row }, shelf)?;
+        if (row + 1).is_multiple_of(BLOCK_ROWS) {
+            self.flush_rows(shelf)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_block_intact(&self, block: u32, shelf: &Shelf) -> bool {
+        self.records.pages.is_intact(block, shelf) && self.records.cells.of_block(block).is_some()
+    }
+
+    pub(super) fn add_key(&mut self, entry: Entry, shelf: &mut Shelf) -> Result<()> {
+        self.new_keys.insert(entry);
+        if self.new_keys.len() < MOST_NEW_KEYS { Ok(()) } else { self.flush_keys(shelf) }
+    }
+
+    /// Removes the record of `cell` with this key, and says whether there was one.
+    pub fn remove(&mut self, cell: Cell, key: Key, shelf: &mut Shelf) -> Result<bool> {
+        let found = self.find(key, shelf)?.into_iter().find(|&(_, its_cell)| its_cell == cell);
+        Ok(found.inspect(|&(entry, cell)| self.bury(entry, cell)).is_some())
+    }
+
+    /// Removes every record with this id, whatever its cell. New rows must have been flushed.
+    pub fn remove_id(&mut self, id: &str, shelf: &mut Shelf) -> Result<()> {
+        for (entry, cell) in self.find(Key::of(id), shelf)? {
+            if self.records.checked(entry.row).is_none_or(|record| record.id == id) {
+                self.bury(entry, cell);
+            }
+        }
+        Ok(())
+    }
+
+    /// The live rows with this key, and their cells.
+    fn find(&mut self, key: Key, shelf: &mut Shelf) -> Result<Vec<(Entry, Cell)>> {
+        if let Some(found) = self.try_find(key.0) {
+            return Ok(found);
+        }
+        self.audit(shelf)?;
+        self.try_find(key.0).ok_or_else(still_damaged)
+    }
+
+    fn try_find(&self, key: u64) -> Option<Vec<(Entry, Cell)>> {
+        let saved = self.records.keys.find(key)?;
+        let new = self.new_keys.range(Entry { key, digest: 0, row: 0 }..);
+        let all = saved.iter().chain(new.take_while(|entry| { entry.key } == key));
+        let live = all.filter(|entry| self.records.is_live(entry.row));
+        live.map(|&entry| Some((entry, self.cell_of(entry.row)?))).collect()
+    }
+
+    fn cell_of(&self, row: Row) -> Option<Cell> {
+        let (cells, index) = match row.checked_sub(self.records.end()) {
+            Some(index) => (&self.new_cells[..], index),
+            None => (self.records.cells.of_block(row / BLOCK_ROWS)?, row % BLOCK_ROWS),
+        };
+        cells.get(index as usize).copied()
+    }
+
+    fn bury(&mut self, entry: Entry, cell: Cell) {
+        self.records.set_live(entry.row, false);
+        self.records.sums.at(cell.into()).remove(entry.digest);
+        *self.records.buried.at((entry.row / BLOCK_ROWS) as usize) += 1;
+    }
+
+    /// Visits every record in order, and moves it to the cell returned, or removes it.
+    pub fn regroup(
+        &mut self,
+        mut place: impl FnMut(Member) -> Option<Cell>,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
+        self.flush(shelf)?;
+        if self.records.cells.by_block().contains(&None) || !self.records.keys.is_intact() {
+            self.audit(shelf)?;
+        }
+        let before = self.records.clone();
+        let blocks: Option<Vec<_>> = before.cells.by_block().into_iter().collect();
+        let blocks = blocks.ok_or_else(still_damaged)?;
+        let mut moved: Vec<Vec<Cell>> = blocks.iter().map(|cells| cells.to_vec()).collect();
+        let mut sums = Vec::new();
+        for entry in before.keys.iter().filter(|entry| before.is_live(entry.row)) {
+            let (block, index) = (entry.row / BLOCK_ROWS, entry.row % BLOCK_ROWS);
+            let cell = &mut moved[block as usize][index as usize];
+            match place(Member { key: Key(entry.key), digest: entry.digest, cell: *cell }) {
+                Some(new_cell) => {
+                    *cell = new_cell;
+                    count_in(&mut sums, new_cell, entry.digest);
+                }
+                None => self.bury(entry, *cell),
+            }
+        }
+        self.records.sums.reset(sums);
+        for ((block, new), old) in (0..).zip(&moved).zip(blocks) {
+            if new != old {
+                self.records.cells.write(block, new, shelf)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts all that waits on the shelf, which makes `records` whole.
+    pub fn flush(&mut self, shelf: &mut Shelf) -> Result<()> {
+        self.flush_rows(shelf)?;
+        self.flush_keys(shelf)?;
+        self.flush_anchors(shelf)?;
+        self.records.live.save(shelf)?;
+        self.records.sums.save(shelf)?;
+        self.records.buried.save(shelf)
+    }
+
+    fn flush_rows(&mut self, shelf: &mut Shelf) -> Result<()> {
+        if self.new_cells.is_empty() {
+            return Ok(());
+        }
+        let Records { pages, cells, .. } = &mut self.records;
+        let block = pages.end() / BLOCK_ROWS;
+        let mut all_cells = cells.of_block(block).ok_or_else(still_damaged)?.to_vec();
+        all_cells.resize(block_rows(block, pages.end()).len(), 0);
+        all_cells.append(&mut self.new_cells);
+        cells.write(block, &all_cells, shelf)?;
+        pages.append(std::mem::take(&mut self.new_rows), shelf)
+    }
+
+    fn flush_keys(&mut self, shelf: &mut Shelf) -> Result<()> {
+        if self.new_keys.is_empty() {
+            return Ok(());
+        }
+        let Records { keys, live, .. } = &mut self.records;
+        keys.add(std::mem::take(&mut self.new_keys).into_iter(), |row| is_set(live, row), shelf)
+    }
+
+    fn flush_anchors(&mut self, shelf: &mut Shelf) -> Result<()> {
+        let mut groups = std::mem::take(&mut self.changed_anchors).into_iter();
+        groups.try_for_each(|id| anchors::save_group(&mut self.records.anchors, id, shelf))
+    }
+}
+
+pub(super) fn count_in(sums: &mut Vec<CellSum>, cell: Cell, digest: u64) {
+    sums.resize(sums.len().max(usize::from(cell) + 1), CellSum::default());
+    sums[usize::from(cell)].add(digest);
+}
+
+fn still_damaged() -> Error {
+    Error::Damaged("a table changed on the disk just after it was checked".to_owned())
+}

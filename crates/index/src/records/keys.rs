@@ -1,0 +1,230 @@
+//! The key table: every row, sorted by key and digest.
+//!
+//! It is a few sorted *runs*, each much shorter than the one before, so that a small commit writes
+//! a small run. Keys are hashes, so a run is cut into *chunks* by their top bits and needs no
+//! fences. Removing a record leaves its entry, which the row's liveness bit then hides.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::sync::{Arc, OnceLock};
+
+use bytemuck::{Pod, Zeroable};
+
+use super::{Row, kind};
+use crate::Result;
+use crate::shelf::{Blob, BlobId, Shelf};
+
+/// About the most entries in a chunk.
+const CHUNK_ENTRIES: usize = 4096;
+/// A blob's number is its run's position, then this many bits for its chunk's.
+const CHUNK_NUMBER_BITS: u32 = 24;
+/// Runs shorter than this are always merged.
+const SHORT_RUN_ENTRIES: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(super) struct Entry {
+    pub key: u64,
+    pub digest: u64,
+    pub row: Row,
+}
+
+#[derive(Clone, Debug)]
+struct Chunk {
+    blob: Blob,
+    /// Opening reads no chunk, so each is checked when it is first needed.
+    is_intact: OnceLock<bool>,
+}
+
+impl Chunk {
+    fn new(blob: Blob) -> Chunk {
+        Chunk { blob, is_intact: OnceLock::new() }
+    }
+
+    fn len(&self) -> usize {
+        self.blob.unchecked().len() / size_of::<Entry>()
+    }
+
+    fn entries(&self) -> Option<&[Entry]> {
+        let is_intact = *self.is_intact.get_or_init(|| self.blob.checked().is_some());
+        bytemuck::try_cast_slice(self.blob.unchecked()).ok().filter(|_| is_intact)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Run {
+    chunks: Vec<Chunk>,
+}
+
+fn chunk_of(key: u64, chunk_count: usize) -> usize {
+    ((u128::from(key) * chunk_count as u128) >> 64) as usize
+}
+
+fn blob_id(run: usize, chunk: usize) -> BlobId {
+    BlobId { kind: kind::KEYS, number: (run << CHUNK_NUMBER_BITS | chunk) as u32 }
+}
+
+fn run_and_chunk(number: u32) -> (usize, usize) {
+    ((number >> CHUNK_NUMBER_BITS) as usize, number as usize % (1 << CHUNK_NUMBER_BITS))
+}
+
+impl Run {
+    fn len(&self) -> usize {
+        self.chunks.iter().map(Chunk::len).sum()
+    }
+
+    /// Reads it all afresh.
+    fn is_intact(&self) -> bool {
+        self.chunks.iter().all(|chunk| chunk.blob.checked().is_some())
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Entry> {
+        self.chunks.iter().filter_map(Chunk::entries).flatten().copied()
+    }
+
+    fn write(
+        position: usize,
+        most_entries: usize,
+        sorted: impl Iterator<Item = Entry>,
+        shelf: &mut Shelf,
+    ) -> Result<Run> {
+        let count = most_entries.div_ceil(CHUNK_ENTRIES).max(1);
+        let (mut sorted, mut run) = (sorted.peekable(), Run::default());
+        for index in 0..count {
+            let next = || sorted.next_if(|entry| chunk_of(entry.key, count) == index);
+            let entries: Vec<Entry> = std::iter::from_fn(next).collect();
+            let blob = shelf.put_blob(blob_id(position, index), bytemuck::cast_slice(&entries))?;
+            run.chunks.push(Chunk::new(blob));
+        }
+        Ok(run)
+    }
+}
+
+fn merge(runs: &[Arc<Run>]) -> impl Iterator<Item = Entry> {
+    let mut sources: Vec<_> = runs.iter().map(|run| run.iter()).collect();
+    let firsts = sources.iter_mut().enumerate();
+    let mut heads: BinaryHeap<_> =
+        firsts.filter_map(|(index, source)| Some(Reverse((source.next()?, index)))).collect();
+    std::iter::from_fn(move || {
+        let mut head = heads.peek_mut()?;
+        let Reverse((entry, index)) = *head;
+        match sources[index].next() {
+            Some(next) => *head = Reverse((next, index)),
+            None => drop(PeekMut::pop(head)),
+        }
+        Some(entry)
+    })
+}
+
+fn merge_two(
+    a: impl Iterator<Item = Entry>,
+    b: impl Iterator<Item = Entry>,
+) -> impl Iterator<Item = Entry> {
+    let (mut a, mut b) = (a.peekable(), b.peekable());
+    std::iter::from_fn(move || {
+        a.next_if(|first| b.peek().is_none_or(|other| first < other)).or_else(|| b.next())
+    })
+}
+
+/// Immutable once shared, and cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Keys {
+    runs: Vec<Arc<Run>>,
+}
+
+impl Keys {
+    pub fn load(shelf: &Shelf) -> Keys {
+        let mut runs: Vec<Run> = Vec::new();
+        for (number, blob) in shelf.blobs(kind::KEYS) {
+            let (position, _) = run_and_chunk(number);
+            runs.resize_with(position + 1, Run::default);
+            runs[position].chunks.push(Chunk::new(blob));
+        }
+        Keys { runs: runs.into_iter().map(Arc::new).collect() }
+    }
+
+    pub fn moved(&mut self, number: u32, blob: Blob) {
+        let (run, chunk) = run_and_chunk(number);
+        Arc::make_mut(&mut self.runs[run]).chunks[chunk] = Chunk::new(blob);
+    }
+
+    /// How many entries it has, those of dead rows included.
+    pub fn len(&self) -> usize {
+        self.runs.iter().map(|run| run.len()).sum()
+    }
+
+    /// Reads it all afresh.
+    pub fn is_intact(&self) -> bool {
+        self.runs.iter().all(|run| run.is_intact())
+    }
+
+    /// The entries with this key, unless damage may hide some.
+    pub fn find(&self, key: u64) -> Option<Vec<Entry>> {
+        let mut found = Vec::new();
+        for run in &self.runs {
+            let chunk = run.chunks.get(chunk_of(key, run.chunks.len()));
+            let entries = chunk.and_then(Chunk::entries)?;
+            let first = entries.partition_point(|entry| { entry.key } < key);
+            found.extend(entries[first..].iter().take_while(|entry| { entry.key } == key));
+        }
+        Some(found)
+    }
+
+    /// Every entry in order, but for those of damaged chunks.
+    pub fn iter(&self) -> impl Iterator<Item = Entry> {
+        merge(&self.runs)
+    }
+
+    /// Adds a run, merged with the newest ones that are not much longer.
+    pub fn add(
+        &mut self,
+        sorted: impl ExactSizeIterator<Item = Entry>,
+        is_live: impl Fn(Row) -> bool,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
+        let (mut position, mut total) = (self.runs.len(), sorted.len());
+        // Merging a damaged run would hide the damage.
+        while let Some(run) = self.runs[..position].last()
+            && run.len() <= (2 * total).max(SHORT_RUN_ENTRIES)
+            && run.is_intact()
+        {
+            total += run.len();
+            position -= 1;
+        }
+        let merged = self.runs.split_off(position);
+        shelf.remove_from(kind::KEYS, blob_id(position, 0).number);
+        let entries = merge_two(merge(&merged), sorted).filter(|entry| is_live(entry.row));
+        self.runs.push(Arc::new(Run::write(position, total, entries, shelf)?));
+        Ok(())
+    }
+
+    /// Drops the dead entries from the next `count` chunks after `cursor`, and advances it.
+    /// Returns false if it meets damage.
+    pub fn purge(
+        &mut self,
+        cursor: &mut usize,
+        count: usize,
+        is_live: impl Fn(Row) -> bool,
+        shelf: &mut Shelf,
+    ) -> Result<bool> {
+        let all: Vec<_> = shelf.blobs(kind::KEYS).collect();
+        for _ in 0..count.min(all.len()) {
+            *cursor = (*cursor + 1) % all.len();
+            let (number, blob) = &all[*cursor];
+            let chunk = Chunk::new(blob.clone());
+            let Some(entries) = chunk.entries() else { return Ok(false) };
+            let live: Vec<Entry> = entries.iter().filter(|e| is_live(e.row)).copied().collect();
+            if live.len() < entries.len() {
+                let id = BlobId { kind: kind::KEYS, number: *number };
+                self.moved(*number, shelf.put_blob(id, bytemuck::cast_slice(&live))?);
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn clear(&mut self, shelf: &mut Shelf) {
+        self.runs.clear();
+        shelf.remove_from(kind::KEYS, 0);
+    }
+}

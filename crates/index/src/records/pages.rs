@@ -1,0 +1,121 @@
+//! Which page holds a row.
+//!
+//! Rows come in *blocks* of a fixed size, and a full block is one page, so finding a row takes a
+//! shift. The last block is a few *fragments*, so that a small commit writes a small page.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::page::{self, PageWriter};
+use super::{Row, kind};
+use crate::Result;
+use crate::shelf::{BlobId, Shelf};
+
+/// Rows in a block.
+pub(super) const BLOCK_ROWS: Row = 1024;
+
+/// The rows of a block that lie before `end`.
+pub(super) fn block_rows(block: u32, end: Row) -> Range<Row> {
+    block * BLOCK_ROWS..end.min((block + 1) * BLOCK_ROWS)
+}
+
+/// Immutable once shared, and cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Pages {
+    /// By block. One without a record has no bytes.
+    full: Arc<Vec<Bytes>>,
+    /// Each with its first row, which is also its blob's number. They get ever shorter.
+    fragments: Vec<(Row, Bytes)>,
+    end: Row,
+}
+
+impl Pages {
+    pub fn load(shelf: &Shelf, end: Row) -> Pages {
+        let page = |number| shelf.get(BlobId { kind: kind::PAGE, number }).unwrap_or_default();
+        let full = Arc::new((0..end / BLOCK_ROWS).map(page).collect());
+        Pages { full, fragments: shelf.list(kind::FRAGMENT), end }
+    }
+
+    pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
+        if id.kind == kind::PAGE {
+            Arc::make_mut(&mut self.full)[id.number as usize] = bytes;
+        } else if let Some(fragment) = self.fragments.iter_mut().find(|(row, _)| *row == id.number) {
+            fragment.1 = bytes;
+        }
+    }
+
+    pub fn end(&self) -> Row {
+        self.end
+    }
+
+    /// A row's page, and its index in that page.
+    #[inline]
+    pub fn find(&self, row: Row) -> Option<(&[u8], usize)> {
+        if let Some(page) = self.full.get((row / BLOCK_ROWS) as usize) {
+            return Some((page, (row % BLOCK_ROWS) as usize));
+        }
+        let (first, page) = self.fragments.iter().rfind(|&&(first, _)| first <= row)?;
+        (row < self.end).then(|| (&page[..], (row - first) as usize))
+    }
+
+    /// Reads a block's blobs, and compares them with their checksums.
+    pub fn is_intact(&self, block: u32, shelf: &Shelf) -> bool {
+        let is_intact = |kind, number| !shelf.is_damaged(BlobId { kind, number });
+        if (block as usize) < self.full.len() {
+            return is_intact(kind::PAGE, block);
+        }
+        self.fragments.iter().all(|&(first, _)| is_intact(kind::FRAGMENT, first))
+    }
+
+    /// Adds rows, which must fit in the last block.
+    pub fn append(&mut self, rows: PageWriter, shelf: &mut Shelf) -> Result<()> {
+        let end = self.end + rows.rows() as Row;
+        let mut first = self.end;
+        for &(earlier, _) in self.fragments.iter().rev() {
+            if end.is_multiple_of(BLOCK_ROWS) || first - earlier <= end - first {
+                first = earlier;
+            }
+        }
+        let mut page = self.copy(first..self.end, |_| true);
+        page.append(rows);
+        self.end = end;
+        self.write(first, &page, shelf)
+    }
+
+    /// Writes a block again, with only the intact records that `keep` names.
+    pub fn repack(&mut self, block: u32, keep: impl Fn(Row) -> bool, shelf: &mut Shelf) -> Result<()> {
+        let rows = block_rows(block, self.end);
+        self.write(rows.start, &self.copy(rows, keep), shelf)
+    }
+
+    fn copy(&self, rows: Range<Row>, keep: impl Fn(Row) -> bool) -> PageWriter {
+        let mut copy = PageWriter::default();
+        for row in rows {
+            let place = self.find(row).filter(|_| keep(row));
+            copy.push(place.and_then(|(page, index)| page::checked(page, index)));
+        }
+        copy
+    }
+
+    /// Replaces the rows from `first` to the end of its block.
+    fn write(&mut self, first: Row, page: &PageWriter, shelf: &mut Shelf) -> Result<()> {
+        let block = first / BLOCK_ROWS;
+        if block as usize == self.full.len() {
+            self.fragments.retain(|&(row, _)| row < first);
+            shelf.remove_from(kind::FRAGMENT, first);
+            if page.rows() < BLOCK_ROWS as usize {
+                let id = BlobId { kind: kind::FRAGMENT, number: first };
+                self.fragments.push((first, shelf.put(id, &page.finish())?));
+                return Ok(());
+            }
+            Arc::make_mut(&mut self.full).push(Bytes::new());
+        }
+        let id = BlobId { kind: kind::PAGE, number: block };
+        shelf.remove(id);
+        let bytes = if page.has_records() { shelf.put(id, &page.finish())? } else { Bytes::new() };
+        self.moved(id, bytes);
+        Ok(())
+    }
+}

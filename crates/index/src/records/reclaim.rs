@@ -1,0 +1,71 @@
+//! Frees the space that removed records still take in the pages and the key table.
+
+use super::pages::{BLOCK_ROWS, block_rows};
+use super::{Draft, Records, is_set};
+use crate::Result;
+use crate::shelf::Shelf;
+
+/// Pages may hold one dead record for this many live ones, and the key table one for this many.
+const BURIED_RATIO: usize = 25;
+const DEAD_KEY_RATIO: usize = 4;
+/// Fewer dead records than this are not worth a commit, while the disk has room.
+const SLACK_RECORDS: usize = 16;
+const PAGES_PER_STEP: usize = 8;
+const KEY_CHUNKS_PER_STEP: usize = 32;
+
+impl Records {
+    fn should_repack(&self, shelf: &Shelf) -> bool {
+        let buried: usize = self.buried.iter().map(|&rows| usize::from(rows)).sum();
+        let allowed = self.count / BURIED_RATIO + SLACK_RECORDS;
+        buried > if shelf.is_short_of_space() { allowed / 8 } else { allowed }
+    }
+
+    /// Whether [`Draft::reclaim`] has anything to do.
+    pub fn is_wasteful(&self, shelf: &Shelf) -> bool {
+        let most_keys = self.count + self.count / DEAD_KEY_RATIO + SLACK_RECORDS;
+        self.should_repack(shelf) || self.keys.len() > most_keys
+    }
+
+    /// The blocks with nearly the highest share of dead records. They come in order, so that after
+    /// a mass removal the old volumes empty one by one, and need no compaction.
+    fn worst_blocks(&self) -> Vec<u32> {
+        let words = self.live.chunks(BLOCK_ROWS as usize / 64);
+        let live = words.map(|words| words.iter().map(|word| word.count_ones()).sum::<u32>());
+        let share = |(&buried, live)| f32::from(buried) / (f32::from(buried) + live as f32).max(1.0);
+        let shares: Vec<f32> = self.buried.iter().zip(live.chain(std::iter::repeat(0))).map(share).collect();
+        let least = 0.75 * shares.iter().copied().fold(0.0, f32::max);
+        (0..).zip(shares).filter(|&(_, share)| share >= least).map(|(block, _)| block).collect()
+    }
+}
+
+impl Draft {
+    /// One short step. `cursor` remembers how far the key table has been purged.
+    pub fn reclaim(&mut self, cursor: &mut usize, shelf: &mut Shelf) -> Result<()> {
+        // On a full disk each step must fit in the reserve.
+        let (pages, chunks) =
+            if shelf.is_short_of_space() { (1, 1) } else { (PAGES_PER_STEP, KEY_CHUNKS_PER_STEP) };
+        if !self.records.should_repack(shelf) {
+            let Records { keys, live, .. } = &mut self.records;
+            let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), shelf)?;
+            return if is_intact { Ok(()) } else { self.audit(shelf) };
+        }
+        for block in self.records.worst_blocks().into_iter().take(pages) {
+            if !self.is_block_intact(block, shelf) {
+                return self.audit(shelf);
+            }
+            self.repack(block, shelf)?;
+        }
+        Ok(())
+    }
+
+    /// Writes a block again without its dead records.
+    pub(super) fn repack(&mut self, block: u32, shelf: &mut Shelf) -> Result<()> {
+        let Records { pages, cells, live, buried, .. } = &mut self.records;
+        pages.repack(block, |row| is_set(live, row), shelf)?;
+        *buried.at(block as usize) = 0;
+        if !block_rows(block, pages.end()).any(|row| is_set(live, row)) {
+            cells.remove(block, shelf);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,202 @@
+//! The log of commits, kept in two files so that damage can't pass for a torn tail.
+//!
+//! A commit is synced to one mirror before the other is touched, so a crash tears one at most.
+//! Whatever is wrong with one mirror, the other holds every commit that returned.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellsync_host::File;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::folder::Folder;
+use super::{BlobId, FORMAT, Place};
+use crate::{Error, Result};
+
+const MIRRORS: [&str; 2] = ["journal-a", "journal-b"];
+/// A checksum of the rest of the frame, the format and the body's length.
+const FRAME_HEADER_BYTES: usize = 16;
+/// A journal is rewritten once it is this much longer than twice its checkpoint.
+const SLACK_BYTES: u64 = 32 << 10;
+
+/// What one commit changed. A journal's first, the checkpoint, changes an empty shelf.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Commit {
+    pub head: Bytes,
+    pub note: Option<Bytes>,
+    pub blobs: Vec<(BlobId, Option<Place>)>,
+}
+
+fn encode_frame(sequence: u64, commit: &Commit) -> Vec<u8> {
+    let mut frame = postcard::to_extend(&(sequence, commit), vec![0; FRAME_HEADER_BYTES])
+        .expect("a commit is plain data");
+    let body_len = (frame.len() - FRAME_HEADER_BYTES) as u32;
+    frame[8..12].copy_from_slice(&FORMAT.to_le_bytes());
+    frame[12..16].copy_from_slice(&body_len.to_le_bytes());
+    let checksum = xxh3_64(&frame[8..]);
+    frame[..8].copy_from_slice(&checksum.to_le_bytes());
+    frame
+}
+
+/// The format and the body of the frame that `bytes` start with, if it is whole.
+fn split_frame(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let (checksum, checked) = bytes.split_first_chunk()?;
+    let (format, rest) = checked.split_first_chunk()?;
+    let (body_len, rest) = rest.split_first_chunk()?;
+    let body = rest.get(..u32::from_le_bytes(*body_len) as usize)?;
+    (xxh3_64(&checked[..8 + body.len()]) == u64::from_le_bytes(*checksum))
+        .then_some((u32::from_le_bytes(*format), body))
+}
+
+/// What can be read of one mirror.
+#[derive(Default)]
+struct Replay {
+    commits: Vec<Commit>,
+    sequence: u64,
+    checkpoint_len: usize,
+    /// Whether it has frames, and nothing else.
+    is_whole: bool,
+}
+
+impl Replay {
+    fn of(bytes: &[u8]) -> Result<Replay> {
+        let mut replay = Replay::default();
+        let mut rest = bytes;
+        while let Some((format, body)) = split_frame(rest) {
+            if format != FORMAT {
+                return Err(Error::Format(format));
+            }
+            let Ok((sequence, commit)) = postcard::from_bytes(body) else { break };
+            rest = &rest[FRAME_HEADER_BYTES + body.len()..];
+            if replay.commits.is_empty() {
+                replay.checkpoint_len = bytes.len() - rest.len();
+            }
+            replay.sequence = sequence;
+            replay.commits.push(commit);
+        }
+        replay.is_whole = rest.is_empty() && !bytes.is_empty();
+        Ok(replay)
+    }
+}
+
+/// What the two mirrors were found to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Condition {
+    /// Neither exists.
+    Absent,
+    /// They are whole and equal.
+    Sound,
+    /// One is torn, behind or damaged.
+    OneCopy,
+    /// Neither is whole, so the last commit is unknown.
+    Lost,
+}
+
+#[derive(Debug)]
+pub(super) struct Journal {
+    folder: Folder,
+    /// `None` unless both are known to end with the last commit. Only a checkpoint restores that.
+    mirrors: Option<[Arc<dyn File>; 2]>,
+    /// Rises with every attempt, so that the mirror with the higher one is the newer.
+    sequence: u64,
+    len: u64,
+    checkpoint_len: u64,
+}
+
+impl Journal {
+    /// Reads the commits, and changes nothing.
+    pub fn read(folder: Folder) -> Result<(Journal, Vec<Commit>, Condition)> {
+        let [a, b] = MIRRORS.map(|name| folder.open(name));
+        let (a, b) = (a?, b?);
+        let (bytes_a, bytes_b) = (read_all(a.as_deref())?, read_all(b.as_deref())?);
+        let first = Replay::of(&bytes_a)?;
+        let second = if bytes_a == bytes_b { Replay::default() } else { Replay::of(&bytes_b)? };
+        let condition = match () {
+            () if a.is_none() && b.is_none() => Condition::Absent,
+            () if first.is_whole && bytes_a == bytes_b => Condition::Sound,
+            () if first.is_whole || second.is_whole => Condition::OneCopy,
+            () => Condition::Lost,
+        };
+        let newer = if second.sequence > first.sequence { second } else { first };
+        let journal = Journal {
+            folder,
+            mirrors: a.zip(b).filter(|_| condition == Condition::Sound).map(<[_; 2]>::from),
+            sequence: newer.sequence,
+            len: bytes_a.len() as u64,
+            checkpoint_len: newer.checkpoint_len as u64,
+        };
+        let commits = if condition == Condition::Lost { Vec::new() } else { newer.commits };
+        Ok((journal, commits, condition))
+    }
+
+    /// Makes sure of what was read, which a killed process may have left in the page cache only.
+    pub fn sync(&self) -> io::Result<()> {
+        self.mirrors.iter().flatten().try_for_each(|mirror| mirror.sync())?;
+        self.folder.sync()
+    }
+
+    /// Whether the disk is known to name no commit but the last.
+    pub fn is_certain(&self) -> bool {
+        self.mirrors.is_some() || self.sequence == 0
+    }
+
+    /// Whether the next commit must be, or had better be, a checkpoint.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.mirrors.is_none() || self.len > 2 * self.checkpoint_len + SLACK_BYTES
+    }
+
+    /// Logs a change to the last commit. `make_room` is told how many bytes that takes.
+    pub fn append(&mut self, commit: &Commit, make_room: impl FnOnce(u64)) -> io::Result<()> {
+        let mirrors = self.mirrors.take().expect("an uncertain journal takes only checkpoints");
+        let frame = self.next_frame(commit, make_room);
+        for mirror in &mirrors {
+            mirror.write_at(self.len, &frame)?;
+            mirror.sync()?;
+        }
+        self.len += frame.len() as u64;
+        self.mirrors = Some(mirrors);
+        Ok(())
+    }
+
+    /// Replaces both mirrors with a commit that names every blob.
+    pub fn checkpoint(&mut self, commit: &Commit, make_room: impl FnOnce(u64)) -> io::Result<()> {
+        self.mirrors = None;
+        let frame = self.next_frame(commit, make_room);
+        let replace = |name: &str| {
+            let draft = format!("{name}.new");
+            self.folder.remove(&draft)?;
+            let file = self.folder.create(&draft)?;
+            file.write_at(0, &frame)?;
+            file.sync()?;
+            self.folder.rename(&draft, name).map(|()| file)
+        };
+        let mirrors = [replace(MIRRORS[0])?, replace(MIRRORS[1])?];
+        self.folder.sync()?;
+        (self.len, self.checkpoint_len) = (frame.len() as u64, frame.len() as u64);
+        self.mirrors = Some(mirrors);
+        Ok(())
+    }
+
+    fn next_frame(&mut self, commit: &Commit, make_room: impl FnOnce(u64)) -> Vec<u8> {
+        self.sequence += 1;
+        let frame = encode_frame(self.sequence, commit);
+        make_room(2 * frame.len() as u64);
+        frame
+    }
+
+    /// Reads both mirrors again, and says whether they still hold what was written.
+    pub fn is_intact(&self) -> Result<bool> {
+        let (stored, _, condition) = Journal::read(self.folder.clone())?;
+        let is_same = condition == Condition::Sound && stored.sequence == self.sequence;
+        Ok(is_same || self.sequence == 0)
+    }
+}
+
+fn read_all(file: Option<&dyn File>) -> io::Result<Vec<u8>> {
+    let Some(file) = file else { return Ok(Vec::new()) };
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    Ok(bytes)
+}

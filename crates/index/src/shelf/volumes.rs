@@ -1,0 +1,226 @@
+//! The append-only files that blobs lie in. No byte of one is ever written twice.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellsync_host::{Advice, File};
+
+use super::folder::Folder;
+use super::{FORMAT, Place};
+
+/// Blobs start on cache lines. A volume's header takes the first.
+pub(super) const ALIGNMENT: u64 = 64;
+const MAGIC: &[u8] = b"cellsync volume\n";
+const LEAST_LIMIT_BYTES: u64 = 256 << 10;
+const MOST_LIMIT_BYTES: u64 = 16 << 20;
+
+/// Blobs that live about equally long share volumes, which then empty with little copying.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stream {
+    Records,
+    Leaves,
+    Brief,
+}
+
+impl Stream {
+    const ALL: [Stream; 3] = [Stream::Records, Stream::Leaves, Stream::Brief];
+
+    fn file_name(self, number: u32) -> String {
+        format!("{number:08}.{}", ["records", "leaves", "brief"][self as usize])
+    }
+}
+
+fn parse_file_name(name: &str) -> Option<(u32, Stream)> {
+    let number = name.split_once('.')?.0.parse().ok()?;
+    Some((number, Stream::ALL.into_iter().find(|stream| stream.file_name(number) == name)?))
+}
+
+#[derive(Debug)]
+struct Volume {
+    file: Arc<dyn File>,
+    stream: Stream,
+    /// Where the next blob would go.
+    end: u64,
+    /// The padded length of the blobs in use.
+    live_bytes: u64,
+    is_synced: bool,
+}
+
+impl Volume {
+    fn garbage_bytes(&self) -> u64 {
+        self.end.saturating_sub(ALIGNMENT + self.live_bytes)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Volumes {
+    folder: Folder,
+    all: BTreeMap<u32, Volume>,
+    /// The volume that each stream appends to.
+    current: [Option<u32>; 3],
+    next_number: u32,
+    are_names_synced: bool,
+}
+
+impl Volumes {
+    /// Opens every volume in the folder, given the places that are in use.
+    pub fn open<'a>(folder: Folder, used: impl Iterator<Item = &'a Place>) -> io::Result<Volumes> {
+        let (mut all, mut current) = (BTreeMap::new(), [None; 3]);
+        for (number, stream) in folder.list()?.iter().filter_map(|name| parse_file_name(name)) {
+            let Some(file) = folder.open(&stream.file_name(number))? else { continue };
+            // A lack of address space must fail here, and not look like damage later.
+            file.map(0..0)?;
+            let end = file.size()?.next_multiple_of(ALIGNMENT);
+            all.insert(number, Volume { file, stream, end, live_bytes: 0, is_synced: true });
+            current[stream as usize] = Some(number);
+        }
+        let next_number = all.keys().next_back().map_or(1, |last| last + 1);
+        let mut volumes = Volumes { folder, all, current, next_number, are_names_synced: true };
+        for place in used {
+            // Neither a missing file's number nor a cut file's tail may be used again.
+            volumes.next_number = volumes.next_number.max(place.volume + 1);
+            if !volumes.has(place) {
+                volumes.seal(place.volume);
+            }
+            volumes.count_in(place);
+        }
+        Ok(volumes)
+    }
+
+    pub fn has(&self, place: &Place) -> bool {
+        self.all.get(&place.volume).is_some_and(|volume| place.range().end <= volume.end)
+    }
+
+    pub fn count_in(&mut self, place: &Place) {
+        if let Some(volume) = self.all.get_mut(&place.volume) {
+            volume.live_bytes += place.padded_len();
+        }
+    }
+
+    pub fn count_out(&mut self, place: &Place) {
+        if let Some(volume) = self.all.get_mut(&place.volume) {
+            volume.live_bytes -= place.padded_len();
+        }
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.all.values().map(|volume| volume.live_bytes).sum()
+    }
+
+    pub fn garbage_bytes(&self) -> u64 {
+        self.all.values().map(Volume::garbage_bytes).sum()
+    }
+
+    /// The most that emptying one volume can take.
+    pub fn fullest_bytes(&self) -> u64 {
+        self.all.values().map(|volume| volume.live_bytes).max().unwrap_or(0)
+    }
+
+    /// The volume that frees the most for each byte copied.
+    pub fn most_wasteful(&self) -> Option<u32> {
+        let waste = |volume: &Volume| (volume.garbage_bytes() << 24) / volume.end.max(1);
+        self.all.iter().max_by_key(|(_, volume)| waste(volume)).map(|(&number, _)| number)
+    }
+
+    fn file(&self, place: &Place) -> io::Result<&dyn File> {
+        Ok(&*self.all.get(&place.volume).ok_or(io::ErrorKind::UnexpectedEof)?.file)
+    }
+
+    /// A place that is missing from the disk reads as empty, and so fails its checksum.
+    pub fn map(&self, place: &Place) -> io::Result<Bytes> {
+        empty_if_cut_off(self.file(place).and_then(|file| file.map(place.range())))
+    }
+
+    /// Like [`Volumes::map`], but it maps no page.
+    pub fn read(&self, place: &Place) -> io::Result<Vec<u8>> {
+        empty_if_cut_off(self.file(place).and_then(|file| {
+            let mut bytes = vec![0; place.len as usize];
+            file.read_at(place.range().start, &mut bytes).map(|()| bytes)
+        }))
+    }
+
+    pub fn advise(&self, place: &Place, advice: Advice) {
+        if let Ok(file) = self.file(place) {
+            file.advise(place.range(), advice);
+        }
+    }
+
+    /// Writes `bytes` at the end of a stream. They are garbage until they are counted in.
+    pub fn append(&mut self, stream: Stream, bytes: &[u8], checksum: u64) -> io::Result<Place> {
+        let number = self.volume_with_room(stream, bytes.len() as u64)?;
+        let volume = self.all.get_mut(&number).expect("a current volume exists");
+        let place =
+            Place { volume: number, offset: volume.end as u32, len: bytes.len() as u32, checksum };
+        volume.is_synced = false;
+        volume.end += place.padded_len();
+        volume.file.write_at(place.range().start, bytes)?;
+        Ok(place)
+    }
+
+    fn volume_with_room(&mut self, stream: Stream, bytes: u64) -> io::Result<u32> {
+        if let Some(number) = self.current[stream as usize] {
+            let end = self.all[&number].end + bytes;
+            let limit = || (self.live_bytes() / 8).clamp(LEAST_LIMIT_BYTES, MOST_LIMIT_BYTES);
+            if end <= LEAST_LIMIT_BYTES || end <= limit() {
+                return Ok(number);
+            }
+            // Syncing as we go bounds the dirty pages of a huge commit.
+            self.sync_volume(number)?;
+        }
+        let number = self.next_number;
+        self.next_number += 1;
+        self.are_names_synced = false;
+        let file = self.folder.create(&stream.file_name(number))?;
+        let header = [MAGIC, &FORMAT.to_le_bytes()].concat();
+        let written = file.write_at(0, &header);
+        let volume = Volume { file, stream, end: ALIGNMENT, live_bytes: 0, is_synced: false };
+        self.all.insert(number, volume);
+        written?;
+        self.current[stream as usize] = Some(number);
+        Ok(number)
+    }
+
+    /// Stops appending to a volume.
+    pub fn seal(&mut self, number: u32) {
+        self.current = self.current.map(|current| current.filter(|&current| current != number));
+    }
+
+    fn sync_volume(&mut self, number: u32) -> io::Result<()> {
+        let volume = self.all.get_mut(&number).expect("the caller has it from this map");
+        if std::mem::replace(&mut volume.is_synced, true) {
+            return Ok(());
+        }
+        // A failure undoes the commit, and nothing is built on pages whose fate is unknown.
+        volume.file.sync().inspect_err(|_| self.seal(number))
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        let unsynced = self.all.iter().filter(|(_, volume)| !volume.is_synced);
+        for number in unsynced.map(|(&number, _)| number).collect::<Vec<_>>() {
+            self.sync_volume(number)?;
+        }
+        if !self.are_names_synced {
+            self.folder.sync()?;
+            self.are_names_synced = true;
+        }
+        Ok(())
+    }
+
+    /// Deletes the volumes that hold no blob. One that won't go is found again at the next open.
+    pub fn remove_unused(&mut self) {
+        let unused = self.all.extract_if(.., |_, volume| volume.live_bytes == 0);
+        for (number, volume) in unused.collect::<Vec<_>>() {
+            self.seal(number);
+            let _ = self.folder.remove(&volume.stream.file_name(number));
+        }
+    }
+}
+
+fn empty_if_cut_off<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(T::default()),
+        outcome => outcome,
+    }
+}

@@ -37,7 +37,8 @@ impl Transaction<'_> {
         point_of: &dyn Fn(&str) -> Option<Vec<f32>>,
     ) -> Result<()> {
         let width = self.anchors().space().width();
-        let is_point = |point: &Vec<f32>| point.len() == width && point.iter().all(|x| x.is_finite());
+        let is_point =
+            |point: &Vec<f32>| point.len() == width && point.iter().all(|x| x.is_finite());
         for Original { id, payload, point } in originals {
             check_text(id, payload)?;
             if !is_point(point) {
@@ -54,7 +55,9 @@ impl Transaction<'_> {
         self.shelf.grow();
         self.attempt(|this| {
             this.draft.flush(this.shelf)?;
-            unique.iter().try_for_each(|original| this.draft.remove_id(&original.id, this.shelf))?;
+            unique
+                .iter()
+                .try_for_each(|original| this.draft.remove_id(&original.id, this.shelf))?;
             unique.chunks(BATCH_POINTS).try_for_each(|batch| this.add_batch(batch, &point_of))
         })
     }
@@ -102,7 +105,8 @@ fn neighbours<'a>(index: &'a Snapshot, batch: &[&Original]) -> Vec<Record<'a>> {
     let around = |original: &&Original| {
         search(&[index], Query { point: &original.point, k, filter: None }).hits
     };
-    let mut records: Vec<_> = batch.par_iter().flat_map_iter(around).map(|hit| hit.record).collect();
+    let mut records: Vec<_> =
+        batch.par_iter().flat_map_iter(around).map(|hit| hit.record).collect();
     records.sort_by_key(|record| record.id);
     records.dedup_by_key(|record| record.id);
     records

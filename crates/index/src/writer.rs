@@ -88,7 +88,8 @@ impl Index {
         for chore in self.chores() {
             outcome = self.carry_out(chore);
             // A chore that the disk has no room for must not block one that would make room.
-            if !matches!(&outcome, Err(Error::Io(error)) if error.kind() == ErrorKind::StorageFull) {
+            if !matches!(&outcome, Err(Error::Io(error)) if error.kind() == ErrorKind::StorageFull)
+            {
                 break;
             }
         }

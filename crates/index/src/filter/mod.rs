@@ -56,7 +56,8 @@ impl TryFrom<Value> for Filter {
         if source.len() > MAX_FILTER_FIELDS {
             return Err(FilterError::TooManyFields(source.len()));
         }
-        let parse = |(field, json): (&String, _)| Ok((field.clone(), Condition::parse(field, json)?));
+        let parse =
+            |(field, json): (&String, _)| Ok((field.clone(), Condition::parse(field, json)?));
         Ok(Filter { conditions: source.iter().map(parse).collect::<Result<_, _>>()?, source })
     }
 }

@@ -64,7 +64,9 @@ impl<T: Clone + Default + Serialize + DeserializeOwned, const KIND: u8> Column<T
         for number in std::mem::take(&mut self.unsaved) {
             let id = BlobId { kind: KIND, number: number as u32 };
             match self.values.chunks(CHUNK).nth(number) {
-                Some(chunk) => drop(shelf.put(id, &postcard::to_stdvec(chunk).expect("plain data"))?),
+                Some(chunk) => {
+                    drop(shelf.put(id, &postcard::to_stdvec(chunk).expect("plain data"))?)
+                }
                 None => shelf.remove(id),
             }
         }

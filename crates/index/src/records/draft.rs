@@ -64,7 +64,9 @@ impl Draft {
     pub fn insert(&mut self, cell: Cell, record: Record<'_>, shelf: &mut Shelf) -> Result<()> {
         let row = self.records.end() + self.new_cells.len() as Row;
         if row >= MOST_ROWS {
-            return Err(Error::Invalid(format!("an index can take {MOST_ROWS} records in its life")));
+            return Err(Error::Invalid(format!(
+                "an index can take {MOST_ROWS} records in its life"
+            )));
         }
         if self.new_cells.is_empty() && !self.is_block_intact(row / BLOCK_ROWS, shelf) {
             self.audit(shelf)?;

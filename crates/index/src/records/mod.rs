@@ -228,7 +228,8 @@ impl Records {
         if !unknown.is_empty() {
             // Until the key table is mended, only a scan gives the right answer.
             self.note_damage();
-            let has_key = |&row: &Row| self.checked(row).is_some_and(|r| unknown.contains(&r.key()));
+            let has_key =
+                |&row: &Row| self.checked(row).is_some_and(|r| unknown.contains(&r.key()));
             rows.extend(self.live_among(0..self.end()).filter(has_key));
         }
         rows

@@ -41,7 +41,8 @@ impl Pages {
     pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
         if id.kind == kind::PAGE {
             Arc::make_mut(&mut self.full)[id.number as usize] = bytes;
-        } else if let Some(fragment) = self.fragments.iter_mut().find(|(row, _)| *row == id.number) {
+        } else if let Some(fragment) = self.fragments.iter_mut().find(|(row, _)| *row == id.number)
+        {
             fragment.1 = bytes;
         }
     }
@@ -85,7 +86,12 @@ impl Pages {
     }
 
     /// Writes a block again, with only the intact records that `keep` names.
-    pub fn repack(&mut self, block: u32, keep: impl Fn(Row) -> bool, shelf: &mut Shelf) -> Result<()> {
+    pub fn repack(
+        &mut self,
+        block: u32,
+        keep: impl Fn(Row) -> bool,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
         let rows = block_rows(block, self.end);
         self.write(rows.start, &self.copy(rows, keep), shelf)
     }

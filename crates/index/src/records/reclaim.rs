@@ -31,8 +31,10 @@ impl Records {
     fn worst_blocks(&self) -> Vec<u32> {
         let words = self.live.chunks(BLOCK_ROWS as usize / 64);
         let live = words.map(|words| words.iter().map(|word| word.count_ones()).sum::<u32>());
-        let share = |(&buried, live)| f32::from(buried) / (f32::from(buried) + live as f32).max(1.0);
-        let shares: Vec<f32> = self.buried.iter().zip(live.chain(std::iter::repeat(0))).map(share).collect();
+        let share =
+            |(&buried, live)| f32::from(buried) / (f32::from(buried) + live as f32).max(1.0);
+        let shares: Vec<f32> =
+            self.buried.iter().zip(live.chain(std::iter::repeat(0))).map(share).collect();
         let least = 0.75 * shares.iter().copied().fold(0.0, f32::max);
         (0..).zip(shares).filter(|&(_, share)| share >= least).map(|(block, _)| block).collect()
     }

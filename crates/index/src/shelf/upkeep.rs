@@ -127,7 +127,8 @@ impl Shelf {
     /// From now on, keeps the kinds that searches read mapped. Higher kinds go first.
     pub fn keep_warm(&mut self, is_searched: fn(u8) -> bool) {
         self.progress.is_searched = Some(is_searched);
-        self.progress.cold = self.places.keys().filter(|id| is_searched(id.kind)).copied().collect();
+        self.progress.cold =
+            self.places.keys().filter(|id| is_searched(id.kind)).copied().collect();
     }
 
     pub fn is_cold(&self) -> bool {

@@ -26,7 +26,7 @@ class Engine(ABC):
     """An index that is built into a folder and searched one query at a time."""
 
     name: str
-    package: str
+    module: str
 
     @abstractmethod
     def build(self, base: Floats, folder: Path, threads: int) -> None: ...
@@ -60,7 +60,7 @@ class Peer(Engine):
 
 
 class Faiss(Peer):
-    package = "faiss-cpu"
+    module = "faiss"
 
     def open(self, folder: Path) -> None:
         import faiss
@@ -146,7 +146,7 @@ class FaissIvf(Faiss):
 
 class Scann(Peer):
     name = "ScaNN SOAR"
-    package = "scann"
+    module = "scann"
     rescored_options = (15, 20, 30, 50, 100, 200)
 
     def build(self, base: Floats, folder: Path, threads: int) -> None:
@@ -189,7 +189,7 @@ class Scann(Peer):
 
 
 class Usearch(Peer):
-    package = "usearch"
+    module = "usearch"
     least_effort = K
 
     def __init__(self, dtype: str) -> None:

@@ -1,0 +1,167 @@
+"""Tunes each peer to a recall, and times all the engines in turn on one core."""
+
+import json
+import math
+import multiprocessing
+import os
+import time
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from .cache import build_seconds, folder_of, log
+from .datasets import Dataset, Floats, K, recall
+from .engines import Engine, Peer, Setting, peers
+
+PROMISED_RECALL = 0.95
+CURVE_RECALLS = (0.90, 0.93, 0.97, 0.98, 0.99)
+MOST_EFFORT = 2048
+TRIAL_QUERIES = 300
+ROUNDS = 3
+DEFAULTS = Setting(0, 0)
+
+
+@dataclass(frozen=True)
+class Bench:
+    """Where the work runs: timing on `core`, and all else on `threads` threads."""
+
+    dataset: Dataset
+    core: int
+    threads: int
+
+
+@contextmanager
+def pinned(core: int) -> Iterator[None]:
+    before = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {core})
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, before)
+
+
+def time_queries(engine: Engine, setting: Setting, queries: Floats) -> tuple[Floats, Any]:
+    """Each query's microseconds, and the rows that those same calls found."""
+    search, clock = engine.searcher(setting), time.perf_counter_ns
+    took = np.empty(len(queries), np.float32)
+    found = np.full((len(queries), K), -1, np.int64)
+    for number, query in enumerate(engine.shaped(queries)):
+        start = clock()
+        answer = search(query)
+        took[number] = (clock() - start) / 1000
+        rows = engine.rows(answer)
+        found[number, : len(rows)] = rows
+    return took, found
+
+
+class Tuner:
+    """Finds a peer's quickest setting for a recall, on the very queries that are then timed."""
+
+    def __init__(self, peer: Peer, bench: Bench) -> None:
+        self.peer, self.bench = peer, bench
+        self.queries, self.right = bench.dataset.queries(), bench.dataset.right_answers()
+        self.path = folder_of(peer, bench.dataset).with_suffix(".recalls")
+        self.known: dict[str, float] = {}
+        if self.path.exists():
+            self.known = json.loads(self.path.read_text())
+
+    def recall_at(self, setting: Setting) -> float:
+        key = self.peer.describe(setting)
+        if key not in self.known:
+            found = self.peer.search_all(self.queries, setting, self.bench.threads)
+            self.known[key] = recall(found, self.right)
+            self.path.write_text(json.dumps(self.known))
+        return self.known[key]
+
+    def least_effort(self, rescored: int, target: float) -> Setting:
+        """The least effort that reaches `target`, to 3%; or where recall stops rising."""
+        low, high, before = self.peer.least_effort - 1, self.peer.least_effort, -1.0
+        while (reached := self.recall_at(Setting(high, rescored))) < target:
+            if reached - before < (target - reached) / 10 and high >= 16 or high >= MOST_EFFORT:
+                return Setting(high, rescored)
+            low, high, before = high, 2 * high, reached
+        while high - low > math.ceil(0.03 * high):
+            middle = (low + high) // 2
+            if self.recall_at(Setting(middle, rescored)) >= target:
+                high = middle
+            else:
+                low = middle
+        return Setting(high, rescored)
+
+    def best(self, target: float) -> Setting:
+        """The quickest setting that reaches `target`, or else the one that comes nearest."""
+        options = [self.least_effort(rescored, target) for rescored in self.peer.rescored_options]
+        reaching = [setting for setting in options if self.recall_at(setting) >= target]
+        if not reaching:
+            return max(options, key=self.recall_at)
+        with pinned(self.bench.core):
+            return min(reaching, key=self.trial_us)
+
+    def trial_us(self, setting: Setting) -> float:
+        trials = (time_queries(self.peer, setting, self.queries[:TRIAL_QUERIES]) for _ in range(2))
+        return min(float(np.median(took)) for took, _ in trials)
+
+
+def resident_mb() -> float:
+    return int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+def footprint(engine: Engine, dataset: Dataset) -> dict[str, float]:
+    """Run in a new process: the time to the first answer, and what is resident after all."""
+    import_module(engine.module)
+    queries, folder, setting = dataset.queries(), folder_of(engine, dataset), Setting(64, 40)
+    before, start = resident_mb(), time.perf_counter()
+    engine.open(folder)
+    time_queries(engine, setting, queries[:1])
+    open_s = time.perf_counter() - start
+    time_queries(engine, setting, queries)
+    disk = sum(path.stat().st_size for path in folder.rglob("*") if path.is_file())
+    return {"open_s": open_s, "memory_mb": resident_mb() - before, "disk_mb": disk / 1e6}
+
+
+def compare(ours: Engine, bench: Bench) -> dict[str, Any]:
+    """Every engine's costs, and its timings at each recall of interest."""
+    dataset, rivals = bench.dataset, peers()
+    queries, right = dataset.queries(), dataset.right_answers()
+    costs = {}
+    for engine in [ours, *rivals]:
+        built = build_seconds(engine, dataset, bench.threads)
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
+            costs[engine.name] = fresh.submit(footprint, engine, dataset).result()
+        costs[engine.name]["build_s"] = built
+        engine.open(folder_of(engine, dataset))
+
+    our_recall = recall(time_queries(ours, DEFAULTS, queries)[1], right)
+    targets = {"equal": our_recall, "promised": PROMISED_RECALL}
+    targets |= {f"curve {target}": target for target in CURVE_RECALLS}
+    runs: list[tuple[Engine, Setting, dict[str, Any]]] = [
+        (ours, DEFAULTS, {"goal": "equal", "target": our_recall, "setting": "defaults"})
+    ]
+    for peer in rivals:
+        log(f"{dataset.name}: tuning {peer.name}")
+        tuner = Tuner(peer, bench)
+        for goal, target in targets.items():
+            setting = tuner.best(target)
+            runs.append(
+                (peer, setting, {"goal": goal, "target": target, "setting": peer.describe(setting)})
+            )
+
+    log(f"{dataset.name}: timing")
+    with pinned(bench.core):
+        for turn in range(ROUNDS):
+            for engine, setting, point in runs:
+                if turn > 0 and point["goal"].startswith("curve"):
+                    continue
+                # The last queries warm the code and the routing tables.
+                time_queries(engine, setting, queries[-TRIAL_QUERIES:])
+                took, found = time_queries(engine, setting, queries)
+                point.update(engine=engine.name, recall=recall(found, right))
+                point.setdefault("p50_us", []).append(float(np.percentile(took, 50)))
+                point.setdefault("p99_us", []).append(float(np.percentile(took, 99)))
+    return {"costs": costs, "points": [point for _, _, point in runs]}

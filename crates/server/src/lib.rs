@@ -8,6 +8,7 @@ mod error;
 mod json;
 mod key;
 mod listen;
+mod local;
 mod search;
 mod values;
 
@@ -16,5 +17,6 @@ pub use error::{ApiError, ErrorBody, ErrorDetail, with_json_errors};
 pub use json::{Json, parse};
 pub use key::{Key, KeyError, bearer, require_key};
 pub use listen::serve;
+pub use local::device_router;
 pub use search::{DEFAULT_K, HitView, MAX_SEARCH_BYTES, SearchRequest, search_response};
 pub use values::{Payload, Vector};

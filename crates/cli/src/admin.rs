@@ -1,0 +1,161 @@
+//! The commands that are one request to the cloud.
+
+use anyhow::{Result, bail, ensure};
+use cellsync_cloud::api::{self, Enrolment, Retrained, Role};
+
+use crate::connect::Connection;
+use crate::console::{note, print, table, waiting};
+
+#[derive(clap::Args)]
+pub struct Enroll {
+    /// The device's name: letters, digits, '-', '_' and '.'
+    name: String,
+    /// A region that it searches; it writes to the first
+    #[arg(long = "region", value_name = "R", required_unless_present = "replace")]
+    regions: Vec<String>,
+    /// Issue a new token to a device that has one; its pending captures survive
+    #[arg(long)]
+    replace: bool,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Enroll {
+    pub async fn run(self) -> Result<()> {
+        let Enroll { name, regions, replace, cloud } = self;
+        print(cloud.client()?.enroll(vec![Enrolment { name, regions, replace }]).await?.concat())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Reassign {
+    /// The device's name
+    name: String,
+    /// A region that it is to search; it writes to the first
+    #[arg(long = "region", value_name = "R", required = true)]
+    regions: Vec<String>,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Reassign {
+    pub async fn run(self) -> Result<()> {
+        Ok(self.cloud.client()?.reassign(&self.name, self.regions).await?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Revoke {
+    /// The device's name
+    name: String,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Revoke {
+    pub async fn run(self) -> Result<()> {
+        Ok(self.cloud.client()?.revoke(&self.name).await?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Retrain {
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Retrain {
+    pub async fn run(self) -> Result<()> {
+        match waiting("training and publishing", self.cloud.client()?.retrain()).await? {
+            Retrained::Published { epoch } => {
+                print(format_args!("every region has published epoch {epoch}"))
+            }
+            Retrained::TooFewRecords { records, needed } => print(format_args!(
+                "nothing was done: too few records ({records}; training takes {needed})"
+            )),
+            Retrained::Worse { canary, factor } => bail!(
+                "the new centroids fit region {canary} {factor:.2} times worse, and were dropped"
+            ),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Verify {
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Verify {
+    pub async fn run(self) -> Result<()> {
+        let found = waiting("verifying", self.cloud.client()?.verify()).await?;
+        found.faults.iter().try_for_each(print)?;
+        ensure!(found.faults.is_empty(), "the store has {} faults", found.faults.len());
+        print(format_args!("sound: {} regions, {} log slots", found.regions, found.slots))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// Make every version higher than this too; needed only if a node's clock was wrong
+    #[arg(long, value_name = "VERSION", default_value_t = 0)]
+    above: u64,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Restore {
+    pub async fn run(self) -> Result<()> {
+        let request = api::Restore { above: self.above };
+        let restored = waiting("restoring", self.cloud.client()?.restore(request)).await?;
+        let rows = restored.versions.into_iter().map(|(name, version)| [name, version.to_string()]);
+        print(table(["REGION", "VERSION"], rows))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Keys {
+    #[command(subcommand)]
+    action: KeyAction,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+#[derive(clap::Subcommand)]
+enum KeyAction {
+    /// List the keys that work
+    List,
+    /// Create a key, and print it
+    Create {
+        /// Allow only the requests that change nothing
+        #[arg(long)]
+        read_only: bool,
+    },
+    /// Revoke a key, on every node
+    Revoke {
+        /// Its id, from `keys list`
+        id: String,
+    },
+}
+
+impl Keys {
+    pub async fn run(self) -> Result<()> {
+        let cloud = self.cloud.client()?;
+        match self.action {
+            KeyAction::List => {
+                let rows = cloud.keys().await?.into_iter().map(|key| {
+                    let role = if key.role == Role::Admin { "admin" } else { "read-only" };
+                    [key.id, role.into(), if key.current { "this one" } else { "" }.into()]
+                });
+                print(table(["ID", "ROLE", ""], rows))
+            }
+            KeyAction::Create { read_only } => {
+                let role = if read_only { Role::ReadOnly } else { Role::Admin };
+                let created = cloud.create_key(role).await?;
+                note(format_args!("the key's id is {}; the key can't be shown again", created.id));
+                print(created.key)
+            }
+            KeyAction::Revoke { id } => Ok(cloud.revoke_key(&id).await?),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! `cellsync device`: one tablet, behind its local API.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use cellsync::{Device, Metric, Options};
+use cellsync_server::{device_router, serve};
+use tokio::net::{TcpListener, lookup_host};
+use tokio::task::spawn_blocking;
+
+use crate::console::{print, waiting};
+use crate::process::{given_or_saved_key, read_file, secret, termination};
+
+#[derive(clap::Args)]
+#[command(after_help = "The device prints its URL once it answers. Its token is CELLSYNC_TOKEN; \
+    with --dim and no token it is a plain embedded index. The local API's key is \
+    CELLSYNC_LOCAL_KEY, or else is generated and saved as DIR/local.key.")]
+pub struct Args {
+    /// The tablet's folder, which is created if need be
+    #[arg(long)]
+    dir: PathBuf,
+    /// HOST:PORT of the local API; port 0 takes any that is free
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7701")]
+    listen: String,
+    /// The URLs of the cloud's nodes or proxies; the device talks to no others
+    #[arg(long, value_name = "URL[,URL]", value_delimiter = ',')]
+    cloud: Vec<String>,
+    /// Sync only when POST /v1/sync asks for it
+    #[arg(long)]
+    manual_sync: bool,
+    /// A file from `cellsync bundle`, installed before the device answers
+    #[arg(long, value_name = "FILE")]
+    seed: Option<PathBuf>,
+    /// Values in a vector; with a token it is only checked
+    #[arg(long, value_name = "N")]
+    dim: Option<usize>,
+    /// cosine, l2 or dot; with a token it is only checked [default: cosine]
+    #[arg(long, value_parser = parse_metric)]
+    metric: Option<Metric>,
+    /// The app's embedding model; a collection that names another is refused
+    #[arg(long, value_name = "NAME")]
+    model: Option<String>,
+    /// The cloud's certificate authority, as PEM [default: those that the system trusts]
+    #[arg(long, env = "CELLSYNC_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// Allow plain HTTP off loopback, to the cloud and on --listen; the network then sees the keys
+    #[arg(long)]
+    plain_http: bool,
+}
+
+pub fn parse_metric(name: &str) -> serde_json::Result<Metric> {
+    serde_json::from_value(name.into())
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let options = Options {
+            cloud: self.cloud.iter().map(|url| url.trim().into()).collect(),
+            token: secret("CELLSYNC_TOKEN")?,
+            auto_sync: !self.manual_sync,
+            dim: self.dim,
+            metric: self.metric,
+            model: self.model,
+            ca_certificate: self.ca.as_deref().map(read_file).transpose()?,
+            allow_http: self.plain_http,
+            seed: self.seed,
+            ..Options::default()
+        };
+        // A request that comes early waits in the socket's queue, and is answered once all is ready.
+        let listener = bind(&self.listen, self.plain_http).await;
+        let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+        let dir = self.dir.clone();
+        let device = waiting("opening", spawn_blocking(|| Device::open(dir, options))).await?;
+        let device =
+            Arc::new(device.with_context(|| format!("cannot open {}", self.dir.display()))?);
+        let key = given_or_saved_key("CELLSYNC_LOCAL_KEY", &self.dir.join("local.key"))?;
+
+        let shutdown = termination()?;
+        // A device whose stdout is closed still serves.
+        let _ = print(format_args!("http://{}", listener.local_addr()?));
+        serve(listener, device_router(device.clone(), key), shutdown).await?;
+        Ok(spawn_blocking(move || device.close()).await?)
+    }
+}
+
+async fn bind(address: &str, plain_http: bool) -> Result<TcpListener> {
+    let addresses: Vec<_> = lookup_host(address).await?.collect();
+    ensure!(
+        plain_http || addresses.iter().all(|address| address.ip().is_loopback()),
+        "the local API has no TLS, so it stays on loopback unless --plain-http is given"
+    );
+    Ok(TcpListener::bind(addresses.as_slice()).await?)
+}

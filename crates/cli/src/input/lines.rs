@@ -1,0 +1,44 @@
+//! The lines of a text file, in UTF-8 or whatever its byte order mark says.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+
+use anyhow::{Context, Result, ensure};
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+
+const MAX_LINE_BYTES: u64 = 4 << 20;
+
+pub struct Lines {
+    reader: BufReader<DecodeReaderBytes<File, Vec<u8>>>,
+    line: String,
+    number: u64,
+}
+
+impl Lines {
+    pub fn new(file: File) -> Lines {
+        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
+        Lines { reader: BufReader::with_capacity(1 << 20, text), line: String::new(), number: 0 }
+    }
+
+    /// The number of the last line read, from 1.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// The next line that isn't blank, trimmed.
+    pub fn next(&mut self) -> Result<Option<&str>> {
+        loop {
+            self.line.clear();
+            self.number += 1;
+            let read = self.reader.by_ref().take(MAX_LINE_BYTES).read_line(&mut self.line);
+            let length = read.with_context(|| format!("line {}", self.number))? as u64;
+            ensure!(length < MAX_LINE_BYTES, "line {} is over {MAX_LINE_BYTES} bytes", self.number);
+            if length == 0 {
+                return Ok(None);
+            }
+            if !self.line.trim().is_empty() {
+                return Ok(Some(self.line.trim()));
+            }
+        }
+    }
+}

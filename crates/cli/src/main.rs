@@ -1,0 +1,94 @@
+//! The `cellsync` command. Results go to stdout; progress, logs and errors go to stderr.
+
+mod admin;
+mod cloud;
+mod cluster;
+mod connect;
+mod console;
+mod device;
+mod download;
+mod import;
+mod input;
+mod process;
+mod status;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+use process::run;
+
+/// Offline vector search for tablets, kept in step with a cloud copy.
+#[derive(Parser)]
+#[command(name = "cellsync", version, max_term_width = 100)]
+#[command(after_help = "To see it work, with nothing to set up: cellsync demo")]
+enum Command {
+    /// Run a small shift change on this machine, and check its results
+    Demo(cellsync_fleet::DemoArgs),
+    /// Run one cloud node; nodes on one store form a cluster
+    Cloud(cloud::Args),
+    /// Start several cloud nodes as processes, and print their URLs
+    Cluster(cluster::Args),
+    /// Run one tablet, with its local API
+    Device(device::Args),
+    /// Load a file of vectors into a region, and return once devices can sync them
+    Import(import::Args),
+    /// Enrol a device, and print its token
+    Enroll(admin::Enroll),
+    /// Give a device other regions
+    Reassign(admin::Reassign),
+    /// Revoke a device's token
+    Revoke(admin::Revoke),
+    /// Show the nodes, regions, epochs and devices
+    Status(status::Args),
+    /// Train a new epoch, and return once every region has published it
+    Retrain(admin::Retrain),
+    /// Write a file that seeds a tablet with no network
+    Bundle(download::Args),
+    /// Write a region's records as JSON Lines, as they were given
+    Export(download::Args),
+    /// Read and check everything in the store
+    Verify(admin::Verify),
+    /// Make devices follow the store, after a backup of it was put back
+    Restore(admin::Restore),
+    /// List, create and revoke the cloud's keys
+    Keys(admin::Keys),
+    /// Run the shift-change benchmark on stand-in tablets
+    Fleet(cellsync_fleet::FleetArgs),
+}
+
+impl Command {
+    fn run(self) -> Result<()> {
+        match self {
+            Command::Demo(args) => cellsync_fleet::demo(args),
+            Command::Fleet(args) => cellsync_fleet::fleet(args),
+            Command::Cloud(args) => run(args.run()),
+            Command::Cluster(args) => run(args.run()),
+            Command::Device(args) => run(args.run()),
+            Command::Import(args) => run(args.run()),
+            Command::Enroll(args) => run(args.run()),
+            Command::Reassign(args) => run(args.run()),
+            Command::Revoke(args) => run(args.run()),
+            Command::Status(args) => run(args.run()),
+            Command::Retrain(args) => run(args.run()),
+            Command::Bundle(args) => run(args.bundle()),
+            Command::Export(args) => run(args.export()),
+            Command::Verify(args) => run(args.run()),
+            Command::Restore(args) => run(args.run()),
+            Command::Keys(args) => run(args.run()),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    console::start_logging();
+    match command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            console::note(format_args!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The cloud's machines, and what befalls them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use cellsync_cloud::{Node, NodeParts, Tuning};
+use cellsync_host::{Host, MemoryDisk};
+use object_store::memory::InMemory;
+
+use crate::fate::{Calendar, Fault};
+use crate::network::PeerLink;
+use crate::process::Process;
+use crate::store::FaultyStore;
+use crate::world::{ADMIN_KEY, World};
+
+const NEVER: Duration = Duration::from_secs(3650 * 24 * 3600);
+
+pub(crate) struct Cluster {
+    world: Arc<World>,
+    objects: Arc<InMemory>,
+    machines: Vec<Machine>,
+    backup: Option<InMemory>,
+}
+
+struct Machine {
+    url: String,
+    disk: Arc<MemoryDisk>,
+    old_disk: Option<Arc<MemoryDisk>>,
+    calendar: Arc<Calendar>,
+    running: Option<(Node, Process)>,
+}
+
+impl Cluster {
+    pub fn new(world: &Arc<World>) -> Cluster {
+        let machine = |url: &String| Machine {
+            url: url.clone(),
+            disk: MemoryDisk::new(world.fate.seed()),
+            old_disk: None,
+            calendar: Calendar::new(&world.fate),
+            running: None,
+        };
+        let machines = world.urls.iter().map(machine).collect();
+        Cluster { world: world.clone(), objects: Arc::default(), machines, backup: None }
+    }
+
+    /// Deals faults until the run is over.
+    pub async fn suffer(&mut self) -> Result<()> {
+        let (world, fate) = (self.world.clone(), self.world.fate.clone());
+        while !world.is_over() {
+            fate.wait_ms(0..3000).await;
+            if self.backup.is_none() && fate.wills(Fault::CloudRestored, 0.05) {
+                self.backup = Some(self.objects.fork());
+            }
+            let mut partitions = world.network.partitions.lock().clone();
+            if fate.wills(Fault::NodeCutOff, 0.1) {
+                partitions.extend(fate.pick(world.urls.clone()).zip(fate.pick(world.urls.clone())));
+            } else if fate.chance(0.15) {
+                partitions.clear();
+            }
+            *world.network.partitions.lock() = partitions;
+
+            let number = fate.among(0..self.machines.len() as u64) as usize;
+            let machine = &mut self.machines[number];
+            machine.calendar.maybe_jump(0.02);
+            if fate.chance(0.1) {
+                machine.old_disk = Some(machine.disk.copy(fate.seed()));
+            }
+            match &machine.running {
+                // A start that fails is like one that is yet to come.
+                None => drop(self.start(number).await),
+                Some((_, process))
+                    if process.is_mid_call() && fate.strikes(Fault::NodeKilled, 0.25) =>
+                {
+                    machine.crash(&world)?;
+                }
+                Some((_, process))
+                    if process.is_mid_call() && fate.strikes(Fault::NodePaused, 0.1) =>
+                {
+                    process.pause(fate.millis(500..20_000));
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends partitions, and starts the nodes that are down.
+    pub async fn heal(&mut self) -> Result<()> {
+        self.world.network.partitions.lock().clear();
+        for number in 0..self.machines.len() {
+            if self.machines[number].running.is_none() {
+                self.start(number).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops the nodes and puts the store back to its backup, if one was taken.
+    pub fn go_back(&mut self) -> bool {
+        let Some(backup) = self.backup.take() else { return false };
+        self.world.fate.count(Fault::CloudRestored);
+        self.stop();
+        self.objects = Arc::new(backup);
+        true
+    }
+
+    pub fn stop(&mut self) {
+        self.machines.iter_mut().for_each(Machine::stop);
+        self.world.network.close();
+    }
+
+    async fn start(&mut self, number: usize) -> Result<()> {
+        let (world, machine) = (&self.world, &mut self.machines[number]);
+        let (fate, process, url) = (world.fate.clone(), Process::default(), machine.url.clone());
+        fate.note(format_args!("{url} starts"));
+        let mut tuning = Tuning {
+            retention: if world.forgetful { Duration::from_secs(10) } else { NEVER },
+            collect_interval: Duration::from_secs(10),
+            heartbeat_interval: Duration::from_secs(1),
+            health_interval: Duration::from_secs(20),
+            recent_requests: Tuning::default().recent_requests,
+            ..Tuning::tiny()
+        };
+        tuning.publish.pack_retention = Duration::from_secs(fate.among(1..60));
+        let host = Host::simulated(machine.disk.clone(), fate.seed());
+        let network = world.network.clone();
+        let node = Node::start(NodeParts {
+            store: Arc::new(FaultyStore {
+                objects: self.objects.clone(),
+                fate,
+                process: process.clone(),
+            }),
+            host: Host { clock: machine.calendar.clone(), ..host },
+            cache: "/cache".into(),
+            admin_key: ADMIN_KEY.parse()?,
+            peers: Arc::new(PeerLink { network, url: url.clone(), process: process.clone() }),
+            url,
+            tuning,
+        });
+        let node = node.await?;
+        world.network.listen(&machine.url, node.router(), &process);
+        process.spawn(node.background());
+        machine.running = Some((node, process));
+        Ok(())
+    }
+}
+
+impl Machine {
+    fn stop(&mut self) {
+        if let Some((node, process)) = self.running.take() {
+            node.kill();
+            process.kill();
+        }
+        self.disk.restart();
+    }
+
+    fn crash(&mut self, world: &World) -> Result<()> {
+        let fate = &world.fate;
+        fate.note(format_args!("{} dies", self.url));
+        self.stop();
+        self.disk.lose_power();
+        if let Some(old) = self.old_disk.take_if(|_| fate.strikes(Fault::NodeCacheOld, 0.3)) {
+            self.disk = old;
+        } else if fate.strikes(Fault::NodeCacheEmpty, 0.2) {
+            self.disk = MemoryDisk::new(fate.seed());
+        } else if fate.wills(Fault::NodeCacheBitFlipped, 0.3)
+            && world.flip_bit(&self.disk, |_| true)?
+        {
+            fate.count(Fault::NodeCacheBitFlipped);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! Runs the real device, protocol and cloud code through faults, from one seed.
+//!
+//! Up to three nodes, three tablets and a back office share one thread and a virtual clock. Disks,
+//! links and the object store fail as the seed decides, and every answer is checked against a
+//! plain model. Then the faults end, and everything must converge.
+
+mod cluster;
+mod fate;
+mod model;
+mod network;
+mod office;
+mod process;
+mod run;
+mod store;
+mod tablet;
+mod technician;
+mod world;
+
+use std::cell::RefCell;
+use std::panic::AssertUnwindSafe;
+use std::sync::Once;
+use std::time::Duration;
+
+use anyhow::anyhow;
+pub use fate::{Fault, Tally};
+
+/// In virtual time. A run that takes longer is stuck.
+const TIME_LIMIT: Duration = Duration::from_secs(1800);
+
+/// How a run went.
+#[derive(Debug)]
+pub struct Report {
+    /// The promise that was broken, if any.
+    pub verdict: anyhow::Result<()>,
+    /// The faults that struck.
+    pub tally: Tally,
+    /// A hash of all that happened and when, which the same seed gives again.
+    pub trace: u64,
+}
+
+thread_local! {
+    /// tokio swallows a spawned task's panic, so the hook leaves it here.
+    static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// Plays one seed on this thread. Its events go to `tracing`.
+pub fn simulate(seed: u64) -> Report {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            PANIC.with_borrow_mut(|first| _ = first.get_or_insert_with(|| panic.to_string()));
+            report(panic);
+        }));
+    });
+
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_time().start_paused(true).build().expect("it needs no resource");
+    let world = runtime.block_on(async { world::World::new(seed) });
+    let play = async { tokio::time::timeout(TIME_LIMIT, run::Run::new(&world).play()).await? };
+    let played = std::panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(play)));
+    let verdict = match (PANIC.take(), played) {
+        (None, Ok(verdict)) => verdict,
+        (panic, _) => Err(anyhow!(panic.unwrap_or_else(|| "a worker panicked".into()))),
+    };
+    let (tally, trace) = world.fate.summary();
+    Report { verdict, tally, trace }
+}

@@ -1,0 +1,71 @@
+//! Plays a range of seeds, or replays one with its trace.
+
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use cellsync_sim::{Fault, Tally, simulate};
+use clap::Parser;
+use parking_lot::Mutex;
+use tracing_subscriber::EnvFilter;
+
+/// Fewer may miss a rare fault by chance.
+const SEEDS_FOR_EVERY_FAULT: u64 = 500;
+
+/// Runs real cellsync tablets and nodes through seeded faults, and checks every promise.
+#[derive(Parser)]
+struct Args {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to play. One alone prints its trace, which RUST_LOG=debug extends
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Seeds played at once [default: one for each core]
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Stop after this many seeds have failed
+    #[arg(long, default_value_t = 20)]
+    failures: u64,
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let args = Args::parse();
+    if args.count == 1 {
+        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
+        let trace = tracing_subscriber::fmt().with_env_filter(filter);
+        trace.without_time().with_target(false).with_ansi(false).init();
+    }
+    let (begun, failed, tally) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Tally::new()));
+    let next = || {
+        let has_room = |begun| {
+            (begun < args.count && failed.load(Relaxed) < args.failures).then_some(begun + 1)
+        };
+        begun.fetch_update(Relaxed, Relaxed, has_room).ok().map(|number| args.seed + number)
+    };
+    let play = || {
+        // A pool of this thread alone keeps each seed's arithmetic on its own core.
+        let _pool = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
+        while let Some(seed) = next() {
+            let report = simulate(seed);
+            for (fault, count) in report.tally {
+                *tally.lock().entry(fault).or_default() += count;
+            }
+            if let Err(error) = report.verdict {
+                failed.fetch_add(1, Relaxed);
+                println!("seed {seed} FAILED: {error:#}");
+            }
+        }
+    };
+    let jobs =
+        args.jobs.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
+    std::thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(play))));
+
+    let (played, failed, tally) = (begun.into_inner(), failed.into_inner(), tally.into_inner());
+    for fault in Fault::ALL.iter().filter(|_| played > 1) {
+        println!("{:>10}  {}", tally.get(fault).unwrap_or(&0), fault.meaning());
+    }
+    let is_toothless = played >= SEEDS_FOR_EVERY_FAULT && tally.len() < Fault::ALL.len();
+    anyhow::ensure!(!is_toothless, "a kind of fault never struck");
+    println!("seeds: {} passed, {failed} failed", played - failed);
+    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

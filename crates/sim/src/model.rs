@@ -1,0 +1,372 @@
+//! What the regions must contain, worked out from what clients sent and were told.
+//!
+//! The model never looks inside the system. It knows the order of the writes to each id, because
+//! clients write to an id only when that order is certain. It doesn't always know which version a
+//! write made, so it keeps bounds on that, and narrows them with each answer. An answer that fits
+//! no version within the bounds breaks a promise: it has lost a write, revived a delete, applied
+//! half a batch, or disagreed with another answer about the same version.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, bail, ensure};
+
+/// Names one upsert or add. It is the record's payload, and seeds its vector.
+pub(crate) type Tag = u64;
+
+/// Writes that take effect at one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Batch(usize);
+
+impl Batch {
+    pub const FIRST: Batch = Batch(0);
+}
+
+/// How far the model had got when a request was sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sent {
+    confirmed: usize,
+}
+
+/// Whether a tablet's disk has a write of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Saved {
+    Yes,
+    /// The call failed, or damage came later.
+    Maybe,
+    /// The disk has gone back to before it.
+    No,
+}
+
+const NEVER: u64 = u64::MAX;
+
+#[derive(Debug)]
+struct Outcome {
+    /// The bounds of its version.
+    versions: RangeInclusive<u64>,
+    confirmed: bool,
+    /// For a tablet's write.
+    author: Option<(String, Saved)>,
+    /// A held capture makes no version.
+    held: bool,
+}
+
+impl Outcome {
+    fn saved_on(&self, viewer: Option<&str>) -> Saved {
+        match &self.author {
+            Some((author, saved)) if viewer == Some(author) => *saved,
+            _ => Saved::No,
+        }
+    }
+
+    fn is_settled(&self) -> bool {
+        self.confirmed || *self.versions.end() != NEVER
+    }
+}
+
+/// `None` deletes.
+type Write = (Batch, Option<Tag>);
+
+/// One region.
+#[derive(Debug, Default)]
+pub(crate) struct Model {
+    pub shares: bool,
+    outcomes: Vec<Outcome>,
+    writes: BTreeMap<String, Vec<Write>>,
+    /// In the order in which clients learned of it.
+    confirmed: Vec<Batch>,
+    newest_version: u64,
+    fed: BTreeSet<Tag>,
+}
+
+impl Model {
+    pub fn new(shares: bool) -> Model {
+        Model { shares, ..Model::default() }
+    }
+
+    /// Records that the back office is about to send `writes`.
+    pub fn office_writes(&mut self, writes: &[(String, Option<Tag>)]) -> Batch {
+        let batch = self.open(None, false);
+        for (id, tag) in writes {
+            self.writes.entry(id.clone()).or_default().push((batch, *tag));
+        }
+        batch
+    }
+
+    /// Records an add or a delete that a tablet has just been given.
+    pub fn tablet_writes(&mut self, tablet: &str, id: &str, tag: Option<Tag>, saved: Saved) {
+        let batch = self.open(Some((tablet.to_owned(), saved)), tag.is_some() && !self.shares);
+        self.writes.entry(id.to_owned()).or_default().push((batch, tag));
+    }
+
+    fn open(&mut self, author: Option<(String, Saved)>, held: bool) -> Batch {
+        let versions = self.newest_version + 1..=NEVER;
+        self.outcomes.push(Outcome { versions, confirmed: false, author, held });
+        Batch(self.outcomes.len() - 1)
+    }
+
+    /// The cloud refused a batch, so it must have changed nothing.
+    pub fn refused(&mut self, batch: Batch) -> Result<()> {
+        ensure!(!self.outcomes[batch.0].is_settled(), "a refused write has been seen");
+        self.writes.values_mut().for_each(|writes| writes.retain(|write| write.0 != batch));
+        Ok(())
+    }
+
+    /// The cloud answered `version` for a batch.
+    pub fn answered(&mut self, batch: Batch, version: u64) -> Result<()> {
+        let versions = &mut self.outcomes[batch.0].versions;
+        ensure!(versions.contains(&version), "a write answered {version}, outside {versions:?}");
+        *versions = version..=version;
+        self.newest_version = self.newest_version.max(version);
+        self.confirm(batch);
+        Ok(())
+    }
+
+    fn confirm(&mut self, batch: Batch) {
+        if !std::mem::replace(&mut self.outcomes[batch.0].confirmed, true) {
+            self.confirmed.push(batch);
+        }
+    }
+
+    /// A tablet says that the cloud has confirmed all its writes.
+    pub fn drained(&mut self, tablet: &str) {
+        for batch in 0..self.outcomes.len() {
+            if self.outcomes[batch].saved_on(Some(tablet)) == Saved::Yes {
+                self.confirm(Batch(batch));
+            }
+        }
+    }
+
+    /// The first batch that is yet to come.
+    pub fn now(&self) -> Batch {
+        Batch(self.outcomes.len())
+    }
+
+    /// A tablet's disk has lost, or may have lost, its writes from `since` on.
+    pub fn forgot(&mut self, tablet: &str, since: Batch, left: Saved) {
+        for (author, saved) in self.outcomes[since.0..].iter_mut().flat_map(|o| &mut o.author) {
+            if author == tablet && *saved != Saved::No {
+                *saved = left;
+            }
+        }
+    }
+
+    pub fn sent(&self) -> Sent {
+        Sent { confirmed: self.confirmed.len() }
+    }
+
+    /// An answer says that `version` covers every write confirmed before it was `sent`.
+    pub fn covers(&mut self, sent: Sent, version: u64) -> Result<()> {
+        self.newest_version = self.newest_version.max(version);
+        for batch in &self.confirmed[..sent.confirmed] {
+            let Outcome { versions, held: false, .. } = &mut self.outcomes[batch.0] else {
+                continue;
+            };
+            ensure!(
+                *versions.start() <= version,
+                "version {version} misses a write of {versions:?}"
+            );
+            *versions = *versions.start()..=version.min(*versions.end());
+        }
+        Ok(())
+    }
+
+    /// The ids, with their last values, that `writer` can write now and be sure to come last.
+    pub fn writable(&self, writer: Option<&str>) -> Vec<(&str, Option<Tag>)> {
+        let last = self.writes.iter().filter_map(|(id, writes)| Some((id, writes.last()?)));
+        let open = last.filter(|(_, (batch, _))| {
+            let outcome = &self.outcomes[batch.0];
+            outcome.is_settled() || outcome.saved_on(writer) == Saved::Yes
+        });
+        open.map(|(id, &(_, tag))| (id.as_str(), tag)).collect()
+    }
+
+    /// Whether the last write to `id` is one that `tablet` made and still has.
+    pub fn is_last_writer(&self, tablet: &str, id: &str) -> bool {
+        let last = self.writes.get(id).and_then(|writes| writes.last());
+        last.is_some_and(|(batch, _)| self.outcomes[batch.0].saved_on(Some(tablet)) == Saved::Yes)
+    }
+
+    /// The writes to `id` that can show in a view, from the last that must. It starts absent.
+    fn visible(&self, id: &str, viewer: Option<&str>) -> (Option<Tag>, Vec<Write>) {
+        let (mut certain, mut later) = (None, Vec::new());
+        for &(batch, tag) in self.writes.get(id).into_iter().flatten() {
+            let outcome = &self.outcomes[batch.0];
+            match outcome.saved_on(viewer) {
+                Saved::Yes => (certain, later) = (tag, Vec::new()),
+                Saved::No if outcome.held => {}
+                _ => later.push((batch, tag)),
+            }
+        }
+        (certain, later)
+    }
+
+    /// How many of `later` can have been applied by a view at one of `versions` that shows `seen`.
+    fn explanations(
+        &self,
+        (certain, later): &(Option<Tag>, Vec<Write>),
+        viewer: Option<&str>,
+        versions: RangeInclusive<u64>,
+        seen: Option<Tag>,
+    ) -> Vec<usize> {
+        let outcome = |write: &Write| &self.outcomes[write.0.0];
+        let fits = |&applied: &usize| {
+            let (done, left) = later.split_at(applied);
+            let is_due = |write| {
+                outcome(write).versions.start() <= versions.end()
+                    || outcome(write).saved_on(viewer) == Saved::Maybe
+            };
+            done.last().map_or(*certain == seen, |write| write.1 == seen && is_due(write))
+                && left.iter().all(|write| outcome(write).versions.end() > versions.start())
+        };
+        (0..=later.len()).filter(fits).collect()
+    }
+
+    fn impossible(&self, id: &str, seen: Option<Tag>, version: u64) -> anyhow::Error {
+        let writes = self.writes.get(id).into_iter().flatten();
+        let story: String =
+            writes.map(|(b, tag)| format!("\n  {tag:?} {:?}", self.outcomes[b.0])).collect();
+        anyhow::anyhow!("{id} can't be {seen:?} at version {version}, after these writes:{story}")
+    }
+
+    /// Checks all that a complete search at `version` returned, on a tablet or in the cloud.
+    pub fn saw_all(
+        &mut self,
+        viewer: Option<&str>,
+        version: u64,
+        seen: &BTreeMap<String, Tag>,
+    ) -> Result<()> {
+        self.newest_version = self.newest_version.max(version);
+        let ids: BTreeSet<String> = self.writes.keys().chain(seen.keys()).cloned().collect();
+        for id in ids {
+            let (visible, seen) = (self.visible(&id, viewer), seen.get(&id).copied());
+            let applied = self.explanations(&visible, viewer, version..=version, seen);
+            let (Some(&fewest), Some(&most)) = (applied.first(), applied.last()) else {
+                return Err(self.impossible(&id, seen, version));
+            };
+            for (place, (batch, _)) in visible.1.into_iter().enumerate() {
+                let outcome = &mut self.outcomes[batch.0];
+                let (start, end) = outcome.versions.clone().into_inner();
+                if outcome.saved_on(viewer) == Saved::Maybe {
+                    continue;
+                } else if place >= most {
+                    outcome.versions = start.max(version + 1)..=end;
+                } else if place + 1 == fewest && fewest == most {
+                    outcome.versions = start..=end.min(version);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks a search that may lack records. It still shows nothing that `acknowledged` ended.
+    pub fn saw_some(
+        &self,
+        tablet: &str,
+        acknowledged: u64,
+        seen: &BTreeMap<String, Tag>,
+    ) -> Result<()> {
+        for (id, &tag) in seen {
+            let visible = self.visible(id, Some(tablet));
+            if self.explanations(&visible, Some(tablet), acknowledged..=NEVER, Some(tag)).is_empty()
+            {
+                return Err(self.impossible(id, Some(tag), acknowledged));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a search shows the tablet's held captures, which no download can affect.
+    pub fn saw_own(&self, tablet: &str, seen: &BTreeMap<String, Tag>) -> Result<()> {
+        for (id, writes) in &self.writes {
+            let Some(&(batch, tag)) = writes.last() else { continue };
+            let outcome = &self.outcomes[batch.0];
+            if outcome.held && outcome.saved_on(Some(tablet)) == Saved::Yes {
+                ensure!(seen.get(id).copied() == tag, "the tablet's own {id} is not {tag:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the next entry of the captures feed.
+    pub fn fed(&mut self, id: &str, tag: Tag) -> Result<()> {
+        let write = self.writes.get(id).into_iter().flatten().find(|write| write.1 == Some(tag));
+        let Some(&(batch, _)) = write.filter(|write| self.outcomes[write.0.0].author.is_some())
+        else {
+            bail!("the feed has {id} as {tag}, which no tablet added");
+        };
+        ensure!(self.fed.insert(tag), "the feed has {id} twice");
+        self.confirm(batch);
+        Ok(())
+    }
+
+    /// The captures that the feed has shown.
+    pub fn feed(&self) -> &BTreeSet<Tag> {
+        &self.fed
+    }
+
+    /// Checks that the feed has shown every capture that was confirmed, or that a tablet has.
+    pub fn check_feed_is_whole(&self) -> Result<()> {
+        for (id, writes) in &self.writes {
+            for (batch, tag) in writes {
+                let Outcome { author: Some((_, saved)), confirmed, .. } = &self.outcomes[batch.0]
+                else {
+                    continue;
+                };
+                let is_owed = *confirmed || *saved == Saved::Yes;
+                let is_lost = tag.is_some_and(|tag| is_owed && !self.fed.contains(&tag));
+                ensure!(!is_lost, "the capture {id} never reached the feed");
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hits(hits: &[(&str, Tag)]) -> BTreeMap<String, Tag> {
+        hits.iter().map(|&(id, tag)| (id.to_owned(), tag)).collect()
+    }
+
+    fn office(model: &mut Model, writes: &[(&str, Option<Tag>)]) -> Batch {
+        let writes: Vec<_> = writes.iter().map(|&(id, tag)| (id.to_owned(), tag)).collect();
+        model.office_writes(&writes)
+    }
+
+    #[test]
+    fn a_write_with_no_answer_may_show_whole_from_one_version_on() {
+        let unanswered = || {
+            let mut model = Model::default();
+            office(&mut model, &[("a", Some(1)), ("b", Some(2))]);
+            model.saw_all(None, 3, &hits(&[])).unwrap();
+            model
+        };
+        let both = hits(&[("a", 1), ("b", 2)]);
+        assert!(unanswered().saw_all(None, 3, &both).is_err());
+        assert!(unanswered().saw_all(None, 4, &hits(&[("a", 1)])).is_err());
+        let mut model = unanswered();
+        model.saw_all(None, 4, &both).unwrap();
+        assert!(model.saw_all(None, 5, &hits(&[])).is_err());
+    }
+
+    #[test]
+    fn a_held_capture_shows_on_its_tablet_alone_until_its_delete() {
+        let mut model = Model::default();
+        model.tablet_writes("t", "t/a", Some(1), Saved::Yes);
+        let capture = hits(&[("t/a", 1)]);
+        assert!(model.saw_all(Some("t"), 0, &hits(&[])).is_err());
+        assert!(model.saw_all(Some("u"), 0, &capture).is_err());
+        assert!(model.check_feed_is_whole().is_err());
+        model.fed("t/a", 1).unwrap();
+        assert!(model.fed("t/a", 1).is_err());
+
+        let delete = office(&mut model, &[("t/a", None)]);
+        model.answered(delete, 7).unwrap();
+        model.saw_all(Some("t"), 6, &capture).unwrap();
+        assert!(model.saw_all(Some("t"), 7, &capture).is_err());
+        assert!(model.saw_some("t", 7, &capture).is_err());
+        assert!(model.covers(model.sent(), 6).is_err());
+    }
+}

@@ -1,0 +1,203 @@
+//! One run: work under faults, then healing, then proof that everything has converged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cellsync::{Engine, SyncOptions};
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::office::{Feed, Office};
+use crate::tablet::Tablet;
+use crate::world::{REGIONS, World};
+
+/// Longer than any pause, and than any request or write can be on its way.
+const SETTLING: Duration = Duration::from_secs(32);
+const SYNC_TIME: Duration = Duration::from_secs(120);
+const PROMISED_RECALL: f64 = 0.95;
+
+pub(crate) struct Run {
+    world: Arc<World>,
+    cluster: Cluster,
+    office: Office,
+    tablets: Vec<Tablet>,
+    feeds: [Feed; REGIONS.len()],
+}
+
+impl Run {
+    pub fn new(world: &Arc<World>) -> Run {
+        let (cluster, office) = (Cluster::new(world), Office(world.clone()));
+        Run {
+            world: world.clone(),
+            cluster,
+            office,
+            tablets: Vec::new(),
+            feeds: Default::default(),
+        }
+    }
+
+    pub async fn play(&mut self) -> Result<()> {
+        self.set_up().await.context("setting up")?;
+        self.work_under_faults().await?;
+        self.converge().await.context("after healing")?;
+        if self.cluster.go_back() {
+            self.restore().await.context("after the store went back to a backup")?;
+        }
+        self.office.verify().await?;
+        self.tablets.iter_mut().try_for_each(Tablet::verify)
+    }
+
+    async fn set_up(&mut self) -> Result<()> {
+        let world = self.world.clone();
+        self.cluster.heal().await?;
+        self.office.set_up().await?;
+        for (region, feed) in REGIONS.iter().zip(&mut self.feeds) {
+            self.office.follow(region, feed).await?;
+        }
+        for number in 0..world.fate.among(1..4) {
+            let (name, home) = (format!("t{number}"), world.any_region());
+            let others =
+                REGIONS.into_iter().filter(|&other| other != home && world.fate.chance(0.3));
+            let regions: Vec<_> = [home].into_iter().chain(others).collect();
+            let token = self.office.enrol(&name, &regions).await?;
+            self.tablets.push(Tablet::new(&world, name, regions, token));
+        }
+        Ok(())
+    }
+
+    async fn work_under_faults(&mut self) -> Result<()> {
+        let (world, office) = (&self.world, &self.office);
+        world.fate.unleash();
+        let follow = async |(region, feed): (&&str, &mut Feed)| {
+            while !world.is_over() {
+                world.fate.wait_ms(0..1500).await;
+                office.follow(region, feed).await?;
+            }
+            Ok(())
+        };
+        let end = async {
+            world.fate.wait_ms(10_000..60_000).await;
+            world.end();
+            Ok(())
+        };
+        tokio::try_join!(
+            biased;
+            end,
+            self.cluster.suffer(),
+            office.work(),
+            office.work(),
+            try_join_all(REGIONS.iter().zip(&mut self.feeds).map(follow)),
+            try_join_all(self.tablets.iter_mut().map(Tablet::work)),
+        )
+        .map(drop)
+    }
+
+    async fn converge(&mut self) -> Result<()> {
+        self.cluster.heal().await?;
+        self.tablets.iter_mut().for_each(Tablet::heal);
+        sleep(SETTLING).await;
+        // The first round uploads what the second must find everywhere.
+        for _ in 0..2 {
+            for tablet in &mut self.tablets {
+                let engine = running(tablet)?;
+                tablet.scrub(&engine)?;
+                tablet.sync(&engine, SYNC_TIME).await??;
+                tablet.look(&engine)?;
+            }
+        }
+
+        for (region, feed) in REGIONS.into_iter().zip(&mut self.feeds) {
+            while !self.office.follow(region, feed).await? {}
+            if !feed.has_gaps {
+                self.world.model(region).check_feed_is_whole()?;
+            }
+            if !self.world.forgetful {
+                let again = self.office.whole_feed(region).await?;
+                ensure!(again == *self.world.model(region).feed(), "{region}'s feed has changed");
+            }
+            let (version, tags) = self.office.everything(region).await?.sure()?;
+            let info = self.office.info(region).await?.sure()?;
+            let is_miscounted = info.version == version && info.count != tags.len() as u64;
+            ensure!(!is_miscounted, "{region} counts {} of {} records", info.count, tags.len());
+            for (id, &tag) in (0..3).filter_map(|_| self.world.fate.pick(&tags)) {
+                self.office.check_record(region, id, tag).await?;
+            }
+        }
+
+        for tablet in &mut self.tablets {
+            let engine = running(tablet)?;
+            ensure!(tablet.sync(&engine, SYNC_TIME).await??.complete, "a sync left holes");
+            let contents = tablet.look(&engine)?;
+            let recall = tablet.recall(&engine, &contents)?;
+            ensure!(recall >= PROMISED_RECALL, "{} has a recall of {recall}", tablet.name);
+        }
+        Ok(())
+    }
+
+    /// The model describes the history that was lost, so here tablets are held to the cloud.
+    async fn restore(&mut self) -> Result<()> {
+        self.cluster.heal().await?;
+        let mut issued = 0;
+        for tablet in &mut self.tablets {
+            let engine = running(tablet)?;
+            let (before, was) = tablet.contents(&engine)?;
+            let outcome = engine.sync(SyncOptions::within(SYNC_TIME)).await;
+            ensure!(matches!(outcome, Ok(_) | Err(cellsync::Error::Forked(_))), "{outcome:?}");
+            let (after, is) = tablet.contents(&engine)?;
+            for (&region, tags) in &before {
+                ensure!(is.versions[region] >= was.versions[region], "{} went back", tablet.name);
+                let is_changed =
+                    is.versions[region] == was.versions[region] && after[region] != *tags;
+                ensure!(!is_changed, "{}'s {region} changed within one version", tablet.name);
+                issued = issued.max(is.versions[region]);
+            }
+        }
+        self.office.call::<Value>("POST", "restore", json!({})).await.sure()?;
+
+        for round in 0..2 {
+            for tablet in &mut self.tablets {
+                let engine = running(tablet)?;
+                engine.sync(SyncOptions::within(SYNC_TIME)).await?;
+                if round == 0 {
+                    continue;
+                }
+                let (contents, status) = tablet.contents(&engine)?;
+                for (&region, tags) in &contents {
+                    let (version, cloud) = self.office.search(region).await?.sure()?;
+                    ensure!(status.versions[region] > issued, "a restore reused a version");
+                    let is_behind = status.versions[region] != version;
+                    let lacks = cloud.keys().find(|id| !is_behind && !tags.contains_key(*id));
+                    ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
+                    let fed = self.office.whole_feed(region).await?;
+                    for (id, tag) in
+                        tags.iter().filter(|&(id, tag)| !is_behind && cloud.get(id) != Some(tag))
+                    {
+                        let is_held =
+                            id.starts_with(&tablet.name) && !self.world.model(region).shares;
+                        let is_sent = self.world.forgetful || fed.contains(tag);
+                        ensure!(
+                            is_held && is_sent,
+                            "{} has {id}, which the cloud lacks",
+                            tablet.name
+                        );
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.tablets.iter_mut().for_each(Tablet::stop);
+        self.cluster.stop();
+    }
+}
+
+fn running(tablet: &mut Tablet) -> Result<Engine> {
+    tablet.engine()?.context("a healthy tablet doesn't start")
+}

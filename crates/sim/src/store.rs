@@ -1,0 +1,146 @@
+//! The object store as one node sees it: linearizable, but slow and behind a bad network.
+
+use std::fmt;
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result,
+};
+
+use crate::fate::{Fate, Fault};
+use crate::process::Process;
+
+/// The odds of each fault in each call.
+const ODDS: f64 = 0.004;
+/// Long enough for other nodes to take over, write on and collect what they wrote.
+const LONG_MS: std::ops::Range<u64> = 1000..30_000;
+
+#[derive(Clone, Debug)]
+pub(crate) struct FaultyStore {
+    pub objects: Arc<InMemory>,
+    pub fate: Fate,
+    pub process: Process,
+}
+
+fn timeout() -> Error {
+    Error::Generic { store: "simulated", source: "timed out".into() }
+}
+
+impl FaultyStore {
+    async fn travel(&self) {
+        self.fate.wait_ms(1..12).await;
+    }
+
+    /// Runs a call that has reached the store. A write goes on even if its caller gives up.
+    async fn call<T: Send + 'static>(
+        &self,
+        is_write: bool,
+        effect: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let _call = self.process.call();
+        if is_write && self.fate.strikes(Fault::NodePaused, ODDS) {
+            self.process.pause(self.fate.millis(LONG_MS));
+        }
+        self.process.turn().await;
+        let is_refused = self.fate.strikes(Fault::StoreRefused, ODDS);
+        let is_late = is_write && !is_refused && self.fate.strikes(Fault::StoreWriteLate, ODDS);
+        let delay = self.fate.millis(if is_late { LONG_MS } else { 1..12 });
+        let landing = tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            if is_refused { Err(timeout()) } else { effect.await }
+        });
+        let outcome =
+            if is_late { Err(timeout()) } else { landing.await.map_err(|_| timeout())? };
+        self.travel().await;
+        self.process.turn().await;
+        if is_write && outcome.is_ok() && self.fate.strikes(Fault::StoreOutcomeUnknown, ODDS) {
+            return Err(timeout());
+        }
+        outcome
+    }
+}
+
+impl fmt::Display for FaultyStore {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the simulated store")
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for FaultyStore {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        bytes: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        let is_create = options.mode == PutMode::Create;
+        let (objects, target) = (self.objects.clone(), path.clone());
+        let put = self.call(true, async move {
+            let put = objects.put_opts(&target, bytes, options).await;
+            tracing::debug!("store: put {target}: {}", put.is_ok());
+            put
+        });
+        let put = put.await?;
+        if is_create && self.fate.strikes(Fault::StoreCreateRetried, 2. * ODDS) {
+            return Err(Error::AlreadyExists { path: path.to_string(), source: "412".into() });
+        }
+        Ok(put)
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let (objects, path) = (self.objects.clone(), path.clone());
+        self.call(false, async move { objects.get_opts(&path, options).await }).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let store = self.clone();
+        let delete = move |path: Path| {
+            let (store, objects) = (store.clone(), store.objects.clone());
+            async move {
+                store.fate.strikes(Fault::Collected, 1.);
+                let delete = async move {
+                    tracing::debug!("store: delete {path}");
+                    objects.delete(&path).await.map(|()| path)
+                };
+                store.call(true, delete).await
+            }
+        };
+        paths.and_then(delete).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (store, objects, prefix) = (self.clone(), self.objects.clone(), prefix.cloned());
+        let listing = async move {
+            let list = async move { Ok(objects.list(prefix.as_ref())) };
+            store.call(false, list).await
+        };
+        futures::stream::once(listing).try_flatten().boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let (objects, prefix) = (self.objects.clone(), prefix.cloned());
+        self.call(false, async move { objects.list_with_delimiter(prefix.as_ref()).await }).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        Err(Error::NotSupported { source: "nodes make no multipart uploads".into() })
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        Err(Error::NotSupported { source: "nodes copy no objects".into() })
+    }
+}

@@ -1,0 +1,238 @@
+//! A tablet's machine, and what befalls it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cellsync::{Engine, ErrorKind, Options, Tuning};
+use cellsync_host::{Disk, Host, MemoryDisk};
+
+use crate::fate::{Calendar, Fault};
+use crate::model::{Batch, Saved};
+use crate::network::TabletLink;
+use crate::process::Process;
+use crate::world::World;
+
+const FOLDER: &str = "/tablet";
+const LOG_FOLDER: &str = "/tablet/captures";
+const INDEX_FOLDER: &str = "/tablet/index";
+const RESERVE_BYTES: u64 = 16 << 10;
+
+pub(crate) struct Tablet {
+    pub world: Arc<World>,
+    pub name: String,
+    /// It writes to the first.
+    pub regions: Vec<&'static str>,
+    /// The highest version of each region that any answer has shown.
+    pub acknowledged: BTreeMap<String, u64>,
+    /// An index may have damage that no check has reached yet, so a search may miss a record.
+    pub bruised: bool,
+    /// The capture log has been damaged.
+    pub scarred: bool,
+    token: String,
+    disk: Arc<MemoryDisk>,
+    backup: Option<Backup>,
+    calendar: Arc<Calendar>,
+    offline: Arc<AtomicBool>,
+    /// A disk fault that is waiting for its write, and how many had struck before it.
+    armed: Option<(Fault, u64)>,
+    running: Option<(Engine, Process)>,
+}
+
+struct Backup {
+    disk: Arc<MemoryDisk>,
+    taken: Batch,
+    acknowledged: BTreeMap<String, u64>,
+}
+
+impl Tablet {
+    pub fn new(
+        world: &Arc<World>,
+        name: String,
+        regions: Vec<&'static str>,
+        token: String,
+    ) -> Tablet {
+        Tablet {
+            world: world.clone(),
+            name,
+            regions,
+            acknowledged: BTreeMap::new(),
+            bruised: false,
+            scarred: false,
+            token,
+            disk: MemoryDisk::new(world.fate.seed()),
+            backup: None,
+            calendar: Calendar::new(&world.fate),
+            offline: Arc::default(),
+            armed: None,
+            running: None,
+        }
+    }
+
+    /// The running device, started first if it has died. Only a failing disk may keep it down.
+    pub fn engine(&mut self) -> Result<Option<Engine>> {
+        if let Some((fault, _)) = self.armed.take_if(|armed| self.disk.counters().faults > armed.1)
+        {
+            self.world.fate.count(fault);
+        }
+        if self.disk.is_halted() {
+            self.crash()?;
+        }
+        if self.running.is_none() {
+            let faults = self.disk.counters().faults;
+            match self.start() {
+                Ok(running) => self.running = Some(running),
+                Err(error) => {
+                    let is_excused = self.disk.counters().faults > faults;
+                    ensure!(is_excused, "{} doesn't open: {error}", self.name);
+                }
+            }
+        }
+        Ok(self.running.as_ref().map(|(engine, _)| engine.clone()))
+    }
+
+    fn start(&self) -> cellsync::Result<(Engine, Process)> {
+        let (world, fate, process) = (&self.world, &self.world.fate, Process::default());
+        fate.note(format_args!("{} starts", self.name));
+        let tail_records = fate.among(1..10) as usize;
+        let tuning = Tuning {
+            tail_records,
+            max_tail_records: 2 * tail_records,
+            segment_bytes: 256 << fate.among(0..6),
+            retention: Duration::from_secs(if world.forgetful { 5 } else { 1 << 30 }),
+            reserve_bytes: RESERVE_BYTES,
+            poll_interval: fate.millis(500..5000),
+            frame_writes: fate.among(1..6) as usize,
+            ..Tuning::default()
+        };
+        let token = Some(self.token.clone());
+        let options = Options { cloud: world.urls.clone(), token, tuning, ..Options::default() };
+        let link = TabletLink {
+            network: world.network.clone(),
+            process: process.clone(),
+            offline: self.offline.clone(),
+            replies: Default::default(),
+        };
+        let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
+        if fate.chance(0.8) {
+            let engine = engine.clone();
+            process.spawn(async move {
+                tokio::join!(biased; engine.upload_forever(), engine.download_forever(), engine.maintain_forever());
+            });
+        }
+        Ok((engine, process))
+    }
+
+    fn host(&self) -> Host {
+        let host = Host::simulated(self.disk.clone(), self.world.fate.seed());
+        Host { clock: self.calendar.clone(), ..host }
+    }
+
+    /// Sets up the next faults.
+    pub fn suffer(&mut self) -> Result<()> {
+        let fate = self.world.fate.clone();
+        self.calendar.maybe_jump(0.005);
+        let is_offline = self.offline.load(Relaxed);
+        let stays =
+            if is_offline { fate.chance(0.95) } else { !fate.wills(Fault::TabletOffline, 0.03) };
+        self.offline.store(is_offline == stays, Relaxed);
+
+        if fate.wills(Fault::TabletDiskFull, 0.015) {
+            self.disk.set_capacity(Some(self.disk.used_bytes() + fate.among(0..2 * RESERVE_BYTES)));
+        } else if fate.chance(0.1) {
+            self.disk.set_capacity(None);
+        }
+        let disk_faults = [
+            (Fault::TabletKilled, cellsync_host::Fault::Kill),
+            (Fault::TabletPowerLost, cellsync_host::Fault::PowerLoss),
+            (Fault::TabletWriteFailed, cellsync_host::Fault::Error),
+            (Fault::TabletSyncFailed, cellsync_host::Fault::SyncError),
+        ];
+        for (fault, effect) in disk_faults {
+            if self.armed.is_none() && fate.wills(fault, 0.04) {
+                self.armed = Some((fault, self.disk.counters().faults));
+                self.disk.inject(fate.among(0..30), effect);
+            }
+        }
+        if let Some((_, process)) = &self.running
+            && process.is_mid_call()
+            && fate.strikes(Fault::TabletPaused, 0.03)
+        {
+            process.pause(fate.millis(500..20_000));
+        }
+        if !self.scarred && !self.bruised && fate.chance(0.03) {
+            let taken = self.world.model(self.regions[0]).now();
+            let (disk, acknowledged) = (self.disk.copy(fate.seed()), self.acknowledged.clone());
+            self.backup = Some(Backup { disk, taken, acknowledged });
+        }
+        if fate.chance(0.02) { self.crash() } else { Ok(()) }
+    }
+
+    pub fn heal(&mut self) {
+        self.offline.store(false, Relaxed);
+        self.disk.set_capacity(None);
+        if self.armed.is_some() {
+            self.stop();
+        }
+    }
+
+    pub fn stop(&mut self) {
+        // The disk goes first, so that nothing is saved on the way out.
+        self.disk.restart();
+        self.armed = None;
+        if let Some((_, process)) = self.running.take() {
+            process.kill();
+        }
+    }
+
+    /// Ends the process, and perhaps harms the disk while it is down.
+    fn crash(&mut self) -> Result<()> {
+        let (world, fate) = (self.world.clone(), self.world.fate.clone());
+        fate.note(format_args!("{} dies", self.name));
+        self.stop();
+        if fate.chance(0.3) {
+            self.disk.lose_power();
+        }
+        let mut model = world.model(self.regions[0]);
+        let is_log = |path: &str| path.starts_with(LOG_FOLDER);
+        if let Some(backup) = self.backup.take_if(|_| fate.strikes(Fault::TabletDiskOld, 0.1)) {
+            model.forgot(&self.name, backup.taken, Saved::No);
+            (self.disk, self.acknowledged) = (backup.disk, backup.acknowledged);
+        } else if fate.strikes(Fault::TabletDiskEmpty, 0.02) {
+            model.forgot(&self.name, Batch::FIRST, Saved::No);
+            (self.disk, self.backup) = (MemoryDisk::new(fate.seed()), None);
+            self.acknowledged.clear();
+        } else if fate.strikes(Fault::IndexLost, 0.05) {
+            self.disk.remove_dir_all(Path::new(INDEX_FOLDER))?;
+        } else if fate.wills(Fault::IndexBitFlipped, 0.2)
+            && world.flip_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))?
+        {
+            fate.count(Fault::IndexBitFlipped);
+            self.bruised = true;
+        } else if !self.scarred
+            && fate.wills(Fault::LogBitFlipped, 0.03)
+            && world.flip_bit(&self.disk, is_log)?
+        {
+            fate.count(Fault::LogBitFlipped);
+            model.forgot(&self.name, Batch::FIRST, Saved::Maybe);
+            (self.scarred, self.backup) = (true, None);
+        }
+        Ok(())
+    }
+
+    /// Whether a write that failed had the disk to blame. Nothing else excuses it.
+    pub fn excuses(&self, error: &cellsync::Error) -> bool {
+        error.kind() == ErrorKind::Storage || error.kind() == ErrorKind::DiskFull
+    }
+
+    /// Stops the device and checks every byte of its folder.
+    pub fn verify(&mut self) -> Result<()> {
+        self.stop();
+        let faults = Engine::verify(&self.host(), Path::new(FOLDER))?;
+        ensure!(self.scarred || faults.is_empty(), "{}'s folder is unsound: {faults:?}", self.name);
+        Ok(())
+    }
+}

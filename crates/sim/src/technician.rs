@@ -1,0 +1,212 @@
+//! A tablet's user, who checks each answer against the model.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cellsync::{Capture, Engine, ErrorKind, Search, Status, SyncOptions};
+
+use crate::fate::Fault;
+use crate::model::{Saved, Tag};
+use crate::tablet::Tablet;
+use crate::world::{EVERYTHING, tag_in};
+
+/// By region and id.
+pub(crate) type Contents = BTreeMap<&'static str, BTreeMap<String, Tag>>;
+
+impl Tablet {
+    /// Adds, deletes, syncs and searches until the run is over.
+    pub async fn work(&mut self) -> Result<()> {
+        let fate = self.world.fate.clone();
+        while !self.world.is_over() {
+            fate.wait_ms(0..1000).await;
+            self.suffer()?;
+            let Some(engine) = self.engine()? else { continue };
+            match fate.among(0..20) {
+                0..6 => self.add(&engine)?,
+                6..8 => self.delete(&engine)?,
+                8 | 9 => drop(self.sync(&engine, fate.millis(50..5000)).await?),
+                10 => drop(engine.maintain()),
+                11 => drop(self.scrub(&engine)),
+                _ => {}
+            }
+            self.look(&engine)?;
+        }
+        Ok(())
+    }
+
+    /// The tablet's own ids that it can write to in a known order.
+    fn own_ids(&self, is_wanted: impl Fn(&str, Option<Tag>) -> bool) -> Vec<String> {
+        let prefix = format!("{}/", self.name);
+        let model = self.world.model(self.regions[0]);
+        let own =
+            model.writable(Some(&self.name)).into_iter().filter(|(id, _)| id.starts_with(&prefix));
+        let own: Vec<(String, Option<Tag>)> = own.map(|(id, tag)| (id.to_owned(), tag)).collect();
+        drop(model);
+        own.into_iter().filter(|(id, tag)| is_wanted(id, *tag)).map(|(id, _)| id).collect()
+    }
+
+    fn add(&self, engine: &Engine) -> Result<()> {
+        let (world, fate) = (&self.world, &self.world.fate);
+        let is_own_delete = |id: &str, tag: Option<Tag>| {
+            tag.is_none() && world.model(self.regions[0]).is_last_writer(&self.name, id)
+        };
+        let mut reused = fate.pick(self.own_ids(is_own_delete)).filter(|_| fate.chance(0.3));
+        let count = if fate.chance(0.1) { fate.among(4..14) } else { fate.among(1..3) };
+        let record = |_| {
+            let tag = world.new_tag();
+            let id = reused.take().unwrap_or_else(|| format!("{}/k{tag}", self.name));
+            (id, tag, world.vector(tag), tag.to_string())
+        };
+        let records: Vec<_> = (0..count).map(record).collect();
+        let captures: Vec<Capture> = records
+            .iter()
+            .map(|(id, _, vector, payload)| {
+                Capture::new(vector).key(&id[self.name.len() + 1..]).payload(payload)
+            })
+            .collect();
+
+        // An app that is told of a failure tries again, and so may one that isn't sure.
+        let mut outcome = engine.add(&captures);
+        if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::DiskFull) {
+            fate.count(Fault::TabletDiskFull);
+        }
+        if fate.chance(0.2) {
+            let again = engine.add(&captures);
+            outcome = if outcome.is_ok() && again.as_ref().is_err_and(|e| self.excuses(e)) {
+                outcome
+            } else {
+                again
+            };
+        }
+        let writes: Vec<_> =
+            records.iter().map(|(id, tag, ..)| (id.as_str(), Some(*tag))).collect();
+        self.wrote(&writes, outcome.map(drop))
+    }
+
+    fn delete(&self, engine: &Engine) -> Result<()> {
+        let Some(id) = self.world.fate.pick(self.own_ids(|_, tag| tag.is_some())) else {
+            return Ok(());
+        };
+        self.wrote(&[(&id, None)], engine.delete(&[&id]))
+    }
+
+    fn wrote(&self, writes: &[(&str, Option<Tag>)], outcome: cellsync::Result<()>) -> Result<()> {
+        self.world.fate.note(format_args!("{} writes {writes:?}: {outcome:?}", self.name));
+        let saved = match outcome {
+            Ok(()) => Saved::Yes,
+            Err(error) if self.excuses(&error) => Saved::Maybe,
+            Err(error) => return Err(error).context("a good write was refused"),
+        };
+        for &(id, tag) in writes {
+            self.world.model(self.regions[0]).tablet_writes(&self.name, id, tag, saved);
+        }
+        Ok(())
+    }
+
+    /// Checks what a sync claims if it succeeds, which only a run without faults can require.
+    pub async fn sync(
+        &mut self,
+        engine: &Engine,
+        time: Duration,
+    ) -> Result<cellsync::Result<Status>> {
+        let sent: Vec<_> =
+            self.regions.iter().map(|region| self.world.model(region).sent()).collect();
+        let outcome = engine.sync(SyncOptions::within(time)).await;
+        let summary = outcome.as_ref().map(|status| &status.versions);
+        self.world.fate.note(format_args!("{} syncs: {summary:?}", self.name));
+        match &outcome {
+            Ok(status) => {
+                ensure!(status.pending == 0, "a sync left {} writes pending", status.pending);
+                for (&region, sent) in self.regions.iter().zip(sent) {
+                    let version =
+                        status.versions.get(region).context("a sync left a region out")?;
+                    self.world.model(region).covers(sent, *version).context("a sync")?;
+                }
+            }
+            Err(error) => {
+                let is_fork = matches!(error, cellsync::Error::Forked(_));
+                ensure!(!is_fork, "{} is told of a fork in a history that has none", self.name);
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// Checks all stored bytes, twice since a pass may be half done, and mends what it can.
+    pub fn scrub(&mut self, engine: &Engine) -> cellsync::Result<()> {
+        for _ in 0..2 {
+            while !engine.scrub(4096)? {}
+        }
+        while engine.maintain()? {}
+        self.bruised = false;
+        Ok(())
+    }
+
+    /// All that a search shows, and the status at that moment, unchecked against the model.
+    pub fn contents(&self, engine: &Engine) -> Result<(Contents, Status)> {
+        let query = self.world.query();
+        let found = engine.search(Search::new(&query, EVERYTHING)).context("a search failed")?;
+        let mut status = engine.status();
+        status.complete &= found.complete;
+        ensure!(status.versions == *found.versions, "a search and the status name other versions");
+        let is_short = status.complete && !self.bruised && status.count != found.hits.len() as u64;
+        ensure!(!is_short, "a search found {} of {} records", found.hits.len(), status.count);
+        let tags =
+            |&region: &&'static str| Ok((region, self.world.tags_of(&query, &found.hits, region)?));
+        Ok((self.regions.iter().map(tags).collect::<Result<_>>()?, status))
+    }
+
+    /// Searches for everything, and checks that against the model.
+    pub fn look(&mut self, engine: &Engine) -> Result<Contents> {
+        let (contents, status) = self.contents(engine).with_context(|| self.name.clone())?;
+        let Status { versions, count, pending, complete, last_error, .. } = &status;
+        let name = &self.name;
+        self.world.fate.note(format_args!(
+            "{name} is at {versions:?}: {count} records, {pending} pending, complete: {complete}, {last_error:?}"
+        ));
+        for (&region, seen) in &contents {
+            let mut model = self.world.model(region);
+            let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
+            let version = versions.get(region).copied();
+            ensure!(
+                version.is_none_or(|v| v >= *acknowledged),
+                "{name} went back from {acknowledged}"
+            );
+            *acknowledged = version.unwrap_or(*acknowledged);
+            match version {
+                Some(version) if *complete && !self.bruised => {
+                    model.saw_all(Some(name), version, seen)
+                }
+                _ if self.bruised => model.saw_some(name, *acknowledged, seen),
+                _ => model.saw_some(name, *acknowledged, seen).and(model.saw_own(name, seen)),
+            }
+            .with_context(|| format!("{name}'s search of {region}"))?;
+        }
+        if *pending == 0 {
+            self.world.model(self.regions[0]).drained(name);
+        }
+        Ok(contents)
+    }
+
+    /// The share of the exact top ten of `contents` that searches find.
+    pub fn recall(&self, engine: &Engine, contents: &Contents) -> Result<f64> {
+        let (mut found, mut wanted) = (0, 0);
+        for _ in 0..20 {
+            // Not a stored vector, which would be its own nearest neighbour.
+            let (near, far) = (self.world.query(), self.world.query());
+            let query: Vec<f32> =
+                near.iter().zip(far).map(|(near, far)| near + 0.01 * far).collect();
+            let all = contents.values().flat_map(BTreeMap::values);
+            let mut merits: Vec<f32> = all.map(|&tag| self.world.merit(&query, tag)).collect();
+            merits.sort_by(|a, b| b.total_cmp(a));
+            merits.truncate(10);
+            wanted += merits.len();
+            for hit in engine.search(Search::new(&query, 10))?.hits {
+                let merit = self.world.merit(&query, tag_in(hit.payload.as_deref())?);
+                let ties = |tenth: &f32| merit >= tenth - 4. * f32::EPSILON * tenth.abs();
+                found += usize::from(merits.last().is_some_and(ties));
+            }
+        }
+        Ok(if wanted == 0 { 1. } else { found as f64 / wanted as f64 })
+    }
+}

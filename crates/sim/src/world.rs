@@ -1,0 +1,144 @@
+//! What everyone in a run shares: its settings, its data and the model.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use cellsync::{Hit, Metric};
+use cellsync_host::MemoryDisk;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::fate::Fate;
+use crate::model::{Model, Tag};
+use crate::network::Network;
+
+pub(crate) const REGIONS: [&str; 2] = ["east", "west"];
+pub(crate) const ADMIN_KEY: &str = "the-admin-key-of-a-simulation";
+/// More than a region ever has, so one search shows all that a view holds.
+pub(crate) const EVERYTHING: usize = cellsync::MAX_K;
+
+pub(crate) struct World {
+    pub fate: Fate,
+    pub network: Arc<Network>,
+    pub urls: Vec<String>,
+    pub dim: usize,
+    pub metric: Metric,
+    /// Whether the cloud and the tablets forget captures within seconds, or never.
+    pub forgetful: bool,
+    models: Mutex<BTreeMap<&'static str, Model>>,
+    tags: AtomicU64,
+    is_over: AtomicBool,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Arc<World> {
+        let fate = Fate::new(seed);
+        let models = REGIONS.map(|region| (region, Model::new(fate.chance(0.5))));
+        Arc::new(World {
+            network: Network::new(&fate),
+            urls: (0..fate.among(1..4)).map(|node| format!("https://n{node}")).collect(),
+            dim: fate.among(2..20) as usize,
+            metric: fate.pick([Metric::Cosine, Metric::L2, Metric::Dot]).unwrap_or_default(),
+            forgetful: fate.chance(0.5),
+            models: Mutex::new(models.into()),
+            tags: AtomicU64::new(1),
+            is_over: AtomicBool::new(false),
+            fate,
+        })
+    }
+
+    pub fn model(&self, region: &str) -> MappedMutexGuard<'_, Model> {
+        MutexGuard::map(self.models.lock(), |models| {
+            models.get_mut(region).expect("a known region")
+        })
+    }
+
+    pub fn any_region(&self) -> &'static str {
+        // One is far busier than the other.
+        REGIONS[usize::from(self.fate.chance(0.25))]
+    }
+
+    /// Tells clients and faults to stop.
+    pub fn end(&self) {
+        self.fate.relent();
+        self.is_over.store(true, Relaxed);
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over.load(Relaxed)
+    }
+
+    pub fn new_tag(&self) -> Tag {
+        self.tags.fetch_add(1, Relaxed)
+    }
+
+    /// Runs of tags share a topic, and every third run is a burst of near-duplicates.
+    pub fn vector(&self, tag: Tag) -> Vec<f32> {
+        let run = tag / 12;
+        let (topic, noise) = if run.is_multiple_of(3) { (run, 0.01) } else { (run % 5, 0.4) };
+        let (mut topic, mut own) =
+            (ChaCha8Rng::seed_from_u64(!topic), ChaCha8Rng::seed_from_u64(tag));
+        let value = |_| topic.random_range(-1f32..1.) + noise * own.random_range(-1f32..1.);
+        (0..self.dim).map(value).collect()
+    }
+
+    pub fn query(&self) -> Vec<f32> {
+        self.vector(self.fate.among(0..self.tags.load(Relaxed) + 12))
+    }
+
+    /// The exact score, negated if need be so that higher is better.
+    pub fn merit(&self, query: &[f32], tag: Tag) -> f32 {
+        let vector = self.vector(tag);
+        let dot = |a: &[f32], b: &[f32]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f32>();
+        match self.metric {
+            Metric::Cosine => {
+                dot(query, &vector) / (dot(query, query) * dot(&vector, &vector)).sqrt()
+            }
+            Metric::L2 => -query.iter().zip(&vector).map(|(a, b)| (a - b) * (a - b)).sum::<f32>(),
+            Metric::Dot => dot(query, &vector),
+        }
+    }
+
+    /// One region's hits by id, once each is seen to come once and to carry its own score.
+    pub fn tags_of(
+        &self,
+        query: &[f32],
+        hits: &[Hit],
+        region: &str,
+    ) -> Result<BTreeMap<String, Tag>> {
+        let mut tags = BTreeMap::new();
+        for hit in hits.iter().filter(|hit| &*hit.region == region) {
+            let tag = tag_in(hit.payload.as_deref())?;
+            ensure!(tags.insert(hit.id.clone(), tag).is_none(), "{} is a hit twice", hit.id);
+            let exact = self.merit(query, tag) * if self.metric == Metric::L2 { -1. } else { 1. };
+            let slack = if self.metric == Metric::Cosine { 0.05 } else { 0.05 * self.dim as f32 };
+            ensure!(
+                (hit.score - exact).abs() <= slack,
+                "{} scores {}, not {exact}",
+                hit.id,
+                hit.score
+            );
+        }
+        Ok(tags)
+    }
+
+    /// Flips one bit of a file whose path `is_target`, if there is one.
+    pub fn flip_bit(&self, disk: &MemoryDisk, is_target: impl Fn(&str) -> bool) -> Result<bool> {
+        let mut files = disk.files();
+        files.retain(|(path, size)| *size > 0 && is_target(&path.to_string_lossy()));
+        let Some((path, size)) = self.fate.pick(files) else { return Ok(false) };
+        let bit = self.fate.among(0..8 * size);
+        self.fate.note(format_args!("flipping byte {} of {size} in {}", bit / 8, path.display()));
+        disk.flip_bit(&path, bit)?;
+        Ok(true)
+    }
+}
+
+pub(crate) fn tag_in(payload: Option<&str>) -> Result<Tag> {
+    payload
+        .and_then(|text| text.parse().ok())
+        .with_context(|| format!("{payload:?} was never sent"))
+}

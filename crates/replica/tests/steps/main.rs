@@ -148,9 +148,9 @@ fn a_pack_that_does_not_fit_changes_nothing_and_gives_way_to_comparing() {
 fn damage_shows_as_incomplete_and_repair_fetches_only_what_was_lost() {
     let origin = Origin::new(0..3000);
     let (whole, _) = in_step_with(&origin);
-    let (path, size) = whole.files().into_iter().max_by_key(|&(_, size)| size).unwrap();
+    let files = whole.files().into_iter().filter(|&(_, size)| size > 0);
     let mut partial_losses = 0;
-    for place in 0..20 {
+    for ((path, size), place) in files.flat_map(|file| std::iter::repeat(file).zip(0..20)) {
         let disk = whole.copy(place);
         disk.flip_bit(&path, 8 * size * place / 20 + 3);
         let mut replica = open(&disk);

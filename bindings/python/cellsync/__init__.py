@@ -1,0 +1,41 @@
+"""Offline vector search that keeps its index in step with a central copy.
+
+A `Device` is a tablet's index. `cellsync.cloud.Cloud` is a client of the cloud's admin API.
+"""
+
+from ._native import VERSION, Device, Found, Progress, Record, Status
+from .errors import (
+    ClosedError,
+    CloudError,
+    ConflictError,
+    DiskFullError,
+    Error,
+    ForbiddenError,
+    InUseError,
+    InvalidError,
+    NotFoundError,
+    StorageError,
+    SyncStoppedError,
+    SyncTimeoutError,
+)
+
+__version__ = VERSION
+__all__ = [
+    "ClosedError",
+    "CloudError",
+    "ConflictError",
+    "Device",
+    "DiskFullError",
+    "Error",
+    "ForbiddenError",
+    "Found",
+    "InUseError",
+    "InvalidError",
+    "NotFoundError",
+    "Progress",
+    "Record",
+    "Status",
+    "StorageError",
+    "SyncStoppedError",
+    "SyncTimeoutError",
+]

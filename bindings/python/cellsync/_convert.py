@@ -1,0 +1,51 @@
+"""Turns what callers pass into float32 arrays and JSON text."""
+
+import json
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from .errors import InvalidError
+
+
+def as_matrix(vectors: ArrayLike) -> NDArray[np.float32]:
+    """Contiguous rows of float32. A single vector counts as one row."""
+    try:
+        array = np.asarray(vectors)
+    except ValueError as error:
+        raise InvalidError(f"the vectors must all have one length: {error}") from None
+    if array.dtype.kind not in "fiu":
+        raise InvalidError(f"a vector must hold real numbers, not {array.dtype}")
+    if array.ndim == 1:
+        array = array.reshape(min(1, array.size), array.size)
+    if array.ndim != 2:
+        raise InvalidError(f"the shape is {array.shape}, but must be (dim,) or (rows, dim)")
+    # What overflows becomes infinite, and is then refused with its row's number.
+    with np.errstate(over="ignore"):
+        return np.require(array, np.float32, ["C", "A"])
+
+
+def as_vector(query: ArrayLike) -> NDArray[np.float32]:
+    rows = as_matrix(query)
+    if len(rows) != 1:
+        raise InvalidError(f"a search takes one vector, not {len(rows)}")
+    return rows.reshape(-1)
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    raise TypeError(f"it holds a {type(value).__name__}")
+
+
+_ENCODER = json.JSONEncoder(
+    ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_plain
+)
+
+
+def to_json(value: object, what: str) -> str:
+    """Compact JSON, with NumPy values as plain ones. An error calls the value `what`."""
+    try:
+        return _ENCODER.encode(value)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InvalidError(f"{what} is not JSON: {error}") from None

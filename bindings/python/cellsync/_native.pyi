@@ -1,0 +1,156 @@
+from collections.abc import Callable, Iterable, Mapping
+from os import PathLike
+from threading import Event
+from typing import Any, Final, Literal, TypeAlias, final
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+from typing_extensions import Self
+
+__all__ = ["VERSION", "Device", "Found", "Progress", "Record", "Status"]
+
+_Path: TypeAlias = str | PathLike[str]
+
+VERSION: Final[str]
+
+@final
+class Device:
+    """A tablet's index, in one folder. Threads may share it, and every call releases the GIL."""
+
+    @staticmethod
+    def open(
+        folder: _Path,
+        *,
+        cloud: str | Iterable[str] | None = None,
+        token: str | None = None,
+        auto_sync: bool = True,
+        dim: int | None = None,
+        metric: Literal["cosine", "l2", "dot"] | None = None,
+        model: str | None = None,
+        seed: _Path | None = None,
+        ca: _Path | None = None,
+        plain_http: bool = False,
+    ) -> Device:
+        """Open a folder: with a `token` as a device that syncs, or with a `dim` as a plain index.
+
+        With a token, `dim`, `metric` and `model` are only checked. `seed` is a file from
+        `cellsync bundle`. `ca` is a PEM file to trust instead of the system's authorities.
+        `plain_http` allows `http://` beyond loopback.
+        """
+
+    def search(
+        self,
+        query: ArrayLike,
+        k: int = 10,
+        *,
+        filter: Mapping[str, Any] | None = None,
+        region: str | None = None,
+        own_captures: bool = False,
+    ) -> Found:
+        """The `k` nearest records, up to 1,000. It never waits on the network.
+
+        A filter is `{"FIELD": VALUE or [VALUES] or {"gte": N, "lt": N}}` on top-level payload
+        fields. `region` or `own_captures` limits the search to that part of the device.
+        """
+
+    def add(
+        self,
+        vectors: ArrayLike,
+        payloads: Iterable[Any] | None = None,
+        keys: Iterable[str | None] | None = None,
+    ) -> list[str]:
+        """Save all the vectors or none, and return their ids once they are durable.
+
+        An id is `DEVICE/KEY`. Give keys to make the call safe to retry.
+        """
+
+    def delete(self, ids: str | Iterable[str]) -> None:
+        """Delete this device's own captures, and return once that is durable."""
+
+    def get(self, id: str) -> Record | None: ...
+    def status(self) -> Status: ...
+    def sync(
+        self,
+        timeout_s: float | None = 600.0,
+        *,
+        max_bytes: int | None = None,
+        progress: Callable[[Progress], object] | None = None,
+        cancel: Event | None = None,
+    ) -> Status:
+        """Return once every earlier add is confirmed and the cloud's writes are searchable.
+
+        It retries through cuts. When it runs out of time or bytes, or `cancel` is set, it raises
+        and keeps what it has done. `progress` is called on the calling thread.
+        """
+
+    def close(self) -> None:
+        """Stop background work and free the folder. Nothing is lost without it."""
+
+    @property
+    def dim(self) -> int: ...
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_exception: object) -> None: ...
+
+@final
+class Found:
+    """The answer to a search, best first."""
+
+    @property
+    def ids(self) -> list[str]: ...
+    @property
+    def regions(self) -> list[str]: ...
+    @property
+    def scores(self) -> NDArray[np.float32]:
+        """Cosine similarities, dot products or squared distances."""
+
+    @property
+    def payloads(self) -> list[Any]: ...
+    @property
+    def versions(self) -> dict[str, int]:
+        """The version searched, of each region whose first download is complete."""
+
+    @property
+    def complete(self) -> bool:
+        """False during a first download or a repair, when records may be missing."""
+
+    @property
+    def took_us(self) -> int: ...
+    def __len__(self) -> int: ...
+
+@final
+class Record:
+    id: Final[str]
+    region: Final[str]
+    payload: Final[Any]
+    vector: Final[NDArray[np.float32] | None]
+    """As given, for this device's own captures. Of other records it holds only codes."""
+
+@final
+class Status:
+    versions: Final[dict[str, int]]
+    epochs: Final[dict[str, int]]
+    count: Final[int]
+    """How many records a search covers, local captures included."""
+    pending: Final[int]
+    """Local writes that the cloud has yet to confirm."""
+    complete: Final[bool]
+    busy: Final[bool]
+    """Whether upkeep has work left. Searches are right meanwhile."""
+    last_error: Final[str | None]
+    device: Final[str]
+    regions: Final[list[str]]
+    refused: Final[dict[str, str]]
+    """The ids that the cloud will never take, each with its reason."""
+    damage: Final[list[str]]
+    estimated_recall: Final[float | None]
+    sent_bytes: Final[int]
+    received_bytes: Final[int]
+
+@final
+class Progress:
+    sent_bytes: Final[int]
+    received_bytes: Final[int]
+    pending: Final[int]
+    count: Final[int]
+    target_count: Final[int]
+    """How many records there will be after the downloads under way."""

@@ -1,0 +1,62 @@
+//! Python values as a device takes them. The rare cases are left to `cellsync._convert`.
+
+use numpy::{PyArray1, PyArray2, PyArrayMethods, PyUntypedArrayMethods};
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyString;
+
+/// Calls the function of that name in `cellsync._convert`.
+macro_rules! helper {
+    ($py:expr, $name:ident $arguments:tt) => {{
+        static FUNCTION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        FUNCTION.import($py, "cellsync._convert", stringify!($name))?.call1($arguments)?
+    }};
+}
+
+/// One vector. It is copied, since other threads may change the array once the GIL is released.
+pub fn vector(given: &Bound<'_, PyAny>) -> PyResult<Vec<f32>> {
+    if let Ok(array) = given.cast::<PyArray1<f32>>()
+        && array.is_aligned()
+        && let Ok(values) = array.to_vec()
+    {
+        return Ok(values);
+    }
+    Ok(helper!(given.py(), as_vector(given,)).cast::<PyArray1<f32>>()?.to_vec()?)
+}
+
+/// Rows of equal length.
+pub struct Matrix {
+    values: Vec<f32>,
+    pub rows: usize,
+    dim: usize,
+}
+
+impl Matrix {
+    pub fn new(given: &Bound<'_, PyAny>) -> PyResult<Matrix> {
+        let array = helper!(given.py(), as_matrix(given,)).cast_into::<PyArray2<f32>>()?;
+        Ok(Matrix { values: array.to_vec()?, rows: array.shape()[0], dim: array.shape()[1] })
+    }
+
+    pub fn row(&self, row: usize) -> &[f32] {
+        &self.values[row * self.dim..][..self.dim]
+    }
+}
+
+/// The JSON text of a value. An error calls it `what`.
+pub fn to_json(value: &Bound<'_, PyAny>, what: &str) -> PyResult<String> {
+    helper!(value.py(), to_json(value, what)).extract()
+}
+
+/// The value of some JSON text.
+pub fn from_json<'py>(py: Python<'py>, text: &str) -> PyResult<Bound<'py, PyAny>> {
+    static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    LOADS.import(py, "json", "loads")?.call1((text,))
+}
+
+/// One string, or any iterable of them.
+pub fn strings(given: &Bound<'_, PyAny>) -> PyResult<Vec<String>> {
+    if given.is_instance_of::<PyString>() {
+        return Ok(vec![given.extract()?]);
+    }
+    given.try_iter()?.map(|item| item?.extract()).collect()
+}

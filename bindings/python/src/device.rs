@@ -1,0 +1,184 @@
+//! `cellsync.Device`. Every call releases the GIL while it works.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use cellsync::{Capture, Filter, MAX_K, Options, Scope, Search, SyncOptions};
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyString, PyTuple};
+
+use crate::answers::{Found, Record, Status};
+use crate::convert::{self, Matrix, strings, to_json};
+use crate::error::{invalid, raise};
+
+/// A tablet's index, in one folder. Threads may share it.
+#[pyclass(frozen, module = "cellsync")]
+pub struct Device(cellsync::Device);
+
+#[pymethods]
+impl Device {
+    /// Opens a folder: with a `token` as a device that syncs, or with a `dim` as a plain index.
+    #[staticmethod]
+    #[pyo3(signature = (
+        folder, *, cloud=None, token=None, auto_sync=true, dim=None, metric=None, model=None,
+        seed=None, ca=None, plain_http=false,
+    ))]
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
+    fn open(
+        py: Python<'_>,
+        folder: PathBuf,
+        cloud: Option<Bound<'_, PyAny>>,
+        token: Option<String>,
+        auto_sync: bool,
+        dim: Option<usize>,
+        metric: Option<&str>,
+        model: Option<String>,
+        seed: Option<PathBuf>,
+        ca: Option<PathBuf>,
+        plain_http: bool,
+    ) -> PyResult<Device> {
+        let urls = cloud.as_ref().map(strings).transpose()?.unwrap_or_default();
+        let metric = metric.map(|name| serde_json::from_value(name.into())).transpose();
+        let options = Options {
+            cloud: urls
+                .iter()
+                .flat_map(|list| list.split(','))
+                .map(|url| url.trim().into())
+                .collect(),
+            token,
+            auto_sync,
+            dim,
+            metric: metric.map_err(|error| invalid(format!("metric: {error}")))?,
+            model,
+            ca_certificate: ca.map(std::fs::read).transpose()?,
+            allow_http: plain_http,
+            seed,
+            ..Options::default()
+        };
+        py.detach(|| cellsync::Device::open(folder, options)).map(Device).map_err(raise)
+    }
+
+    /// The `k` nearest records. It never waits on the network.
+    #[pyo3(signature = (query, k=10, *, filter=None, region=None, own_captures=false))]
+    fn search(
+        &self,
+        query: &Bound<'_, PyAny>,
+        k: i64,
+        filter: Option<&Bound<'_, PyAny>>,
+        region: Option<&str>,
+        own_captures: bool,
+    ) -> PyResult<Found> {
+        let k = usize::try_from(k)
+            .map_err(|_| invalid(format!("k is {k}, but must be from 1 to {MAX_K}")))?;
+        let scope = match (region, own_captures) {
+            (None, false) => Scope::All,
+            (None, true) => Scope::Captures,
+            (Some(region), false) => Scope::Region(region),
+            (Some(_), true) => return Err(invalid("give region or own_captures, not both")),
+        };
+        let filter = filter.map(parse_filter).transpose()?;
+        let search = Search { vector: &convert::vector(query)?, k, filter: filter.as_ref(), scope };
+        query.py().detach(|| self.0.search_with(search)).map(Found::from).map_err(raise)
+    }
+
+    /// Saves all the vectors or none, and returns their ids once they are durable.
+    #[pyo3(signature = (vectors, payloads=None, keys=None))]
+    fn add(
+        &self,
+        vectors: &Bound<'_, PyAny>,
+        payloads: Option<&Bound<'_, PyAny>>,
+        keys: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Vec<String>> {
+        let matrix = Matrix::new(vectors)?;
+        let payloads = column(payloads, "payloads", matrix.rows, |row, payload| {
+            to_json(payload, &format!("record {row}: the payload"))
+        })?;
+        let keys = column(keys, "keys", matrix.rows, |_, key| key.extract())?;
+        let capture = |row| Capture {
+            vector: matrix.row(row),
+            key: keys[row].as_deref(),
+            payload: payloads[row].as_deref(),
+        };
+        let captures: Vec<_> = (0..matrix.rows).map(capture).collect();
+        vectors.py().detach(|| self.0.add(&captures)).map_err(raise)
+    }
+
+    /// Deletes this device's own captures, and returns once that is durable.
+    fn delete(&self, py: Python<'_>, ids: &Bound<'_, PyAny>) -> PyResult<()> {
+        let ids = strings(ids)?;
+        py.detach(|| self.0.delete(&ids)).map_err(raise)
+    }
+
+    /// The record with this id, or None.
+    fn get(&self, py: Python<'_>, id: &str) -> PyResult<Option<Record>> {
+        let record = py.detach(|| self.0.get(id)).map_err(raise)?;
+        record.map(|record| Record::new(py, record)).transpose()
+    }
+
+    /// How the device stands.
+    fn status(&self, py: Python<'_>) -> PyResult<Status> {
+        py.detach(|| self.0.status()).map(Status::from).map_err(raise)
+    }
+
+    /// Returns once every earlier add is confirmed and the cloud's writes are searchable.
+    #[pyo3(signature = (timeout_s=Some(600.0), *, max_bytes=None, progress=None, cancel=None))]
+    #[pyo3(
+        text_signature = "($self, timeout_s=600.0, *, max_bytes=None, progress=None, cancel=None)"
+    )]
+    fn sync(
+        &self,
+        py: Python<'_>,
+        timeout_s: Option<f64>,
+        max_bytes: Option<u64>,
+        progress: Option<Bound<'_, PyAny>>,
+        cancel: Option<Bound<'_, PyAny>>,
+    ) -> PyResult<Status> {
+        let timeout = timeout_s.map(Duration::try_from_secs_f64).transpose();
+        let timeout = timeout.map_err(|error| invalid(format!("timeout_s: {error}")))?;
+        let options = SyncOptions { timeout, max_bytes, ..SyncOptions::default() };
+        crate::sync::sync(py, &self.0, options, progress, cancel).map(Status::from)
+    }
+
+    /// Stops background work and frees the folder. Nothing is lost without it.
+    fn close(&self, py: Python<'_>) {
+        py.detach(|| self.0.close());
+    }
+
+    #[getter]
+    fn dim(&self) -> usize {
+        self.0.collection().dim
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) {
+        self.close(py);
+    }
+}
+
+fn parse_filter(filter: &Bound<'_, PyAny>) -> PyResult<Filter> {
+    serde_json::from_str(&to_json(filter, "the filter")?)
+        .map_err(|error| invalid(format!("the filter: {error}")))
+}
+
+/// One optional text for each of `rows` vectors.
+fn column(
+    given: Option<&Bound<'_, PyAny>>,
+    name: &str,
+    rows: usize,
+    text: impl Fn(usize, &Bound<'_, PyAny>) -> PyResult<String>,
+) -> PyResult<Vec<Option<String>>> {
+    let Some(given) = given else { return Ok(vec![None; rows]) };
+    if given.is_instance_of::<PyString>() || given.is_instance_of::<PyDict>() {
+        return Err(invalid(format!("{name} must be a list, with one item for each vector")));
+    }
+    let items = given.try_iter()?.take(rows + 1).collect::<PyResult<Vec<_>>>()?;
+    if items.len() != rows {
+        return Err(invalid(format!("{name} must have one item for each of the {rows} vectors")));
+    }
+    let cell = |(row, item): (usize, &Bound<'_, PyAny>)| (!item.is_none()).then(|| text(row, item));
+    items.iter().enumerate().map(cell).map(Option::transpose).collect()
+}

@@ -1,0 +1,58 @@
+//! A sync that Python can watch, cancel and interrupt.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use cellsync::{Device, Progress, Status, SyncOptions};
+use pyo3::prelude::*;
+
+use crate::answers;
+use crate::error::raise;
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+enum Event {
+    Progress(Progress),
+    Done(Box<cellsync::Result<Status>>),
+}
+
+/// Syncs on another thread. Signals are handled and `progress` is called on this one, so an
+/// exception from either stops the sync and reaches the caller.
+pub fn sync(
+    py: Python<'_>,
+    device: &Device,
+    mut options: SyncOptions,
+    progress: Option<Bound<'_, PyAny>>,
+    cancel: Option<Bound<'_, PyAny>>,
+) -> PyResult<Status> {
+    let (sender, mut events) = mpsc::channel();
+    if progress.is_some() {
+        let sender = sender.clone();
+        options.watcher = Some(Arc::new(move |now| _ = sender.send(Event::Progress(now))));
+    }
+    let stop = options.cancel.clone();
+    thread::scope(|scope| {
+        let _stop_on_exception = stop.clone().drop_guard();
+        let worker =
+            scope.spawn(move || _ = sender.send(Event::Done(device.sync_with(options).into())));
+        loop {
+            py.check_signals()?;
+            if let Some(event) = &cancel
+                && event.call_method0("is_set")?.is_truthy()?
+            {
+                stop.cancel();
+            }
+            let (ended, events) = (worker.is_finished(), &mut events);
+            match (py.detach(move || events.recv_timeout(LOOK_EVERY)), &progress) {
+                (Ok(Event::Done(outcome)), _) => return outcome.map_err(raise),
+                (Ok(Event::Progress(now)), Some(watch)) => {
+                    watch.call1((answers::Progress::from(now),))?;
+                }
+                // It panicked, and the scope passes that on.
+                (Err(_), _) if ended => return Err(raise(cellsync::Error::Closed)),
+                _ => {}
+            }
+        }
+    })
+}

@@ -83,7 +83,7 @@ class Tuner:
         """The least effort that reaches `target`, to 3%; or where recall stops rising."""
         low, high, before = self.peer.least_effort - 1, self.peer.least_effort, -1.0
         while (reached := self.recall_at(Setting(high, rescored))) < target:
-            if reached - before < (target - reached) / 10 and high >= 16 or high >= MOST_EFFORT:
+            if (reached - before < (target - reached) / 10 and high >= 16) or high >= MOST_EFFORT:
                 return Setting(high, rescored)
             low, high, before = high, 2 * high, reached
         while high - low > math.ceil(0.03 * high):

@@ -43,7 +43,13 @@ def timing_row(point: Point) -> list[object]:
     spans = (f"{median(point[f]):,.0f} ({max(point[f]):,.0f})" for f in ("p50_us", "p99_us"))
     recall = f"{point['recall']:.3f}" + ("" if reached(point) else " (its most)")
     goal = "cellsync's" if point["goal"] == "equal" else point["target"]
-    return [point["engine"], "" if point["engine"] == OURS else goal, point["setting"], recall, *spans]
+    return [
+        point["engine"],
+        "" if point["engine"] == OURS else goal,
+        point["setting"],
+        recall,
+        *spans,
+    ]
 
 
 def cost_row(engine: str, cost: dict[str, float]) -> list[object]:
@@ -66,7 +72,9 @@ def markdown(results: Results) -> str:
         "![Recall against latency](peers.png)\n",
     ]
     for name, result in results.items():
-        points = [p for goal in ("equal", "promised") for p in result["points"] if p["goal"] == goal]
+        points = [
+            p for goal in ("equal", "promised") for p in result["points"] if p["goal"] == goal
+        ]
         parts += [
             f"### {name}\n",
             table(
@@ -93,7 +101,9 @@ def plot(results: Results, path: Path) -> None:
             for engine in result["costs"]:
                 points = (p for p in result["points"] if p["engine"] == engine)
                 curve = sorted((p["recall"], median(p[field])) for p in points)
-                style = {"marker": "*", "ms": 16, "c": "black"} if engine == OURS else {"marker": "."}
+                style = (
+                    {"marker": "*", "ms": 16, "c": "black"} if engine == OURS else {"marker": "."}
+                )
                 axes.semilogy(*zip(*curve, strict=True), label=engine, **style)
             axes.grid(alpha=0.3, which="both")
     grid[0, 0].set_ylabel("p50, µs")

@@ -61,7 +61,7 @@ class Cellsync(Engine):
         token = (folder / "token").read_text()
         self.device = cellsync.Device.open(folder, token=token, auto_sync=False)
 
-    def searcher(self, setting: Setting) -> Callable[[Floats], Any]:  # noqa: ARG002
+    def searcher(self, setting: Setting) -> Callable[[Floats], Any]:
         search = self.device.search
         return lambda query: search(query, K)
 

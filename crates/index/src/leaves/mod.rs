@@ -1,49 +1,265 @@
 //! Small groups of one-bit codes around local centres: the unit of search.
+//!
+//! Every live row has its first copy in one leaf, and most have a second in another. The leaves
+//! hang from branches, which make up the [`tree::Tree`]. `grow` adds rows to it, `prune` takes the
+//! dead ones out, and `regroup` renews it when enough has changed. This file decides when.
+
+mod aim;
+mod branch;
+mod centre;
+mod grow;
+mod homes;
+mod points;
+mod prune;
+mod regroup;
+mod route;
+mod sheet;
+mod sprout;
+mod tree;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_codec::Space;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
+pub(crate) use self::aim::{Aim, Seen};
+pub(crate) use self::branch::Branch;
+pub(crate) use self::points::Points;
+use self::regroup::Regroup;
+pub(crate) use self::route::{Depth, Route};
+pub(crate) use self::sheet::Sheet;
+use self::tree::{BRANCH, STATE, Tally, Tree};
 use crate::Result;
 use crate::records::{Records, Row};
+use crate::search::{Calibration, Part, Rule, Watch};
 use crate::shelf::{BlobId, Shelf};
+
+/// The version of the leaves' blobs. Those of any other are made again from the records.
+const FORMAT: u32 = 1;
+
+const STATE_BLOB: BlobId = BlobId { kind: STATE, number: 0 };
+
+/// With fewer rows, every search scans every leaf, and their arrangement doesn't matter.
+const SMALL_ROWS: usize = 2048;
+
+/// What is saved beside the tree. Moments are told by [`churn`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct State {
+    regrouped_at: u64,
+    /// Rows added in bulk since then. They have no second copies, and a nearer leaf may exist.
+    loose: usize,
+    calibrated_at: u64,
+    /// Whether `rule` comes from a full calibration of this arrangement, not a hasty one.
+    settled: bool,
+    rule: Option<Rule>,
+}
+
+/// Upkeep that takes several steps.
+#[derive(Debug)]
+enum Job {
+    /// The branches before this one are still to be swept.
+    Sweep(u32),
+    Regroup(Regroup),
+    Calibrate(Calibration),
+}
 
 /// Immutable once shared, and cheap to clone. Each change also goes to the shelf.
 #[derive(Clone, Debug)]
-pub(crate) struct Leaves {}
+pub(crate) struct Leaves {
+    tree: Tree,
+    state: State,
+    watch: Arc<Watch>,
+    /// Only the writer touches it. It is too big to clone, so it is stamped with `steps`: if a
+    /// step's commit fails, the restored clone finds the wrong stamp and starts the job again.
+    job: Arc<Mutex<Option<(u64, Job)>>>,
+    steps: u64,
+    has_job: bool,
+}
+
+/// How many rows have ever been added, plus how many have died.
+fn churn(records: &Records) -> u64 {
+    2 * u64::from(records.end()) - records.count() as u64
+}
 
 impl Leaves {
     /// Maps the saved leaves, reading little. Those that are unusable are made again from `records`.
     pub fn load(space: &Space, records: &Records, shelf: &mut Shelf) -> Result<Leaves> {
-        Ok(Leaves {})
+        let blob = shelf.get(STATE_BLOB).filter(|_| shelf.is_intact(STATE_BLOB));
+        let saved = blob.and_then(|blob| postcard::from_bytes::<(u32, Tally, State)>(&blob).ok());
+        let saved = saved.filter(|(format, ..)| *format == FORMAT);
+        let (tree, state) = match saved {
+            Some((_, tally, state)) => (Tree::read(space, tally, shelf), state),
+            None => (Tree::clear(space, shelf), State::default()),
+        };
+        let (watch, job) = Default::default();
+        let mut leaves = Leaves { tree, state, watch, job, steps: 0, has_job: false };
+        leaves.tree.has_gaps |= leaves.tree.tally.firsts < records.count();
+        if leaves.tree.has_gaps {
+            leaves.finish(records, shelf)?;
+        }
+        Ok(leaves)
     }
 
-    /// Makes new rows searchable, at the promised recall: one row or millions.
+    /// Makes new rows searchable, at the promised recall: one row or millions. A commit that only
+    /// removes rows calls it with none, since what is left may need a wider search.
     pub fn insert(&mut self, rows: Range<Row>, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        Ok(())
+        let rows: Vec<Row> = rows.filter(|&row| records.is_live(row)).collect();
+        if rows.is_empty() && !self.is_rule_outdated(records) {
+            return Ok(());
+        }
+        self.state.loose += self.tree.insert(&rows, records, shelf)?;
+        // A regroup or calibration that began before so many rows came is out of date.
+        self.has_job &= rows.len() * 16 < records.count();
+        self.finish(records, shelf)
     }
 
     /// Whether [`Leaves::maintain`] has anything to do. It is quick.
     pub fn has_work(&self, records: &Records) -> bool {
-        false
+        self.has_job
+            || self.tree.needs_sweep(records)
+            || self.needs_regroup(records)
+            || self.needs_calibration(records)
     }
 
-    /// One short step of splitting, merging, purging, regrouping or calibrating.
+    fn needs_regroup(&self, records: &Records) -> bool {
+        let State { regrouped_at, loose, .. } = self.state;
+        let changed = churn(records).saturating_sub(regrouped_at) as usize;
+        records.count() >= SMALL_ROWS && (3 * changed).max(16 * loose) > records.count()
+    }
+
+    fn needs_calibration(&self, records: &Records) -> bool {
+        let stale = 10 * self.changed_since_calibration(records) > records.count();
+        records.count() >= SMALL_ROWS
+            && (stale || !self.state.settled || self.watch.wants_calibration())
+    }
+
+    /// Whether searches can't wait for a full calibration. Without any rule they are only slow.
+    fn is_rule_outdated(&self, records: &Records) -> bool {
+        let matters = self.state.rule.is_some() || records.count() >= 4 * SMALL_ROWS;
+        matters && 5 * self.changed_since_calibration(records) > records.count()
+    }
+
+    fn changed_since_calibration(&self, records: &Records) -> usize {
+        churn(records).saturating_sub(self.state.calibrated_at) as usize
+    }
+
+    /// One short step of purging, merging, regrouping or calibrating.
     pub fn maintain(&mut self, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        Ok(())
+        let Some(job) = self.take_job(records, shelf) else { return Ok(()) };
+        let before = self.tree.tally;
+        let rest = self.step(job, records, shelf)?;
+        self.steps += 1;
+        self.has_job = rest.is_some();
+        *self.job.lock() = rest.map(|job| (self.steps, job));
+        if self.has_job && self.tree.tally == before && !self.tree.has_gaps {
+            return Ok(());
+        }
+        self.finish(records, shelf)
+    }
+
+    fn take_job(&mut self, records: &Records, shelf: &mut Shelf) -> Option<Job> {
+        let held = self.job.lock().take();
+        let current = std::mem::take(&mut self.has_job);
+        match held {
+            Some((stamp, job)) if current && stamp == self.steps => Some(job),
+            _ if self.tree.needs_sweep(records) => Some(Job::Sweep(u32::MAX)),
+            _ if self.needs_regroup(records) => {
+                // An abandoned regroup may have left some.
+                self.tree.drop_strays(shelf);
+                Some(Job::Regroup(Regroup::new(&self.tree, records)))
+            }
+            _ if self.needs_calibration(records) => {
+                Some(Job::Calibrate(Calibration::full(self.part(records))))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns what is left of the job.
+    fn step(&mut self, job: Job, records: &Records, shelf: &mut Shelf) -> Result<Option<Job>> {
+        match job {
+            Job::Sweep(end) => match end.min(self.tree.branches.len() as u32).checked_sub(1) {
+                Some(branch) => {
+                    self.tree.sweep(branch, records, shelf)?;
+                    return Ok(Some(Job::Sweep(branch)));
+                }
+                None => self.tree.recount(),
+            },
+            Job::Regroup(regroup) => {
+                if let Some(rest) = regroup.step(&mut self.tree, records, shelf)? {
+                    return Ok(Some(Job::Regroup(rest)));
+                }
+                (self.state.regrouped_at, self.state.loose) = (churn(records), 0);
+                self.calibrate_hastily(records);
+            }
+            Job::Calibrate(mut calibration) => {
+                let Some(rule) = calibration.step(self.part(records)) else {
+                    return Ok(Some(Job::Calibrate(calibration)));
+                };
+                self.adopt(rule, true, records);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Ends every change: no gap or outdated rule may reach a snapshot.
+    fn finish(&mut self, records: &Records, shelf: &mut Shelf) -> Result<()> {
+        if self.tree.has_gaps {
+            self.state.loose += self.tree.fill_gaps(records, shelf)?;
+        }
+        if self.is_rule_outdated(records) {
+            self.calibrate_hastily(records);
+        }
+        let saved = postcard::to_stdvec(&(FORMAT, self.tree.tally, self.state));
+        shelf.put(STATE_BLOB, &saved.expect("numbers always serialize")).map(drop)
+    }
+
+    fn calibrate_hastily(&mut self, records: &Records) {
+        if records.count() < SMALL_ROWS {
+            (self.state.rule, self.state.settled) = (None, false);
+        } else {
+            self.adopt(Calibration::hasty(self.part(records)), false, records);
+        }
+    }
+
+    fn adopt(&mut self, rule: Rule, settled: bool, records: &Records) {
+        self.state =
+            State { rule: Some(rule), settled, calibrated_at: churn(records), ..self.state };
+        self.watch.calibrated();
     }
 
     /// Compaction has moved one of the leaves' blobs.
-    pub fn moved(&mut self, id: BlobId, bytes: Bytes) {}
+    pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
+        self.tree.moved(id, bytes);
+    }
 
     /// Makes up for blobs that failed their checksums.
     pub fn mend(&mut self, damaged: &[BlobId], records: &Records, shelf: &mut Shelf) -> Result<()> {
-        Ok(())
+        damaged.iter().for_each(|&id| shelf.remove(id));
+        if damaged.iter().any(|id| id.kind == BRANCH) {
+            self.tree = Tree::read(&self.tree.space, self.tree.tally, shelf);
+        }
+        (self.tree.has_gaps, self.has_job) = (true, false);
+        self.finish(records, shelf)
     }
 
     /// The share of the true top ten that calibration last saw a search find.
     pub fn estimated_recall(&self) -> Option<f32> {
-        Some(1.0)
+        self.state.rule.map(|rule| rule.recall)
+    }
+
+    /// What a search needs.
+    pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
+        let Leaves { tree, state, watch, .. } = self;
+        Part {
+            records,
+            branches: &tree.branches,
+            firsts: tree.tally.firsts,
+            rule: state.rule,
+            watch,
+        }
     }
 }

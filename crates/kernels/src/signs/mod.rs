@@ -198,3 +198,22 @@ fn scalar_bounds(scan: &Scan<'_>, block: Block<'_>) -> ([f32; LANES], u16) {
     });
     (bounds, (0..LANES).map(|lane| u16::from(bounds[lane] <= limit) << lane).sum())
 }
+
+/// Starts loading blocks that a scan will reach shortly, into the second-level cache: it can have
+/// several times as many loads in flight as the first.
+#[inline(always)]
+pub fn fetch_ahead(blocks: &[u8]) {
+    for line in blocks.chunks(64).map(<[u8]>::as_ptr) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch never faults, and every x86-64 processor has it.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T1>(line.cast());
+        }
+        #[cfg(target_arch = "aarch64")]
+        // SAFETY: a prefetch never faults, and changes no register or memory.
+        unsafe {
+            std::arch::asm!("prfm pldl2strm, [{}]", in(reg) line, options(nostack, readonly, preserves_flags));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! A point, prepared for measuring against centres and one-bit codes.
+
+use cellsync_codec::Metric;
+use cellsync_kernels::signs::{self, Sink, Table, Terms};
+use cellsync_kernels::{Isa, dense};
+
+use super::centre::{Centre, origin};
+
+/// The standard error of `<y, v>` for a unit vector `v`: `sqrt(1 - 2/π)`.
+const SIGN_ERROR: f32 = 0.603;
+
+/// The rounding of tables and factors counts as at least this share of a group's radius in
+/// [`Aim::arm`].
+const LEAST_ARM: f32 = 0.3;
+
+/// How much of its spread counts against a group: its members are farther than those of a narrow
+/// group whose centre is as near.
+const WARINESS: f32 = 0.35;
+
+/// How much of its radius counts for a group under dot, where a wide one may hold a long point.
+const BOLDNESS: f32 = 0.1;
+
+/// Reusing one avoids allocation.
+#[derive(Debug, Default)]
+pub(crate) struct Aim {
+    metric: Metric,
+    point: Vec<f32>,
+    square: f32,
+    /// How much a group's width counts against it.
+    wariness: f32,
+    bytes: Vec<i8>,
+    step: f32,
+    shared: Table,
+    /// The point less a tight group's centre, and the table for that.
+    shifted: Vec<f32>,
+    own: Table,
+}
+
+/// A group of codes, seen from an [`Aim`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Seen<'a> {
+    pub centre: &'a Centre,
+    /// [`Aim::distance`] to that centre.
+    pub distance: f32,
+}
+
+impl Aim {
+    /// Starts on a query.
+    pub fn at_query(&mut self, point: &[f32], metric: Metric) {
+        self.set(point, metric, WARINESS);
+    }
+
+    /// Starts on a point that is to be stored: groups are ranked by squared distance alone.
+    pub fn at_record(&mut self, point: &[f32]) {
+        self.set(point, Metric::L2, 0.0);
+    }
+
+    fn set(&mut self, point: &[f32], metric: Metric, wariness: f32) {
+        let isa = Isa::best();
+        (self.metric, self.wariness) = (metric, wariness);
+        point.clone_into(&mut self.point);
+        self.square = dense::dot(isa, point, point);
+        self.bytes.resize(point.len(), 0);
+        self.step = dense::quantize(isa, point, origin(point.len()), &mut self.bytes);
+        self.shared.fill(isa, point);
+    }
+
+    pub fn metric(&self) -> Metric {
+        self.metric
+    }
+
+    /// [`cellsync_codec::Space::distance`] to a centre.
+    #[inline]
+    pub fn distance(&self, centre: &Centre) -> f32 {
+        let isa = Isa::best();
+        let product = match (centre.floats(), self.metric) {
+            (Some(floats), Metric::Dot) => dense::dot(isa, &self.point, floats),
+            (Some(floats), _) => return dense::squared_distance(isa, &self.point, floats),
+            (None, _) => {
+                let bytes = bytemuck::cast_slice(&centre.coordinates);
+                dense::dot_i8(isa, &self.bytes, bytes) as f32 * self.step * centre.shape.step
+            }
+        };
+        match self.metric {
+            Metric::Dot => -product,
+            _ => (self.square + centre.shape.square - 2.0 * product).max(0.0),
+        }
+    }
+
+    /// The part of the point that codes have to estimate is `point - along * centre`: what is
+    /// parallel to the centre is known exactly.
+    #[inline]
+    fn along(&self, group: Seen<'_>) -> f32 {
+        match self.metric {
+            Metric::Dot => -group.distance / group.centre.shape.square.max(f32::MIN_POSITIVE),
+            _ => 1.0,
+        }
+    }
+
+    /// The length of `point - along * centre`, to which errors are proportional.
+    #[inline]
+    fn arm(&self, group: Seen<'_>) -> f32 {
+        let shape = group.centre.shape;
+        let (square, least) = match self.metric {
+            Metric::Dot => (
+                self.square + self.along(group) * group.distance,
+                self.square * (shape.spread / shape.square).clamp(1e-3, 1.0),
+            ),
+            _ => (group.distance, shape.spread),
+        };
+        square.max(LEAST_ARM * LEAST_ARM * least).sqrt()
+    }
+
+    /// What groups are ranked by.
+    #[inline]
+    pub fn rank(&self, group: Seen<'_>) -> f32 {
+        let spread = group.centre.shape.spread;
+        match self.metric {
+            Metric::Dot => group.distance - BOLDNESS * self.square.sqrt() * spread.sqrt(),
+            _ => group.distance + self.wariness * spread.min(group.distance),
+        }
+    }
+
+    /// The unit in which two groups' ranks differ by about 1 when neighbours as far as `limit` can
+    /// hardly be in the farther. A record is in the leaf nearest to it, so it must lie beyond the
+    /// plane halfway between the two centres.
+    #[inline]
+    pub fn rank_unit(&self, group: Seen<'_>, limit: f32) -> f32 {
+        match self.metric {
+            Metric::Dot => 0.7 * self.square.sqrt() * group.centre.shape.spread.sqrt(),
+            _ => limit.max(group.distance / 16.0).sqrt() * group.distance.sqrt(),
+        }
+    }
+
+    /// The standard error of a code's distance, for each unit of its scale.
+    #[inline]
+    pub fn error(&self, group: Seen<'_>) -> f32 {
+        SIGN_ERROR * self.arm(group)
+    }
+
+    /// Gives `sink` the bounds of a group's `blocks`. See [`Terms`] for `margin` and `limit`.
+    #[inline]
+    pub fn scan(
+        &mut self,
+        group: Seen<'_>,
+        blocks: &[u8],
+        margin: f32,
+        limit: f32,
+        sink: &mut impl Sink,
+    ) {
+        if blocks.is_empty() {
+            return;
+        }
+        let (isa, along) = (Isa::best(), self.along(group));
+        let table = match group.centre.floats() {
+            None => &self.shared,
+            Some(centre) => {
+                self.shifted.clear();
+                self.shifted.extend(self.point.iter().zip(centre).map(|(p, c)| p - along * c));
+                self.own.fill(isa, &self.shifted);
+                &self.own
+            }
+        };
+        let terms = Terms { offset: group.distance, weight: along, margin, limit };
+        signs::scan(isa, table, blocks, terms, sink);
+    }
+}

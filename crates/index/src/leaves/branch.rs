@@ -1,0 +1,141 @@
+//! Leaves, and the branches that a search finds them through.
+//!
+//! A branch is to its leaves' centres what a leaf is to its records: one-bit codes around a centre.
+//! Its blob holds:
+//!
+//! | Bytes | Content |
+//! | --- | --- |
+//! | whole blocks | the codes of the leaves' centres, for squared distance |
+//! | as many again, under dot | the same, for the product |
+//! | a multiple of 64 each | the coordinates of its own centre, then of each leaf's |
+//! | 16 each | the [`Head`] of its own centre, then of each leaf's |
+//! | 4 | how many leaves it has |
+
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
+use cellsync_codec::{Metric, Space};
+use cellsync_kernels::signs::{LANES, block_bytes};
+
+use super::centre::{Centre, Encoder, Shape};
+use super::points::Points;
+use super::sheet::{Blocks, Sheet};
+
+/// The records that are nearest to one centre, and second copies of others nearby.
+#[derive(Clone, Debug)]
+#[repr(C, align(64))]
+pub(crate) struct Leaf {
+    pub centre: Centre,
+    pub number: u32,
+    /// A [`Sheet`], and a short or empty one that takes inserts so that the first needn't change.
+    pub blobs: [Bytes; 2],
+}
+
+impl Leaf {
+    /// Positions in [`Leaf::blobs`].
+    pub const BASE: usize = 0;
+    pub const TAIL: usize = 1;
+
+    /// A leaf whose blobs are yet to be attached.
+    pub fn bare(number: u32, centre: Centre) -> Leaf {
+        Leaf { centre, number, blobs: Default::default() }
+    }
+
+    #[inline]
+    pub fn sheets(&self, width: usize) -> [Sheet<'_>; 2] {
+        self.blobs.each_ref().map(|blob| Sheet::new(blob, width))
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Head {
+    number: u32,
+    shape: Shape,
+}
+
+/// Some leaves that lie near each other.
+#[derive(Clone, Debug)]
+pub(crate) struct Branch {
+    pub centre: Centre,
+    pub number: u32,
+    by_distance: Bytes,
+    by_product: Bytes,
+    /// By rising number.
+    pub leaves: Vec<Leaf>,
+}
+
+impl Branch {
+    /// The blob of a branch of one leaf or more.
+    pub fn write(space: &Space, number: u32, leaves: &[Leaf]) -> Vec<u8> {
+        let points = Points::of_centres(space.width(), leaves.iter());
+        let centre = Centre::of(points.iter());
+        let mut blob = Vec::new();
+        for metric in metrics(space) {
+            let mut encoder = Encoder::new(&centre, space.width(), *metric);
+            let mut blocks = Blocks::new(space.width());
+            points.iter().for_each(|point| blocks.encode(&mut encoder, point));
+            blob.append(&mut blocks.bytes);
+        }
+        let own = Leaf::bare(number, centre);
+        let all = || [&own].into_iter().chain(leaves);
+        for leaf in all() {
+            blob.extend_from_slice(&leaf.centre.coordinates);
+        }
+        for leaf in all() {
+            let head = Head { number: leaf.number, shape: leaf.centre.shape };
+            blob.extend_from_slice(bytemuck::bytes_of(&head));
+        }
+        blob.extend((leaves.len() as u32).to_le_bytes());
+        blob
+    }
+
+    /// Reads an aligned blob without copying it. The leaves come bare.
+    pub fn read(space: &Space, blob: &Bytes) -> Option<Branch> {
+        let (body, count) = blob.split_last_chunk()?;
+        let count = u32::from_le_bytes(*count) as usize;
+        let heads_at = body.len().checked_sub((count + 1) * size_of::<Head>())?;
+        let heads: &[Head] = bytemuck::try_cast_slice(&body[heads_at..]).ok()?;
+        let mut rest = blob.slice(..heads_at);
+        let mut take = |bytes| (bytes <= rest.len()).then(|| rest.split_to(bytes));
+
+        let codes = count.div_ceil(LANES) * block_bytes(space.width());
+        let by_distance = take(codes)?;
+        let by_product = take(codes * (metrics(space).len() - 1))?;
+        let mut leaves = heads.iter().map(|&Head { number, shape }| {
+            Some(Leaf::bare(
+                number,
+                Centre { shape, coordinates: take(shape.bytes(space.width()))? },
+            ))
+        });
+        let Leaf { centre, number, .. } = leaves.next()??;
+        Some(Branch {
+            centre,
+            number,
+            by_distance,
+            by_product,
+            leaves: leaves.collect::<Option<_>>()?,
+        })
+    }
+
+    /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.
+    pub fn read_for(space: &Space, blob: &Bytes, leaves: &[Leaf]) -> Option<Branch> {
+        let mut branch = Branch::read(space, blob)?;
+        let same = |(read, leaf): (&mut Leaf, &Leaf)| {
+            read.blobs.clone_from(&leaf.blobs);
+            read.number == leaf.number
+        };
+        let complete = branch.leaves.len() == leaves.len();
+        (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
+    }
+
+    /// The blocks of the codes of its leaves' centres.
+    #[inline]
+    pub fn codes(&self, metric: Metric) -> &[u8] {
+        if metric == Metric::Dot { &self.by_product } else { &self.by_distance }
+    }
+}
+
+/// Records are placed by squared distance, whatever they are searched by.
+fn metrics(space: &Space) -> &'static [Metric] {
+    if space.metric() == Metric::Dot { &[Metric::L2, Metric::Dot] } else { &[Metric::L2] }
+}

@@ -1,0 +1,198 @@
+//! Adding rows to a tree: one by one to the leaves that it has, or in bulk as new leaves.
+
+use std::collections::BTreeMap;
+
+use cellsync_kernels::signs::LANES;
+use cellsync_kernels::{Isa, dense};
+use rayon::prelude::*;
+
+use super::branch::Leaf;
+use super::centre::Encoder;
+use super::homes;
+use super::points::{Points, divide, piece_len};
+use super::route::Place;
+use super::sheet::{self, Entry, Sheet};
+use super::sprout::{Batch, LEAF_ROWS, Sprout, parts_for};
+use super::tree::Tree;
+use crate::Result;
+use crate::records::{Records, Row};
+use crate::shelf::Shelf;
+
+/// The fewest rows that are tried as new leaves.
+const BULK_ROWS: usize = 4 * LEAF_ROWS;
+
+/// The most codes in a tail. A longer one costs more to rewrite, and a shorter one makes its base
+/// be rewritten more often.
+const TAIL_CODES: usize = 2 * LANES;
+
+/// How many of a new leaf's members are asked whether they would rather join the old leaves.
+const ASKED: usize = 6;
+
+impl Tree {
+    /// Adds live rows, and says how many went into new leaves, with no second copy.
+    pub fn insert(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<usize> {
+        let mut left = Vec::new();
+        if rows.len() >= BULK_ROWS || (self.branches.is_empty() && !rows.is_empty()) {
+            let rivals = self.clone();
+            self.plant(rows, &rivals, &mut left, records, shelf)?;
+        } else {
+            left.extend(rows);
+        }
+        for piece in left.chunks(piece_len(self.width())) {
+            self.scatter(piece, records, shelf)?;
+        }
+        Ok(rows.len() - left.len())
+    }
+
+    /// Clusters `rows` into new leaves. Those that fit the leaves of `rivals` better are `left`.
+    fn plant(
+        &mut self,
+        rows: &[Row],
+        rivals: &Tree,
+        left: &mut Vec<Row>,
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
+        let piece = piece_len(self.width());
+        if rows.len() > piece {
+            let parts = (3 * rows.len()).div_ceil(2 * piece).min(piece / 32);
+            let groups = divide(rows, parts, self.width(), |rows| Points::of_rows(records, rows));
+            return groups
+                .iter()
+                .try_for_each(|rows| self.plant(rows, rivals, left, records, shelf));
+        }
+        let entries: Vec<Entry> = rows.iter().map(|&row| Entry { row, first: true }).collect();
+        let batch = Batch::decode(&entries, records);
+        let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
+        let judge = |cluster: &Vec<usize>| {
+            let sprout = batch.sprout(&self.space, cluster);
+            rivals.yields_to(&sprout, cluster, &batch.points).then_some(sprout)
+        };
+        let sprouts: Vec<_> = clusters.par_iter().map(judge).collect();
+        let mut leaves = Vec::new();
+        for (sprout, cluster) in sprouts.into_iter().zip(clusters) {
+            match sprout {
+                Some(sprout) => leaves.push(sprout.store(self, shelf)?),
+                None => left.extend(cluster.into_iter().map(|at| rows[at])),
+            }
+        }
+        self.add(&leaves, shelf)
+    }
+
+    /// Whether a new leaf suits its members about as well as this tree's leaves do. A few rows on
+    /// every topic make wide leaves, which a search for one of those rows would rank too low.
+    fn yields_to(&self, sprout: &Sprout, cluster: &[usize], points: &Points) -> bool {
+        if self.branches.is_empty() {
+            return true;
+        }
+        let asked = cluster.iter().step_by(cluster.len().div_ceil(ASKED));
+        let asked: Vec<&[f32]> = asked.map(|&at| points.get(at)).collect();
+        let mut centre = vec![0.0; self.width()];
+        sprout.centre.decode(&mut centre);
+        let own: f32 = asked.iter().map(|p| dense::squared_distance(Isa::best(), p, &centre)).sum();
+        let rival: f32 =
+            homes::find(&self.branches, &asked, false).iter().map(|h| h.distance).sum();
+        // A centre has been pulled towards each of its own members.
+        let unpulled = 1.0 - 1.0 / cluster.len() as f32;
+        own < 1.05 * rival * unpulled * unpulled
+    }
+
+    /// Adds each of `rows`, at most a piece, to its homes. Leaves that overflow are split.
+    fn scatter(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<()> {
+        let points = Points::of_rows(records, rows);
+        let homes = homes::find(&self.branches, &points.iter().collect::<Vec<_>>(), true);
+        let mut arrivals: BTreeMap<Place, Vec<(Entry, &[f32])>> = BTreeMap::new();
+        for ((&row, point), homes) in rows.iter().zip(points.iter()).zip(homes) {
+            for (place, first) in [(Some(homes.first), true), (homes.second, false)] {
+                if let Some(place) = place {
+                    arrivals.entry(place).or_default().push((Entry { row, first }, point));
+                }
+            }
+        }
+        let mut overfull = Vec::new();
+        for (&place, fresh) in &arrivals {
+            self.append(place, fresh, records, shelf)?;
+            let sheets = self.leaf(place).sheets(self.width());
+            let firsts = sheets.iter().map(Sheet::firsts).sum();
+            if parts_for(firsts, sheets.iter().map(|sheet| sheet.rows.len()).sum()) > 1 {
+                overfull.push(place);
+            }
+        }
+        drop(arrivals);
+        drop(points);
+        let mut by_branch = overfull.chunk_by(|a, b| a.branch == b.branch).rev();
+        by_branch.try_for_each(|places| self.split(places, records, shelf))
+    }
+
+    fn append(
+        &mut self,
+        place: Place,
+        fresh: &[(Entry, &[f32])],
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
+        let tail = self.checked(place, Leaf::TAIL, shelf)?;
+        let tail = Sheet::new(&tail, self.width());
+        if tail.rows.len() + fresh.len() > TAIL_CODES {
+            return self.rewrite(place, fresh, records, shelf);
+        }
+        self.put(place, Leaf::TAIL, &self.merged(place, &[tail], fresh, records), shelf)
+    }
+
+    /// Makes one base of a leaf's live entries and `fresh` ones.
+    pub fn rewrite(
+        &mut self,
+        place: Place,
+        fresh: &[(Entry, &[f32])],
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
+        let blobs =
+            [self.checked(place, Leaf::BASE, shelf)?, self.checked(place, Leaf::TAIL, shelf)?];
+        let sheets = blobs.each_ref().map(|blob| Sheet::new(blob, self.width()));
+        self.put(place, Leaf::BASE, &self.merged(place, &sheets, fresh, records), shelf)?;
+        self.put(place, Leaf::TAIL, &[], shelf)
+    }
+
+    fn merged(
+        &self,
+        place: Place,
+        old: &[Sheet<'_>],
+        fresh: &[(Entry, &[f32])],
+        records: &Records,
+    ) -> Vec<u8> {
+        let mut encoder = Encoder::new(&self.leaf(place).centre, self.width(), self.space.metric());
+        let live = |row| records.is_live(row);
+        sheet::write(self.width(), old, live, &mut encoder, fresh.iter().copied())
+    }
+
+    /// The live entries of a leaf.
+    pub fn entries(
+        &mut self,
+        place: Place,
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        for which in [Leaf::BASE, Leaf::TAIL] {
+            let blob = self.checked(place, which, shelf)?;
+            let all = Sheet::new(&blob, self.width()).entries();
+            entries.extend(all.filter(|entry| records.is_live(entry.row)));
+        }
+        Ok(entries)
+    }
+
+    /// Replaces leaves of one branch by as many as their entries need.
+    fn split(&mut self, places: &[Place], records: &Records, shelf: &mut Shelf) -> Result<()> {
+        let mut fresh = Vec::new();
+        for &place in places {
+            for entries in self.entries(place, records, shelf)?.chunks(piece_len(self.width())) {
+                let batch = Batch::decode(entries, records);
+                for cluster in batch.clusters() {
+                    fresh.push(batch.sprout(&self.space, &cluster).store(self, shelf)?);
+                }
+            }
+        }
+        self.replace(places[0].branch, places, fresh, shelf)
+    }
+}

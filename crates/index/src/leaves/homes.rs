@@ -1,0 +1,91 @@
+//! Choosing the leaves that hold a point's two copies.
+//!
+//! The first copy goes to the nearest leaf. A query misses that leaf when it lies along the point's
+//! offset from the leaf's centre, so the second goes to a near leaf from which the offset is at
+//! right angles to that one (SOAR).
+
+use std::sync::Arc;
+
+use cellsync_kernels::{Isa, dense};
+use rayon::prelude::*;
+
+use super::aim::Aim;
+use super::branch::Branch;
+use super::centre::Centre;
+use super::points::THREAD_POINTS;
+use super::route::{Depth, Place, Route};
+
+/// How much a second leaf loses for an offset that is parallel to the first.
+const SKEW: f32 = 1.5;
+
+/// A second copy is left out if its loss is this many times the first's distance: the point is so
+/// deep in its own leaf that its neighbours will look there anyway.
+const WORST_LOSS: f32 = 2.3;
+
+/// Where a point belongs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Homes {
+    pub first: Place,
+    /// The squared distance to that leaf's centre.
+    pub distance: f32,
+    pub second: Option<Place>,
+}
+
+/// The homes of each point among `branches`, of which there must be one at least.
+pub(super) fn find(branches: &[Arc<Branch>], points: &[&[f32]], seconds: bool) -> Vec<Homes> {
+    let points = points.par_iter().with_min_len(THREAD_POINTS);
+    points
+        .map_init(Finder::default, |finder, point| finder.find(branches, point, seconds))
+        .collect()
+}
+
+#[derive(Default)]
+struct Finder {
+    aim: Aim,
+    route: Route,
+}
+
+impl Finder {
+    fn find(&mut self, branches: &[Arc<Branch>], point: &[f32], seconds: bool) -> Homes {
+        let depth = if seconds {
+            Depth { ranked: 24, measured: 48, estimated: 3072 }
+        } else {
+            Depth { ranked: 1, measured: 12, estimated: 1536 }
+        };
+        self.aim.at_record(point);
+        self.route.start(branches, &self.aim);
+        self.route.deepen(branches, &mut self.aim, depth);
+        // Only a damaged branch ranks nothing, and then any leaf will do until it is mended.
+        let Some((first, others)) = self.route.ranked().split_first() else {
+            return Homes::default();
+        };
+        let centre = &first.place.of(branches).centre;
+        let losses = others.iter().map(|other| {
+            let apart = squared_distance(centre, &other.place.of(branches).centre);
+            let along = (first.distance + other.distance - apart) / 2.0;
+            (other.distance + SKEW * (along / first.distance) * along, other.place)
+        });
+        let second = losses
+            .filter(|&(loss, _)| loss < WORST_LOSS * first.distance)
+            .min_by(|a, b| a.0.total_cmp(&b.0));
+        Homes { first: first.place, distance: first.distance, second: second.map(|best| best.1) }
+    }
+}
+
+fn squared_distance(a: &Centre, b: &Centre) -> f32 {
+    let isa = Isa::best();
+    match (a.floats(), b.floats()) {
+        (Some(a), Some(b)) => dense::squared_distance(isa, a, b),
+        (None, None) => {
+            let [x, y] = [a, b].map(|centre| bytemuck::cast_slice(&centre.coordinates));
+            let product = dense::dot_i8(isa, x, y) as f32 * a.shape.step * b.shape.step;
+            a.shape.square + b.shape.square - 2.0 * product
+        }
+        (Some(floats), None) => {
+            let mut other = vec![0.0; floats.len()];
+            b.decode(&mut other);
+            dense::squared_distance(isa, floats, &other)
+        }
+        (None, Some(_)) => squared_distance(b, a),
+    }
+}

@@ -1,0 +1,110 @@
+//! Decoded points, held a piece at a time, and the clustering of any number of them.
+
+use std::slice::ChunksExact;
+
+use cellsync_codec::kmeans::{self, Centroids};
+use rayon::prelude::*;
+
+use super::branch::Leaf;
+use crate::records::{Records, Row};
+
+/// The memory that one piece of points takes.
+const PIECE_BYTES: usize = 12 << 20;
+
+/// The fewest points that are worth another thread.
+pub(super) const THREAD_POINTS: usize = 64;
+
+/// How many points are decoded at once. It always covers an overfull leaf.
+pub(super) fn piece_len(width: usize) -> usize {
+    (PIECE_BYTES / (4 * width)).clamp(2048, 8192)
+}
+
+/// Points of one width.
+#[derive(Debug)]
+pub(crate) struct Points {
+    width: usize,
+    values: Vec<f32>,
+}
+
+impl Points {
+    /// The points of `rows`. One whose code is damaged gets the origin: searches never return it.
+    pub fn of_rows(records: &Records, rows: &[Row]) -> Points {
+        let width = records.anchors().space().width();
+        let mut values = vec![0.0; rows.len() * width];
+        let decode = |(point, &row): (&mut [f32], &Row)| {
+            let decoded = records.code(row).map(|code| records.anchors().decode(code, point));
+            if decoded != Some(Ok(()))
+                || !point.iter().fold(true, |sane, v| sane & (v.abs() < 1e17))
+            {
+                point.fill(0.0);
+            }
+        };
+        values.par_chunks_mut(width).zip(rows).with_min_len(8 * THREAD_POINTS).for_each(decode);
+        Points { width, values }
+    }
+
+    pub fn of_centres<'a>(width: usize, leaves: impl ExactSizeIterator<Item = &'a Leaf>) -> Points {
+        let mut values = vec![0.0; leaves.len() * width];
+        for (point, leaf) in values.chunks_mut(width).zip(leaves) {
+            leaf.centre.decode(point);
+        }
+        Points { width, values }
+    }
+
+    pub fn get(&self, at: usize) -> &[f32] {
+        &self.values[at * self.width..][..self.width]
+    }
+
+    pub fn iter(&self) -> ChunksExact<'_, f32> {
+        self.values.chunks_exact(self.width)
+    }
+
+    /// The positions of the points in each of about `parts` clusters. See [`cap`] for their sizes.
+    pub fn cluster(&self, parts: usize) -> Vec<Vec<usize>> {
+        let count = self.iter().len();
+        if parts <= 1 {
+            return cap(vec![(0..count).collect()], count, 1);
+        }
+        let centroids = Centroids::train(self.width, &self.values, parts, count as u64);
+        cap(kmeans::members(centroids.count(), &centroids.assign(&self.values)), count, parts)
+    }
+}
+
+/// Divides `items` into about `parts` clusters, with only a piece of their points in memory.
+pub(super) fn divide<T: Clone>(
+    items: &[T],
+    parts: usize,
+    width: usize,
+    points_of: impl Fn(&[T]) -> Points,
+) -> Vec<Vec<T>> {
+    if parts <= 1 {
+        return cap(vec![items.to_vec()], items.len(), 1);
+    }
+    let stride = items.len().div_ceil(piece_len(width));
+    let sample: Vec<T> = items.iter().step_by(stride).cloned().collect();
+    let centroids = Centroids::train(width, &points_of(&sample).values, parts, items.len() as u64);
+    let mut clusters = vec![Vec::new(); centroids.count()];
+    for piece in items.chunks(piece_len(width)) {
+        for (item, (cluster, _)) in piece.iter().zip(centroids.assign(&points_of(piece).values)) {
+            clusters[cluster as usize].push(item.clone());
+        }
+    }
+    cap(clusters, items.len(), parts)
+}
+
+/// Drops empty clusters, and cuts up any that has over three times its share of `count`, or nearly
+/// all of it. Copies of one point can't be told apart, yet a division must make progress.
+fn cap<T: Clone>(clusters: Vec<Vec<T>>, count: usize, parts: usize) -> Vec<Vec<T>> {
+    let share = count.div_ceil(parts);
+    let most = (3 * share).min(count - count / 16).max(share);
+    let mut capped = Vec::new();
+    for cluster in clusters {
+        match cluster.len() {
+            0 => {}
+            size if size <= most => capped.push(cluster),
+            size => capped
+                .extend(cluster.chunks(size.div_ceil(size.div_ceil(share))).map(<[T]>::to_vec)),
+        }
+    }
+    capped
+}

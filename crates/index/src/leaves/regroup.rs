@@ -1,0 +1,161 @@
+//! Bringing all the leaves to the quality of one k-means over the whole index, a step at a time.
+//!
+//! Each round finds every row's nearest centre, and then moves, splits or drops the centres. The
+//! rounds are kept in memory. Only the last one writes leaves, beside the old ones that searches
+//! go on using, and its last step swaps them. A regroup that is interrupted starts again.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+
+use super::branch::{Branch, Leaf};
+use super::centre::aligned;
+use super::homes;
+use super::points::{Points, piece_len};
+use super::sheet::Entry;
+use super::sprout::{Batch, FEWEST_ROWS, Sprout};
+use super::tree::{self, Tally, Tree};
+use crate::Result;
+use crate::records::{Records, Row};
+use crate::shelf::Shelf;
+
+const ROUNDS: u32 = 3;
+
+/// The first and the second copies that a leaf has been given.
+type Members = [Vec<Row>; 2];
+
+/// A regroup under way.
+#[derive(Debug)]
+pub(super) struct Regroup {
+    /// It covers the rows before this.
+    end: Row,
+    rounds_left: u32,
+    /// The centres of this round.
+    guide: Arc<Vec<Arc<Branch>>>,
+    /// The rows before this have been given to them.
+    assigned: Row,
+    /// By branch and leaf of `guide`, until each is gathered into `gathered`.
+    members: Vec<Vec<Members>>,
+    gathered: Vec<Leaf>,
+}
+
+impl Regroup {
+    /// Starts from the centres of a tree that has some.
+    pub fn new(tree: &Tree, records: &Records) -> Regroup {
+        Regroup::round(records.end(), ROUNDS, tree.branches.clone())
+    }
+
+    fn round(end: Row, rounds_left: u32, guide: Arc<Vec<Arc<Branch>>>) -> Regroup {
+        let members = guide.iter().map(|branch| vec![Members::default(); branch.leaves.len()]);
+        Regroup {
+            end,
+            rounds_left,
+            members: members.collect(),
+            guide,
+            assigned: 0,
+            gathered: Vec::new(),
+        }
+    }
+
+    fn is_last_round(&self) -> bool {
+        self.rounds_left == 1
+    }
+
+    /// Takes one step, and returns what is left to do.
+    pub fn step(
+        mut self,
+        tree: &mut Tree,
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<Option<Regroup>> {
+        if self.assigned < self.end {
+            self.assign(tree, records);
+        } else if let Some(members) = self.members.pop() {
+            self.gather(&members, tree, records, shelf)?;
+        } else if self.is_last_round() {
+            self.swap(tree, records, shelf)?;
+            return Ok(None);
+        } else if self.gathered.is_empty() {
+            return Ok(Some(Regroup::round(self.end, 1, self.guide)));
+        } else {
+            let branch = |leaves: Vec<Leaf>| {
+                let blob = aligned(&Branch::write(&tree.space, 0, &leaves));
+                Arc::new(Branch::read(&tree.space, &blob).expect("the blob was made just now"))
+            };
+            let guide =
+                tree::into_branches(&tree.space, &self.gathered).into_par_iter().map(branch);
+            self = Regroup::round(self.end, self.rounds_left - 1, Arc::new(guide.collect()));
+        }
+        Ok(Some(self))
+    }
+
+    fn assign(&mut self, tree: &Tree, records: &Records) {
+        let live = (self.assigned..self.end).filter(|&row| records.is_live(row));
+        let rows: Vec<Row> = live.take(piece_len(tree.width()) / 2).collect();
+        self.assigned = rows.last().map_or(self.end, |last| last + 1);
+        let points = Points::of_rows(records, &rows);
+        let points: Vec<&[f32]> = points.iter().collect();
+        for (row, homes) in
+            rows.into_iter().zip(homes::find(&self.guide, &points, self.is_last_round()))
+        {
+            for (copy, place) in [homes.first].into_iter().chain(homes.second).enumerate() {
+                self.members[place.branch as usize][place.leaf as usize][copy].push(row);
+            }
+        }
+    }
+
+    /// Makes the next round's centres, or the new leaves, from the members of one branch.
+    fn gather(
+        &mut self,
+        members: &[Members],
+        tree: &mut Tree,
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
+        let last = self.is_last_round();
+        let entries = |[firsts, seconds]: &Members| -> Vec<Entry> {
+            let of = |first| move |&row| Entry { row, first };
+            let all = firsts.iter().map(of(true)).chain(seconds.iter().map(of(false)));
+            all.filter(|entry| records.is_live(entry.row)).collect()
+        };
+        let groups: Vec<Vec<Entry>> = members.iter().map(entries).collect();
+        let pieces = groups.iter().flat_map(|entries| entries.chunks(piece_len(tree.width()) / 4));
+        let pieces: Vec<&[Entry]> =
+            pieces.filter(|piece| last || piece.len() >= FEWEST_ROWS).collect();
+        let sprouts = |entries: &[Entry]| -> Vec<Sprout> {
+            let batch = Batch::decode(entries, records);
+            if last {
+                return batch
+                    .clusters()
+                    .iter()
+                    .map(|cluster| batch.sprout(&tree.space, cluster))
+                    .collect();
+            }
+            // Second copies are still to come, about one for each first.
+            let clusters = batch
+                .points
+                .cluster(super::sprout::parts_for(entries.len(), 5 * entries.len() / 2));
+            clusters.iter().map(|cluster| Sprout::bare(batch.centre(cluster))).collect()
+        };
+        for sprout in pieces.into_par_iter().flat_map_iter(sprouts).collect::<Vec<_>>() {
+            // Compaction may move a stored blob, so it is looked up at the swap.
+            self.gathered.push(match last {
+                true => Leaf { blobs: Default::default(), ..sprout.store(tree, shelf)? },
+                false => Leaf::bare(0, sprout.centre),
+            });
+        }
+        Ok(())
+    }
+
+    fn swap(mut self, tree: &mut Tree, records: &Records, shelf: &mut Shelf) -> Result<()> {
+        self.gathered.iter_mut().for_each(|leaf| tree::attach(leaf, shelf));
+        tree.has_gaps = self.gathered.iter().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
+        tree.branches = Arc::default();
+        tree.tally = Tally { next: tree.tally.next, ..Tally::default() };
+        tree.add(&self.gathered, shelf)?;
+        tree.drop_strays(shelf);
+        let since: Vec<Row> =
+            (self.end..records.end()).filter(|&row| records.is_live(row)).collect();
+        tree.insert(&since, records, shelf).map(drop)
+    }
+}

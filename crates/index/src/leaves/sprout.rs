@@ -1,0 +1,79 @@
+//! Making new leaves out of entries.
+
+use cellsync_codec::Space;
+
+use super::branch::Leaf;
+use super::centre::{Centre, Encoder};
+use super::points::Points;
+use super::sheet::{self, Entry};
+use super::tree::{SHEETS, Tree};
+use crate::Result;
+use crate::records::Records;
+use crate::shelf::{BlobId, Shelf};
+
+/// How many first copies a leaf is made with.
+pub(super) const LEAF_ROWS: usize = 128;
+
+/// A leaf with fewer live first copies isn't worth a visit.
+pub(super) const FEWEST_ROWS: usize = LEAF_ROWS / 4;
+
+/// Into how many leaves these entries should go. A second copy weighs half as much as a first, and
+/// a leaf is left whole until it weighs almost twice what it was made with.
+pub(super) fn parts_for(firsts: usize, entries: usize) -> usize {
+    let (weight, usual) = (firsts + entries, 3 * LEAF_ROWS);
+    if 4 * weight < 7 * usual { 1 } else { (weight + usual / 2) / usual }
+}
+
+/// Entries and their points.
+pub(super) struct Batch<'a> {
+    pub entries: &'a [Entry],
+    pub points: Points,
+}
+
+/// A leaf that is yet to be stored.
+pub(super) struct Sprout {
+    pub centre: Centre,
+    blob: Vec<u8>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn decode(entries: &'a [Entry], records: &Records) -> Batch<'a> {
+        let rows: Vec<_> = entries.iter().map(|entry| entry.row).collect();
+        Batch { entries, points: Points::of_rows(records, &rows) }
+    }
+
+    /// The positions of the entries, in as many clusters as they need leaves.
+    pub fn clusters(&self) -> Vec<Vec<usize>> {
+        let firsts = self.entries.iter().filter(|entry| entry.first).count();
+        self.points.cluster(parts_for(firsts, self.entries.len()))
+    }
+
+    /// The centre of a cluster's first copies, or of its second ones if it has no others.
+    pub fn centre(&self, cluster: &[usize]) -> Centre {
+        let first = cluster.iter().any(|&at| self.entries[at].first);
+        let members = cluster.iter().filter(|&&at| self.entries[at].first == first);
+        Centre::of(members.map(|&at| self.points.get(at)))
+    }
+
+    pub fn sprout(&self, space: &Space, cluster: &[usize]) -> Sprout {
+        let centre = self.centre(cluster);
+        let mut encoder = Encoder::new(&centre, space.width(), space.metric());
+        let members = cluster.iter().map(|&at| (self.entries[at], self.points.get(at)));
+        Sprout { blob: sheet::write(space.width(), &[], |_| true, &mut encoder, members), centre }
+    }
+}
+
+impl Sprout {
+    /// A centre with no codes.
+    pub fn bare(centre: Centre) -> Sprout {
+        Sprout { centre, blob: Vec::new() }
+    }
+
+    /// Puts it on the shelf. It is in no branch yet.
+    pub fn store(self, tree: &mut Tree, shelf: &mut Shelf) -> Result<Leaf> {
+        let mut leaf = Leaf::bare(tree.take_number(), self.centre);
+        let id = BlobId { kind: SHEETS[Leaf::BASE], number: leaf.number };
+        leaf.blobs[Leaf::BASE] = shelf.put(id, &self.blob)?;
+        Ok(leaf)
+    }
+}

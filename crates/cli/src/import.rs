@@ -44,9 +44,8 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let Args { file, region, overwrite, input, cloud } = self;
-        let done = import(&cloud.client()?, &region, &file, &input, overwrite).await;
         let (rows, Imported { version, count }) =
-            done.with_context(|| format!("cannot import {}", file.display()))?;
+            import(&cloud.client()?, &region, &file, &input, overwrite).await?;
         print(format_args!("imported {rows} records: {region} has {count} at version {version}"))
     }
 }
@@ -59,13 +58,19 @@ pub async fn import(
     options: &InputOptions,
     overwrite: bool,
 ) -> Result<(u64, Imported)> {
-    check_name(region)?;
-    let input = Input::open(file, options)?;
-    let collection = cloud.collection().await?;
-    let rows = block_in_place(|| check(input, &collection))?;
-    let parts = send(cloud, region, Input::open(file, options)?, rows).await?;
-    let request = Import { parts, overwrite };
-    Ok((rows, waiting("encoding and publishing", cloud.import(region, &request)).await?))
+    let steps = async {
+        check_name(region)?;
+        let input = Input::open(file, options)?;
+        let collection = cloud.collection().await?;
+        let rows = block_in_place(|| check(input, &collection))?;
+        let parts = send(cloud, region, Input::open(file, options)?, rows).await?;
+        let request = Import { parts, overwrite };
+        anyhow::Ok((
+            rows,
+            waiting("encoding and publishing", cloud.import(region, &request)).await?,
+        ))
+    };
+    steps.await.with_context(|| format!("cannot import {}", file.display()))
 }
 
 /// Reads every row before any is sent, because the first part fixes a new collection's `dim`.

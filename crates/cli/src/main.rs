@@ -7,6 +7,7 @@ mod connect;
 mod console;
 mod device;
 mod download;
+mod eval;
 mod import;
 mod input;
 mod process;
@@ -26,6 +27,8 @@ use process::run;
 enum Command {
     /// Run a small shift change on this machine, and check its results
     Demo(cellsync_fleet::DemoArgs),
+    /// Measure recall, latency, disk and download size on your own vectors
+    Eval(eval::Args),
     /// Run one cloud node; nodes on one store form a cluster
     Cloud(cloud::Args),
     /// Start several cloud nodes as processes, and print their URLs
@@ -63,6 +66,7 @@ impl Command {
         match self {
             Command::Demo(args) => cellsync_fleet::demo(args),
             Command::Fleet(args) => cellsync_fleet::fleet(args),
+            Command::Eval(args) => run(args.run()),
             Command::Cloud(args) => run(args.run()),
             Command::Cluster(args) => run(args.run()),
             Command::Device(args) => run(args.run()),

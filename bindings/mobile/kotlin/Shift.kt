@@ -1,0 +1,64 @@
+// A tablet's day, against the cloud at CELLSYNC_URL. It exits non-zero if anything is amiss.
+//
+// The region has the records "valve" at (1, 0, 0) and "pump" at (0, 1, 0).
+
+import cellsync.Cancellation
+import cellsync.Capture
+import cellsync.CellsyncException
+import cellsync.Device
+import cellsync.Options
+import cellsync.Progress
+import cellsync.Scope
+import cellsync.SyncWatcher
+import java.time.Duration
+import kotlin.math.abs
+
+val MINUTE: Duration = Duration.ofMinutes(1)
+
+inline fun <reified E : CellsyncException> refused(call: () -> Unit): String {
+    val error = runCatching(call).exceptionOrNull()
+    check(error is E) { "expected ${E::class.simpleName}, but got $error" }
+    return error.message.orEmpty()
+}
+
+fun main(args: Array<String>) {
+    val folder = args.single()
+    val options = Options(
+        cloud = listOf(System.getenv("CELLSYNC_URL")),
+        token = System.getenv("CELLSYNC_TOKEN"),
+        autoSync = false,
+    )
+    val photo = floatArrayOf(0.1f, 0.2f, 0.9f)
+
+    Device.open(folder, options).use { device ->
+        val ids = device.add(listOf(Capture(photo, key = "leak", payload = """{"kind":"photo"}""")))
+        check(device.search(photo).hits.map { it.id } == ids) { "an add is searchable at once" }
+        check(device.status().pending == 1uL)
+
+        refused<CellsyncException.InUse> { Device.open(folder, options) }
+        refused<CellsyncException.Forbidden> { device.delete(listOf("valve")) }
+        check("2 values" in refused<CellsyncException.Invalid> { device.search(floatArrayOf(1f, 2f)) })
+        val cancelled = Cancellation().apply { cancel() }
+        refused<CellsyncException.Stopped> { device.sync(MINUTE, cancellation = cancelled) }
+    }
+
+    Device.open(folder, options).use { device ->
+        var last: Progress? = null
+        val watcher = object : SyncWatcher {
+            override fun onProgress(progress: Progress) {
+                last = progress
+            }
+        }
+        val status = device.sync(MINUTE, watcher = watcher)
+        check(status.pending == 0uL && status.count == 3uL && status.complete) { status }
+        check(last?.count == 3uL) { "the watcher saw $last" }
+
+        val query = floatArrayOf(2f, 0f, 0f)
+        val best = device.search(query, k = 1u).hits.single()
+        check(best.id == "valve" && abs(best.score - 1) < 0.01) { best }
+        val own = device.search(query, scope = Scope.OwnCaptures).hits.single()
+        check(device.search(query, filter = """{"kind": "photo"}""").hits.single().id == own.id)
+        check(device.record(own.id)?.vector.contentEquals(photo))
+        println("synced to ${status.versions}; the nearest record is ${best.id}")
+    }
+}

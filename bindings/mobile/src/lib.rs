@@ -1,0 +1,114 @@
+//! A device for Kotlin and Swift. Every call blocks, so make all but `search` off the main thread.
+
+mod error;
+mod values;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellsync::{CancellationToken, Filter, Search, SyncOptions};
+
+use error::{CellsyncError, Result};
+use values::{Capture, Found, Options, Progress, Record, Scope, Status, Vector};
+
+uniffi::setup_scaffolding!("cellsync");
+
+/// A tablet's index, in one folder. Threads may share it.
+#[derive(uniffi::Object)]
+pub struct Device(cellsync::Device);
+
+/// Is told how a sync is going, on a background thread. It must return quickly.
+#[uniffi::export(callback_interface)]
+pub trait SyncWatcher: Send + Sync {
+    /// Called a few times a second while bytes move, and at the end.
+    fn on_progress(&self, progress: Progress);
+}
+
+/// Stops a sync from another thread, as when the system ends the app's background time.
+#[derive(Default, uniffi::Object)]
+pub struct Cancellation(CancellationToken);
+
+#[uniffi::export]
+impl Cancellation {
+    /// One that is not cancelled yet.
+    #[uniffi::constructor]
+    pub fn new() -> Cancellation {
+        Cancellation::default()
+    }
+
+    /// Stops every sync that was given this. Their progress is kept.
+    pub fn cancel(&self) {
+        self.0.cancel();
+    }
+}
+
+#[uniffi::export]
+impl Device {
+    /// Opens a folder: with a token as a device that syncs, or with a dim as a plain index.
+    #[uniffi::constructor]
+    pub fn open(folder: String, options: Options) -> Result<Device> {
+        Ok(Device(cellsync::Device::open(folder, options.into())?))
+    }
+
+    /// The k nearest records. It never waits on the network. The filter is JSON text.
+    #[uniffi::method(default(k = 10, filter = None, scope = None))]
+    pub fn search(
+        &self,
+        query: Vector,
+        k: u32,
+        filter: Option<String>,
+        scope: Option<Scope>,
+    ) -> Result<Found> {
+        let filter = filter.as_deref().map(serde_json::from_str::<Filter>).transpose();
+        let filter =
+            filter.map_err(|error| CellsyncError::Invalid(format!("the filter: {error}")))?;
+        let scope = scope.as_ref().map(Scope::borrowed).unwrap_or_default();
+        let search = Search { vector: &query.0, k: k as usize, filter: filter.as_ref(), scope };
+        Ok(self.0.search_with(search)?.into())
+    }
+
+    /// Saves all the captures or none, and returns their ids once they are durable.
+    pub fn add(&self, captures: Vec<Capture>) -> Result<Vec<String>> {
+        Ok(self.0.add(&captures.iter().map(Capture::borrowed).collect::<Vec<_>>())?)
+    }
+
+    /// Deletes this device's own captures, and returns once that is durable.
+    pub fn delete(&self, ids: Vec<String>) -> Result<()> {
+        Ok(self.0.delete(&ids)?)
+    }
+
+    /// The record with this id, if there is one.
+    pub fn record(&self, id: String) -> Result<Option<Record>> {
+        Ok(self.0.get(&id)?.map(Record::from))
+    }
+
+    /// How the device stands.
+    pub fn status(&self) -> Result<Status> {
+        Ok(self.0.status()?.into())
+    }
+
+    /// Returns once every earlier add is confirmed and the cloud's writes are searchable. If it is
+    /// cancelled or runs out of time or bytes, it throws and keeps what it has done.
+    #[uniffi::method(default(max_bytes = None, cancellation = None, watcher = None))]
+    pub fn sync(
+        &self,
+        timeout: Duration,
+        max_bytes: Option<u64>,
+        cancellation: Option<Arc<Cancellation>>,
+        watcher: Option<Box<dyn SyncWatcher>>,
+    ) -> Result<Status> {
+        let mut options = SyncOptions { max_bytes, ..SyncOptions::within(timeout) };
+        if let Some(cancellation) = cancellation {
+            options.cancel = cancellation.0.clone();
+        }
+        if let Some(watcher) = watcher {
+            options.watcher = Some(Arc::new(move |progress| watcher.on_progress(progress)));
+        }
+        Ok(self.0.sync_with(options)?.into())
+    }
+
+    /// Stops background work and frees the folder now, rather than when the object is released.
+    pub fn shut_down(&self) {
+        self.0.close();
+    }
+}

@@ -1,0 +1,204 @@
+//! The plain values that cross into Kotlin and Swift. Payloads are JSON text.
+
+use std::collections::HashMap;
+
+pub use cellsync::{Metric, Progress, Refused};
+
+/// An embedding: a `FloatArray` in Kotlin, and a `[Float]` in Swift.
+pub struct Vector(pub Vec<f32>);
+uniffi::custom_newtype!(Vector, Vec<f32>);
+
+/// How vectors are compared.
+#[uniffi::remote(Enum)]
+pub enum Metric {
+    Cosine,
+    L2,
+    Dot,
+}
+
+/// What to open. Give a token for a device that syncs, or a dim for a plain embedded index.
+#[derive(uniffi::Record)]
+pub struct Options {
+    /// The URLs of the cloud's nodes or proxies. The device talks to no others.
+    #[uniffi(default = [])]
+    cloud: Vec<String>,
+    /// What `cellsync enroll` printed.
+    #[uniffi(default = None)]
+    token: Option<String>,
+    /// Whether to sync in the background.
+    #[uniffi(default = true)]
+    auto_sync: bool,
+    /// Values in a vector. With a token it is only checked.
+    #[uniffi(default = None)]
+    dim: Option<u32>,
+    /// Cosine unless given. With a token it is only checked.
+    #[uniffi(default = None)]
+    metric: Option<Metric>,
+    /// The app's embedding model. A collection that names another is refused.
+    #[uniffi(default = None)]
+    model: Option<String>,
+    /// The path of a file from `cellsync bundle`.
+    #[uniffi(default = None)]
+    seed: Option<String>,
+    /// PEM certificates to trust instead of the system's.
+    #[uniffi(default = None)]
+    ca_pem: Option<String>,
+    /// Allows plain HTTP beyond loopback, which shows the token and the data to the network.
+    #[uniffi(default = false)]
+    plain_http: bool,
+}
+
+impl From<Options> for cellsync::Options {
+    fn from(options: Options) -> cellsync::Options {
+        cellsync::Options {
+            cloud: options.cloud,
+            token: options.token,
+            auto_sync: options.auto_sync,
+            dim: options.dim.map(|dim| dim as usize),
+            metric: options.metric,
+            model: options.model,
+            seed: options.seed.map(Into::into),
+            ca_certificate: options.ca_pem.map(String::into_bytes),
+            allow_http: options.plain_http,
+            ..Default::default()
+        }
+    }
+}
+
+/// A vector to add.
+#[derive(uniffi::Record)]
+pub struct Capture {
+    vector: Vector,
+    /// The id becomes `DEVICE/key`. With a key, an add is safe to retry.
+    #[uniffi(default = None)]
+    key: Option<String>,
+    #[uniffi(default = None)]
+    payload: Option<String>,
+}
+
+impl Capture {
+    pub fn borrowed(&self) -> cellsync::Capture<'_> {
+        let (key, payload) = (self.key.as_deref(), self.payload.as_deref());
+        cellsync::Capture { vector: &self.vector.0, key, payload }
+    }
+}
+
+/// A part of what a device holds.
+#[derive(uniffi::Enum)]
+pub enum Scope {
+    /// One region, with the device's captures for it.
+    Region { name: String },
+    /// The device's own captures.
+    OwnCaptures,
+}
+
+impl Scope {
+    pub fn borrowed(&self) -> cellsync::Scope<'_> {
+        match self {
+            Scope::Region { name } => cellsync::Scope::Region(name),
+            Scope::OwnCaptures => cellsync::Scope::Captures,
+        }
+    }
+}
+
+/// The answer to a search.
+#[derive(uniffi::Record)]
+pub struct Found {
+    /// Best first.
+    hits: Vec<Hit>,
+    /// The version searched, of each region whose first download is complete.
+    versions: HashMap<String, u64>,
+    /// False during a first download or a repair, when records may be missing.
+    complete: bool,
+    took_us: u64,
+}
+
+/// One result of a search.
+#[derive(uniffi::Record)]
+pub struct Hit {
+    id: String,
+    region: String,
+    /// Cosine similarity, dot product or squared distance.
+    score: f32,
+    payload: Option<String>,
+}
+
+impl From<cellsync::Found> for Found {
+    fn from(found: cellsync::Found) -> Found {
+        let hit = |cellsync::Hit { id, region, score, payload }| Hit {
+            id,
+            region: region.to_string(),
+            score,
+            payload,
+        };
+        Found {
+            hits: found.hits.into_iter().map(hit).collect(),
+            versions: found
+                .versions
+                .iter()
+                .map(|(name, version)| (name.clone(), *version))
+                .collect(),
+            complete: found.complete,
+            took_us: found.took_us,
+        }
+    }
+}
+
+/// A record, found by its id.
+#[derive(uniffi::Record)]
+pub struct Record {
+    id: String,
+    region: String,
+    payload: Option<String>,
+    /// As given, for this device's own captures. Of other records it holds only codes.
+    vector: Option<Vector>,
+}
+
+impl From<cellsync::Record> for Record {
+    fn from(cellsync::Record { id, region, payload, vector }: cellsync::Record) -> Record {
+        Record { id, region: region.to_string(), payload, vector: vector.map(Vector) }
+    }
+}
+
+/// How a device stands.
+#[derive(uniffi::Record)]
+pub struct Status {
+    versions: HashMap<String, u64>,
+    epochs: HashMap<String, u32>,
+    /// How many records a search covers, local captures included.
+    count: u64,
+    /// Local writes that the cloud has yet to confirm.
+    pending: u64,
+    complete: bool,
+    /// Whether upkeep has work left. Searches are right meanwhile.
+    busy: bool,
+    last_error: Option<String>,
+    refused: Vec<Refused>,
+}
+
+impl From<cellsync::Status> for Status {
+    fn from(status: cellsync::Status) -> Status {
+        let cellsync::Status { count, pending, complete, busy, last_error, refused, .. } = status;
+        let versions = status.versions.into_iter().collect();
+        let epochs = status.epochs.into_iter().collect();
+        Status { versions, epochs, count, pending, complete, busy, last_error, refused }
+    }
+}
+
+/// A write that the cloud will never take. It stays until its id is deleted.
+#[uniffi::remote(Record)]
+pub struct Refused {
+    pub id: String,
+    pub reason: String,
+}
+
+/// How far a sync has got.
+#[uniffi::remote(Record)]
+pub struct Progress {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub pending: u64,
+    pub count: u64,
+    /// How many records there will be after the downloads under way.
+    pub target_count: u64,
+}

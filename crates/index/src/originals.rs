@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cellsync_codec::{Record, encode_group};
 use rayon::prelude::*;
 
+use crate::shelf::Purpose;
 use crate::transaction::{check_text, invalid};
 use crate::{Query, Result, Snapshot, Transaction, search};
 
@@ -52,7 +53,8 @@ impl Transaction<'_> {
         };
         let is_newest = |original: &&Original| std::ptr::eq(*original, newest[&*original.id]);
         let unique: Vec<_> = originals.iter().filter(is_newest).collect();
-        self.shelf.grow();
+        self.shelf.set_purpose(Purpose::Growing);
+        self.draft.records.own_anchors();
         self.attempt(|this| {
             this.draft.flush(this.shelf)?;
             unique

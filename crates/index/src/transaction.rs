@@ -9,7 +9,7 @@ use cellsync_codec::{
 
 use crate::leaves::Leaves;
 use crate::records::{Draft, Row};
-use crate::shelf::{Label, Shelf};
+use crate::shelf::{Label, Purpose, Shelf};
 use crate::{Error, Result, Snapshot};
 
 /// Changes that become visible and durable together. Each call sees the ones before it. Records
@@ -44,7 +44,7 @@ impl<'a> Transaction<'a> {
 
     /// Adds or replaces an anchor.
     pub fn add_anchor(&mut self, id: AnchorId, anchor: &[u8]) -> Result<()> {
-        self.shelf.grow();
+        self.shelf.set_purpose(Purpose::Growing);
         self.attempt(|this| this.draft.set_anchor(id, Some(anchor), this.shelf))
     }
 
@@ -58,7 +58,7 @@ impl<'a> Transaction<'a> {
     pub fn insert(&mut self, cell: Cell, record: Record<'_>) -> Result<()> {
         check_text(record.id, record.payload)?;
         self.anchors().check(record.code).map_err(|error| invalid(record.id, error))?;
-        self.shelf.grow();
+        self.shelf.set_purpose(Purpose::Growing);
         self.attempt(|this| this.draft.insert(cell, record, this.shelf))
     }
 

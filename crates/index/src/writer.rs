@@ -9,7 +9,7 @@ use cellsync_host::Disk;
 
 use crate::leaves::Leaves;
 use crate::records::{self, Draft, Records};
-use crate::shelf::{Findings, Shelf};
+use crate::shelf::{Findings, Purpose, Shelf};
 use crate::{Error, Result, Snapshot, Transaction};
 
 /// An open index folder. The caller holds the folder's lock.
@@ -106,9 +106,12 @@ impl Index {
                 let findings = shelf.compact()?;
                 change.act_on(&findings)?;
             }
-            Chore::Reclaim => draft.reclaim(&mut self.purge_cursor, shelf)?,
+            Chore::Reclaim => {
+                shelf.set_purpose(Purpose::Shrinking);
+                draft.reclaim(&mut self.purge_cursor, shelf)?;
+            }
             Chore::TendLeaves => {
-                shelf.grow();
+                shelf.set_purpose(Purpose::Growing);
                 leaves.maintain(&draft.records, shelf)?;
             }
         }

@@ -58,6 +58,7 @@ struct Head {
     metric: Metric,
     end: Row,
     is_damaged: bool,
+    anchors_swept_at: Option<usize>,
 }
 
 /// Immutable, and cheap to clone. No method panics, whatever the row or the bytes on disk.
@@ -75,6 +76,8 @@ pub(crate) struct Records {
     buried: Column<u16, { kind::BURIED }>,
     /// Shared by all commits since the last audit, so that any reader can call for the next.
     is_damaged: Arc<AtomicBool>,
+    /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
+    anchors_swept_at: Option<usize>,
 }
 
 impl Records {
@@ -82,7 +85,8 @@ impl Records {
     pub fn load(space: &Space, shelf: &Shelf) -> Result<(Records, bool)> {
         let (dim, metric) = (space.dim(), space.metric());
         let head = postcard::from_bytes(&shelf.label().head);
-        let head = head.unwrap_or(Head { dim, metric, end: 0, is_damaged: false });
+        let head =
+            head.unwrap_or(Head { dim, metric, end: 0, is_damaged: false, anchors_swept_at: None });
         if (head.dim, head.metric) != (dim, metric) {
             return Err(Error::Invalid(format!(
                 "the index holds {} vectors of {} values, not {metric} vectors of {dim}",
@@ -105,6 +109,7 @@ impl Records {
             keys: Keys::load(shelf),
             buried: Column::load(shelf, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
+            anchors_swept_at: head.anchors_swept_at,
         };
         Ok((records, is_intact))
     }
@@ -115,7 +120,8 @@ impl Records {
             return Bytes::new();
         }
         let (dim, metric) = (self.anchors.space().dim(), self.anchors.space().metric());
-        let head = Head { dim, metric, end: self.end(), is_damaged: self.is_damaged() };
+        let (is_damaged, anchors_swept_at) = (self.is_damaged(), self.anchors_swept_at);
+        let head = Head { dim, metric, end: self.end(), is_damaged, anchors_swept_at };
         postcard::to_stdvec(&head).expect("plain data").into()
     }
 

@@ -1,12 +1,15 @@
-//! Frees the space that removed records still take in the pages and the key table.
+//! Frees the space that removed records still take in the pages, the key table and the anchors.
+
+use std::collections::BTreeSet;
 
 use super::pages::{BLOCK_ROWS, block_rows};
 use super::{Draft, Records, is_set};
 use crate::Result;
 use crate::shelf::Shelf;
 
-/// Pages may hold one dead record for this many live ones, and the key table one for this many.
+/// Pages may hold one dead record for this many live ones.
 const BURIED_RATIO: usize = 25;
+/// The same for the key table and the anchors, which are smaller.
 const DEAD_KEY_RATIO: usize = 4;
 /// Fewer dead records than this are not worth a commit, while the disk has room.
 const SLACK_RECORDS: usize = 16;
@@ -20,10 +23,24 @@ impl Records {
         buried > if shelf.is_short_of_space() { allowed / 8 } else { allowed }
     }
 
+    fn dead_rows(&self) -> usize {
+        self.end() as usize - self.count
+    }
+
+    fn should_sweep_anchors(&self) -> bool {
+        let allowed = self.count / DEAD_KEY_RATIO + SLACK_RECORDS;
+        self.anchors_swept_at.is_some_and(|then| self.dead_rows() > then + allowed)
+    }
+
+    /// Takes on the job of dropping unused anchors, which is otherwise the caller's.
+    pub fn own_anchors(&mut self) {
+        self.anchors_swept_at.get_or_insert(0);
+    }
+
     /// Whether [`Draft::reclaim`] has anything to do.
     pub fn is_wasteful(&self, shelf: &Shelf) -> bool {
         let most_keys = self.count + self.count / DEAD_KEY_RATIO + SLACK_RECORDS;
-        self.should_repack(shelf) || self.keys.len() > most_keys
+        self.should_repack(shelf) || self.keys.len() > most_keys || self.should_sweep_anchors()
     }
 
     /// The blocks with nearly the highest share of dead records. They come in order, so that after
@@ -47,6 +64,9 @@ impl Draft {
         let (pages, chunks) =
             if shelf.is_short_of_space() { (1, 1) } else { (PAGES_PER_STEP, KEY_CHUNKS_PER_STEP) };
         if !self.records.should_repack(shelf) {
+            if self.records.should_sweep_anchors() {
+                return self.sweep_anchors(shelf);
+            }
             let Records { keys, live, .. } = &mut self.records;
             let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), shelf)?;
             return if is_intact { Ok(()) } else { self.audit(shelf) };
@@ -57,6 +77,18 @@ impl Draft {
             }
             self.repack(block, shelf)?;
         }
+        Ok(())
+    }
+
+    fn sweep_anchors(&mut self, shelf: &mut Shelf) -> Result<()> {
+        let before = self.records.clone();
+        let codes = before.live_among(0..before.end()).filter_map(|row| before.code(row));
+        let mut needed = BTreeSet::new();
+        needed.extend(codes.flat_map(|code| before.anchors.needed_by(code)));
+        for (id, _) in before.anchors.iter().filter(|(id, _)| !needed.contains(id)) {
+            self.set_anchor(id, None, shelf)?;
+        }
+        self.records.anchors_swept_at = Some(before.dead_rows());
         Ok(())
     }
 

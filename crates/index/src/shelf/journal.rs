@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::Folder;
+use super::reserve::Reserve;
 use super::{BlobId, FORMAT, Place};
 use crate::{Error, Result};
 
@@ -147,10 +148,10 @@ impl Journal {
         self.mirrors.is_none() || self.len > 2 * self.checkpoint_len + SLACK_BYTES
     }
 
-    /// Logs a change to the last commit. `make_room` is told how many bytes that takes.
-    pub fn append(&mut self, commit: &Commit, make_room: impl FnOnce(u64)) -> io::Result<()> {
+    /// Logs a change to the last commit.
+    pub fn append(&mut self, commit: &Commit, reserve: &mut Reserve) -> io::Result<()> {
         let mirrors = self.mirrors.take().expect("an uncertain journal takes only checkpoints");
-        let frame = self.next_frame(commit, make_room);
+        let frame = self.next_frame(commit, reserve)?;
         for mirror in &mirrors {
             mirror.write_at(self.len, &frame)?;
             mirror.sync()?;
@@ -161,9 +162,9 @@ impl Journal {
     }
 
     /// Replaces both mirrors with a commit that names every blob.
-    pub fn checkpoint(&mut self, commit: &Commit, make_room: impl FnOnce(u64)) -> io::Result<()> {
+    pub fn checkpoint(&mut self, commit: &Commit, reserve: &mut Reserve) -> io::Result<()> {
         self.mirrors = None;
-        let frame = self.next_frame(commit, make_room);
+        let frame = self.next_frame(commit, reserve)?;
         let replace = |name: &str| {
             let draft = format!("{name}.new");
             self.folder.remove(&draft)?;
@@ -179,11 +180,10 @@ impl Journal {
         Ok(())
     }
 
-    fn next_frame(&mut self, commit: &Commit, make_room: impl FnOnce(u64)) -> Vec<u8> {
+    fn next_frame(&mut self, commit: &Commit, reserve: &mut Reserve) -> io::Result<Vec<u8>> {
         self.sequence += 1;
         let frame = encode_frame(self.sequence, commit);
-        make_room(2 * frame.len() as u64);
-        frame
+        reserve.make_room(2 * frame.len() as u64, 0).map(|()| frame)
     }
 
     /// Reads both mirrors again, and says whether they still hold what was written.

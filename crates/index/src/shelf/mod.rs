@@ -114,6 +114,18 @@ pub(crate) struct Label {
     pub note: Bytes,
 }
 
+/// What a change is for, which decides how much of the reserve it may use on a full disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// Removal, repair or compaction: all of it.
+    #[default]
+    Essential,
+    /// Rewriting blobs smaller: all but what compaction then needs to free the old ones.
+    Shrinking,
+    /// Adding data: none.
+    Growing,
+}
+
 /// The writer's view: the last commit, plus what was put and removed since.
 #[derive(Debug)]
 pub(crate) struct Shelf {
@@ -125,8 +137,7 @@ pub(crate) struct Shelf {
     label: Label,
     /// Where the last commit has each blob that was put or removed since.
     replaced: BTreeMap<BlobId, Option<Place>>,
-    /// Whether the change under way adds data, and so must leave the reserve alone.
-    is_growing: bool,
+    purpose: Purpose,
     /// Whether the journal may hold a commit that was rolled back.
     has_failed: bool,
     progress: upkeep::Progress,
@@ -155,7 +166,7 @@ impl Shelf {
             places,
             label,
             replaced: BTreeMap::new(),
-            is_growing: false,
+            purpose: Purpose::default(),
             has_failed: false,
             progress: upkeep::Progress::default(),
         })
@@ -173,7 +184,7 @@ impl Shelf {
                 outcome => outcome?,
             }
         }
-        shelf.volumes.remove_unused();
+        shelf.tidy();
         Ok(shelf)
     }
 
@@ -237,8 +248,12 @@ impl Shelf {
     }
 
     fn store(&mut self, id: BlobId, stream: Stream, bytes: &[u8], checksum: u64) -> Result<Blob> {
-        if !self.is_growing {
-            self.reserve.make_room(bytes.len() as u64);
+        match self.purpose {
+            Purpose::Essential => self.reserve.make_room(bytes.len() as u64, 0)?,
+            Purpose::Shrinking => {
+                self.reserve.make_room(bytes.len() as u64, self.volumes.compaction_bytes())?;
+            }
+            Purpose::Growing => {}
         }
         let place = self.volumes.append(stream, bytes, checksum)?;
         let bytes = self.volumes.map(&place)?;
@@ -273,19 +288,18 @@ impl Shelf {
         old.inspect(|old| self.volumes.count_out(old))
     }
 
-    /// Declares that the change under way adds data. A full disk then refuses it.
-    pub fn grow(&mut self) {
-        self.is_growing = true;
+    /// Declares what the change under way is for.
+    pub fn set_purpose(&mut self, purpose: Purpose) {
+        self.purpose = purpose;
     }
 
-    /// Makes the changes durable. After an error, the caller rolls back.
+    /// Makes the changes durable.
     pub fn commit(&mut self, label: Label) -> Result<()> {
         if self.replaced.is_empty() && label == self.label && !self.has_failed {
-            self.is_growing = false;
             return Ok(());
         }
         self.volumes.sync()?;
-        if self.is_growing {
+        if self.purpose == Purpose::Growing {
             self.reserve.hold(self.reserve_target())?;
         }
         self.has_failed = true;
@@ -295,7 +309,7 @@ impl Shelf {
             let blobs = self.replaced.keys().map(|id| (*id, self.places.get(id).copied()));
             let note = (label.note != self.label.note).then(|| label.note.clone());
             let commit = Commit { head: label.head.clone(), note, blobs: blobs.collect() };
-            self.journal.append(&commit, |bytes| self.reserve.make_room(bytes))?;
+            self.journal.append(&commit, &mut self.reserve)?;
         }
         self.has_failed = false;
         self.label = label;
@@ -311,12 +325,12 @@ impl Shelf {
             note: Some(label.note.clone()),
             blobs: self.places.iter().map(|(&id, &place)| (id, Some(place))).collect(),
         };
-        self.journal.checkpoint(&commit, |bytes| self.reserve.make_room(bytes))
+        self.journal.checkpoint(&commit, &mut self.reserve)
     }
 
-    /// Goes back to the last commit.
+    /// Goes back to the last commit. It ends every change, committed or not.
     pub fn roll_back(&mut self) {
-        let has_written = self.is_growing || !self.replaced.is_empty();
+        let has_written = !self.replaced.is_empty();
         for (id, old) in std::mem::take(&mut self.replaced) {
             self.set_place(id, old);
         }
@@ -324,21 +338,25 @@ impl Shelf {
         if has_written && self.journal.is_certain() {
             self.tidy();
         }
-        self.is_growing = false;
+        self.purpose = Purpose::default();
     }
 
     fn tidy(&mut self) {
-        self.is_growing = false;
         self.volumes.remove_unused();
-        // What is missing is taken later, and until then nothing can grow.
-        let _ = self.reserve.refill(self.reserve_target());
+        if !self.places.is_empty() {
+            // What is missing is taken later, and until then nothing can grow.
+            let _ = self.reserve.refill(self.reserve_target());
+        }
     }
 
-    /// Enough to empty any one volume, and to write a checkpoint.
+    /// Enough to rewrite a blob, to empty its volume, and to write a checkpoint.
     fn reserve_target(&self) -> u64 {
         let checkpoint =
             self.places.len() as u64 * JOURNAL_BYTES_PER_BLOB + self.label.note.len() as u64;
-        LEAST_RESERVE_BYTES + self.volumes.fullest_bytes() + 2 * checkpoint
+        LEAST_RESERVE_BYTES
+            + self.volumes.rewrite_bytes()
+            + self.volumes.compaction_bytes()
+            + 2 * checkpoint
     }
 
     /// Whether the disk is so full that the reserve has been broken into.

@@ -50,12 +50,14 @@ impl Reserve {
         self.hold(bytes.min(within_reach.max(self.size)))
     }
 
-    /// Gives up what the disk lacks for a write of `bytes`. If that fails, so will the write.
-    pub fn make_room(&mut self, bytes: u64) {
-        let (Some(file), Ok(free)) = (&self.file, self.folder.free_bytes()) else { return };
-        let size = self.size.saturating_sub((bytes + MARGIN_BYTES).saturating_sub(free));
-        if size < self.size && file.set_size(size).is_ok() {
-            self.size = size;
+    /// Gives up what the disk lacks for a write of `bytes`, unless that leaves less than `floor`.
+    pub fn make_room(&mut self, bytes: u64, floor: u64) -> io::Result<()> {
+        let lacking = (bytes + MARGIN_BYTES).saturating_sub(self.folder.free_bytes()?);
+        let Some(file) = self.file.as_ref().filter(|_| lacking > 0) else { return Ok(()) };
+        if self.size + MARGIN_BYTES < lacking + floor {
+            return Err(io::ErrorKind::StorageFull.into());
         }
+        let size = self.size.saturating_sub(lacking);
+        file.set_size(size).map(|()| self.size = size)
     }
 }

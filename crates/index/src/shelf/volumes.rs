@@ -1,4 +1,4 @@
-//! The append-only files that blobs lie in. No byte of one is ever written twice.
+//! The append-only files that blobs lie in. A blob's bytes are never overwritten.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -61,6 +61,7 @@ pub(super) struct Volumes {
     /// The volume that each stream appends to.
     current: [Option<u32>; 3],
     next_number: u32,
+    largest_blob: u64,
     are_names_synced: bool,
 }
 
@@ -77,7 +78,8 @@ impl Volumes {
             current[stream as usize] = Some(number);
         }
         let next_number = all.keys().next_back().map_or(1, |last| last + 1);
-        let mut volumes = Volumes { folder, all, current, next_number, are_names_synced: true };
+        let mut volumes =
+            Volumes { folder, all, current, next_number, largest_blob: 0, are_names_synced: true };
         for place in used {
             // Neither a missing file's number nor a cut file's tail may be used again.
             volumes.next_number = volumes.next_number.max(place.volume + 1);
@@ -96,6 +98,7 @@ impl Volumes {
     pub fn count_in(&mut self, place: &Place) {
         if let Some(volume) = self.all.get_mut(&place.volume) {
             volume.live_bytes += place.padded_len();
+            self.largest_blob = self.largest_blob.max(place.padded_len());
         }
     }
 
@@ -113,9 +116,20 @@ impl Volumes {
         self.all.values().map(Volume::garbage_bytes).sum()
     }
 
-    /// The most that emptying one volume can take.
-    pub fn fullest_bytes(&self) -> u64 {
-        self.all.values().map(|volume| volume.live_bytes).max().unwrap_or(0)
+    /// The size at which a volume is full. It grows with the index, so files stay few.
+    fn limit_bytes(&self) -> u64 {
+        (self.live_bytes() / 8).clamp(LEAST_LIMIT_BYTES, MOST_LIMIT_BYTES)
+    }
+
+    /// The most room that emptying one volume can take, until data is added.
+    pub fn compaction_bytes(&self) -> u64 {
+        let fullest = self.all.values().map(|volume| volume.live_bytes).max().unwrap_or(0);
+        fullest.max(self.limit_bytes()).min(self.live_bytes())
+    }
+
+    /// The most room that rewriting a blob can take, with the smaller ones that it absorbs.
+    pub fn rewrite_bytes(&self) -> u64 {
+        (2 * self.largest_blob).min(self.live_bytes())
     }
 
     /// The volume that frees the most for each byte copied.
@@ -154,16 +168,16 @@ impl Volumes {
         let place =
             Place { volume: number, offset: volume.end as u32, len: bytes.len() as u32, checksum };
         volume.is_synced = false;
-        volume.end += place.padded_len();
+        // No one has seen the bytes of a failed write, so the next may take their place.
         volume.file.write_at(place.range().start, bytes)?;
+        volume.end += place.padded_len();
         Ok(place)
     }
 
     fn volume_with_room(&mut self, stream: Stream, bytes: u64) -> io::Result<u32> {
         if let Some(number) = self.current[stream as usize] {
             let end = self.all[&number].end + bytes;
-            let limit = || (self.live_bytes() / 8).clamp(LEAST_LIMIT_BYTES, MOST_LIMIT_BYTES);
-            if end <= LEAST_LIMIT_BYTES || end <= limit() {
+            if end <= self.limit_bytes() {
                 return Ok(number);
             }
             // Syncing as we go bounds the dirty pages of a huge commit.

@@ -73,6 +73,8 @@ pub struct Stored {
 pub struct Model {
     pub records: BTreeMap<String, Stored>,
     pub note: Vec<u8>,
+    /// Whether damage may have taken records from the index that the model still has.
+    pub may_have_lost_records: bool,
 }
 
 /// What one commit does, in this order.
@@ -132,11 +134,13 @@ impl Model {
             self.records.insert(id, stored);
         }
         let ids: Vec<_> = self.records.keys().cloned().collect();
-        let chosen: BTreeSet<_> = (0..change.removals).filter_map(|_| ids.choose(rng)).collect();
+        let chosen: BTreeSet<_> =
+            (0..change.removals.min(ids.len())).filter_map(|_| ids.choose(rng)).collect();
         for id in if change.removals < ids.len() { chosen } else { ids.iter().collect() } {
             let cell = self.records.remove(id).unwrap().cell;
             let removed = transaction.remove(cell, Key::of(id));
-            outcome = outcome.and(removed.map(|was_there| assert!(was_there, "{id} was missing")));
+            let check = |was_there| assert!(was_there || self.may_have_lost_records, "no {id}");
+            outcome = outcome.and(removed.map(check));
         }
         if change.regroups {
             let moved = |id: &String, stored: &mut Stored| {

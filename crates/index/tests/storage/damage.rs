@@ -1,0 +1,164 @@
+//! Flipped bits, cut files and missing files, in every kind of file.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cellsync_codec::{Key, Metric, Space};
+use cellsync_host::{Disk, MemoryDisk};
+use cellsync_index::{Error, Index};
+use rand::RngExt;
+
+use crate::model::{Change, DIR, Model, faults, open, rng, settle, used_disk};
+
+fn files_named(disk: &MemoryDisk, part: &str) -> Vec<(PathBuf, u64)> {
+    disk.files().into_iter().filter(|(path, _)| path.to_string_lossy().contains(part)).collect()
+}
+
+fn scrub(index: &mut Index) {
+    while !index.scrub(100_000).unwrap() {}
+    settle(index).unwrap();
+}
+
+/// Checks that the index has only records of `model`, says truly which, and can go on. Returns
+/// how many it has lost.
+fn recover(disk: &Arc<MemoryDisk>, mut index: Index, model: &Model) -> usize {
+    scrub(&mut index);
+    let mut kept = model.within(&index.snapshot());
+    let lost = model.records.len() - kept.records.len();
+    kept.check(&index.snapshot());
+    assert_eq!(faults(disk), [""; 0]);
+    kept.apply(&mut index, Change { inserts: 30, removals: 30, regroups: true }, u64::MAX).unwrap();
+    disk.lose_power();
+    kept.check(&open(disk).snapshot());
+    lost
+}
+
+/// Flips a bit wherever a volume holds `bytes`.
+fn flip_in(disk: &MemoryDisk, bytes: &[u8]) {
+    for (path, size) in files_named(disk, "0") {
+        let content = disk.open(&path).unwrap().map(0..size).unwrap();
+        for (offset, _) in content.windows(bytes.len()).enumerate().filter(|(_, w)| *w == bytes) {
+            disk.flip_bit(&path, offset as u64 * 8).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_survived_whether_or_not_the_index_is_open() {
+    let (base, model) = used_disk(2300);
+    let rng = &mut rng(1);
+    for (path, size) in base.files() {
+        for _ in 0..12 {
+            let disk = base.copy(0);
+            let early = rng.random_bool(0.5).then(|| open(&disk));
+            disk.flip_bit(&path, rng.random_range(0..size * 8)).unwrap();
+            recover(&disk, early.unwrap_or_else(|| open(&disk)), &model);
+        }
+    }
+}
+
+#[test]
+fn writes_never_turn_damage_into_wrong_records() {
+    let (base, model) = used_disk(1300);
+    let rng = &mut rng(2);
+    for (path, size) in files_named(&base, "0") {
+        for seed in 0..30 {
+            let disk = base.copy(0);
+            disk.flip_bit(&path, rng.random_range(0..size * 8)).unwrap();
+            let (mut index, mut model) = (open(&disk), model.clone());
+            model.may_have_lost_records = true;
+            for step in 0..3 {
+                model.apply(&mut index, Change::random(rng), seed * 3 + step).unwrap();
+                settle(&mut index).unwrap();
+            }
+            recover(&disk, index, &model);
+        }
+    }
+}
+
+#[test]
+fn a_damaged_record_takes_no_other_with_it() {
+    let (disk, model) = used_disk(2300);
+    let id = model.records.keys().nth(77).unwrap();
+    flip_in(&disk, id.as_bytes());
+    assert!(faults(&disk).contains(&"1 records can't be read".to_owned()));
+
+    let mut index = open(&disk);
+    assert_eq!(index.snapshot().get(id), None);
+    assert!(index.snapshot().is_damaged() && index.is_busy());
+    index.maintain().unwrap();
+    assert_eq!(index.snapshot().count(), model.records.len() - 1);
+    assert_eq!(recover(&disk, index, &model), 1);
+}
+
+#[test]
+fn a_damaged_key_table_hides_no_record_and_loses_none() {
+    let (disk, model) = used_disk(2300);
+    let id = model.records.keys().nth(77).unwrap();
+    flip_in(&disk, &Key::of(id).0.to_le_bytes());
+    let index = open(&disk);
+    assert!(index.snapshot().get(id).is_some() && index.snapshot().is_damaged());
+    assert_eq!(index.snapshot().without([Key::of(id)]).get(id), None);
+    assert_eq!(recover(&disk, index, &model), 0);
+}
+
+#[test]
+fn no_harm_to_one_journal_loses_a_commit() {
+    let (base, model) = used_disk(40);
+    for (path, size) in files_named(&base, "journal") {
+        for offset in 0..size {
+            let (flipped, cut) = (base.copy(0), base.copy(0));
+            flipped.flip_bit(&path, offset * 8 + offset % 8).unwrap();
+            cut.open(&path).unwrap().set_size(offset).unwrap();
+            for disk in [flipped, cut] {
+                assert_eq!(faults(&disk).len(), 1);
+                model.check(&open(&disk).snapshot());
+                assert_eq!(faults(&disk), [""; 0]);
+            }
+        }
+    }
+}
+
+#[test]
+fn harm_to_both_journals_empties_the_index_and_brings_back_no_older_commit() {
+    let (disk, _) = used_disk(100);
+    for (path, size) in files_named(&disk, "journal") {
+        disk.flip_bit(&path, size * 8 - 1).unwrap();
+    }
+    assert_eq!(recover(&disk, open(&disk), &Model::default()), 0);
+}
+
+#[test]
+fn a_missing_or_cut_file_loses_only_what_it_held() {
+    let (base, model) = used_disk(2300);
+    for (path, size) in base.files() {
+        let (missing, cut) = (base.copy(0), base.copy(0));
+        missing.remove_file(&path).unwrap();
+        cut.open(&path).unwrap().set_size(size / 2).unwrap();
+        for disk in [missing, cut] {
+            let index = open(&disk);
+            // The sums must be true at once, so that the lost cells are fetched again.
+            model.within(&index.snapshot()).check(&index.snapshot());
+            let lost = recover(&disk, index, &model);
+            let holds_records = path.extension().is_some_and(|kind| kind != "leaves");
+            assert!(holds_records || lost == 0);
+        }
+    }
+}
+
+#[test]
+fn an_index_of_another_space_or_a_newer_format_is_refused_and_left_alone() {
+    let (disk, model) = used_disk(40);
+    let open_as = |disk: &Arc<MemoryDisk>, dim| {
+        Index::open(disk.clone(), Path::new(DIR), Space::new(dim, Metric::L2, 7).unwrap())
+    };
+    assert!(matches!(open_as(&disk, 100), Err(Error::Invalid(_))));
+    model.check(&open(&disk).snapshot());
+
+    let frame = [2u32.to_le_bytes(), [0; 4]].concat();
+    let frame = [&xxhash_rust::xxh3::xxh3_64(&frame).to_le_bytes()[..], &frame].concat();
+    disk.open(&Path::new(DIR).join("journal-b")).unwrap().write_at(0, &frame).unwrap();
+    let before = disk.files();
+    assert!(matches!(open_as(&disk, 16), Err(Error::Format(2))));
+    assert_eq!(disk.files(), before);
+}

@@ -1,24 +1,18 @@
 //! Stand-in tablets on flaky links, and a checker of what they answered.
 //!
-//! Everything here sees cellsync from outside: it starts real processes and speaks to them over
-//! their public HTTP API.
+//! Everything here sees cellsync from outside. A workload starts real processes, speaks to them
+//! over their public HTTP API and records a [`history`]; the [checker](check) then holds that
+//! record against each promise.
 
+pub mod check;
+mod command;
 pub mod data;
+mod faults;
+pub mod history;
+pub mod link;
+mod report;
+mod rig;
+mod shift;
+mod traffic;
 
-/// Arguments of `cellsync fleet`.
-#[derive(Debug, clap::Args)]
-pub struct FleetArgs {}
-
-/// Arguments of `cellsync demo`.
-#[derive(Debug, clap::Args)]
-pub struct DemoArgs {}
-
-/// Runs `cellsync fleet`. It blocks, and must not be called inside an async runtime.
-pub fn fleet(_args: FleetArgs) -> anyhow::Result<()> {
-    anyhow::bail!("the shift change isn't built yet")
-}
-
-/// Runs `cellsync demo`. It blocks, and must not be called inside an async runtime.
-pub fn demo(_args: DemoArgs) -> anyhow::Result<()> {
-    anyhow::bail!("the demo isn't built yet")
-}
+pub use command::{DemoArgs, FleetArgs, demo, fleet};

@@ -1,0 +1,239 @@
+//! Checks every answer to a search: each hit, what it left out, and its recall.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use rayon::prelude::*;
+
+use super::exact::{cosine, nearest};
+use super::model::{Known, Model, View, Write};
+use super::{Findings, Promise, Verdicts, locate};
+use crate::data::{FIRST_QUERY, Vectors};
+use crate::history::{Call, Event, Failure, Found, Hit, Party};
+
+const PROMISED_RECALL: f64 = 0.95;
+/// Recall is promised as a mean, so a party with fewer answers than this isn't judged on its own.
+const FEWEST_ANSWERS: usize = 100;
+/// Scores this close are tied: it is the rounding of a float32 dot product.
+const TIE: f32 = 2e-6;
+/// How far a score that was estimated from a code may be from the true one.
+const SCORE_ERROR: f32 = 0.02;
+
+/// A write that stored a record, with all the writes of its id.
+type Stored<'a> = (&'a Write, &'a [Write]);
+
+pub fn check(model: &Model, vectors: &dyn Vectors) -> Findings {
+    let judge = Judge::new(model, vectors);
+    let judged: Vec<(Verdicts, Vec<Option<f64>>)> = (model.history.events.par_chunks(256))
+        .map(|events| {
+            let mut verdicts = Verdicts::default();
+            let recalls = events.iter().map(|event| judge.event(event, &mut verdicts)).collect();
+            (verdicts, recalls)
+        })
+        .collect();
+    let mut findings = Findings { verdicts: Verdicts::default(), recalls: Vec::new() };
+    for (verdicts, recalls) in judged {
+        findings.verdicts.merge(verdicts);
+        findings.recalls.extend(recalls);
+    }
+    check_recall(model, &mut findings);
+    findings
+}
+
+fn check_recall(model: &Model, findings: &mut Findings) {
+    let mut groups = BTreeMap::<Option<Party>, Vec<f64>>::new();
+    for (event, recall) in model.history.events.iter().zip(&findings.recalls) {
+        for group in [None, Some(event.party)] {
+            groups.entry(group).or_default().extend(recall);
+        }
+    }
+    for (party, recalls) in groups.iter().filter(|group| group.1.len() >= FEWEST_ANSWERS) {
+        let mean = recalls.iter().sum::<f64>() / recalls.len() as f64;
+        findings.verdicts.expect(Promise::Recall, mean >= PROMISED_RECALL, || {
+            let who = party.map_or("all parties".to_owned(), |party| format!("{party:?}"));
+            format!("{}, {who}: {mean:.4} over {} searches", model.history.region, recalls.len())
+        });
+    }
+}
+
+/// All that can be in the true answer to one query, at any version.
+struct Contenders<'a> {
+    /// The best scores among the records that were imported and never touched.
+    untouched: Vec<f32>,
+    /// The other writes that score as well as those.
+    changing: Vec<(f32, Stored<'a>)>,
+}
+
+struct Judge<'a> {
+    model: &'a Model<'a>,
+    vectors: &'a dyn Vectors,
+    contenders: HashMap<u64, Contenders<'a>>,
+    by_row: HashMap<u64, Vec<Stored<'a>>>,
+    outages: Vec<&'a Event>,
+}
+
+impl<'a> Judge<'a> {
+    fn new(model: &'a Model, vectors: &'a dyn Vectors) -> Judge<'a> {
+        let events = &model.history.events;
+        let mut by_row = HashMap::<u64, Vec<Stored>>::new();
+        for writes in model.writes.values() {
+            for write in writes {
+                let rows = write.record.iter().map(|record| record.row);
+                rows.for_each(|row| by_row.entry(row).or_default().push((write, writes)));
+            }
+        }
+        let (mut queries, mut most_k) = (BTreeSet::new(), 1);
+        for event in events {
+            if let Call::Search { query: query @ FIRST_QUERY.., k, .. } = event.call {
+                queries.insert(query);
+                most_k = most_k.max(k);
+            }
+        }
+        let queries = Vec::from_iter(queries);
+
+        let imported = model.history.imported.clone();
+        let untouched: Vec<u64> = imported.filter(|row| !by_row.contains_key(row)).collect();
+        let best = nearest(vectors, &queries, &vec![f32::MIN; queries.len()], &untouched, most_k);
+        let floors = best.iter().map(|best| best.get(most_k - 1).map_or(f32::MIN, |last| last.0));
+        let changing: Vec<u64> = by_row.keys().copied().collect();
+        let rivals = nearest(vectors, &queries, &Vec::from_iter(floors), &changing, usize::MAX);
+        let contenders = best.into_iter().zip(rivals).map(|(best, rivals)| Contenders {
+            untouched: best.iter().map(|neighbour| neighbour.0).collect(),
+            changing: (rivals.iter())
+                .flat_map(|&(score, i)| by_row[&changing[i]].iter().map(move |&s| (score, s)))
+                .collect(),
+        });
+        let contenders = queries.iter().copied().zip(contenders).collect();
+        let outages = events.iter().filter(|event| matches!(event.call, Call::Outage)).collect();
+        Judge { model, vectors, contenders, by_row, outages }
+    }
+
+    /// Checks one event if it is a search, and gives its recall if that is promised.
+    fn event(&self, event: &Event, verdicts: &mut Verdicts) -> Option<f64> {
+        let Call::Search { query, k, answer, .. } = &event.call else { return None };
+        let at = |what: String| locate(self.model.history, event, what);
+        let found = match answer {
+            Ok(found) => found,
+            Err(failure) => {
+                // A node may refuse work, but it may not talk nonsense.
+                let excused = !matches!(failure, Failure::Malformed(_))
+                    && (event.party == Party::Cloud || self.in_outage(event));
+                if !excused {
+                    verdicts.expect(Promise::AlwaysSearches, false, || at(failure.to_string()));
+                }
+                return None;
+            }
+        };
+        if event.party != Party::Cloud {
+            verdicts.expect(Promise::AlwaysSearches, true, String::new);
+        }
+        let view = View::named(event, found.version);
+        let vector = self.vectors.row(*query);
+        let hits = found.hits.iter().filter_map(|hit| self.hit(view, hit, &vector, verdicts));
+        let hits: Vec<(f32, Option<&Write>)> = hits.collect();
+
+        let distinct = found.hits.iter().map(|hit| &hit.id).collect::<BTreeSet<_>>().len();
+        let sorted = found.hits.is_sorted_by(|a, b| a.score >= b.score);
+        let tidy = sorted && distinct == found.hits.len() && distinct <= *k;
+        verdicts.expect(Promise::RightHits, tidy, || at(format!("hits {:?}", found.hits)));
+
+        match self.contenders.get(query) {
+            Some(contenders) if found.complete => {
+                let truth = self.truth(view, contenders, &hits, *k);
+                verdicts.expect(Promise::RightHits, found.hits.len() >= truth.len(), || {
+                    at(format!("{} hits, though {} exist", found.hits.len(), truth.len()))
+                });
+                let bar = truth.last()? - TIE;
+                Some(hits.iter().filter(|hit| hit.0 >= bar).count() as f64 / truth.len() as f64)
+            }
+            _ => {
+                self.probe(view, *query, *k, found, &hits, verdicts);
+                None
+            }
+        }
+    }
+
+    fn in_outage(&self, event: &Event) -> bool {
+        self.outages.iter().any(|outage| {
+            outage.party == event.party && outage.sent <= event.ended && event.sent <= outage.ended
+        })
+    }
+
+    /// Checks that a hit is a record that the view may hold. If so, gives its true score, and its
+    /// write unless the id was never touched after the import.
+    fn hit(
+        &self,
+        view: View,
+        hit: &Hit,
+        query: &[f32],
+        verdicts: &mut Verdicts,
+    ) -> Option<(f32, Option<&'a Write>)> {
+        let at = |what: &str| {
+            let what = format!("{hit:?} {what}, in versions {:?}", view.versions);
+            locate(self.model.history, view.event, what)
+        };
+        let writes = self.model.writes.get(hit.id.as_str()).map_or(&[][..], Vec::as_slice);
+        let stored =
+            |write: &&Write| write.record.as_ref().is_some_and(|r| r.payload == hit.payload);
+        let write = writes.iter().find(stored);
+        let row = match write {
+            Some(write) => write.record.as_ref().map(|record| record.row),
+            None => self.model.imported(&hit.id).filter(|_| hit.payload.is_empty()).map(|r| r.row),
+        };
+        verdicts.expect(Promise::RightHits, row.is_some(), || at("was never written"));
+        let score = cosine(query, &self.vectors.row(row?));
+        let near = (score - hit.score).abs() <= SCORE_ERROR;
+        verdicts.expect(Promise::RightHits, near, || at(&format!("should score {score}")));
+
+        let held = write.is_none_or(|write| self.model.holds(view, write, writes) != Known::No);
+        let replacement = write.and_then(|write| self.model.replacement(view, write, writes));
+        let deleted = replacement.is_some_and(|later| later.record.is_none());
+        verdicts.expect(Promise::LastingDeletes, !deleted, || at("was deleted"));
+        verdicts.expect(Promise::WholeVersions, held || deleted, || at("doesn't belong"));
+        held.then_some((score, write))
+    }
+
+    /// The true best `k` scores. A record that the view only may hold counts if it was returned.
+    fn truth(
+        &self,
+        view: View,
+        contenders: &Contenders,
+        hits: &[(f32, Option<&Write>)],
+        k: usize,
+    ) -> Vec<f32> {
+        let held = contenders.changing.iter().filter(|(_, (write, writes))| {
+            returned(hits, write) || self.model.holds(view, write, writes) == Known::Yes
+        });
+        let mut scores: Vec<f32> = held.take(k).map(|contender| contender.0).collect();
+        scores.extend(&contenders.untouched);
+        scores.sort_by(|a, b| b.total_cmp(a));
+        scores.truncate(k);
+        scores
+    }
+
+    /// A search for a record's own vector must find it, unless its near-duplicates fill the answer.
+    fn probe(
+        &self,
+        view: View,
+        row: u64,
+        k: usize,
+        found: &Found,
+        hits: &[(f32, Option<&Write>)],
+        verdicts: &mut Verdicts,
+    ) {
+        let crowded = hits.iter().filter(|hit| hit.0 >= 1.0 - SCORE_ERROR).count() >= k;
+        for (write, writes) in self.by_row.get(&row).into_iter().flatten() {
+            let own = write.by == view.event.party && write.by != Party::Cloud;
+            if (own || found.complete) && self.model.holds(view, write, writes) == Known::Yes {
+                let promise = if own { Promise::SavedAdds } else { Promise::WholeVersions };
+                verdicts.expect(promise, crowded || returned(hits, write), || {
+                    let what = format!("missed {:?} at version {:?}", write.record, found.version);
+                    locate(self.model.history, view.event, what)
+                });
+            }
+        }
+    }
+}
+
+fn returned(hits: &[(f32, Option<&Write>)], write: &Write) -> bool {
+    hits.iter().any(|hit| hit.1.is_some_and(|other| std::ptr::eq(other, write)))
+}

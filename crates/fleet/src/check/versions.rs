@@ -1,0 +1,76 @@
+//! Checks the versions and counts that answers name.
+
+use std::collections::BTreeMap;
+
+use super::model::{Model, View, latest_before, running_max};
+use super::{Promise, Verdicts, locate};
+use crate::history::{Call, Event, Party};
+
+pub fn check(model: &Model, verdicts: &mut Verdicts) {
+    let mut claims = BTreeMap::<Party, Vec<(&Event, Option<u64>)>>::new();
+    for event in &model.history.events {
+        claims.entry(event.party).or_default().extend(claim(event).map(|named| (event, named)));
+        check_state(model, event, verdicts);
+    }
+    for claims in claims.values() {
+        let acknowledged = running_max(claims.iter().map(|&(event, named)| (event.ended, named)));
+        for &(event, named) in claims {
+            let at = |what: String| locate(model.history, event, what);
+            let earlier = latest_before(&acknowledged, event.sent).flatten();
+            // An upsert can't join a version that was already complete.
+            let adds = matches!(&event.call, Call::Change { upsert, .. } if !upsert.is_empty());
+            let forward = named > earlier || (named == earlier && !adds);
+            verdicts.expect(Promise::ForwardVersions, forward, || {
+                at(format!("version {named:?} came after {earlier:?}"))
+            });
+            let ceiling = model.ceiling(event.ended);
+            verdicts.expect(Promise::ForwardVersions, named <= Some(ceiling), || {
+                at(format!("version {named:?}, but the cloud later said {ceiling}"))
+            });
+            if let (Call::Search { answer: Ok(found), .. }, Some(_)) = (&event.call, earlier) {
+                verdicts.expect(Promise::WholeVersions, found.complete, || {
+                    at("an incomplete answer, after the first download".to_owned())
+                });
+            }
+        }
+    }
+}
+
+/// The version that an event names, if it is of a kind that does.
+fn claim(event: &Event) -> Option<Option<u64>> {
+    match &event.call {
+        Call::Change { answer: Ok(version), .. } => Some(Some(*version)),
+        Call::Region(Ok(state)) => Some(Some(state.version)),
+        Call::Status(Ok(status)) | Call::Sync(Ok(status)) => Some(status.version),
+        Call::Search { answer: Ok(found), .. } => Some(found.version),
+        _ => None,
+    }
+}
+
+/// A sync must reach the cloud's version, and a count must be that of the version beside it.
+fn check_state(model: &Model, event: &Event, verdicts: &mut Verdicts) {
+    let at = |what: String| locate(model.history, event, what);
+    let (version, count) = match &event.call {
+        Call::Region(Ok(state)) => (Some(state.version), state.count),
+        Call::Sync(Ok(status)) => {
+            let floor = model.floor(event.sent);
+            verdicts.expect(Promise::Convergence, status.version >= Some(floor), || {
+                at(format!("a sync ended at {:?}, with {floor} confirmed", status.version))
+            });
+            let epochs = model.history.events.iter().filter_map(|other| match other.call {
+                Call::Region(Ok(state)) if other.ended < event.sent => Some(state.epoch),
+                _ => None,
+            });
+            let epoch = epochs.max();
+            verdicts.expect(Promise::Convergence, status.epoch >= epoch, || {
+                at(format!("a sync ended on epoch {:?}, with {epoch:?} published", status.epoch))
+            });
+            (status.version, status.count)
+        }
+        _ => return,
+    };
+    let (fewest, most) = model.count(View::named(event, version));
+    verdicts.expect(Promise::WholeVersions, (fewest..=most).contains(&count), || {
+        at(format!("a count of {count} at version {version:?}, which has {fewest} to {most}"))
+    });
+}

@@ -1,0 +1,192 @@
+//! The clients of a fault test. They all aim at the records that were written last, so that reads
+//! race commits, deletes race uploads and promotions race deletes. None judges an answer.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+
+use crate::data::FIRST_QUERY;
+use crate::history::{Record, Time};
+use crate::rig::{Client, Clock, Cursor, Tablet};
+use crate::traffic::{TOP, capture, insert, random, record};
+
+const QUERIES: u64 = 500;
+/// The mean age, counted in writes, of the record that a client picks.
+const MEAN_AGE: f64 = 25.0;
+
+/// One client's sense of time and chance.
+pub struct Pace {
+    clock: Clock,
+    end: Time,
+    pub random: ChaCha8Rng,
+}
+
+impl Pace {
+    pub fn new(clock: Clock, end: Time, seed: u64, client: u64) -> Pace {
+        Pace { clock, end, random: random(seed, client) }
+    }
+
+    /// Waits about `mean`, and says whether the test is still on. A mean of zero means never.
+    pub fn wait(&mut self, mean: Duration) -> bool {
+        let due = self.clock.now() + mean.mul_f64(self.random.random_range(0.2..1.8));
+        self.clock.sleep_until(due.min(self.end));
+        due < self.end && !mean.is_zero()
+    }
+
+    fn wait_ms(&mut self, mean: u64) -> bool {
+        self.wait(Duration::from_millis(mean))
+    }
+
+    fn recent<T: Clone>(&mut self, items: &[T]) -> Option<T> {
+        let age = (MEAN_AGE * self.random.sample::<f64, _>(Exp1)) as usize;
+        items.iter().rev().nth(age).cloned()
+    }
+}
+
+/// What the clients of one region share.
+pub struct Workplace {
+    pub office: Client,
+    imported: Range<u64>,
+    /// The next unused row. It numbers revisions too.
+    next_row: AtomicU64,
+    /// Every record that was written or deleted, in about the order of that.
+    touched: Mutex<Vec<Record>>,
+    /// Those that the back office may write again.
+    targets: Mutex<Vec<Record>>,
+    /// Captures whose adds have returned, and that haven't been seen in the feed.
+    unseen: Mutex<std::collections::HashMap<String, Record>>,
+}
+
+impl Workplace {
+    pub fn new(office: Client, imported: Range<u64>, spare: Range<u64>) -> Workplace {
+        let (touched, targets, unseen) = Default::default();
+        Workplace { office, imported, next_row: spare.start.into(), touched, targets, unseen }
+    }
+
+    /// About `count` of the touched records, from all through the test.
+    pub fn sample(&self, count: usize) -> Vec<Record> {
+        let touched = self.touched.lock();
+        touched.iter().rev().step_by(touched.len() / count + 1).cloned().collect()
+    }
+
+    /// Inserts, overwrites, promotes and deletes, a few at a time.
+    pub fn write(&self, node: &Client, pace: &mut Pace) -> Result<()> {
+        while pace.wait_ms(150) {
+            let (mut upsert, mut doomed) = (Vec::<Record>::new(), Vec::<Record>::new());
+            for _ in 0..pace.random.random_range(1..=6) {
+                let row = self.new_row();
+                let old = self.pick_target(pace);
+                if upsert.iter().chain(&doomed).any(|record| record.id == old.id) {
+                    continue;
+                }
+                match pace.random.random_range(0..10) {
+                    0..4 => upsert.push(insert(row, 0)),
+                    4 => upsert.push(record(old.id, row, row)),
+                    5 => upsert.push(record(old.id, old.row, row)),
+                    _ => doomed.push(old),
+                }
+            }
+            self.touched.lock().extend(upsert.iter().chain(&doomed).cloned());
+            let ids = doomed.into_iter().map(|record| record.id).collect();
+            if node.change(upsert.clone(), ids).is_ok() {
+                self.targets.lock().extend(upsert);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks one node all that could show it to be stale.
+    pub fn read(&self, node: &Client, pace: &mut Pace) -> Result<()> {
+        while pace.wait_ms(150) {
+            let Some(record) = pace.recent(&self.touched.lock()) else { continue };
+            match pace.random.random_range(0..3) {
+                0 => drop(node.region()),
+                1 => drop(node.read(&record.id)),
+                _ => probe(node, record.row),
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the feed as it grows, and offers its captures to the writers.
+    pub fn follow_feed(&self, nodes: &Client, pace: &mut Pace) -> Result<()> {
+        let mut cursor = Cursor::default();
+        while pace.wait_ms(100) {
+            let page = nodes.feed(&mut cursor).unwrap_or_default();
+            // An add that is still being retried is left alone: after a delete, a retry is a new add.
+            let mut unseen = self.unseen.lock();
+            self.targets.lock().extend(page.iter().filter_map(|stored| unseen.remove(&stored.id)));
+        }
+        Ok(())
+    }
+
+    /// Adds captures, deletes some again, and looks for each at once.
+    pub fn capture(&self, tablet: &Tablet, pace: &mut Pace) -> Result<()> {
+        let mut own: Vec<Record> = Vec::new();
+        while pace.wait_ms(100) {
+            let changed = match pace.recent(&own).filter(|_| pace.random.random_bool(0.25)) {
+                Some(record) => {
+                    tablet.client.delete(vec![record.id.clone()]).ok();
+                    vec![record]
+                }
+                None => {
+                    let rows = (0..pace.random.random_range(1..=3)).map(|_| self.new_row());
+                    let records = Vec::from_iter(rows.map(|row| capture(&tablet.name, row)));
+                    let added = tablet.client.add(records.clone());
+                    added.with_context(|| format!("{} can't add", tablet.name))?;
+                    self.unseen.lock().extend(records.iter().map(|r| (r.id.clone(), r.clone())));
+                    own.extend(records.iter().cloned());
+                    records
+                }
+            };
+            probe(&tablet.client, changed[0].row);
+            self.touched.lock().extend(changed);
+        }
+        Ok(())
+    }
+
+    /// Searches without rest, mostly for the records that are changing.
+    pub fn search(&self, tablet: &Tablet, pace: &mut Pace) -> Result<()> {
+        while pace.wait_ms(5) {
+            let target = pace.recent(&self.touched.lock()).filter(|_| pace.random.random_bool(0.7));
+            let query = FIRST_QUERY + pace.random.random_range(0..QUERIES);
+            probe(&tablet.client, target.map_or(query, |record| record.row));
+        }
+        Ok(())
+    }
+
+    /// Keeps a tablet close behind the cloud, and records what it claims.
+    pub fn sync(&self, tablet: &Tablet, pace: &mut Pace) -> Result<()> {
+        while pace.wait_ms(200) {
+            match pace.random.random_bool(0.5) {
+                true => drop(tablet.client.sync(Duration::from_secs(2))),
+                false => drop(tablet.client.status()),
+            }
+        }
+        Ok(())
+    }
+
+    fn new_row(&self) -> u64 {
+        self.next_row.fetch_add(1, Relaxed)
+    }
+
+    /// A record that was written lately, or else an imported one.
+    fn pick_target(&self, pace: &mut Pace) -> Record {
+        let recent = pace.recent(&self.targets.lock()).filter(|_| pace.random.random_bool(0.7));
+        recent.unwrap_or_else(|| {
+            let row = pace.random.random_range(self.imported.clone());
+            Record { id: (row - self.imported.start).to_string(), row, payload: String::new() }
+        })
+    }
+}
+
+/// Searches for a row now, and leaves the answer to the checker.
+pub fn probe(client: &Client, row: u64) {
+    client.search(row, TOP, client.recorder.clock.now()).ok();
+}

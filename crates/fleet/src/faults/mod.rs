@@ -1,0 +1,223 @@
+//! The fault test: many writers and readers race on a few records, while nodes and tablets are
+//! killed, paused and given old or empty disks. Then everything heals, and must converge.
+
+mod clients;
+mod nemesis;
+mod results;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+
+use crate::check::check;
+use crate::data::{Clusters, Shape, Vectors};
+use crate::history::Call;
+use crate::link::{Place, Quality};
+use crate::rig::{Client, Cloud, Confinement, Rig, Site, StandIn, Tablet, for_each, resolve};
+use crate::shift::plan::{Mode, count};
+use crate::traffic::{Rows, audit, uneven_homes};
+use clients::{Pace, Workplace};
+pub use results::Results;
+
+/// Quick enough to keep up with the writers, and far less reliable than a real link.
+const LINK: Quality = Quality {
+    kbps: 4_000,
+    delay: Duration::from_millis(2),
+    cut_every: Some(Duration::from_secs(3)),
+    cut_for: Duration::from_millis(200),
+    lost_replies: 0.05,
+};
+/// A writer gives up on its node after this, so that some writes have unknown outcomes.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many of a region's ids are read back at the end, besides those of writes that failed.
+const AUDITED: usize = 400;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Plan {
+    /// Decides the data, the traffic and the faults, though not how threads interleave
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How long the load and the faults go on
+    #[arg(long, default_value_t = 60)]
+    seconds: u32,
+    /// Mean seconds between faults; 0 for none, when something else causes them
+    #[arg(long, default_value_t = 2)]
+    fault_every_s: u32,
+    /// Seconds between retrains; 0 for none
+    #[arg(long, default_value_t = 10)]
+    retrain_every_s: u32,
+    /// Cloud nodes to start
+    #[arg(long, default_value_t = 3, value_parser = count())]
+    nodes: usize,
+    /// Tablet processes to start
+    #[arg(long, default_value_t = 4, value_parser = count())]
+    tablets: usize,
+    /// Also drive this running tablet, which is enrolled in region-0 and takes CELLSYNC_LOCAL_KEY.
+    /// It is taken to be down whenever it doesn't answer
+    #[arg(long, value_name = "NAME=URL")]
+    remote_tablet: Vec<String>,
+    /// Regions. The first have the most tablets
+    #[arg(long, default_value_t = 2, value_parser = count())]
+    regions: usize,
+    /// Vectors in each region at the start
+    #[arg(long, default_value_t = 10_000, value_parser = count())]
+    vectors: usize,
+    /// Values in a vector
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(32..=4096))]
+    dim: u16,
+    /// What regions do with captures
+    #[arg(long, value_enum, default_value_t = Mode::Mixed)]
+    mode: Mode,
+    #[command(flatten)]
+    pub site: Site,
+}
+
+/// Everything that a fault test has running.
+struct Fleet<'a> {
+    plan: &'a Plan,
+    rig: &'a Rig,
+    cloud: Cloud<'a>,
+    regions: Vec<Workplace>,
+    /// Each with the index of its region.
+    stand_ins: Vec<(usize, StandIn)>,
+    remote: Vec<Tablet>,
+}
+
+/// Runs a fault test and checks it.
+pub fn run(plan: &Plan) -> Result<Results> {
+    ensure!(plan.regions <= plan.tablets, "there must be a tablet for each region");
+    let rig = Rig::new(&plan.site)?;
+    let cloud = Cloud::open(&rig, plan.nodes, plan.dim.into())?;
+    let (regions, stand_ins, remote) = Default::default();
+    let mut fleet = Fleet { plan, rig: &rig, cloud, regions, stand_ins, remote };
+    let outcome = fleet.set_up().and_then(|()| fleet.suffer());
+    let outcome = outcome.and_then(|results| fleet.heal().map(|()| results));
+    rig.shut_down()?;
+    let mut results = outcome?;
+
+    rig.say("checking every answer");
+    for region in &fleet.regions {
+        let recorder = &region.office.recorder;
+        let history = recorder.history.lock();
+        results.verdicts.merge(check(&history, &*recorder.vectors).verdicts);
+        results.count(&history);
+    }
+    Ok(results)
+}
+
+impl Fleet<'_> {
+    fn set_up(&mut self) -> Result<()> {
+        let (plan, rig) = (self.plan, self.rig);
+        let shape = Shape { topics: 100, axes: 12, ..Shape::embeddings(plan.dim.into()) };
+        let vectors: Arc<dyn Vectors> = Arc::new(Clusters::new(shape, plan.seed));
+        let mut rows = Rows(0);
+        for index in 0..plan.regions {
+            let (name, imported) = (format!("region-{index}"), rows.take(plan.vectors as u64));
+            let shares = plan.mode.shares(index);
+            let office = self.cloud.create_region(&name, shares, &vectors, imported.clone())?;
+            self.regions.push(Workplace::new(office, imported, rows.take(Rows::PLENTY)));
+        }
+        for spec in &plan.remote_tablet {
+            let (name, url) = spec.split_once('=').context("--remote-tablet takes NAME=URL")?;
+            let key =
+                std::env::var("CELLSYNC_LOCAL_KEY").context("CELLSYNC_LOCAL_KEY isn't set")?;
+            let mut tablet =
+                Tablet::new(name, &self.regions[0].office.recorder, resolve(url)?, &key);
+            tablet.client.silence_is_outage = true;
+            tablet.sync()?;
+            self.remote.push(tablet);
+        }
+        // These start empty, so their first downloads meet the faults too.
+        self.stand_ins = for_each(&uneven_homes(plan.tablets, plan.regions), 4, |index, &home| {
+            let (recorder, name) = (&self.regions[home].office.recorder, format!("tablet-{index}"));
+            let link = (LINK, plan.seed << 20 | index as u64);
+            let stand_in =
+                StandIn::start(rig, &self.cloud, recorder, &name, Confinement::default(), link)?;
+            stand_in.link.move_to(Place::Field);
+            Ok((home, stand_in))
+        })?;
+        Ok(())
+    }
+
+    fn tablets(&self) -> impl Iterator<Item = (&Workplace, &Tablet)> {
+        let own = self.stand_ins.iter().map(|(home, stand_in)| (*home, &stand_in.tablet));
+        let all = own.chain(self.remote.iter().map(|tablet| (0, tablet)));
+        all.map(|(home, tablet)| (&self.regions[home], tablet))
+    }
+
+    /// Runs every client and the faults side by side, until the time is up.
+    fn suffer(&self) -> Result<Results> {
+        let (results, retrains) = (Mutex::new(Results::new(self.rig.clock)), AtomicU64::new(0));
+        type Job<'a> = Box<dyn Fn(&mut Pace) -> Result<()> + Sync + 'a>;
+        let mut jobs: Vec<Job> = Vec::new();
+        for region in &self.regions {
+            let client = |nodes: &[_]| -> Client {
+                self.cloud.client(&region.office.recorder, nodes, WRITE_TIMEOUT)
+            };
+            for node in self.cloud.addresses.chunks(1) {
+                let (writer, reader) = (client(node), client(node));
+                jobs.push(Box::new(move |pace| region.write(&writer, pace)));
+                jobs.push(Box::new(move |pace| region.read(&reader, pace)));
+            }
+            let follower = client(&self.cloud.addresses);
+            jobs.push(Box::new(move |pace| region.follow_feed(&follower, pace)));
+        }
+        for (region, tablet) in self.tablets() {
+            jobs.push(Box::new(|pace| region.capture(tablet, pace)));
+            jobs.push(Box::new(|pace| region.search(tablet, pace)));
+            jobs.push(Box::new(|pace| region.sync(tablet, pace)));
+        }
+        jobs.push(Box::new(|pace| {
+            while pace.wait(Duration::from_secs(self.plan.retrain_every_s.into())) {
+                // It fails if its node is killed, and the next one must cope with what it left.
+                retrains.fetch_add(self.cloud.retrain().is_ok().into(), Relaxed);
+            }
+            Ok(())
+        }));
+        jobs.push(Box::new(|pace| nemesis::strike(self, pace, &results)));
+
+        self.rig.say(format_args!("{} s of load and faults", self.plan.seconds));
+        let end = self.rig.clock.now() + Duration::from_secs(self.plan.seconds.into());
+        for_each(&jobs, usize::MAX, |index, job| {
+            job(&mut Pace::new(self.rig.clock, end, self.plan.seed, index as u64))
+        })?;
+        drop(jobs);
+        Ok(results.into_inner().ended(end, retrains.into_inner()))
+    }
+
+    /// With the faults over, every tablet must come into step, and the cloud must have everything.
+    fn heal(&self) -> Result<()> {
+        self.rig.say("healing, then reading everything back");
+        self.stand_ins.iter().for_each(|(_, stand_in)| stand_in.link.move_to(Place::Depot));
+        let tablets = Vec::from_iter(self.tablets());
+        // The first round uploads each tablet's writes, and the second brings it the others'.
+        for _ in 0..2 {
+            for_each(&tablets, 8, |_, (_, tablet)| tablet.sync())?;
+            for Workplace { office, .. } in &self.regions {
+                office.patiently(|| office.region()).context("can't read a region")?;
+            }
+        }
+        for_each(&tablets, 8, |_, (region, tablet)| {
+            region
+                .sample(AUDITED)
+                .iter()
+                .for_each(|record| clients::probe(&tablet.client, record.row));
+            Ok(())
+        })?;
+        for_each(&self.regions, 8, |_, region| {
+            let mut ids =
+                Vec::from_iter(region.sample(AUDITED).into_iter().map(|record| record.id));
+            for event in &region.office.recorder.history.lock().events {
+                if let Call::Change { upsert, answer: Err(_), .. } = &event.call {
+                    ids.extend(upsert.iter().map(|record| record.id.clone()));
+                }
+            }
+            audit(&region.office, &BTreeSet::from_iter(ids))
+        })
+        .map(drop)
+    }
+}

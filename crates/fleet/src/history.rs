@@ -1,0 +1,164 @@
+//! What clients sent and what they got back. The workloads write a history, the checker reads it,
+//! and neither knows the other.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::Deserialize;
+
+/// A moment, as the time since the run began.
+pub type Time = Duration;
+
+/// Everything that clients did to one region and to its tablets.
+#[derive(Clone, Debug)]
+pub struct History {
+    /// The region's name.
+    pub region: String,
+    /// Whether captures join the region. Otherwise it holds them.
+    pub shares: bool,
+    /// The rows imported before any event, with ids counting from 0 and no payloads.
+    pub imported: Range<u64>,
+    /// The tablets' names.
+    pub tablets: Vec<String>,
+    /// In any order.
+    pub events: Vec<Event>,
+}
+
+/// One call and its answer.
+#[derive(Clone, Debug)]
+pub struct Event {
+    /// Who was called.
+    pub party: Party,
+    /// Just before the request left.
+    pub sent: Time,
+    /// Just after the answer came, or the client gave up.
+    pub ended: Time,
+    /// What was asked and answered.
+    pub call: Call,
+}
+
+/// Who answers a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    /// Any node.
+    Cloud,
+    /// One of [`History::tablets`].
+    Tablet(usize),
+}
+
+/// A request of the HTTP API, with its answer.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum Call {
+    /// A write to the region, which answers its version.
+    Change { upsert: Vec<Record>, delete: Vec<String>, answer: Answer<u64> },
+    /// The region's state.
+    Region(Answer<RegionState>),
+    /// A page of the capture feed, by a reader who has had `skipped` captures before it.
+    Feed { skipped: usize, answer: Answer<Vec<Stored>> },
+    /// One record of the region, if it exists.
+    Read { id: String, answer: Answer<Option<Stored>> },
+    /// Captures, sent again under the same keys until one attempt succeeded. It answers their ids.
+    Add { records: Vec<Record>, answer: Answer<Vec<String>> },
+    /// A tablet's delete of its own ids.
+    Delete { ids: Vec<String>, answer: Answer<()> },
+    /// A tablet's status.
+    Status(Answer<Status>),
+    /// A tablet's status after it was told to sync.
+    Sync(Answer<Status>),
+    /// A search for the `k` records nearest a row, which should have been sent at `due`.
+    Search { query: u64, k: usize, due: Time, answer: Answer<Found> },
+    /// No call: the tablet's process was killed, and wasn't ready again until the event ended.
+    Outage,
+}
+
+/// What a client got.
+pub type Answer<T> = Result<T, Failure>;
+
+/// How a call failed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    /// An error status. After a 4xx nothing has changed.
+    #[error("status {0}: {1}")]
+    Status(u16, String),
+    /// The connection failed or timed out.
+    #[error("no answer: {0}")]
+    Silent(String),
+    /// Success, but not in the documented form.
+    #[error("a malformed answer: {0}")]
+    Malformed(String),
+}
+
+impl Failure {
+    /// Whether the call is known to have changed nothing.
+    pub fn changed_nothing(&self) -> bool {
+        matches!(self, Failure::Status(400..500, _))
+    }
+}
+
+/// A record as a client wrote it. Two writes of one id never have the same payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// Its whole id.
+    pub id: String,
+    /// The row of its vector.
+    pub row: u64,
+    /// Compact JSON, or empty for none.
+    pub payload: String,
+}
+
+/// A record as the cloud gave it back.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    /// Its id.
+    pub id: String,
+    /// The [`fingerprint`] of its vector.
+    pub vector: u64,
+    /// Compact JSON, or empty for none.
+    pub payload: String,
+}
+
+/// A hash of a vector's exact bits.
+pub fn fingerprint(vector: &[f32]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(vector))
+}
+
+/// What the cloud says of a region.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[allow(missing_docs)]
+pub struct RegionState {
+    pub version: u64,
+    pub epoch: u64,
+    pub count: u64,
+}
+
+/// What a tablet says of itself. It names no version or epoch until its first download is complete.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Status {
+    pub version: Option<u64>,
+    pub epoch: Option<u64>,
+    pub count: u64,
+    pub pending: u64,
+    pub busy: bool,
+    pub last_error: Option<String>,
+}
+
+/// The answer to a search.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Found {
+    pub hits: Vec<Hit>,
+    pub version: Option<u64>,
+    pub complete: bool,
+    pub took: Duration,
+}
+
+/// One hit of a search.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Hit {
+    pub id: String,
+    pub score: f32,
+    pub payload: String,
+}

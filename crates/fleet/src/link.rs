@@ -1,0 +1,293 @@
+//! A tablet's radio link: a TCP proxy that is slow, late, cut in mid-body and loses replies.
+//!
+//! It reads no faster than the link carries, through small buffers, so whatever a sender has written
+//! ahead of that is lost in a cut, as it would be in the field.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+use serde::{Deserialize, Serialize};
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// The least that is read at a time: one packet.
+const PACKET_BYTES: usize = 1400;
+/// How long a burst may be. It lets a link make up for timers that fire late.
+const BURST: Duration = Duration::from_millis(5);
+/// The most reads that can be on their way at once, in one direction of one connection.
+const IN_FLIGHT: usize = 256;
+
+/// How good a link is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Quality {
+    /// Kilobits a second, each way, shared by all its connections. HTTP headers count.
+    pub kbps: u32,
+    /// Added each way.
+    pub delay: Duration,
+    /// The mean time between cuts, if there are any.
+    pub cut_every: Option<Duration>,
+    /// The mean time that a cut lasts.
+    pub cut_for: Duration,
+    /// The share of replies that are dropped, with their connection, after the cloud has acted.
+    pub lost_replies: f64,
+}
+
+impl Quality {
+    /// How long the link takes to carry some bytes.
+    pub fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / (f64::from(self.kbps) * 125.0))
+    }
+
+    fn read_bytes(&self) -> usize {
+        PACKET_BYTES.max((f64::from(self.kbps) * 125.0 * BURST.as_secs_f64()) as usize)
+    }
+
+    fn small_socket(&self) -> io::Result<TcpSocket> {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_recv_buffer_size(4 * self.read_bytes() as u32)?;
+        Ok(socket)
+    }
+}
+
+/// Where the tablet is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// On a cable: no limit, no faults, and nothing counted.
+    Depot,
+    /// Out of reach: connections are reset at once.
+    Offline,
+    /// On the radio, with its [`Quality`].
+    Field,
+}
+
+/// What a link has been through in the field.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// Bytes carried towards the cloud.
+    pub bytes_up: u64,
+    /// Bytes carried towards the tablet.
+    pub bytes_down: u64,
+    /// Times that it went down.
+    pub cuts: u64,
+    /// Replies that it dropped.
+    pub lost_replies: u64,
+    /// How long it has been up.
+    pub up_time: Duration,
+}
+
+/// One tablet's way to every node. It closes when dropped.
+pub struct Link {
+    shared: Arc<Shared>,
+    entrances: Vec<SocketAddr>,
+    _tasks: JoinSet<()>,
+}
+
+struct Shared {
+    quality: Quality,
+    /// The place, and whether the link is cut. Any change resets every connection.
+    state: watch::Sender<(Place, bool)>,
+    meter: Mutex<Meter>,
+}
+
+struct Meter {
+    usage: Usage,
+    up_since: Option<Instant>,
+    /// When each [`Direction`] has carried all that it was given.
+    free_at: [Instant; 2],
+    replies: ChaCha8Rng,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    Up,
+    Down,
+}
+
+impl Link {
+    /// Opens one entrance on loopback for each of `nodes`. The tablet starts in the depot.
+    pub fn open(
+        runtime: &Handle,
+        nodes: &[SocketAddr],
+        quality: Quality,
+        seed: u64,
+    ) -> io::Result<Link> {
+        let _context = runtime.enter();
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let meter = Meter {
+            usage: Usage::default(),
+            up_since: None,
+            free_at: [Instant::now(); 2],
+            replies: ChaCha8Rng::from_rng(&mut random),
+        };
+        let state = watch::Sender::new((Place::Depot, false));
+        let shared = Arc::new(Shared { quality, state, meter: Mutex::new(meter) });
+        let (mut tasks, mut entrances) = (JoinSet::new(), Vec::new());
+        tasks.spawn(shared.clone().make_weather(random));
+        for &node in nodes {
+            let socket = quality.small_socket()?;
+            socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+            entrances.push(socket.local_addr()?);
+            tasks.spawn(shared.clone().accept(socket.listen(64)?, node));
+        }
+        Ok(Link { shared, entrances, _tasks: tasks })
+    }
+
+    /// The addresses that stand for the nodes, in their order.
+    pub fn entrances(&self) -> &[SocketAddr] {
+        &self.entrances
+    }
+
+    /// Moves the tablet, which resets its connections.
+    pub fn move_to(&self, place: Place) {
+        self.shared.change(|state| *state = (place, false));
+    }
+
+    /// The totals so far.
+    pub fn usage(&self) -> Usage {
+        let meter = self.shared.meter.lock();
+        let running = meter.up_since.map_or(Duration::ZERO, |since| since.elapsed());
+        Usage { up_time: meter.usage.up_time + running, ..meter.usage }
+    }
+}
+
+impl Shared {
+    fn change(&self, change: impl FnOnce(&mut (Place, bool))) {
+        self.state.send_modify(|state| {
+            change(state);
+            let mut meter = self.meter.lock();
+            let ended = meter.up_since.map_or(Duration::ZERO, |since| since.elapsed());
+            meter.usage.up_time += ended;
+            meter.usage.cuts += u64::from(*state == (Place::Field, true));
+            meter.up_since = (*state == (Place::Field, false)).then(Instant::now);
+        });
+    }
+
+    /// Cuts and mends the link at random while the tablet is in the field.
+    async fn make_weather(self: Arc<Self>, mut random: ChaCha8Rng) {
+        let Some(cut_every) = self.quality.cut_every else { return };
+        let mut states = self.state.subscribe();
+        loop {
+            let (place, cut) = *states.borrow_and_update();
+            let mean = if cut { self.quality.cut_for } else { cut_every };
+            tokio::select! {
+                _ = states.changed() => {}
+                () = async { sleep(mean.mul_f64(random.sample(Exp1))).await }, if place == Place::Field => {
+                    self.change(|state| state.1 = !cut && state.0 == Place::Field);
+                }
+            }
+        }
+    }
+
+    async fn accept(self: Arc<Self>, listener: TcpListener, node: SocketAddr) {
+        let mut connections = JoinSet::new();
+        loop {
+            if let Ok((tablet, _)) = listener.accept().await {
+                connections.spawn(self.clone().serve(tablet, node));
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
+    async fn serve(self: Arc<Self>, mut tablet: TcpStream, node: SocketAddr) {
+        let mut states = self.state.subscribe();
+        let state = *states.borrow_and_update();
+        let closed_in_order = tokio::select! {
+            result = self.relay(&mut tablet, node, state) => result.is_ok(),
+            _ = states.changed() => false,
+        };
+        if !closed_in_order {
+            // Closing now sends a reset. It can only fail on a connection that is gone already.
+            SockRef::from(&tablet).set_linger(Some(Duration::ZERO)).ok();
+        }
+    }
+
+    async fn relay(
+        &self,
+        tablet: &mut TcpStream,
+        node: SocketAddr,
+        state: (Place, bool),
+    ) -> io::Result<()> {
+        tablet.set_nodelay(true)?;
+        match state {
+            (Place::Depot, _) => {
+                let mut node = TcpStream::connect(node).await?;
+                node.set_nodelay(true)?;
+                tokio::io::copy_bidirectional_with_sizes(tablet, &mut node, 1 << 16, 1 << 16)
+                    .await?;
+            }
+            (Place::Field, false) => {
+                let handshake = 2 * self.quality.delay;
+                sleep(handshake).await;
+                let mut node = self.quality.small_socket()?.connect(node).await?;
+                node.set_nodelay(true)?;
+                let ((from_tablet, to_tablet), (from_node, to_node)) =
+                    (tablet.split(), node.split());
+                tokio::try_join!(
+                    self.carry(from_tablet, to_node, Direction::Up),
+                    self.carry(from_node, to_tablet, Direction::Down),
+                )?;
+            }
+            _ => return Err(io::ErrorKind::NetworkUnreachable.into()),
+        }
+        Ok(())
+    }
+
+    /// Carries one direction of a connection until its sender closes it.
+    async fn carry(
+        &self,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        direction: Direction,
+    ) -> io::Result<()> {
+        let (air, mut arrivals) = mpsc::channel(IN_FLIGHT);
+        let transmit = async move {
+            loop {
+                let mut packet = Vec::with_capacity(self.quality.read_bytes());
+                if from.read_buf(&mut packet).await? == 0 {
+                    return Ok(());
+                }
+                let sent = self.book(&packet, direction)?;
+                sleep_until(sent).await;
+                air.send((sent + self.quality.delay, packet)).await.map_err(io::Error::other)?;
+            }
+        };
+        let deliver = async {
+            while let Some((due, packet)) = arrivals.recv().await {
+                sleep_until(due).await;
+                to.write_all(&packet).await?;
+            }
+            to.shutdown().await
+        };
+        tokio::try_join!(transmit, deliver).map(drop)
+    }
+
+    /// Books air time for a packet and says when it will have left, or loses the reply it starts.
+    fn book(&self, packet: &[u8], direction: Direction) -> io::Result<Instant> {
+        let mut meter = self.meter.lock();
+        let starts_reply = direction == Direction::Down && packet.starts_with(b"HTTP/1.");
+        if starts_reply && meter.replies.random_bool(self.quality.lost_replies) {
+            meter.usage.lost_replies += 1;
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        let bytes = packet.len() as u64;
+        match direction {
+            Direction::Up => meter.usage.bytes_up += bytes,
+            Direction::Down => meter.usage.bytes_down += bytes,
+        }
+        let free_at = &mut meter.free_at[direction as usize];
+        *free_at = (Instant::now() - BURST).max(*free_at) + self.quality.time_for(bytes);
+        Ok(*free_at)
+    }
+}

@@ -1,0 +1,369 @@
+//! A client of the public HTTP API that writes each call and its answer into a history.
+//!
+//! It blocks, because a thread can wake within microseconds of when a search is due, and an async
+//! timer only within a millisecond. It parses answers with types of its own, not the product's.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use ureq::http::{Method, Request};
+
+use super::Clock;
+use crate::data::Vectors;
+use crate::history::{
+    Answer, Call, Event, Failure, Found, History, Hit, Party, Record, RegionState, Status, Stored,
+    Time, fingerprint,
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const FEED_PAGE: usize = 1000;
+
+/// A region's history, while it is being made.
+pub struct Recorder {
+    pub region: String,
+    pub clock: Clock,
+    pub vectors: Arc<dyn Vectors>,
+    pub history: Mutex<History>,
+}
+
+impl Recorder {
+    pub fn record(&self, party: Party, sent: Time, ended: Time, call: Call) {
+        self.history.lock().events.push(Event { party, sent, ended, call });
+    }
+}
+
+/// Calls one party. After a failure it moves on to that party's next address.
+pub struct Client {
+    pub party: Party,
+    pub recorder: Arc<Recorder>,
+    /// Whether the party may be killed by something that doesn't write to the history.
+    pub silence_is_outage: bool,
+    agent: ureq::Agent,
+    addresses: Vec<SocketAddr>,
+    current: AtomicUsize,
+    authorization: String,
+    /// How long it goes on repeating a call that is safe to repeat.
+    patience: Duration,
+}
+
+/// A reader's place in the capture feed.
+#[derive(Default)]
+pub struct Cursor {
+    after: Option<String>,
+    pub skipped: usize,
+}
+
+impl Client {
+    pub fn new(
+        party: Party,
+        recorder: Arc<Recorder>,
+        addresses: Vec<SocketAddr>,
+        key: &str,
+        timeout: Duration,
+    ) -> Client {
+        Client {
+            party,
+            recorder,
+            silence_is_outage: false,
+            agent: agent(timeout),
+            addresses,
+            current: AtomicUsize::new(0),
+            authorization: format!("Bearer {key}"),
+            patience: timeout.max(Duration::from_secs(120)),
+        }
+    }
+
+    pub fn set_sharing(&self, shares: bool) -> Answer<()> {
+        let body = encode(&json!({ "captures": if shares { "share" } else { "hold" } }));
+        self.patiently(|| self.send(Method::PUT, &self.region_path(""), &body).map(drop))
+    }
+
+    pub fn change(&self, upsert: Vec<Record>, delete: Vec<String>) -> Answer<u64> {
+        #[derive(Serialize)]
+        struct Body<'a> {
+            upsert: Vec<Outgoing<'a>>,
+            delete: &'a [String],
+        }
+        #[derive(Deserialize)]
+        struct Reply {
+            version: u64,
+        }
+        let outgoing = upsert.iter().map(|record| self.outgoing(record)).collect();
+        let body = encode(&Body { upsert: outgoing, delete: &delete });
+        let call =
+            || Ok(self.ask::<Reply>(Method::POST, &self.region_path("/changes"), &body)?.version);
+        self.recorded(call, |answer| Call::Change { upsert, delete, answer })
+    }
+
+    pub fn region(&self) -> Answer<RegionState> {
+        self.recorded(|| self.ask(Method::GET, &self.region_path(""), &[]), Call::Region)
+    }
+
+    /// The next page of the feed. It is empty at the end.
+    pub fn feed(&self, cursor: &mut Cursor) -> Answer<Vec<Stored>> {
+        #[derive(Deserialize)]
+        struct Page {
+            captures: Vec<Incoming>,
+            next: Value,
+        }
+        let after = cursor.after.as_ref().map_or(String::new(), |after| format!("&after={after}"));
+        let path = self.region_path(&format!("/captures?limit={FEED_PAGE}{after}"));
+        let skipped = cursor.skipped;
+        let call = || {
+            let page: Page = self.ask(Method::GET, &path, &[])?;
+            let next = page.next.as_str().map_or_else(|| page.next.to_string(), escape);
+            *cursor = Cursor { after: Some(next), skipped: skipped + page.captures.len() };
+            Ok(page.captures.into_iter().map(Stored::from).collect())
+        };
+        self.recorded(call, |answer| Call::Feed { skipped, answer })
+    }
+
+    pub fn read(&self, id: &str) -> Answer<Option<Stored>> {
+        let path = self.region_path(&format!("/records/{}", escape(id)));
+        let call = || match self.ask::<Incoming>(Method::GET, &path, &[]) {
+            Err(Failure::Status(404, _)) => Ok(None),
+            other => other.map(|record| Some(record.into())),
+        };
+        self.recorded(call, |answer| Call::Read { id: id.to_owned(), answer })
+    }
+
+    /// Adds captures. Like an app, it sends them again under the same keys until they are saved.
+    pub fn add(&self, records: Vec<Record>) -> Answer<Vec<String>> {
+        #[derive(Serialize)]
+        struct Body<'a> {
+            records: Vec<Outgoing<'a>>,
+        }
+        #[derive(Deserialize)]
+        struct Reply {
+            ids: Vec<String>,
+        }
+        let outgoing = records.iter().map(|record| self.outgoing(record)).collect();
+        let body = encode(&Body { records: outgoing });
+        let call = || Ok(self.patiently(|| self.ask::<Reply>(Method::POST, "/v1/add", &body))?.ids);
+        self.recorded(call, |answer| Call::Add { records, answer })
+    }
+
+    pub fn delete(&self, ids: Vec<String>) -> Answer<()> {
+        let body = encode(&json!({ "ids": ids }));
+        let call = || self.ask(Method::POST, "/v1/delete", &body).map(|IgnoredAny| ());
+        self.recorded(call, |answer| Call::Delete { ids, answer })
+    }
+
+    pub fn status(&self) -> Answer<Status> {
+        self.recorded(|| self.ask_status(Method::GET, "/v1/status", &[]), Call::Status)
+    }
+
+    pub fn sync(&self, timeout: Duration) -> Answer<Status> {
+        let body = encode(&json!({ "timeout_s": timeout.as_secs() }));
+        self.recorded(|| self.ask_status(Method::POST, "/v1/sync", &body), Call::Sync)
+    }
+
+    /// Searches for the vector of row `query` when that is `due`, or at once if it is late.
+    pub fn search(&self, query: u64, k: usize, due: Time) -> Answer<Found> {
+        #[derive(Serialize)]
+        struct Body {
+            vector: Vec<f32>,
+            k: usize,
+        }
+        let body = encode(&Body { vector: self.recorder.vectors.row(query), k });
+        let path = match self.party {
+            Party::Cloud => self.region_path("/search"),
+            Party::Tablet(_) => "/v1/search".to_owned(),
+        };
+        self.recorder.clock.sleep_until(due);
+        let call = || self.ask::<Results>(Method::POST, &path, &body)?.of(&self.recorder.region);
+        self.recorded(call, |answer| Call::Search { query, k, due, answer })
+    }
+
+    /// Repeats a call through overload and outages.
+    pub fn patiently<T>(&self, mut call: impl FnMut() -> Answer<T>) -> Answer<T> {
+        let deadline = self.recorder.clock.now() + self.patience;
+        loop {
+            match call() {
+                Err(Failure::Status(429 | 500.., _) | Failure::Silent(_))
+                    if self.recorder.clock.now() < deadline =>
+                {
+                    std::thread::sleep(RETRY_PAUSE)
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    fn recorded<T: Clone>(
+        &self,
+        call: impl FnOnce() -> Answer<T>,
+        describe: impl FnOnce(Answer<T>) -> Call,
+    ) -> Answer<T> {
+        let sent = self.recorder.clock.now();
+        let answer = call();
+        let ended = self.recorder.clock.now();
+        if self.silence_is_outage && matches!(answer, Err(Failure::Silent(_))) {
+            self.recorder.record(self.party, sent, ended, Call::Outage);
+        }
+        self.recorder.record(self.party, sent, ended, describe(answer.clone()));
+        answer
+    }
+
+    fn region_path(&self, rest: &str) -> String {
+        format!("/v1/regions/{}{rest}", self.recorder.region)
+    }
+
+    fn outgoing<'a>(&self, record: &'a Record) -> Outgoing<'a> {
+        let name = match (self.party, record.id.split_once('/')) {
+            (Party::Tablet(_), Some((_, key))) => Name::Key(key),
+            _ => Name::Id(&record.id),
+        };
+        let payload = RawValue::from_string(record.payload.clone()).ok();
+        Outgoing { name, vector: self.recorder.vectors.row(record.row), payload }
+    }
+
+    fn ask_status(&self, method: Method, path: &str, body: &[u8]) -> Answer<Status> {
+        #[derive(Deserialize)]
+        struct Reply {
+            versions: BTreeMap<String, u64>,
+            epochs: BTreeMap<String, u64>,
+            count: u64,
+            pending: u64,
+            busy: bool,
+            last_error: Value,
+        }
+        let Reply { versions, epochs, count, pending, busy, last_error } =
+            self.ask(method, path, body)?;
+        let [version, epoch] =
+            [versions, epochs].map(|all| all.get(&self.recorder.region).copied());
+        let last_error = (!last_error.is_null()).then(|| last_error.to_string());
+        Ok(Status { version, epoch, count, pending, busy, last_error })
+    }
+
+    fn ask<T: DeserializeOwned>(&self, method: Method, path: &str, body: &[u8]) -> Answer<T> {
+        let reply = self.send(method, path, body)?;
+        serde_json::from_slice(&reply).map_err(|error| Failure::Malformed(error.to_string()))
+    }
+
+    fn send(&self, method: Method, path: &str, body: &[u8]) -> Answer<Vec<u8>> {
+        let current = self.current.load(Relaxed);
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", self.addresses[current]))
+            .header("authorization", &self.authorization)
+            .header("content-type", "application/json");
+        let exchange = || -> Result<_, ureq::Error> {
+            let mut response = match body {
+                [] => self.agent.run(request.body(())?)?,
+                _ => self.agent.run(request.body(body)?)?,
+            };
+            Ok((response.status(), response.body_mut().with_config().read_to_vec()?))
+        };
+        let failure = match exchange() {
+            Ok((status, reply)) if status.is_success() => return Ok(reply),
+            Ok((status, reply)) => {
+                Failure::Status(status.as_u16(), String::from_utf8_lossy(&reply).into_owned())
+            }
+            Err(error) => Failure::Silent(error.to_string()),
+        };
+        if !failure.changed_nothing() {
+            self.current.store((current + 1) % self.addresses.len(), Relaxed);
+        }
+        Err(failure)
+    }
+}
+
+/// Whether a process answers its health check.
+pub fn is_ready(address: SocketAddr) -> bool {
+    let answer = agent(Duration::from_secs(5)).get(format!("http://{address}/healthz")).call();
+    answer.is_ok_and(|response| response.status().is_success())
+}
+
+fn agent(timeout: Duration) -> ureq::Agent {
+    // An overall timeout would cost a thread for each request.
+    let config = ureq::Agent::config_builder()
+        .proxy(None)
+        .http_status_as_error(false)
+        .max_idle_connections_per_host(8)
+        .max_idle_age(Duration::from_secs(4))
+        .timeout_connect(Some(timeout))
+        .timeout_per_read(Some(timeout))
+        .timeout_per_write(Some(timeout));
+    config.build().new_agent()
+}
+
+fn encode(body: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(body).expect("requests are plain data")
+}
+
+fn escape(text: &str) -> String {
+    utf8_percent_encode(text, NON_ALPHANUMERIC).to_string()
+}
+
+fn payload_text(payload: Option<Value>) -> String {
+    payload.map_or(String::new(), |payload| payload.to_string())
+}
+
+#[derive(Serialize)]
+struct Outgoing<'a> {
+    #[serde(flatten)]
+    name: Name<'a>,
+    vector: Vec<f32>,
+    payload: Option<Box<RawValue>>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Name<'a> {
+    Id(&'a str),
+    Key(&'a str),
+}
+
+#[derive(Deserialize)]
+struct Incoming {
+    id: String,
+    vector: Vec<f32>,
+    payload: Option<Value>,
+}
+
+impl From<Incoming> for Stored {
+    fn from(Incoming { id, vector, payload }: Incoming) -> Stored {
+        Stored { id, vector: fingerprint(&vector), payload: payload_text(payload) }
+    }
+}
+
+#[derive(Deserialize)]
+struct Results {
+    hits: Vec<IncomingHit>,
+    versions: BTreeMap<String, u64>,
+    complete: bool,
+    took_us: f64,
+}
+
+#[derive(Deserialize)]
+struct IncomingHit {
+    id: String,
+    region: String,
+    score: f32,
+    payload: Option<Value>,
+}
+
+impl Results {
+    fn of(self, region: &str) -> Answer<Found> {
+        let hits = self.hits.into_iter().map(|hit| match hit.region == region {
+            true => Ok(Hit { id: hit.id, score: hit.score, payload: payload_text(hit.payload) }),
+            false => Err(Failure::Malformed(format!("{} is from region {}", hit.id, hit.region))),
+        });
+        Ok(Found {
+            hits: hits.collect::<Answer<_>>()?,
+            version: self.versions.get(region).copied(),
+            complete: self.complete,
+            took: Duration::from_micros(self.took_us as u64),
+        })
+    }
+}

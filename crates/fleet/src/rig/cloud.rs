@@ -1,0 +1,188 @@
+//! The cloud of a run: nodes that it starts, or ones that it is given.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cellsync_cloud::ImportPart;
+use cellsync_cloud::api::{Changes, CollectionSettings, Enrolment, Import, Record, Retrained};
+use cellsync_server::Vector;
+use parking_lot::Mutex;
+
+use super::{Client, Confinement, Recorder, Rig, Server, for_each, random_key};
+use crate::data::Vectors;
+use crate::history::{History, Party};
+
+/// How long the back office waits for an answer.
+const OFFICE_TIMEOUT: Duration = Duration::from_secs(300);
+const MEETING_LIMIT: Duration = Duration::from_secs(3600);
+const IMPORT_THREADS: usize = 6;
+/// The rows that one thread imports at a time.
+const IMPORT_ROWS: u64 = 32_768;
+const ENROLMENTS_AT_ONCE: usize = 10_000;
+
+pub struct Cloud<'a> {
+    rig: &'a Rig,
+    /// The nodes that the run started, if any.
+    pub nodes: Vec<Node>,
+    pub addresses: Vec<SocketAddr>,
+    pub admin: cellsync_cloud::Client,
+    key: String,
+    dim: usize,
+}
+
+pub struct Node {
+    pub server: Arc<Server>,
+    pub cache: PathBuf,
+}
+
+impl<'a> Cloud<'a> {
+    /// Starts `nodes` nodes, unless the site names running ones, and sets the collection up.
+    pub fn open(rig: &'a Rig, nodes: usize, dim: usize) -> Result<Cloud<'a>> {
+        let (key, nodes, addresses): (_, _, Vec<_>) = if rig.site.cloud.is_empty() {
+            let key = random_key()?;
+            let nodes =
+                for_each(&vec![(); nodes], nodes, |index, ()| Node::start(rig, index, &key))?;
+            let addresses = nodes.iter().map(|node| node.server.address).collect();
+            (key, nodes, addresses)
+        } else {
+            let key =
+                std::env::var("CELLSYNC_ADMIN_KEY").context("--cloud needs CELLSYNC_ADMIN_KEY")?;
+            (key, Vec::new(), rig.site.cloud.iter().map(|url| resolve(url)).collect::<Result<_>>()?)
+        };
+        let admin = cellsync_cloud::Client::new(&urls(&addresses), key.parse()?, None)?;
+        let collection = CollectionSettings { dim: Some(dim), ..CollectionSettings::default() };
+        rig.runtime
+            .block_on(admin.put_collection(&collection))
+            .context("can't set the collection")?;
+        Ok(Cloud { rig, nodes, addresses, admin, key, dim })
+    }
+
+    /// Makes a region of the rows `imported`, and gives the client of its back office.
+    pub fn create_region(
+        &self,
+        name: &str,
+        shares: bool,
+        vectors: &Arc<dyn Vectors>,
+        imported: Range<u64>,
+    ) -> Result<Client> {
+        let region = format!("{}{name}", self.rig.site.prefix);
+        let (tablets, events) = (Vec::new(), Vec::new());
+        let history =
+            History { region: region.clone(), shares, imported: imported.clone(), tablets, events };
+        let (clock, vectors, history) = (self.rig.clock, vectors.clone(), Mutex::new(history));
+        let recorder = Arc::new(Recorder { region, clock, vectors, history });
+        let office = self.client(&recorder, &self.addresses, OFFICE_TIMEOUT);
+        office.set_sharing(shares).with_context(|| format!("can't create {}", recorder.region))?;
+        if !imported.is_empty() {
+            let import = self.import(&recorder, imported);
+            import.with_context(|| format!("can't import {}", recorder.region))?;
+        }
+        Ok(office)
+    }
+
+    /// A client of some of the nodes.
+    pub fn client(
+        &self,
+        region: &Arc<Recorder>,
+        nodes: &[SocketAddr],
+        timeout: Duration,
+    ) -> Client {
+        Client::new(Party::Cloud, region.clone(), nodes.to_vec(), &self.key, timeout)
+    }
+
+    /// Enrols each named device in its region, and gives their tokens.
+    pub fn enroll(&self, devices: &[(String, String)]) -> Result<Vec<String>> {
+        let mut tokens = Vec::new();
+        for batch in devices.chunks(ENROLMENTS_AT_ONCE) {
+            let enrolments = batch.iter().map(|(name, region)| Enrolment {
+                name: name.clone(),
+                regions: vec![region.clone()],
+                replace: false,
+            });
+            let enrolled = self.rig.runtime.block_on(self.admin.enroll(enrolments.collect()));
+            tokens.extend(enrolled.context("can't enrol the tablets")?);
+        }
+        Ok(tokens)
+    }
+
+    /// Fails unless a new epoch comes of it.
+    pub fn retrain(&self) -> Result<()> {
+        match self.rig.runtime.block_on(self.admin.retrain()).context("can't retrain")? {
+            Retrained::Published { .. } => Ok(()),
+            other => bail!("the retrain made no new epoch: {other:?}"),
+        }
+    }
+
+    /// Waits until runs 1 to `runs` have all called this for `stage`. Each leaves a record in one
+    /// small region, so they need no other way to reach each other.
+    pub fn meet(&self, stage: &str, run: u64, runs: u64) -> Result<()> {
+        let region = format!("{}meeting", self.rig.site.prefix);
+        let mark = |run| format!("{stage}-{run}");
+        let deadline = self.rig.clock.now() + MEETING_LIMIT;
+        self.rig.runtime.block_on(async {
+            let vector = Vector(vec![1.0; self.dim]);
+            let upsert = vec![Record { id: mark(run), vector, payload: Default::default() }];
+            self.admin.change(&region, &Changes { upsert, delete: Vec::new() }).await?;
+            for other in 1..=runs {
+                while !matches!(self.admin.record(&region, &mark(other)).await, Ok(Some(_))) {
+                    ensure!(self.rig.clock.now() < deadline, "part {other} never reached {stage}");
+                    tokio::time::sleep(Duration::from_millis(500)).await;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn import(&self, region: &Recorder, rows: Range<u64>) -> Result<()> {
+        let (runtime, name) = (&self.rig.runtime, &region.region);
+        let count = rows.end - rows.start;
+        let bar = self.rig.begin(format_args!("importing {count} vectors into {name}"), count);
+        let starts = Vec::from_iter(rows.clone().step_by(IMPORT_ROWS as usize));
+        let parts = for_each(&starts, IMPORT_THREADS, |_, &start| {
+            let (mut part, mut staged) = (ImportPart::new(), Vec::new());
+            let end = rows.end.min(start + IMPORT_ROWS);
+            for row in start..end {
+                part.push(&(row - rows.start).to_string(), "", &region.vectors.row(row));
+                if part.is_full() || row + 1 == end {
+                    let body = std::mem::replace(&mut part, ImportPart::new()).finish();
+                    staged.push(runtime.block_on(self.admin.stage(name, body))?);
+                }
+            }
+            bar.inc(end - start);
+            Ok(staged)
+        })?;
+        let import = Import { parts: parts.concat(), overwrite: false };
+        Ok(runtime.block_on(self.admin.import(name, &import)).map(drop)?)
+    }
+}
+
+impl Node {
+    fn start(rig: &Rig, index: usize, key: &str) -> Result<Node> {
+        let name = format!("node-{index}");
+        let cache = rig.folder().join(&name);
+        let store = rig.site.store.as_ref().map_or(rig.folder().join("store"), PathBuf::from);
+        let server = rig.server(&name, "cloud", Confinement::default(), |command| {
+            command.arg("--store").arg(store).arg("--cache").arg(&cache);
+            command.env("CELLSYNC_ADMIN_KEY", key);
+        })?;
+        server.start()?;
+        Ok(Node { server, cache })
+    }
+}
+
+/// The address of `http://HOST:PORT`.
+pub fn resolve(url: &str) -> Result<SocketAddr> {
+    let host = url.strip_prefix("http://").with_context(|| format!("{url} must be http://"))?;
+    let found = host.trim_end_matches('/').to_socket_addrs();
+    let mut found = found.with_context(|| format!("can't find the host and port of {url}"))?;
+    found.find(SocketAddr::is_ipv4).with_context(|| format!("{url} has no IPv4 address"))
+}
+
+/// Addresses as the commands take them.
+pub fn urls(addresses: &[SocketAddr]) -> String {
+    Vec::from_iter(addresses.iter().map(|address| format!("http://{address}"))).join(",")
+}

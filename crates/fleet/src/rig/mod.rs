@@ -1,0 +1,195 @@
+//! The real processes that a workload drives, and the folder that they live in.
+
+mod client;
+mod cloud;
+mod confinement;
+mod server;
+mod tablet;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::history::Time;
+pub use client::{Client, Cursor, Recorder};
+pub use cloud::{Cloud, Node, resolve};
+pub use confinement::{Confinement, MemoryCap, allowed_cores};
+use server::Server;
+pub use tablet::{StandIn, Tablet};
+
+/// Where a run happens.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Where it runs")]
+pub struct Site {
+    /// Keep stores, tablets and logs in this new folder [default: a temporary one]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Use these running nodes (http://HOST:PORT, with CELLSYNC_ADMIN_KEY) instead of starting any
+    #[arg(long, value_delimiter = ',', value_name = "URL")]
+    pub cloud: Vec<String>,
+    /// Give the nodes that it starts this store [default: a folder]
+    #[arg(long, value_name = "URL", conflicts_with = "cloud")]
+    pub store: Option<String>,
+    /// Start the names of its regions and tablets with this, to keep runs on one cloud apart
+    #[arg(long, default_value = "")]
+    pub prefix: String,
+    /// Also write the results to this file
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+}
+
+/// Tells the time since a run began.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    origin: Instant,
+    pub began: SystemTime,
+}
+
+impl Clock {
+    pub fn now(&self) -> Time {
+        self.origin.elapsed()
+    }
+
+    pub fn sleep_until(&self, moment: Time) {
+        std::thread::sleep(moment.saturating_sub(self.now()));
+    }
+}
+
+/// Owns a run's processes and files, and clears them away however the run ends.
+pub struct Rig {
+    pub clock: Clock,
+    pub runtime: Runtime,
+    pub site: Site,
+    belongings: Arc<Belongings>,
+}
+
+struct Belongings {
+    folder: PathBuf,
+    temporary: bool,
+    servers: Mutex<Vec<Arc<Server>>>,
+}
+
+impl Rig {
+    pub fn new(site: &Site) -> Result<Rig> {
+        let folder = match &site.dir {
+            Some(dir) => {
+                let listing = fs::create_dir_all(dir).and_then(|()| fs::read_dir(dir));
+                let mut files = listing.with_context(|| format!("can't use {}", dir.display()))?;
+                ensure!(files.next().is_none(), "{} is not empty", dir.display());
+                dir.clone()
+            }
+            None => tempfile::Builder::new().prefix("cellsync-fleet-").tempdir()?.keep(),
+        };
+        let temporary = site.dir.is_none();
+        let belongings = Arc::new(Belongings { folder, temporary, servers: Mutex::default() });
+        let clock = Clock { origin: Instant::now(), began: SystemTime::now() };
+        let rig = Rig { clock, runtime: Runtime::new()?, site: site.clone(), belongings };
+        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+            let mut signals = rig.runtime.block_on(async { signal(kind) })?;
+            let belongings = rig.belongings.clone();
+            rig.runtime.spawn(async move {
+                signals.recv().await;
+                belongings.clear();
+                std::process::exit(128 + kind.as_raw_value());
+            });
+        }
+        Ok(rig)
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.belongings.folder
+    }
+
+    /// Prints a line of progress.
+    pub fn say(&self, news: impl std::fmt::Display) {
+        eprintln!("{:>7.1} s  {news}", self.clock.now().as_secs_f64());
+    }
+
+    /// Announces a long step, with a bar if a terminal is watching.
+    pub fn begin(&self, news: impl std::fmt::Display, length: u64) -> ProgressBar {
+        self.say(news);
+        let style = ProgressStyle::with_template("           {bar:40} {pos}/{len}, {eta} left");
+        ProgressBar::new(length).with_style(style.expect("the template is valid"))
+    }
+
+    /// Ends every process, and fails if one had ended by itself.
+    pub fn shut_down(&self) -> Result<()> {
+        let alive = self.check_alive();
+        self.belongings.clear();
+        alive
+    }
+
+    /// Fails if a process has ended by itself, which explains a failed call better than the call can.
+    pub fn check_alive(&self) -> Result<()> {
+        self.belongings.servers.lock().iter().try_for_each(|server| server.check_alive())
+    }
+
+    /// Prepares this program to run `subcommand` as a server.
+    fn server(
+        &self,
+        name: &str,
+        subcommand: &str,
+        confinement: Confinement,
+        configure: impl FnOnce(&mut Command),
+    ) -> Result<Arc<Server>> {
+        let mut command = Command::new(std::env::current_exe()?);
+        configure(command.arg(subcommand));
+        let log = self.folder().join(format!("{name}.log"));
+        let server = Arc::new(Server::new(command, confinement, log)?);
+        self.belongings.servers.lock().push(server.clone());
+        Ok(server)
+    }
+}
+
+impl Belongings {
+    fn clear(&self) {
+        self.servers.lock().drain(..).for_each(|server| server.retire());
+        if self.temporary {
+            fs::remove_dir_all(&self.folder).ok();
+        }
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.belongings.clear();
+    }
+}
+
+/// Does blocking `work` on each item, on up to `threads` at once. It starts none after a failure.
+pub fn for_each<T: Sync, R: Send>(
+    items: &[T],
+    threads: usize,
+    work: impl Fn(usize, &T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let (next, failed) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let results = Mutex::new(Vec::new());
+    let worker = || {
+        let indexes = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        for index in indexes.take_while(|&index| index < items.len() && !failed.load(Relaxed)) {
+            let result = work(index, &items[index]);
+            failed.fetch_or(result.is_err(), Relaxed);
+            results.lock().push((index, result));
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..threads.min(items.len())).for_each(|_| drop(scope.spawn(worker)))
+    });
+    let mut results = results.into_inner();
+    results.sort_by_key(|result| result.0);
+    results.into_iter().map(|result| result.1).collect()
+}
+
+/// A key that no one can guess.
+fn random_key() -> Result<String> {
+    Ok(format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?))
+}

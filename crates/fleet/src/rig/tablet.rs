@@ -1,0 +1,105 @@
+//! A tablet as its technician sees it, and the process and link that stand in for one.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use super::cloud::urls;
+use super::confinement::disk_bytes;
+use super::{Client, Cloud, Confinement, Recorder, Rig, Server, random_key};
+use crate::data::FIRST_QUERY;
+use crate::history::{Call, Party};
+use crate::link::{Link, Quality};
+
+/// The longest that a sync, or the maintenance after it, may take on a perfect link.
+const SYNC_LIMIT: Duration = Duration::from_secs(900);
+
+pub struct Tablet {
+    pub name: String,
+    pub client: Client,
+}
+
+impl Tablet {
+    /// Enters a tablet that listens at `address` in its region's history.
+    pub fn new(name: &str, region: &Arc<Recorder>, address: SocketAddr, key: &str) -> Tablet {
+        let names = &mut region.history.lock().tablets;
+        let party = Party::Tablet(names.len());
+        names.push(name.to_owned());
+        let timeout = SYNC_LIMIT + Duration::from_secs(30);
+        Tablet {
+            name: name.into(),
+            client: Client::new(party, region.clone(), vec![address], key, timeout),
+        }
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.client.sync(SYNC_LIMIT).map(drop).with_context(|| format!("{} can't sync", self.name))
+    }
+
+    /// Waits until its background maintenance has nothing left to do.
+    pub fn settle(&self) -> Result<()> {
+        let clock = self.client.recorder.clock;
+        let deadline = clock.now() + SYNC_LIMIT;
+        while self.client.status().with_context(|| format!("{} has no status", self.name))?.busy {
+            ensure!(clock.now() < deadline, "{} is still busy after {SYNC_LIMIT:?}", self.name);
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    }
+}
+
+/// A `cellsync device` process behind a link of its own.
+pub struct StandIn {
+    pub tablet: Tablet,
+    pub server: Arc<Server>,
+    pub link: Link,
+    folder: PathBuf,
+}
+
+impl StandIn {
+    /// Enrols a tablet in a region and starts it, in the depot.
+    pub fn start(
+        rig: &Rig,
+        cloud: &Cloud,
+        region: &Arc<Recorder>,
+        name: &str,
+        confinement: Confinement,
+        (quality, seed): (Quality, u64),
+    ) -> Result<StandIn> {
+        let name = format!("{}{name}", rig.site.prefix);
+        let token = cloud.enroll(&[(name.clone(), region.region.clone())])?.concat();
+        // Tablets that all began with the same node would crowd it.
+        let mut nodes = cloud.addresses.clone();
+        nodes.rotate_left((seed % cloud.addresses.len() as u64) as usize);
+        let link = Link::open(rig.runtime.handle(), &nodes, quality, seed)?;
+        let (folder, key) = (rig.folder().join(&name), random_key()?);
+        let server = rig.server(&name, "device", confinement, |command| {
+            command.arg("--dir").arg(&folder).args(["--cloud", &urls(link.entrances())]);
+            command.env("CELLSYNC_TOKEN", token).env("CELLSYNC_LOCAL_KEY", &key);
+        })?;
+        server.start()?;
+        let tablet = Tablet::new(&name, region, server.address, &key);
+        Ok(StandIn { tablet, server, link, folder })
+    }
+
+    /// Kills the process and starts it again. Gives the time from its start to its first answer.
+    pub fn crash(&self) -> Result<Duration> {
+        let Client { recorder, party, .. } = &self.tablet.client;
+        let killed = recorder.clock.now();
+        self.server.kill();
+        let started = recorder.clock.now();
+        self.server.start()?;
+        let ready = recorder.clock.now();
+        recorder.record(*party, killed, ready, Call::Outage);
+        // The checker judges the answer.
+        self.tablet.client.search(FIRST_QUERY, 10, ready).ok();
+        Ok(recorder.clock.now() - started)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        disk_bytes(&self.folder)
+    }
+}

@@ -1,0 +1,233 @@
+//! The timed part of a shift change: an idle spell to compare with, then the reconnection.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use indicatif::ProgressBar;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use super::{Member, Shift};
+use crate::data::FIRST_QUERY;
+use crate::history::{RegionState, Time};
+use crate::link::{Place, Usage};
+use crate::rig::for_each;
+use crate::traffic::{TOP, arrivals, capture, random};
+
+const STATUS_EVERY: Duration = Duration::from_millis(200);
+/// About twice as often as a real region changes.
+const CHANGE_EVERY: Duration = Duration::from_secs(30);
+/// For each timed search, this many look for a record that was inserted, deleted or captured.
+const PROBES_PER_SEARCH: f64 = 0.1;
+
+/// What was seen from outside the history.
+pub struct Observed {
+    pub idle: Range<Time>,
+    pub reconnected: Time,
+    pub tablets: Vec<Journey>,
+}
+
+/// One tablet's way back into step.
+#[derive(Default)]
+pub struct Journey {
+    pub caught_up: Option<Milestone>,
+    pub drained: Option<Milestone>,
+    /// When it had done both, or was given up on.
+    pub ended: Time,
+    pub usage: Usage,
+    /// From the start after its crash to its first answer.
+    pub reopened_in: Option<Duration>,
+    pub peak_heap_bytes: Option<u64>,
+    pub disk_bytes: u64,
+    pub last_error: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Milestone {
+    pub at: Time,
+    pub usage: Usage,
+}
+
+/// The random streams of one tablet.
+#[derive(Clone, Copy)]
+enum Stream {
+    IdleSearches,
+    Searches,
+    Adds,
+    Probes,
+    Targets,
+    Crash,
+}
+
+pub fn observe(shift: &Shift) -> Result<Observed> {
+    let Shift { plan, rig, members, regions, .. } = shift;
+    let technicians = members.iter().enumerate().map(|(index, member)| Technician {
+        shift,
+        index,
+        member,
+        asked: AtomicU64::new(index as u64 * shift.queries / members.len() as u64),
+        added: AtomicU64::new(0),
+        done: AtomicBool::new(false),
+    });
+    let technicians = Vec::from_iter(technicians);
+
+    shift.meet("idle")?;
+    rig.say(format_args!("searching idle tablets for {} s", plan.idle_s));
+    let idle = rig.clock.now()..rig.clock.now() + Duration::from_secs(plan.idle_s.into());
+    for_each(&technicians, usize::MAX, |_, technician| {
+        technician.search(Stream::IdleSearches, |&due| due < idle.end);
+        Ok(())
+    })?;
+
+    let state = |office: &crate::rig::Client| office.patiently(|| office.region());
+    let heads: Result<Vec<_>, _> = regions.iter().map(|region| state(&region.office)).collect();
+    let heads = heads.context("can't read the regions' versions")?;
+    shift.meet("reconnect")?;
+    let backlog = u64::from(plan.captures) * members.len() as u64;
+    let bar = rig.begin(format_args!("reconnecting at {} kbps", plan.kbps), backlog);
+    let reconnected = rig.clock.now();
+    let over = AtomicBool::new(false);
+    let tablets = std::thread::scope(|scope| {
+        let office = scope.spawn(|| keep_changing(shift, &over));
+        let journeys = for_each(&technicians, usize::MAX, |_, technician| {
+            technician.reconnect(heads[technician.member.region], &bar)
+        });
+        over.store(true, Relaxed);
+        office.join().expect("the back office doesn't panic").and(journeys)
+    })?;
+    Ok(Observed { idle, reconnected, tablets })
+}
+
+/// The back office doesn't stop for a shift change: it inserts a record, and deletes its last.
+fn keep_changing(shift: &Shift, over: &AtomicBool) -> Result<()> {
+    let clock = shift.rig.clock;
+    for round in 0.. {
+        let due = clock.now() + CHANGE_EVERY;
+        while clock.now() < due {
+            std::thread::sleep(STATUS_EVERY);
+            if over.load(Relaxed) {
+                return Ok(());
+            }
+        }
+        for region in &shift.regions {
+            let row = region.spare.start + round;
+            region.write(&[row], &[crate::traffic::insert(row - 1, 0).id])?;
+        }
+    }
+    Ok(())
+}
+
+struct Technician<'a> {
+    shift: &'a Shift<'a>,
+    index: usize,
+    member: &'a Member,
+    /// Its place in the round of queries.
+    asked: AtomicU64,
+    /// Captures saved since it reconnected.
+    added: AtomicU64,
+    done: AtomicBool,
+}
+
+impl Technician<'_> {
+    fn reconnect(&self, head: RegionState, bar: &ProgressBar) -> Result<Journey> {
+        self.member.stand_in.link.move_to(Place::Field);
+        std::thread::scope(|scope| {
+            scope.spawn(|| self.search(Stream::Searches, |_| !self.done.load(Relaxed)));
+            scope.spawn(|| self.probe());
+            let adding = scope.spawn(|| self.add());
+            let journey = self.watch(head, bar);
+            self.done.store(true, Relaxed);
+            adding.join().expect("adding doesn't panic").and(journey)
+        })
+    }
+
+    /// Follows the tablet's status until it has caught up and drained, and crashes it if planned.
+    fn watch(&self, head: RegionState, bar: &ProgressBar) -> Result<Journey> {
+        let Shift { plan, rig, .. } = self.shift;
+        let stand_in = &self.member.stand_in;
+        let raw_time = self.shift.raw_time();
+        let give_up = rig.clock.now() + 4 * raw_time + Duration::from_secs(300);
+        let crash_after = raw_time.mul_f64(self.random(Stream::Crash).random_range(0.1..0.7));
+        let mut crash_at = (self.index < plan.crashes).then(|| rig.clock.now() + crash_after);
+        let (mut journey, mut backlog) = (Journey::default(), u64::from(plan.captures));
+        while journey.caught_up.and(journey.drained).is_none() && rig.clock.now() < give_up {
+            std::thread::sleep(STATUS_EVERY);
+            if crash_at.take_if(|moment| *moment <= rig.clock.now()).is_some() {
+                journey.reopened_in = Some(stand_in.crash()?);
+            }
+            // Uploads go in order, so the captures that it held are the first to be confirmed.
+            let newer = self.added.load(Relaxed);
+            let status = stand_in.tablet.client.status();
+            let status =
+                status.with_context(|| format!("{} has no status", stand_in.tablet.name))?;
+            let left = status.pending.saturating_sub(newer).min(backlog);
+            bar.inc(std::mem::replace(&mut backlog, left) - left);
+
+            let now = Milestone { at: rig.clock.now(), usage: stand_in.link.usage() };
+            let current = status.version >= Some(head.version) && status.epoch >= Some(head.epoch);
+            journey.caught_up = journey.caught_up.or(current.then_some(now));
+            journey.drained = journey.drained.or((backlog == 0).then_some(now));
+            journey.peak_heap_bytes = journey.peak_heap_bytes.max(stand_in.server.heap_bytes());
+            (journey.ended, journey.usage, journey.last_error) =
+                (now.at, now.usage, status.last_error);
+        }
+        Ok(Journey { disk_bytes: stand_in.disk_bytes(), ..journey })
+    }
+
+    /// Timed searches for held-out queries. Failures are left to the checker.
+    fn search(&self, stream: Stream, go_on: impl FnMut(&Time) -> bool) {
+        for due in self.arrivals(self.shift.plan.searches_per_s, stream).take_while(go_on) {
+            let query = FIRST_QUERY + self.asked.fetch_add(1, Relaxed) % self.shift.queries;
+            self.member.stand_in.tablet.client.search(query, TOP, due).ok();
+        }
+    }
+
+    /// Searches for the very vectors of records that changed, which other queries seldom meet.
+    fn probe(&self) {
+        let region = &self.shift.regions[self.member.region];
+        let deleted = region.deleted.iter().map(|&(_, row)| row);
+        let rows = deleted.chain(region.inserted.clone()).chain(self.member.captures.clone());
+        let (rows, mut random) = (Vec::from_iter(rows), self.random(Stream::Targets));
+        let rate = self.shift.plan.searches_per_s * PROBES_PER_SEARCH;
+        for due in self.until_done(rate, Stream::Probes) {
+            let Some(&row) = rand::seq::IndexedRandom::choose(&rows[..], &mut random) else {
+                return;
+            };
+            self.member.stand_in.tablet.client.search(row, TOP, due).ok();
+        }
+    }
+
+    /// Adds captures one at a time, and looks for each at once.
+    fn add(&self) -> Result<()> {
+        let tablet = &self.member.stand_in.tablet;
+        let dues = self.until_done(self.shift.plan.adds_per_s, Stream::Adds);
+        for (_, row) in dues.zip(self.member.spare.clone()) {
+            let added = tablet.client.add(vec![capture(&tablet.name, row)]);
+            added.with_context(|| format!("{} can't add", tablet.name))?;
+            self.added.fetch_add(1, Relaxed);
+            tablet.client.search(row, TOP, self.shift.rig.clock.now()).ok();
+        }
+        Ok(())
+    }
+
+    /// Gives each moment when it has come, and stops soon after the tablet is done.
+    fn until_done(&self, per_second: f64, stream: Stream) -> impl Iterator<Item = Time> {
+        let clock = self.shift.rig.clock;
+        self.arrivals(per_second, stream).take_while(move |&due| {
+            while clock.now() < due && !self.done.load(Relaxed) {
+                clock.sleep_until(due.min(clock.now() + STATUS_EVERY));
+            }
+            !self.done.load(Relaxed)
+        })
+    }
+
+    fn arrivals(&self, per_second: f64, stream: Stream) -> impl Iterator<Item = Time> + use<> {
+        arrivals(self.shift.rig.clock, per_second, self.random(stream))
+    }
+
+    fn random(&self, stream: Stream) -> ChaCha8Rng {
+        random(self.shift.plan.seed, self.member.spare.start + stream as u64)
+    }
+}

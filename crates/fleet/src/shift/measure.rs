@@ -1,0 +1,94 @@
+//! Turns a shift change's histories into its report. Latency and recall come from the same searches.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Shift;
+use super::field::{Journey, Observed};
+use crate::check::{Promise, check};
+use crate::history::{Call, Event, Party};
+use crate::report::{Report, Setting, TabletReport};
+
+/// The timeline has about this many slices in the raw time.
+const SLICES: u32 = 100;
+
+pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
+    let slice = (setting.raw_time / SLICES).max(Duration::from_millis(500));
+    let mut report = Report::new(setting, slice);
+    for (index, region) in shift.regions.iter().enumerate() {
+        let recorder = &region.office.recorder;
+        let history = recorder.history.lock();
+        let findings = check(&history, &*recorder.vectors);
+        report.verdicts.merge(findings.verdicts);
+        let mut events = BTreeMap::<Party, Vec<_>>::new();
+        for (event, recall) in history.events.iter().zip(findings.recalls) {
+            events.entry(event.party).or_default().push((event, recall));
+        }
+        let members = shift.members.iter().zip(&observed.tablets);
+        for (member, journey) in members.filter(|(member, _)| member.region == index) {
+            let tablet = &member.stand_in.tablet;
+            measure(&mut report, &events[&tablet.client.party], journey, observed);
+            let converged = journey.caught_up.and(journey.drained).is_some();
+            report.verdicts.expect(Promise::Convergence, converged, || {
+                format!("{} was given up on; its last error: {:?}", tablet.name, journey.last_error)
+            });
+            report.tablets.push(TabletReport {
+                name: tablet.name.clone(),
+                region: history.region.clone(),
+                shares: history.shares,
+                vectors: shift.plan.vectors,
+                memory_cap_mb: member.capped.then_some(shift.plan.memory_mb),
+                caught_up: journey.caught_up.map(|milestone| milestone.usage),
+                drained: journey.drained.map(|milestone| milestone.usage),
+                usage: journey.usage,
+                reopened_in: journey.reopened_in,
+                peak_heap_bytes: journey.peak_heap_bytes,
+                disk_bytes: journey.disk_bytes,
+            });
+        }
+    }
+    report
+}
+
+/// Adds one tablet's searches, adds and backlog.
+fn measure(
+    report: &mut Report,
+    events: &[(&Event, Option<f64>)],
+    journey: &Journey,
+    observed: &Observed,
+) {
+    let shift = observed.reconnected..journey.ended;
+    let outage = events.iter().find(|(event, _)| matches!(event.call, Call::Outage));
+    // While its process is down a tablet has no latency, and the time to reopen is reported apart.
+    let was_down = |from, to| outage.is_some_and(|(down, _)| from <= down.ended && down.sent <= to);
+    let mut pending = BTreeMap::new();
+    for &(event, recall) in events {
+        match (&event.call, recall) {
+            (Call::Search { due, answer: Ok(found), .. }, Some(recall)) => {
+                let wait = event.ended.saturating_sub(*due);
+                if observed.idle.contains(due) {
+                    report.idle.add(found.took, wait, recall);
+                } else if shift.contains(due) && !was_down(*due, event.ended) {
+                    report.shift.add(found.took, wait, recall);
+                    report.slice_at(*due - shift.start).searches.add(found.took);
+                    if journey.caught_up.is_none_or(|milestone| *due < milestone.at) {
+                        report.catching_up.add(found.took, wait, recall);
+                    }
+                }
+            }
+            (Call::Add { .. }, _)
+                if shift.contains(&event.sent) && !was_down(event.sent, event.ended) =>
+            {
+                report.adds.add(event.ended - event.sent);
+            }
+            (Call::Status(Ok(status)), _) if shift.contains(&event.sent) => {
+                let since = event.sent - shift.start;
+                pending.entry(report.slice_index(since)).or_insert((since, status.pending));
+            }
+            _ => {}
+        }
+    }
+    for (since, pending) in pending.into_values() {
+        report.slice_at(since).pending += pending;
+    }
+}

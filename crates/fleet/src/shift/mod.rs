@@ -1,0 +1,251 @@
+//! The shift change: tablets that were offline across a retrain reconnect together, while their
+//! technicians go on searching and adding.
+
+mod field;
+mod measure;
+pub mod plan;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::seq::index::sample;
+
+use crate::data::{Clusters, Files, Shape, Vectors};
+use crate::link::Place;
+use crate::report::{Report, Setting};
+use crate::rig::{Client, Cloud, Confinement, MemoryCap, Rig, StandIn, allowed_cores, for_each};
+use crate::traffic::{Rows, audit, capture, insert, random, uneven_homes};
+use plan::Plan;
+
+/// The searches go round this many held-out queries, or as many as the files have.
+const QUERIES: u64 = 4_000;
+const CAPTURES_PER_ADD: usize = 50;
+/// Each of the back office's writes inserts this many records, and deletes as many.
+const CHANGES_PER_WRITE: usize = 5;
+/// How many of a region's inserts, and of its deletes, are read back at the end.
+const AUDITED: usize = 100;
+
+struct Shift<'a> {
+    plan: &'a Plan,
+    rig: &'a Rig,
+    cloud: Cloud<'a>,
+    queries: u64,
+    regions: Vec<Region>,
+    members: Vec<Member>,
+}
+
+struct Region {
+    office: Client,
+    /// What changes while its tablets are away: the rows inserted, and the ids and rows deleted.
+    inserted: Range<u64>,
+    deleted: Vec<(String, u64)>,
+    /// Rows for its inserts after that.
+    spare: Range<u64>,
+}
+
+struct Member {
+    stand_in: StandIn,
+    region: usize,
+    /// The rows that it captures offline.
+    captures: Range<u64>,
+    /// Rows for its captures after that.
+    spare: Range<u64>,
+    capped: bool,
+}
+
+/// Runs a shift change and checks it.
+pub fn run(plan: &Plan) -> Result<Report> {
+    plan.check()?;
+    let (vectors, queries): (Arc<dyn Vectors>, _) = match &plan.data {
+        Some(folder) => {
+            let files = Files::open(folder)?;
+            let queries = files.query_rows().min(QUERIES);
+            (Arc::new(files), queries)
+        }
+        None => (Arc::new(Clusters::new(Shape::embeddings(plan.dim.into()), plan.seed)), QUERIES),
+    };
+    let rig = Rig::new(&plan.site)?;
+    let cloud = Cloud::open(&rig, plan.nodes, vectors.dim())?;
+    let (regions, members) = (Vec::new(), Vec::new());
+    let mut shift = Shift { plan, rig: &rig, cloud, queries, regions, members };
+    let observed = shift.live_through(&vectors);
+    rig.shut_down()?;
+    let observed = observed?;
+    rig.say("checking every answer, and recall against exact search");
+    let setting = Setting {
+        data: plan.data.as_ref().map_or("generated", |_| "real").to_owned(),
+        dim: vectors.dim(),
+        nodes: shift.cloud.addresses.len(),
+        captures: plan.captures,
+        changes: plan.changes,
+        link: plan.link(),
+        raw_time: shift.raw_time(),
+    };
+    Ok(measure::report(&shift, setting, &observed))
+}
+
+impl Shift<'_> {
+    fn live_through(&mut self, vectors: &Arc<dyn Vectors>) -> Result<field::Observed> {
+        self.set_up(vectors)?;
+        self.go_offline()?;
+        self.stay_away()?;
+        let observed = field::observe(self)?;
+        self.rig.say("syncing once more, and reading the cloud's feed");
+        self.each_tablet(|_, member| {
+            member.stand_in.link.move_to(Place::Depot);
+            member.stand_in.tablet.sync()
+        })?;
+        self.each_region(|region| {
+            let inserted = region.inserted.clone().take(AUDITED).map(|row| insert(row, 0).id);
+            let deleted = region.deleted.iter().take(AUDITED).map(|(id, _)| id.clone());
+            audit(&region.office, &Vec::from_iter(inserted.chain(deleted)))
+        })?;
+        Ok(observed)
+    }
+
+    /// Imports the regions, and gives each tablet its first download.
+    fn set_up(&mut self, vectors: &Arc<dyn Vectors>) -> Result<()> {
+        let (plan, rig) = (self.plan, self.rig);
+        let tag = if plan.part.of > 1 { format!("{}.", plan.part.number) } else { String::new() };
+        // Rows that are sure to be used come first, so that real files cover them.
+        let mut rows = Rows((plan.part.number - 1) << 36);
+        let mut spare = Rows(rows.0 + (1 << 35));
+        for index in 0..plan.regions {
+            let imported = rows.take(plan.vectors);
+            let mut random = random(plan.seed, imported.start);
+            let doomed = sample(&mut random, plan.vectors as usize, plan.changes as usize);
+            let deleted =
+                doomed.iter().map(|i| (i.to_string(), imported.start + i as u64)).collect();
+            let (name, shares) = (format!("region-{tag}{index}"), plan.mode.shares(index));
+            let office = self.cloud.create_region(&name, shares, vectors, imported)?;
+            let (inserted, spare) = (rows.take(plan.changes.into()), spare.take(Rows::PLENTY));
+            self.regions.push(Region { office, inserted, deleted, spare });
+        }
+
+        let homes = uneven_homes(plan.tablets, plan.regions).into_iter();
+        let seats = homes.map(|home| (home, rows.take(plan.captures.into()), spare.take(1 << 16)));
+        let seats = Vec::from_iter(seats);
+        let bar = rig.begin("first downloads, on a fast link", plan.tablets as u64);
+        self.members = for_each(&seats, threads(), |index, (region, captures, spare)| {
+            let name = format!("tablet-{tag}{index}");
+            let confinement = self.confinement(index, &name)?;
+            let capped = confinement.memory.is_some();
+            let link = (plan.link(), plan.seed ^ (plan.part.number << 32) ^ index as u64);
+            let recorder = &self.regions[*region].office.recorder;
+            let stand_in = StandIn::start(rig, &self.cloud, recorder, &name, confinement, link)?;
+            stand_in.tablet.sync()?;
+            stand_in.tablet.settle()?;
+            bar.inc(1);
+            let (region, captures, spare) = (*region, captures.clone(), spare.clone());
+            Ok(Member { stand_in, region, captures, spare, capped })
+        })?;
+        Ok(())
+    }
+
+    fn confinement(&self, index: usize, name: &str) -> Result<Confinement> {
+        let allowed = allowed_cores()?;
+        let cores = allowed.iter().rev().cycle().skip(index * self.plan.cores);
+        let cap = u64::from(self.plan.memory_mb) * 1_000_000;
+        let memory = (cap > 0).then(|| MemoryCap::new(name, cap)).transpose();
+        if let (0, Err(error)) = (index, &memory) {
+            self.rig.say(format_args!("running with no memory cap: {error:#}"));
+        }
+        let cores = cores.take(self.plan.cores).copied().collect();
+        Ok(Confinement { cores, memory: memory.ok().flatten() })
+    }
+
+    fn go_offline(&self) -> Result<()> {
+        let leave = |member: &Member| member.stand_in.link.move_to(Place::Offline);
+        if self.plan.mixed_epochs {
+            self.members.iter().step_by(2).for_each(leave);
+            self.retrain("first-retrain")?;
+            let stays = |index| index % 2 == 1;
+            self.each_tablet(
+                |i, member| if stays(i) { member.stand_in.tablet.sync() } else { Ok(()) },
+            )?;
+        }
+        self.members.iter().for_each(leave);
+        Ok(())
+    }
+
+    /// Three days offline: captures on the tablets, and changes in the cloud.
+    fn stay_away(&self) -> Result<()> {
+        let Plan { captures, changes, tablets, .. } = *self.plan;
+        let news = format_args!("offline: {captures} captures on each tablet");
+        let bar = self.rig.begin(news, u64::from(captures) * tablets as u64);
+        self.each_tablet(|_, Member { stand_in: StandIn { tablet, .. }, captures, .. }| {
+            for rows in Vec::from_iter(captures.clone()).chunks(CAPTURES_PER_ADD) {
+                let records = rows.iter().map(|&row| capture(&tablet.name, row)).collect();
+                tablet.client.add(records).with_context(|| format!("{} can't add", tablet.name))?;
+                bar.inc(rows.len() as u64);
+            }
+            Ok(())
+        })?;
+        drop(bar);
+        self.rig.say(format_args!("offline: {changes} inserts and deletes in each region"));
+        let half = changes as usize / 2;
+        self.each_region(|region| region.change(0..half))?;
+        self.retrain("retrain")?;
+        self.each_region(|region| region.change(half..changes as usize))?;
+        self.each_tablet(|_, member| member.stand_in.tablet.settle())
+    }
+
+    fn retrain(&self, occasion: &str) -> Result<()> {
+        self.meet(&format!("before-{occasion}"))?;
+        self.rig.say("retraining");
+        if self.plan.part.number == 1 {
+            self.cloud.retrain()?;
+        }
+        self.meet(&format!("after-{occasion}"))
+    }
+
+    /// Waits until every part has come this far.
+    fn meet(&self, stage: &str) -> Result<()> {
+        let part = self.plan.part;
+        if part.of == 1 { Ok(()) } else { self.cloud.meet(stage, part.number, part.of) }
+    }
+
+    /// How long a link takes to carry a tablet's captures as bare float32.
+    fn raw_time(&self) -> Duration {
+        let vector_bytes = self.regions[0].office.recorder.vectors.dim() * size_of::<f32>();
+        self.plan.link().time_for(u64::from(self.plan.captures) * vector_bytes as u64)
+    }
+
+    fn each_tablet(&self, work: impl Fn(usize, &Member) -> Result<()> + Sync) -> Result<()> {
+        for_each(&self.members, threads(), work).map(drop)
+    }
+
+    fn each_region(&self, work: impl Fn(&Region) -> Result<()> + Sync) -> Result<()> {
+        for_each(&self.regions, threads(), |_, region| work(region)).map(drop)
+    }
+}
+
+impl Region {
+    /// Makes some of its planned inserts and deletes, as many small writes.
+    fn change(&self, span: Range<usize>) -> Result<()> {
+        for indexes in Vec::from_iter(span).chunks(CHANGES_PER_WRITE) {
+            let rows = Vec::from_iter(indexes.iter().map(|&i| self.inserted.start + i as u64));
+            let delete = Vec::from_iter(indexes.iter().map(|&i| self.deleted[i].0.clone()));
+            self.write(&rows, &delete)?;
+        }
+        Ok(())
+    }
+
+    fn write(&self, rows: &[u64], delete: &[String]) -> Result<()> {
+        // An attempt that failed may yet take effect, so the next must be told apart from it.
+        let mut revision = 0;
+        let written = self.office.patiently(|| {
+            let upsert = rows.iter().map(|&row| insert(row, revision)).collect();
+            revision += 1;
+            self.office.change(upsert, delete.to_vec())
+        });
+        written.map(drop).with_context(|| format!("can't write to {}", self.office.recorder.region))
+    }
+}
+
+/// How many tablets or regions are prepared at once.
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(2, |cores| cores.get().clamp(2, 16))
+}

@@ -1,0 +1,180 @@
+//! The settings of a shift change. The defaults are the main job.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::RangedU64ValueParser;
+use clap::{ValueEnum, value_parser};
+
+use crate::link::Quality;
+use crate::rig::Site;
+
+/// A named set of defaults.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Preset {
+    /// One full tablet at 200 kbps, with cuts and a crash: about 20 minutes
+    Main,
+    /// The same at 2 Mbps with no crash: a few minutes. Its workload never changes
+    Bench,
+}
+
+/// What regions do with captures.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Mode {
+    /// They stay searchable on their own tablet only
+    Hold,
+    /// They join the region
+    Share,
+    /// Every second region shares
+    Mixed,
+}
+
+impl Mode {
+    pub fn shares(self, region: usize) -> bool {
+        self == Mode::Share || (self == Mode::Mixed && region % 2 == 1)
+    }
+}
+
+/// This run's place among several that share a cloud.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    pub number: u64,
+    pub of: u64,
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Part> {
+        let (number, of) = text.split_once('/').context("it must look like 2/5")?;
+        let part = Part { number: number.parse()?, of: of.parse()? };
+        ensure!((1..=part.of).contains(&part.number), "parts count from 1 to {}", part.of);
+        Ok(part)
+    }
+}
+
+/// Parses a count of at least one.
+pub fn count() -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..=1_000_000)
+}
+
+/// Parses a number from 0 to `MOST`.
+pub fn up_to<const MOST: u32>(text: &str) -> Result<f64> {
+    let number = text.parse()?;
+    ensure!((0.0..=f64::from(MOST)).contains(&number), "it must be from 0 to {MOST}");
+    Ok(number)
+}
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Plan {
+    /// Where the other defaults come from
+    #[arg(long, value_enum, default_value_t = Preset::Main)]
+    pub preset: Preset,
+    /// Decides the vectors, the changes, the traffic and the cuts
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Use real vectors, from a folder with base.npy and queries.npy [default: generated ones]
+    #[arg(long, value_name = "FOLDER", conflicts_with = "dim")]
+    pub data: Option<PathBuf>,
+    /// Values in a generated vector
+    #[arg(long, default_value_t = 384, value_parser = value_parser!(u16).range(2..=4096))]
+    pub dim: u16,
+    /// Also write the results as one self-contained page
+    #[arg(long, value_name = "FILE")]
+    pub html: Option<PathBuf>,
+
+    /// Tablet processes
+    #[arg(long, default_value_t = 1, value_parser = count(), help_heading = "The fleet")]
+    pub tablets: usize,
+    /// Regions. The first have the most tablets
+    #[arg(long, default_value_t = 1, value_parser = count(), help_heading = "The fleet")]
+    pub regions: usize,
+    /// Vectors in each region
+    #[arg(long, default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..1 << 30))]
+    #[arg(help_heading = "The fleet")]
+    pub vectors: u64,
+    /// What regions do with captures
+    #[arg(long, value_enum, default_value_t = Mode::Hold, help_heading = "The fleet")]
+    pub mode: Mode,
+    /// Cloud nodes to start
+    #[arg(long, default_value_t = 1, value_parser = count(), help_heading = "The fleet")]
+    pub nodes: usize,
+    /// Each tablet's cores, from the last that this process may use
+    #[arg(long, default_value_t = 4, value_parser = count(), help_heading = "The fleet")]
+    pub cores: usize,
+    /// Each tablet's memory cap, page cache included; 0 for none
+    #[arg(long, default_value_t = 1000, help_heading = "The fleet")]
+    pub memory_mb: u32,
+    /// Be part I of N runs on one cloud, which wait for each other and reconnect together
+    #[arg(long, default_value = "1/1", value_name = "I/N", help_heading = "The fleet")]
+    pub part: Part,
+
+    /// Captures that each tablet makes
+    #[arg(long, default_value_t = 15_000, help_heading = "While offline")]
+    pub captures: u32,
+    /// Inserts into each region, and as many deletes, with a retrain half way
+    #[arg(long, default_value_t = 3_600, help_heading = "While offline")]
+    pub changes: u32,
+    /// Let every second tablet see one more retrain before it leaves
+    #[arg(long, help_heading = "While offline")]
+    pub mixed_epochs: bool,
+    /// Seconds of searching to measure an idle tablet by
+    #[arg(long, default_value_t = 60, default_value_if("preset", "bench", "20"))]
+    #[arg(help_heading = "While offline")]
+    pub idle_s: u32,
+
+    /// Each link's rate, each way
+    #[arg(long, default_value_t = 200, default_value_if("preset", "bench", "2000"))]
+    #[arg(value_parser = value_parser!(u32).range(1..=10_000_000), help_heading = "The shift change")]
+    pub kbps: u32,
+    /// Each link's delay, each way
+    #[arg(long, default_value_t = 100, default_value_if("preset", "bench", "20"))]
+    #[arg(help_heading = "The shift change")]
+    pub delay_ms: u32,
+    /// Mean seconds between a link's cuts; 0 for none
+    #[arg(long, default_value_t = 60.0, default_value_if("preset", "bench", "20"))]
+    #[arg(value_parser = up_to::<1_000_000>, help_heading = "The shift change")]
+    pub cut_every_s: f64,
+    /// Mean seconds that a cut lasts
+    #[arg(long, default_value_t = 3.0, default_value_if("preset", "bench", "1"))]
+    #[arg(value_parser = up_to::<3600>, help_heading = "The shift change")]
+    pub cut_for_s: f64,
+    /// The share of replies that a link loses
+    #[arg(long, default_value_t = 0.02, value_parser = up_to::<1>, help_heading = "The shift change")]
+    pub lost_replies: f64,
+    /// Tablets that crash once and restart
+    #[arg(long, default_value_t = 1, default_value_if("preset", "bench", "0"))]
+    #[arg(help_heading = "The shift change")]
+    pub crashes: usize,
+    /// Timed searches on each tablet
+    #[arg(long, default_value_t = 50.0, value_parser = up_to::<10_000>)]
+    #[arg(help_heading = "The shift change")]
+    pub searches_per_s: f64,
+    /// New captures on each tablet
+    #[arg(long, default_value_t = 1.0, value_parser = up_to::<1000>, help_heading = "The shift change")]
+    pub adds_per_s: f64,
+
+    #[command(flatten)]
+    pub site: Site,
+}
+
+impl Plan {
+    pub fn check(&self) -> Result<()> {
+        ensure!(self.regions <= self.tablets, "there must be a tablet for each region");
+        ensure!(u64::from(self.changes) <= self.vectors, "--changes must not exceed --vectors");
+        ensure!(self.part.of == 1 || !self.site.cloud.is_empty(), "--part needs --cloud");
+        Ok(())
+    }
+
+    pub fn link(&self) -> Quality {
+        Quality {
+            kbps: self.kbps,
+            delay: Duration::from_millis(self.delay_ms.into()),
+            cut_every: (self.cut_every_s > 0.0).then(|| Duration::from_secs_f64(self.cut_every_s)),
+            cut_for: Duration::from_secs_f64(self.cut_for_s),
+            lost_replies: self.lost_replies,
+        }
+    }
+}

@@ -110,13 +110,11 @@ impl Anchors {
             anchor.residual.add_to(Isa::best(), point);
             next = anchor.anchor;
         }
-        if code.gain != 1.0 {
-            point.iter_mut().for_each(|value| *value *= code.gain);
-        }
+        point.iter_mut().for_each(|value| *value += *value * code.stretch);
         next.map_or(Ok(()), |_| Err(CodeError))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn parse(&self, id: AnchorId) -> Result<Code<'_>, CodeError> {
         Code::parse(&self.space, self.get(id).ok_or(CodeError)?)
     }

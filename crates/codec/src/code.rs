@@ -2,60 +2,70 @@
 
 use cellsync_kernels::trellis::{Coded, MAX_BITS};
 
-use crate::{AnchorId, CodeError, Metric, Space};
+use crate::{AnchorId, CodeError, Space};
 
 /// Stands for the origin, where a code has no anchor.
 const NO_ANCHOR: AnchorId = AnchorId::MAX;
 /// Above any scale that a vector within the limits needs, and low enough that sums stay finite.
 const MAX_SCALE: f32 = 1e19;
-/// The gains that a code may have.
-pub(crate) const GAINS: std::ops::RangeInclusive<f32> = 0.5..=2.0;
+/// The usual scale, in standard deviations of the residual's values.
+pub(crate) const SCALE_PER_DEVIATION: f32 = 3.2;
+/// A code's error is about this many times the residual's length, halved for each bit.
+pub(crate) const ERROR_PER_LENGTH: f32 = 1.23;
+/// The most that a code is stretched or shrunk by.
+pub(crate) const MAX_STRETCH: f32 = 0.5;
 
-/// A code's fields.
+/// A code's fields. Its floats keep their top 16 bits.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Code<'a> {
     /// What the residual is measured from, if not the origin.
     pub anchor: Option<AnchorId>,
     /// A hash of the original point, which tells an exact copy from a near one.
     pub fingerprint: u16,
-    /// Under dot, the factor that makes the error perpendicular to the original. Otherwise 1.
-    pub gain: f32,
-    /// It has no bits if the anchor alone is near enough. Its scale fits [`storable_scale`].
+    /// The share by which anchor plus residual is lengthened, to leave no error along the
+    /// original. It is zero in an anchor, and under l2.
+    pub stretch: f32,
+    /// It has no bits if the anchor alone is near enough. Its scale is a [`storable_scale`].
     pub residual: Coded<'a>,
 }
 
 impl<'a> Code<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(space: &Space, bytes: &'a [u8]) -> Result<Code<'a>, CodeError> {
-        let (&[a0, a1, a2, a3, s0, s1, f0, f1], mut rest) =
+        let (&[_, _, _, _, s0, s1, g0, g1, f0, f1], rest) =
             bytes.split_first_chunk().ok_or(CodeError)?;
-        let mut gain = 1.0;
-        if space.metric() == Metric::Dot {
-            let (field, planes) = rest.split_first_chunk().ok_or(CodeError)?;
-            (gain, rest) = (f32::from_le_bytes(*field), planes);
-        }
-        let scale = f32::from_le_bytes([0, 0, s0, s1]);
+        let (scale, stretch) =
+            (f32::from_le_bytes([0, 0, s0, s1]), f32::from_le_bytes([0, 0, g0, g1]));
         let plane_bytes = space.width() / 8;
         let bits = rest.len() / plane_bytes;
         let sized = bits <= MAX_BITS && bits * plane_bytes == rest.len();
-        if !(sized && (0.0..=MAX_SCALE).contains(&scale) && GAINS.contains(&gain)) {
+        if !(sized && (0.0..=MAX_SCALE).contains(&scale) && stretch.abs() <= MAX_STRETCH) {
             return Err(CodeError);
         }
         Ok(Code {
-            anchor: Some(u32::from_le_bytes([a0, a1, a2, a3])).filter(|&id| id != NO_ANCHOR),
+            anchor: anchor_of(bytes),
             fingerprint: u16::from_le_bytes([f0, f1]),
-            gain,
+            stretch,
             residual: Coded { planes: rest.as_chunks().0, bits, scale },
         })
     }
 
-    pub fn to_bytes(self, space: &Space) -> Vec<u8> {
+    pub fn to_bytes(self) -> Vec<u8> {
         let anchor = self.anchor.unwrap_or(NO_ANCHOR).to_le_bytes();
-        let scale = self.residual.scale.to_le_bytes();
-        let gain = self.gain.to_le_bytes();
-        let gain = if space.metric() == Metric::Dot { &gain[..] } else { &[] };
+        let (scale, stretch) = (self.residual.scale.to_le_bytes(), self.stretch.to_le_bytes());
         let planes = self.residual.planes.as_flattened();
-        [&anchor, &scale[2..], &self.fingerprint.to_le_bytes(), gain, planes].concat()
+        [&anchor, &scale[2..], &stretch[2..], &self.fingerprint.to_le_bytes(), planes].concat()
+    }
+
+    /// Roughly how far the original is from the anchor.
+    pub fn reach(&self, space: &Space) -> f32 {
+        self.residual.scale / SCALE_PER_DEVIATION * (space.width() as f32).sqrt()
+    }
+
+    /// Roughly how far the original is from the decoded point.
+    pub fn error(&self, space: &Space) -> f32 {
+        let share = ERROR_PER_LENGTH / (1 << self.residual.bits) as f32;
+        self.reach(space) * share.min(1.0)
     }
 }
 

@@ -1,46 +1,46 @@
 //! The distance from a query to a code, without decoding it.
+//!
+//! Under cosine a product in 16-bit integers is usually enough. Where its rounding would rival the
+//! code's own error, and always under l2, the distance is summed from differences in floats, so
+//! that neither an offset nor a near-duplicate costs precision.
 
+use cellsync_kernels::trellis::{Coded, RoundedPoint};
 use cellsync_kernels::{Isa, prefetch};
 
 use crate::anchors::MAX_DEPTH;
 use crate::code::{Code, anchor_of};
 use crate::{AnchorId, Anchors, CodeError, Metric};
 
-/// Anchors remembered at once. Their rows should stay in the first-level cache.
-const REMEMBERED: usize = 24;
+/// Anchors whose products with the query are remembered at once.
+const PRODUCTS: usize = 200;
+/// Anchors whose differences from the query are. These should stay in the first-level cache.
+const DIFFERENCES: usize = 24;
 
 #[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(64))]
 struct CacheLine([f32; 16]);
 
-/// An anchor that the query has met.
-#[derive(Clone, Copy, Debug, Default)]
-struct Met {
-    /// The row that holds the query minus the anchor. Dot uses only the query's own, row 0.
-    row: usize,
-    /// Under dot, the query's product with the anchor.
-    product: f32,
-    /// How many anchors it is made of.
-    depth: usize,
-}
-
 /// Scores codes against one query at a time. Reusing it avoids allocation.
-///
-/// A distance is that to the decoded point, summed from small differences: neither an offset nor
-/// a near-duplicate costs precision.
 #[derive(Debug, Default)]
 pub struct Scorer {
+    /// The query, and then the query minus each anchor in `differences`.
     rows: Vec<CacheLine>,
-    ids: Vec<AnchorId>,
-    met: Vec<Met>,
+    rounded: RoundedPoint,
+    products: Memo<f32>,
+    /// Each anchor's row.
+    differences: Memo<usize>,
 }
 
 impl Scorer {
     /// Starts on a new query, or on another region's anchors.
     pub fn aim(&mut self, anchors: &Anchors, point: &[f32]) {
         assert_eq!(point.len(), anchors.space().width());
-        self.reserve_rows(1, point.len())[..point.len()].copy_from_slice(point);
-        self.forget();
+        at_least(&mut self.rows, point.len())[..point.len()].copy_from_slice(point);
+        if anchors.space().metric() == Metric::Cosine {
+            self.rounded.set(Isa::best(), point);
+        }
+        self.products.entries.clear();
+        self.differences.entries.clear();
     }
 
     /// Starts loading what [`Scorer::distance`] will read besides `code` itself. It reads the
@@ -52,65 +52,141 @@ impl Scorer {
         }
     }
 
-    /// The estimate of [`crate::Space::distance`], or infinity for a malformed code.
+    /// The estimate of [`crate::Space::distance`], or infinity for a malformed code. It depends on
+    /// the query and the code alone.
     pub fn distance(&mut self, anchors: &Anchors, code: &[u8]) -> f32 {
-        self.try_distance(anchors, code)
-            .ok()
-            .filter(|distance| distance.is_finite())
-            .unwrap_or(f32::INFINITY)
+        let distance = self.try_distance(anchors, code).ok();
+        distance.filter(|distance| distance.is_finite()).unwrap_or(f32::INFINITY)
     }
 
     fn try_distance(&mut self, anchors: &Anchors, code: &[u8]) -> Result<f32, CodeError> {
-        let (isa, width) = (Isa::best(), anchors.space().width());
-        let code = Code::parse(anchors.space(), code)?;
-        if self.ids.len() >= REMEMBERED {
-            self.forget();
+        let space = anchors.space();
+        let code = Code::parse(space, code)?;
+        match space.metric() {
+            Metric::L2 => self.squared_distance(anchors, &code),
+            Metric::Dot => Ok(-self.product(anchors, &code)?),
+            Metric::Cosine => {
+                // Rounding is off by 0.3 steps, and the code by distance * error / sqrt(width).
+                let rough = 2.0 - 2.0 * self.product(anchors, &code)?;
+                let (error, step) = (code.error(space), self.rounded.step());
+                if rough * error * error > step * step * space.width() as f32 && rough > error {
+                    return Ok(rough);
+                }
+                // For unit points, this is what stretching the code does to the distance.
+                Ok(self.squared_distance(anchors, &code)? * (1.0 + code.stretch))
+            }
         }
-        let anchor = self.meet(anchors, code.anchor, MAX_DEPTH)?;
-        let rest = &bytemuck::cast_slice(&self.rows)[anchor.row * width..][..width];
-        Ok(match anchors.space().metric() {
-            Metric::Cosine | Metric::L2 => code.residual.squared_distance(isa, rest),
-            Metric::Dot => -code.gain * (anchor.product + code.residual.dot(isa, rest)),
-        })
     }
 
-    /// Recalls or works out an anchor that may be made of up to `depth` anchors.
-    fn meet(
+    #[inline]
+    fn product(&mut self, anchors: &Anchors, code: &Code) -> Result<f32, CodeError> {
+        let (isa, space) = (Isa::best(), anchors.space());
+        let with_query = |coded: &Coded| {
+            if space.metric() == Metric::Cosine && coded.bits <= RoundedPoint::MAX_BITS {
+                self.rounded.dot(isa, coded)
+            } else {
+                coded.dot(isa, &bytemuck::cast_slice(&self.rows)[..space.width()])
+            }
+        };
+        let extend = |parent, anchor: &Coded, _| parent + with_query(anchor);
+        let product =
+            self.products.get(anchors, code, PRODUCTS, extend)? + with_query(&code.residual);
+        Ok(product + product * code.stretch)
+    }
+
+    fn squared_distance(&mut self, anchors: &Anchors, code: &Code) -> Result<f32, CodeError> {
+        let (isa, width) = (Isa::best(), anchors.space().width());
+        let extend = |parent: usize, anchor: &Coded, place: usize| {
+            let row = place + 1;
+            let (earlier, free) =
+                at_least(&mut self.rows, (row + 1) * width).split_at_mut(row * width);
+            anchor.subtract(isa, &earlier[parent * width..][..width], &mut free[..width]);
+            row
+        };
+        let row = self.differences.get(anchors, code, DIFFERENCES, extend)?;
+        Ok(code
+            .residual
+            .squared_distance(isa, &bytemuck::cast_slice(&self.rows)[row * width..][..width]))
+    }
+}
+
+fn at_least(rows: &mut Vec<CacheLine>, values: usize) -> &mut [f32] {
+    if rows.len() < values / 16 {
+        rows.resize(values / 16, CacheLine([0.0; 16]));
+    }
+    bytemuck::cast_slice_mut(rows)
+}
+
+/// What is known about the query and each anchor that it has met. The origin's is the default.
+#[derive(Debug)]
+struct Memo<T> {
+    entries: Vec<Entry<T>>,
+    /// Where an id's entry may be, by its low bits. Stale hints do no harm.
+    hints: [u8; 512],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Entry<T> {
+    id: AnchorId,
+    /// How many anchors it is made of.
+    depth: usize,
+    value: T,
+}
+
+impl<T> Default for Memo<T> {
+    fn default() -> Memo<T> {
+        Memo { entries: Vec::new(), hints: [0; 512] }
+    }
+}
+
+impl<T: Copy + Default> Memo<T> {
+    /// The value for the anchor of `code`. `extend` makes an anchor's value from its parent's, its
+    /// residual and its place in the memo, which starts afresh at about `capacity` entries.
+    #[inline]
+    fn get(
+        &mut self,
+        anchors: &Anchors,
+        code: &Code,
+        capacity: usize,
+        mut extend: impl FnMut(T, &Coded, usize) -> T,
+    ) -> Result<T, CodeError> {
+        if self.entries.len() >= capacity {
+            self.entries.clear();
+        }
+        match self.recall(code.anchor) {
+            Some(entry) => Ok(entry.value),
+            None => Ok(self.work_out(anchors, code.anchor, MAX_DEPTH, &mut extend)?.value),
+        }
+    }
+
+    #[inline]
+    fn recall(&self, id: Option<AnchorId>) -> Option<Entry<T>> {
+        let Some(id) = id else { return Some(Entry::default()) };
+        let place = self.hints[id as usize % self.hints.len()];
+        self.entries.get(usize::from(place)).filter(|entry| entry.id == id).copied()
+    }
+
+    fn work_out(
         &mut self,
         anchors: &Anchors,
         id: Option<AnchorId>,
-        depth: usize,
-    ) -> Result<Met, CodeError> {
-        let Some(id) = id else { return Ok(Met::default()) };
-        if let Some(place) = self.ids.iter().rposition(|&known| known == id) {
-            return Some(self.met[place]).filter(|met| met.depth <= depth).ok_or(CodeError);
-        }
-        let (isa, width) = (Isa::best(), anchors.space().width());
+        max_depth: usize,
+        extend: &mut impl FnMut(T, &Coded, usize) -> T,
+    ) -> Result<Entry<T>, CodeError> {
+        let id = id.filter(|_| max_depth > 0).ok_or(CodeError)?;
         let anchor = anchors.parse(id)?;
-        let mut met = self.meet(anchors, anchor.anchor, depth.checked_sub(1).ok_or(CodeError)?)?;
-        if anchors.space().metric() == Metric::Dot {
-            met.product += anchor.residual.dot(isa, &bytemuck::cast_slice(&self.rows)[..width]);
-        } else {
-            let row = self.ids.len() + 1;
-            let (earlier, free) = self.reserve_rows(row + 1, width).split_at_mut(row * width);
-            anchor.residual.subtract(isa, &earlier[met.row * width..][..width], &mut free[..width]);
-            met.row = row;
-        }
-        met.depth += 1;
-        self.ids.push(id);
-        self.met.push(met);
-        Ok(met)
-    }
-
-    fn reserve_rows(&mut self, count: usize, width: usize) -> &mut [f32] {
-        if self.rows.len() < count * width / 16 {
-            self.rows.resize(count * width / 16, CacheLine([0.0; 16]));
-        }
-        bytemuck::cast_slice_mut(&mut self.rows)
-    }
-
-    fn forget(&mut self) {
-        self.ids.clear();
-        self.met.clear();
+        let parent = match self.recall(anchor.anchor) {
+            Some(parent) if parent.depth < max_depth => parent,
+            _ => self.work_out(anchors, anchor.anchor, max_depth - 1, extend)?,
+        };
+        let place = self.entries.len();
+        let entry = Entry {
+            id,
+            depth: parent.depth + 1,
+            value: extend(parent.value, &anchor.residual, place),
+        };
+        self.hints[id as usize % self.hints.len()] = place as u8;
+        self.entries.push(entry);
+        Ok(entry)
     }
 }

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH, Panel, Rotation};
-use cellsync_kernels::trellis::{CURVE, Coded, MAX_BITS, position};
+use cellsync_kernels::trellis::{CURVE, Coded, MAX_BITS, RoundedPoint, position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -198,6 +198,31 @@ fn trellis_codes_read_as_specified() {
             assert_near(agreed(|isa| coded.dot(isa, &point)), dot(&point, &levels), 1e-4);
             let distance = agreed(|isa| coded.squared_distance(isa, &point));
             assert_near(distance, squared_distance(&point, &levels), 1e-3);
+        }
+    }
+}
+
+#[test]
+fn rough_products_are_near_and_never_overflow() {
+    let mut rng = ChaCha8Rng::seed_from_u64(14);
+    for width in WIDTHS {
+        for bits in 1..=RoundedPoint::MAX_BITS {
+            let mixed: Vec<[u8; 8]> = (0..bits * width / 64).map(|_| rng.random()).collect();
+            let axis: Vec<_> = (0..width).map(|i| f32::from(i == 40)).collect();
+            for planes in [vec![[0; 8]; mixed.len()], vec![[255; 8]; mixed.len()], mixed] {
+                let coded = Coded { planes: &planes, bits, scale: 0.5 };
+                let levels = levels(coded);
+                for point in [&random(width, 15), &vec![-3.0; width], &vec![0.0; width], &axis] {
+                    let (step, product) = agreed(|isa| {
+                        let mut rounded = RoundedPoint::default();
+                        rounded.set(isa, point);
+                        (rounded.step(), rounded.dot(isa, &coded))
+                    });
+                    let exact = dot(point, &levels);
+                    let rounding = f64::from(step) * dot(&levels, &levels).sqrt();
+                    assert_near(product, exact, 1.5 * rounding + 0.003 * exact.abs() + 2e-5);
+                }
+            }
         }
     }
 }

@@ -127,9 +127,8 @@ impl Group {
             let code = anchors
                 .decode(bytes, &mut point)
                 .and_then(|()| Code::parse(anchors.space(), bytes));
-            if let Ok(Code { anchor, fingerprint, residual, .. }) = code {
-                let (reach, error) =
-                    (viterbi::length_of(&residual, width), viterbi::error_of(&residual, width));
+            if let Ok(code @ Code { anchor, fingerprint, .. }) = code {
+                let (reach, error) = (code.reach(anchors.space()), code.error(anchors.space()));
                 members.push(Member { fingerprint, position, anchor, reach, error });
                 points.extend_from_slice(&point);
             }

@@ -10,7 +10,7 @@ use super::density::{Ball, Neighbourhood};
 use super::viterbi::{Quantized, bits_needed, log2};
 use super::{Encoded, Group, distance};
 use crate::anchors::MAX_DEPTH;
-use crate::code::{Code, GAINS};
+use crate::code::{Code, MAX_STRETCH};
 use crate::kmeans::mean;
 use crate::{AnchorId, Anchors, Metric, Space};
 
@@ -186,11 +186,9 @@ impl Placement<'_> {
             if residual.bits == 0 {
                 break;
             }
-            let code = Code { anchor: parent.id, fingerprint: 0, gain: 1.0, residual };
-            let (id, bytes) = (
-                self.first_free + self.added.len() as AnchorId,
-                Bytes::from(code.to_bytes(self.space)),
-            );
+            let code = Code { anchor: parent.id, fingerprint: 0, stretch: 0.0, residual };
+            let (id, bytes) =
+                (self.first_free + self.added.len() as AnchorId, Bytes::from(code.to_bytes()));
             let mut at = parent.point.clone();
             residual.add_to(Isa::best(), &mut at);
             let layers = parent.layers.iter().chain([&bytes]).cloned().collect();
@@ -236,18 +234,18 @@ impl Placement<'_> {
         }
         let (quantized, _) = self.quantize(point, choice.site, tolerance);
         let residual = quantized.coded();
-        let mut gain = 1.0;
-        if self.space.metric() == Metric::Dot {
-            // A query that ranks this point highly lies near its line, and so misses an error
-            // that is perpendicular to it.
+        let mut stretch = 0.0;
+        if self.space.metric() != Metric::L2 {
+            // A query that ranks this point highly leans towards it, so an error along the point
+            // counts for more than any other.
             let mut error = vec![0.0; point.len()];
             residual.subtract(Isa::best(), &self.residual(point, choice.site), &mut error);
             let lost =
                 dense::dot(Isa::best(), point, &error) / dense::dot(Isa::best(), point, point);
-            gain =
-                Some(1.0 + lost / (1.0 - lost)).filter(|gain| GAINS.contains(gain)).unwrap_or(1.0);
+            stretch =
+                Some(lost / (1.0 - lost)).filter(|share| share.abs() <= MAX_STRETCH).unwrap_or(0.0);
         }
         let (anchor, fingerprint) = (self.sites[choice.site].id, self.group.members[i].fingerprint);
-        Code { anchor, fingerprint, gain, residual }.to_bytes(self.space)
+        Code { anchor, fingerprint, stretch, residual }.to_bytes()
     }
 }

@@ -7,15 +7,11 @@ use std::array::from_fn;
 
 use cellsync_kernels::trellis::{CURVE, Coded, position, subsets};
 
-use crate::code::storable_scale;
+use crate::code::{ERROR_PER_LENGTH, SCALE_PER_DEVIATION, storable_scale};
 
 const STATES: usize = 8;
-/// A code's error is about this many times the residual's length, halved for each bit.
-const ERROR_PER_LENGTH: f32 = 1.23;
 /// The scale that gives the least error, relative to the residual's largest value.
 const SCALE_PER_PEAK: f32 = 1.012;
-/// The usual scale, in standard deviations of the residual's values.
-const SCALE_PER_DEVIATION: f32 = 3.2;
 
 /// The subset that a step uses, by the path's last four bits, the newest lowest.
 const SUBSET: [usize; 2 * STATES] = {
@@ -39,17 +35,6 @@ pub(super) fn log2(value: f32) -> f32 {
     let bits = value.to_bits();
     let fraction = f32::from_bits(bits & 0x7f_ffff | 0x3f80_0000) - 1.0;
     (bits >> 23) as f32 - 127.0 + fraction + 0.34 * fraction * (1.0 - fraction)
-}
-
-/// Roughly how long the residual was that became `coded`.
-pub(super) fn length_of(coded: &Coded, width: usize) -> f32 {
-    coded.scale / SCALE_PER_DEVIATION * (width as f32).sqrt()
-}
-
-/// Roughly how far `coded` is from its original.
-pub(super) fn error_of(coded: &Coded, width: usize) -> f32 {
-    let shrink = if coded.bits == 0 { 1.0 } else { ERROR_PER_LENGTH / (1 << coded.bits) as f32 };
-    length_of(coded, width) * shrink
 }
 
 /// A residual's planes and scale.

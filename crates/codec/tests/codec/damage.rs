@@ -75,9 +75,9 @@ fn checking_decoding_and_scoring_agree_on_what_is_malformed() {
     assert!(verdicts.iter().all(|&count| count > 5000), "{verdicts:?}");
 }
 
-/// A code or an anchor with no residual, under l2.
+/// A code or an anchor with no residual.
 fn link_to(parent: u32) -> Bytes {
-    [parent.to_le_bytes(), [0; 4]].concat().into()
+    [&parent.to_le_bytes()[..], &[0; 6]].concat().into()
 }
 
 #[test]

@@ -189,7 +189,13 @@ fn random_groups_decode_and_score_near_the_truth() {
             let error = length(&Vec::from_iter(point.iter().zip(&decoded).map(|(a, b)| a - b)));
             assert!(error <= 0.06 * length(point), "seed {seed}: {error} of {}", length(point));
             let gap = f64::from(estimate - region.space.distance(&query, &decoded)).abs();
-            assert!(gap <= 1e-5 * (length(&query) + length(point)).powi(2), "seed {seed}");
+            let rounding = 1e-5 * (length(&query) + length(point)).powi(2);
+            assert!(
+                gap <= rounding
+                    + 2.0 * error * error
+                    + 0.1 * error * f64::from(estimate.abs()).sqrt(),
+                "seed {seed}"
+            );
         }
     }
 }

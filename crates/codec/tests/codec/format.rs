@@ -4,9 +4,16 @@ use cellsync_codec::{Anchors, Metric, Scorer, Space};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A header as `docs/codes.md` lays it out, and then arbitrary planes.
-fn code(anchor: u32, scale: f32, gain: &[u8], bits: usize) -> Vec<u8> {
+fn code(anchor: u32, scale: f32, stretch: f32, bits: usize) -> Vec<u8> {
     let planes = Vec::from_iter((0..bits * 48).map(|i| (i * i / 7 + bits) as u8));
-    [&anchor.to_le_bytes(), &scale.to_le_bytes()[2..], &[0xab, 0xcd], gain, &planes].concat()
+    [
+        &anchor.to_le_bytes(),
+        &scale.to_le_bytes()[2..],
+        &stretch.to_le_bytes()[2..],
+        &[0xab, 0xcd],
+        &planes,
+    ]
+    .concat()
 }
 
 #[test]
@@ -18,17 +25,16 @@ fn points_codes_and_scores_keep_their_exact_bits() {
         space
             .project(&Vec::from_iter((0..380).map(|i| (i % 17) as f32 - 7.5)), &mut query)
             .unwrap();
-        let gain = if metric == Metric::Dot { &1.25f32.to_le_bytes()[..] } else { &[] };
         let (mut anchors, mut scorer) = (Anchors::new(space), Scorer::default());
-        anchors.insert(3, code(u32::MAX, 2.0, gain, 4).into()).unwrap();
+        anchors.insert(3, code(u32::MAX, 0.0625, 0.0, 4).into()).unwrap();
         scorer.aim(&anchors, &query);
         values.extend(query);
         for bits in [0, 1, 6, 7, 13] {
-            let code = code(3, 0.375, gain, bits);
+            let code = code(3, 0.046875, 0.25, bits);
             anchors.decode(&code, &mut point).unwrap();
             values.extend(point);
             values.push(scorer.distance(&anchors, &code));
         }
     }
-    assert_eq!(xxh3_64(bytemuck::cast_slice(&values)), 0x5fd409be5a8cad53);
+    assert_eq!(xxh3_64(bytemuck::cast_slice(&values)), 0xa84bc710a21da98b);
 }

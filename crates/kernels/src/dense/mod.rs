@@ -8,7 +8,7 @@ mod rotation;
 use bytemuck::{Zeroable, cast};
 
 use crate::Isa;
-use crate::simd::{LANES, Simd, blocks, blocks_mut, dispatch};
+use crate::simd::{LANES, ROUNDER, Simd, blocks, blocks_mut, dispatch};
 
 pub use panel::{Panel, positions_at_most, smallest_bound};
 pub use rotation::Rotation;
@@ -103,9 +103,6 @@ pub fn add_difference(isa: Isa, point: &[f32], origin: &[f32], sum: &mut [f32]) 
 
 /// Rounds `point - origin` to whole steps from -127 to 127, and returns the step.
 pub fn quantize(isa: Isa, point: &[f32], origin: &[f32], out: &mut [i8]) -> f32 {
-    /// Adding this leaves a small number, rounded, in the low bits of the sum.
-    const ROUNDER: f32 = (3 << 22) as f32;
-
     #[inline(always)]
     fn kernel<S: Simd>(s: S, point: &[f32], origin: &[f32], out: &mut [i8]) -> f32 {
         let (point, origin) = (blocks(point).as_flattened(), blocks(origin).as_flattened());

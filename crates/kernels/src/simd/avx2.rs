@@ -72,6 +72,17 @@ impl Simd for Avx2 {
             each!(i => _mm256_or_ps(base[i], cast(_mm256_shuffle_epi8(a[i], shuffle))))
         }
 
+        fn mul_fractions(a: Ints, b: Ints) -> Ints { each!(i => _mm256_mulhrs_epi16(a[i], b[i])) }
+
+        fn rearrange(a: Ints, shift: u32, keep: u32, flip: u32) -> Ints {
+            let [shift, keep, flip]: [__m256i; 3] = cast([[shift; 8], [keep; 8], [flip; 8]]);
+            each!(i => _mm256_xor_si256(_mm256_and_si256(_mm256_sllv_epi32(a[i], shift), keep), flip))
+        }
+
+        fn dot2(sums: Ints, a: Ints, b: Ints) -> Ints {
+            each!(i => _mm256_add_epi32(sums[i], _mm256_madd_epi16(a[i], b[i])))
+        }
+
         fn dot4(sums: Ints, a: Ints, b: Ints) -> Ints {
             each!(i => {
                 // The multiply wants one unsigned factor, so a's sign moves to b.

@@ -58,6 +58,17 @@ impl Simd for Avx512 {
             cast(_mm512_mask_shuffle_epi8(cast(base), 0x2222_2222_2222_2222, a, shuffle))
         }
 
+        fn mul_fractions(a: __m512i, b: __m512i) -> __m512i { _mm512_mulhrs_epi16(a, b) }
+
+        fn rearrange(a: __m512i, shift: u32, keep: u32, flip: u32) -> __m512i {
+            let shifted = _mm512_sllv_epi32(a, cast([shift % 32; 16]));
+            _mm512_xor_si512(_mm512_and_si512(shifted, cast([keep; 16])), cast([flip; 16]))
+        }
+
+        fn dot2(sums: __m512i, a: __m512i, b: __m512i) -> __m512i {
+            _mm512_dpwssd_epi32(sums, a, b)
+        }
+
         fn dot4(sums: __m512i, biased: __m512i, b: __m512i) -> __m512i {
             _mm512_dpbusd_epi32(sums, biased, b)
         }

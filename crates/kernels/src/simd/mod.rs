@@ -17,11 +17,14 @@ use bytemuck::{Pod, cast};
 /// Floats in a vector.
 pub(crate) const LANES: usize = 16;
 
+/// Adding this to a small number leaves it, rounded, in the low bits of the sum.
+pub(crate) const ROUNDER: f32 = (3 << 22) as f32;
+
 /// A value of an implementing type proves that the processor has its instructions.
 pub(crate) trait Simd: Copy {
     /// Sixteen floats.
     type Floats: Pod;
-    /// Sixteen 32-bit integers, or their 64 bytes.
+    /// Sixteen 32-bit integers, or their 32 halves or 64 bytes.
     type Ints: Pod;
 
     /// How many running sums fit in registers, with room for their operands.
@@ -46,6 +49,12 @@ pub(crate) trait Simd: Copy {
     /// Adds to each lane the products of its four bytes in `biased` and in `b`. Before the bias
     /// both are from -127 to 127.
     fn dot4(self, sums: Self::Ints, biased: Self::Ints, b: Self::Ints) -> Self::Ints;
+    /// Adds to each lane the products of its two signed halves in `a` and in `b`.
+    fn dot2(self, sums: Self::Ints, a: Self::Ints, b: Self::Ints) -> Self::Ints;
+    /// The rounded products of halves that count `2^-15`. None may be -1.
+    fn mul_fractions(self, a: Self::Ints, b: Self::Ints) -> Self::Ints;
+    /// `(a << shift & keep) ^ flip`, for each lane.
+    fn rearrange(self, a: Self::Ints, shift: u32, keep: u32, flip: u32) -> Self::Ints;
     /// Bit `p` of byte `i` is bit `i` of plane `p`, where the planes are `low` and then the first
     /// six of `high` (little-endian). Missing planes are zero.
     fn spread(self, low: [u64; 2], high: &[[u8; 8]]) -> Self::Ints;

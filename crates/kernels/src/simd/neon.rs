@@ -102,6 +102,23 @@ impl<const DOT: bool> Simd for Neon<DOT> {
             each!(i => cast(vqtbx1q_u8(cast(base[i]), cast(a[i]), cast(graft_shuffle(BYTE)))))
         }
 
+        fn mul_fractions(a: Ints, b: Ints) -> Ints {
+            each!(i => cast(vqrdmulhq_s16(cast(a[i]), cast(b[i]))))
+        }
+
+        fn rearrange(a: Ints, shift: u32, keep: u32, flip: u32) -> Ints {
+            let [shift, keep, flip]: [int32x4_t; 3] = cast([[shift; 4], [keep; 4], [flip; 4]]);
+            each!(i => veorq_s32(vandq_s32(vshlq_s32(a[i], shift), keep), flip))
+        }
+
+        fn dot2(sums: Ints, a: Ints, b: Ints) -> Ints {
+            each!(i => {
+                let (a, b) = (cast(a[i]), cast(b[i]));
+                let low = vmull_s16(vget_low_s16(a), vget_low_s16(b));
+                vaddq_s32(sums[i], vpaddq_s32(low, vmull_high_s16(a, b)))
+            })
+        }
+
         fn dot4(sums: Ints, a: Ints, b: Ints) -> Ints {
             each!(i => {
                 let (a, b) = (cast(a[i]), cast(b[i]));

@@ -59,6 +59,22 @@ impl Simd for Scalar {
         from_fn(|i| (0..4).fold(sums[i], |sum, j| sum + i32::from(a[i][j]) * i32::from(b[i][j])))
     }
 
+    fn dot2(self, sums: Ints, a: Ints, b: Ints) -> Ints {
+        let [a, b]: [[[i16; 2]; LANES]; 2] = cast([a, b]);
+        from_fn(|i| (0..2).fold(sums[i], |sum, j| sum + i32::from(a[i][j]) * i32::from(b[i][j])))
+    }
+
+    fn mul_fractions(self, a: Ints, b: Ints) -> Ints {
+        let [a, b]: [[i16; 32]; 2] = cast([a, b]);
+        cast::<[i16; 32], _>(from_fn(|i| {
+            ((i32::from(a[i]) * i32::from(b[i]) + (1 << 14)) >> 15) as i16
+        }))
+    }
+
+    fn rearrange(self, a: Ints, shift: u32, keep: u32, flip: u32) -> Ints {
+        a.map(|lane| ((lane as u32) << shift & keep ^ flip) as i32)
+    }
+
     fn spread(self, low: [u64; 2], high: &[[u8; 8]]) -> Ints {
         let high = high.iter().take(6).map(|&plane| u64::from_le_bytes(plane));
         let mut bytes = [0u8; 64];

@@ -5,10 +5,14 @@
 //! first. The number's two low bits are not stored, but follow from the last four bits of the path
 //! ([`subsets`]). Bit `i` of a word belongs to value [`position`]`(i)` of the block.
 
+mod rough;
+
 use bytemuck::cast;
 
 use crate::Isa;
 use crate::simd::{Simd, blocks, blocks_mut, dispatch};
+
+pub use rough::RoundedPoint;
 
 /// The most bits a value.
 pub const MAX_BITS: usize = 13;
@@ -56,7 +60,7 @@ impl Coded<'_> {
             }
         }
         assert_eq!(from.len(), out.len());
-        let coded = self.checked(from);
+        let coded = self.checked(from.len());
         dispatch!(isa, kernel(coded: &Coded, from: &[f32], out: &mut [f32]))
     }
 
@@ -72,7 +76,7 @@ impl Coded<'_> {
                 }
             }
         }
-        let coded = self.checked(sum);
+        let coded = self.checked(sum.len());
         dispatch!(isa, kernel(coded: &Coded, sum: &mut [f32]))
     }
 
@@ -91,7 +95,7 @@ impl Coded<'_> {
             }
             s.sum(s.add(sums[0], sums[1]))
         }
-        let coded = self.checked(point);
+        let coded = self.checked(point.len());
         dispatch!(isa, kernel(coded: &Coded, point: &[f32]) -> f32)
     }
 
@@ -110,13 +114,13 @@ impl Coded<'_> {
             }
             s.sum(s.add(sums[0], sums[1]))
         }
-        let coded = self.checked(point);
+        let coded = self.checked(point.len());
         dispatch!(isa, kernel(coded: &Coded, point: &[f32]) -> f32)
     }
 
-    fn checked(&self, point: &[f32]) -> &Self {
+    fn checked(&self, width: usize) -> &Self {
         assert!(self.bits <= MAX_BITS);
-        assert_eq!(self.planes.len() * 64, self.bits * point.len());
+        assert_eq!(self.planes.len() * 64, self.bits * width);
         self
     }
 }

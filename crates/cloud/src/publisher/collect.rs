@@ -1,0 +1,176 @@
+//! Letting go of what has passed its retention.
+//!
+//! Clocks decide only when that is. What makes a deletion safe is the chain: an edition refers to
+//! nothing but its parent's blobs, its own, and parts that its parent still accepts. So whatever
+//! the oldest kept edition neither needs nor accepts, no later one can come to need, however long
+//! its publisher was paused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cellsync_protocol::Digest;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+
+use super::draft::Draft;
+use super::edition::{Edition, Link};
+use super::import::Parts;
+use super::storage::{BlobId, decode};
+use super::{Publication, ledger};
+use crate::{Error, Result};
+
+const PARALLEL_DELETES: usize = 16;
+
+impl Publication {
+    /// Compacts, erases and deletes what is due.
+    pub async fn collect(&self) -> Result<()> {
+        let newest = self.refresh().await?;
+        if newest.number == 0 && self.blobs.list().await?.is_empty() {
+            return Ok(());
+        }
+        let oldest = self.oldest_to_keep(&newest).await?;
+        if oldest.number > 0 {
+            self.chain.collect(oldest.number).await?;
+        }
+        let has_waiting_parts = self.sweep_blobs(&oldest).await?;
+        self.sweep_packs().await?;
+        self.tidy(&oldest, has_waiting_parts).await
+    }
+
+    fn has_lasted(&self, since_unix_ms: u64, span: Duration) -> bool {
+        let now = self.blobs.shared.context.host.clock.unix_ms();
+        u128::from(now.saturating_sub(since_unix_ms)) >= span.as_millis()
+    }
+
+    /// The edition that was the newest one retention ago, or else the oldest that is left.
+    async fn oldest_to_keep(&self, newest: &Edition) -> Result<Edition> {
+        let retention = self.blobs.shared.tuning.version_retention;
+        let floor = self.chain.floor().await?;
+        // Until the first collection, the empty edition counts too.
+        let (mut low, mut high) = (if floor > 1 { floor } else { 0 }, newest.number);
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            if self.has_lasted(self.chain.read(middle, middle).await?[0].unix_ms, retention) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        Ok(if low == 0 {
+            Edition::default()
+        } else {
+            self.chain.read(low, low).await?[0].entry.clone()
+        })
+    }
+
+    /// Deletes the blobs that no edition from `oldest` on can need, and says whether any parts are
+    /// left that it would delete if they had expired.
+    async fn sweep_blobs(&self, oldest: &Edition) -> Result<bool> {
+        let mut needed: BTreeSet<BlobId> =
+            oldest.centroids.iter().map(|extent| extent.blob).collect();
+        let trees =
+            oldest.trees.each().into_iter().chain(oldest.epoch_ends.iter().map(|end| &end.1));
+        for run in trees.flat_map(|tree| tree.runs()).collect::<Vec<_>>() {
+            run.blobs(&self.blobs, &mut needed).await?;
+        }
+        let (mut doomed, mut has_waiting_parts) = (Vec::new(), false);
+        for blob in self.blobs.list().await?.into_iter().filter(|blob| !needed.contains(blob)) {
+            match blob {
+                BlobId::Edition { number, .. } if number > oldest.number => {}
+                BlobId::Edition { .. } => doomed.push(self.blobs.path(blob)),
+                BlobId::Part(part) if Parts::staged_at(part) >= oldest.parts_from => {
+                    has_waiting_parts = true
+                }
+                BlobId::Part(part) => doomed.extend([self.parts.path(part), self.blobs.path(blob)]),
+            }
+        }
+        self.delete(doomed).await?;
+        Ok(has_waiting_parts)
+    }
+
+    /// Deletes the merged packs that were already there one retention ago. Any poll can make one
+    /// again, so a race here costs only time.
+    async fn sweep_packs(&self) -> Result<()> {
+        let (context, notes) = (&self.blobs.shared.context, self.folder.clone().join("packs-seen"));
+        let seen: BTreeMap<Digest, u64> = match context.store.get_value(&notes).await {
+            Err(Error::Damaged(_)) => BTreeMap::new(),
+            seen => seen?.unwrap_or_default(),
+        };
+        let now = context.host.clock.unix_ms();
+        let stored = context.store.list(&self.packs_folder()).await?;
+        let stored = stored.iter().filter_map(|pack| pack.location.filename()?.parse().ok());
+        let (old, young): (BTreeMap<_, _>, BTreeMap<_, _>) = stored
+            .map(|digest: Digest| (digest, seen.get(&digest).map_or(now, |&first| first.min(now))))
+            .partition(|&(_, first)| {
+                self.has_lasted(first, self.blobs.shared.tuning.version_retention)
+            });
+        self.delete(old.into_keys().map(|digest| self.pack_path(digest)).collect()).await?;
+        if young != seen {
+            context.store.put_value(&notes, &young).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete(&self, paths: Vec<Path>) -> Result<()> {
+        let store = &self.blobs.shared.context.store;
+        let deletes: Vec<_> = paths.iter().map(|path| store.delete(path)).collect();
+        stream::iter(deletes).buffered(PARALLEL_DELETES).try_collect().await
+    }
+
+    /// Commits an edition without old packs, parts and erased records, if there are any. A later
+    /// collection deletes their blobs.
+    async fn tidy(&self, oldest: &Edition, has_waiting_parts: bool) -> Result<()> {
+        let (shared, tuning) = (&self.blobs.shared, &self.blobs.shared.tuning);
+        let _alone = self.drafting.lock().await;
+        let parent = self.refresh().await?;
+        let expired_to = self.first_young_version(&parent).await?.min(oldest.manifest.version);
+        let expires_packs = expired_to > parent.versions_from;
+        // A part that was staged after `oldest` is young. One staged on it needs an edition to age by.
+        let expires_parts = has_waiting_parts
+            && (oldest.number > parent.parts_from || oldest.number == parent.number);
+        let erases = parent.unerased.is_some()
+            && self.has_lasted(parent.rewritten_unix_ms, tuning.erase_every);
+        if !(expires_packs || expires_parts || erases) {
+            return Ok(());
+        }
+
+        let _turn = if erases { &shared.large_jobs } else { &shared.small_jobs }.acquire().await;
+        let mut draft = Draft::new(&self.blobs, &parent, parent.manifest.version).await?;
+        let edition = &mut draft.edition;
+        edition.parts_from = edition.parts_from.max(oldest.number);
+        if expires_packs {
+            edition.versions_from = expired_to;
+            edition.forget_packs_before(expired_to);
+            edition.trees.links.trim(expired_to.into());
+            ledger::condense(
+                &self.blobs,
+                &parent.trees.ledger,
+                expired_to,
+                &mut draft.edits.ledger,
+            )
+            .await?;
+        }
+        if erases {
+            // The pack that inserted a record holds its code until that pack expires too.
+            edition.unerased = edition.unerased.filter(|&version| version > edition.bridged_from);
+            edition.rewritten_unix_ms = shared.context.host.clock.unix_ms();
+            draft.rewrite().await?;
+        }
+        // If another node has published meanwhile, the next collection tries again.
+        self.commit(&parent, draft).await.map(drop)
+    }
+
+    /// The first version whose pack onwards is within its retention, or else the newest.
+    async fn first_young_version(&self, edition: &Edition) -> Result<u64> {
+        let tuning = &self.blobs.shared.tuning;
+        let mut scan = edition.trees.links.scan(edition.versions_from.into(), tuning.block_bytes);
+        while let Some(links) = scan.next(&self.blobs).await? {
+            for (from, link) in links {
+                if !self.has_lasted(decode::<Link>(&link)?.target.unix_ms, tuning.pack_retention) {
+                    return Ok(from as u64);
+                }
+            }
+        }
+        Ok(edition.manifest.version)
+    }
+}

@@ -1,0 +1,233 @@
+//! Giving fresh records their codes, and finer ones to the neighbours that they crowd.
+//!
+//! Cells are taken in batches that fit in memory. Within a batch, small cells are pooled into
+//! groups with their nearest, and the groups are encoded in parallel.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use cellsync_codec::{AnchorId, Anchors, Cell, Encoded, Record, encode_group_finer};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::Draft;
+use crate::publisher::edition::{Coded, IdHash, Original};
+use crate::publisher::outline::{Router, points, project};
+use crate::publisher::storage::{Entry, Piece, decode, decode_each, encode};
+use crate::{Error, Result};
+
+/// A record that awaits its code, as it is spilled.
+#[derive(Serialize, Deserialize)]
+pub struct Fresh<'a> {
+    pub id: IdHash,
+    pub serial: u64,
+    /// An encoded [`Original`].
+    #[serde(with = "serde_bytes")]
+    pub original: &'a [u8],
+}
+
+/// The same, with its cell, as it is encoded.
+struct Arrival {
+    cell: Cell,
+    id: IdHash,
+    serial: u64,
+    original: Bytes,
+}
+
+/// Records that are encoded together.
+#[derive(Default)]
+struct Group {
+    fresh: Vec<Arrival>,
+    /// From the tree of cells.
+    settled: Vec<Entry>,
+    /// None while it is to be done.
+    encoded: Option<Encoded>,
+}
+
+impl Draft {
+    /// Inserts the [`Fresh`] records of `pieces`.
+    pub(super) async fn encode(&mut self, pieces: Vec<Piece>) -> Result<()> {
+        let shared = self.blobs.shared.clone();
+        let router = Router::load(&self.blobs, &self.edition).await?;
+        let mean_bytes = self.edition.record_bytes / self.edition.manifest.count.max(1);
+        let (mut pieces, mut first_cell) = (pieces.into_iter().peekable(), 0);
+        while pieces.peek().is_some() {
+            let (mut batch, mut bytes) = (Vec::<Piece>::new(), 0);
+            // A cell is cut in two only if it is larger than a batch.
+            while let Some(piece) = pieces.next_if(|piece| {
+                let continues = batch.last().is_some_and(|last| last.cell == piece.cell);
+                bytes < shared.tuning.batch_bytes * if continues { 2 } else { 1 }
+            }) {
+                if batch.last().is_none_or(|last| last.cell != piece.cell) {
+                    let settled = self.outline.table[usize::from(piece.cell)].sum.count as usize;
+                    bytes += settled.max(shared.tuning.group_records) * mean_bytes as usize;
+                }
+                bytes += piece.len;
+                batch.push(piece);
+            }
+            let next_cell =
+                pieces.peek().map_or(self.outline.table.len(), |piece| piece.cell.into());
+            let last_cell = batch.last().map_or(0, |piece| usize::from(piece.cell));
+            let cells = first_cell..next_cell.max(last_cell + 1);
+            first_cell = next_cell;
+
+            let fresh = shared.offload(move || load(batch)).await?;
+            self.encode_batch(&router, cells, fresh).await?;
+            // The rest of a cut cell must see what was just encoded.
+            if next_cell == last_cell { self.flush().await? } else { self.flush_if_large().await? }
+        }
+        Ok(())
+    }
+
+    async fn encode_batch(
+        &mut self,
+        router: &Router,
+        cells: Range<usize>,
+        mut fresh: BTreeMap<Cell, Vec<Arrival>>,
+    ) -> Result<()> {
+        let size = |cell: Cell| {
+            self.outline.table[usize::from(cell)].sum.count as usize
+                + fresh.get(&cell).map_or(0, Vec::len)
+        };
+        let sizes =
+            cells.map(|cell| (cell as Cell, size(cell as Cell))).filter(|&(_, size)| size > 0);
+        let least = self.blobs.shared.tuning.group_records;
+        let group_of = pool(router, sizes.collect(), fresh.keys().copied(), least);
+
+        let count = group_of.values().max().map_or(0, |last| last + 1);
+        let mut groups: Vec<Group> = (0..count).map(|_| Group::default()).collect();
+        for (cell, &group) in &group_of {
+            groups[group].fresh.extend(fresh.remove(cell).unwrap_or_default());
+        }
+        let ranges = group_of.keys().map(|&cell| IdHash::range(cell)).collect();
+        for (key, coded) in self.edition.trees.cells.read(&self.blobs, ranges).await? {
+            if !self.edits.cells.contains_key(&key) {
+                groups[group_of[&IdHash::split(key).0]].settled.push((key, coded));
+            }
+        }
+
+        let mut groups = self.encode_groups(groups).await?;
+        self.unsettle_coarse(&mut groups).await?;
+        let groups = self.encode_groups(groups).await?;
+
+        let mut numbered = Vec::new();
+        for Group { fresh, encoded, .. } in groups {
+            let mut encoded = encoded.unwrap_or_default();
+            encoded.renumber(self.edition.next_anchor);
+            for (id, anchor) in encoded.anchors {
+                self.add_anchor(id, anchor)?;
+            }
+            numbered.extend(fresh.into_iter().zip(encoded.codes));
+        }
+        let to_coded = |(arrival, code): &(Arrival, Vec<u8>)| {
+            let Original { id, payload, .. } = decode(&arrival.original)?;
+            let coded = Coded { serial: arrival.serial, record: Record { id, payload, code } };
+            Ok((arrival.cell, arrival.id, encode(&coded)))
+        };
+        let coded = move || numbered.par_iter().map(to_coded).collect::<Result<Vec<_>>>();
+        for (cell, id, coded) in self.blobs.shared.offload(coded).await? {
+            self.insert(cell, id, coded)?;
+        }
+        Ok(())
+    }
+
+    async fn encode_groups(&self, mut groups: Vec<Group>) -> Result<Vec<Group>> {
+        let anchors = self.outline.anchors.clone();
+        let (first_free, extra_bits) = (self.edition.next_anchor, self.edition.extra_bits);
+        let work = move || {
+            let due = groups.par_iter_mut().with_max_len(1).filter(|group| group.encoded.is_none());
+            due.try_for_each(|group| group.encode(&anchors, first_free, extra_bits))?;
+            Ok(groups)
+        };
+        self.blobs.shared.offload(work).await
+    }
+
+    /// Removes each code that has proved too coarse, and adds its original to its group's fresh.
+    async fn unsettle_coarse(&mut self, groups: &mut [Group]) -> Result<()> {
+        let mut coarse = BTreeMap::new();
+        for (number, group) in groups.iter_mut().enumerate() {
+            let Some(encoded) = group.encoded.take_if(|encoded| !encoded.too_coarse.is_empty())
+            else {
+                continue;
+            };
+            for &position in encoded.too_coarse.iter().rev() {
+                let (key, coded) = group.settled.swap_remove(position);
+                let ((cell, id), Coded { serial, record }) = (IdHash::split(key), decode(&coded)?);
+                self.remove(cell, id, &record);
+                coarse.insert(u128::from(serial), (number, cell, id));
+            }
+        }
+        let serials = Vec::from_iter(coarse.keys().copied());
+        let originals = self.edition.trees.originals.get_many(&self.blobs, &serials).await?;
+        if originals.len() != serials.len() {
+            return Err(Error::Damaged("a published record has no original".into()));
+        }
+        for ((serial, original), (group, cell, id)) in
+            originals.into_iter().zip(coarse.into_values())
+        {
+            groups[group].fresh.push(Arrival { cell, id, serial: serial as u64, original });
+        }
+        Ok(())
+    }
+}
+
+impl Group {
+    fn encode(&mut self, anchors: &Anchors, first_free: AnchorId, extra_bits: u8) -> Result<()> {
+        let space = anchors.space();
+        let fresh =
+            points(space.width(), &self.fresh, |one, point| project(space, &one.original, point))?;
+        let codes = self.settled.iter().map(|(_, coded)| Ok(decode::<Coded>(coded)?.record.code));
+        let settled: Vec<&[u8]> = codes.collect::<Result<_>>()?;
+        self.encoded = Some(encode_group_finer(anchors, first_free, &settled, &fresh, extra_bits));
+        Ok(())
+    }
+}
+
+fn load(pieces: Vec<Piece>) -> Result<BTreeMap<Cell, Vec<Arrival>>> {
+    let mut arrivals = BTreeMap::<Cell, Vec<Arrival>>::new();
+    for piece in pieces {
+        let (cell, bytes) = (piece.cell, Bytes::from(piece.load()?));
+        for fresh in decode_each(&bytes) {
+            let Fresh { id, serial, original } = fresh?;
+            let original = bytes.slice_ref(original);
+            arrivals.entry(cell).or_default().push(Arrival { cell, id, serial, original });
+        }
+    }
+    Ok(arrivals)
+}
+
+/// Numbers the group of each cell that takes part: the `touched` ones, and enough of their nearest
+/// to give a group `least` records. `sizes` has every cell that may.
+fn pool(
+    router: &Router,
+    mut sizes: BTreeMap<Cell, usize>,
+    touched: impl Iterator<Item = Cell>,
+    least: usize,
+) -> BTreeMap<Cell, usize> {
+    let (mut group_of, mut groups) = (BTreeMap::new(), 0);
+    for cell in touched {
+        let Some(mut records) = sizes.remove(&cell) else { continue };
+        let (mut members, mut group) = (vec![cell], groups);
+        if let Some(centroids) = router.0.as_ref().filter(|_| records < least) {
+            let ranked = centroids.nearest(centroids.centre(cell.into()), centroids.count());
+            for near in ranked.into_iter().map(|(near, _)| near as Cell) {
+                if let Some(&taken) = group_of.get(&near) {
+                    // Its nearest neighbours are there, and matter more than any further ones.
+                    group = taken;
+                    break;
+                }
+                if let Some(size) = sizes.remove(&near) {
+                    members.push(near);
+                    records += size;
+                }
+                if records >= least {
+                    break;
+                }
+            }
+        }
+        groups = groups.max(group + 1);
+        group_of.extend(members.into_iter().map(|member| (member, group)));
+    }
+    group_of
+}

@@ -1,0 +1,227 @@
+//! Making a region's next edition from its newest.
+//!
+//! A draft writes only new blobs, which nothing refers to until its edition is committed. So it can
+//! be dropped, killed or beaten by another node at any point.
+
+mod changes;
+mod encode;
+mod pack;
+mod regroup;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellsync_codec::{AnchorId, Cell, Record};
+use cellsync_protocol::{Manifest, content_digest};
+
+use self::pack::PackDraft;
+use super::edition::{Coded, Edition, IdHash, Link, Place, Trees};
+use super::ledger::Postings;
+use super::outline::{Outline, malformed};
+use super::storage::{BlobWriter, Blobs, Edits, decode, encode};
+use crate::Result;
+
+/// About what an edit takes in memory, besides its value.
+const EDIT_BYTES: usize = 96;
+
+/// An edition in the making.
+pub struct Draft {
+    blobs: Blobs,
+    writer: BlobWriter,
+    /// Its manifest is still the parent's.
+    pub edition: Edition,
+    /// The version that it publishes, which may be the parent's.
+    version: u64,
+    epoch: u32,
+    outline: Outline,
+    /// What its trees don't have yet.
+    pub edits: Trees<Edits>,
+    edit_bytes: usize,
+    /// How many more records need each anchor.
+    anchor_uses: BTreeMap<AnchorId, i64>,
+    postings: Postings,
+    pack: PackDraft,
+}
+
+impl Draft {
+    /// Starts the edition that follows `parent`, and publishes `version`.
+    pub async fn new(blobs: &Blobs, parent: &Edition, version: u64) -> Result<Draft> {
+        let edition = Edition { number: parent.number + 1, ..parent.clone() };
+        Ok(Draft {
+            blobs: blobs.clone(),
+            writer: BlobWriter::for_edition(blobs, edition.number),
+            version,
+            epoch: parent.manifest.epoch,
+            outline: Outline::load(blobs, parent).await?,
+            edition,
+            edits: Trees::default(),
+            edit_bytes: 0,
+            anchor_uses: BTreeMap::new(),
+            postings: Postings::default(),
+            pack: PackDraft::new(blobs.shared.tuning.pack_bytes),
+        })
+    }
+
+    /// Adds an encoded [`Coded`], whose id the region doesn't have.
+    fn insert(&mut self, cell: Cell, id: IdHash, coded: Bytes) -> Result<()> {
+        let Coded { serial, record } = decode(&coded)?;
+        self.count(cell, &record, 1);
+        self.pack.insert(id.within(cell), &coded);
+        self.edit_bytes += coded.len();
+        self.edits.catalog.insert(id.0, Some(encode(&Place { cell, serial })));
+        self.edits.cells.insert(id.within(cell), Some(coded));
+        Ok(())
+    }
+
+    /// Removes a record, but not its original.
+    fn remove(&mut self, cell: Cell, id: IdHash, record: &Record) {
+        self.count(cell, record, -1);
+        self.pack.remove(id.within(cell));
+        self.edits.catalog.insert(id.0, None);
+        self.edits.cells.insert(id.within(cell), None);
+    }
+
+    /// Counts a record in or out of its cell's sum and its anchors' uses.
+    fn count(&mut self, cell: Cell, record: &Record, sign: i64) {
+        let state = &mut Arc::make_mut(&mut self.outline.table)[usize::from(cell)];
+        state.version = self.version;
+        if sign > 0 {
+            state.sum.add(record.digest());
+        } else {
+            state.sum.remove(record.digest());
+        }
+        for anchor in self.outline.anchors.needed_by(record.code) {
+            *self.anchor_uses.entry(anchor).or_default() += sign;
+        }
+        let bytes = (record.id.len() + record.payload.len() + record.code.len()) as i64;
+        self.edition.record_bytes = self.edition.record_bytes.wrapping_add_signed(sign * bytes);
+        self.edit_bytes += 2 * EDIT_BYTES;
+    }
+
+    fn add_anchor(&mut self, id: AnchorId, anchor: Bytes) -> Result<()> {
+        self.outline.anchors.insert(id, anchor.clone()).map_err(malformed)?;
+        self.anchor_uses.insert(id, 0);
+        self.pack.add_anchor(id, &anchor);
+        self.edits.anchors.insert(id.into(), Some(anchor));
+        self.edition.next_anchor = id + 1;
+        Ok(())
+    }
+
+    /// Stores the edits so far, which frees their memory and lets the trees be read.
+    async fn flush(&mut self) -> Result<()> {
+        for (tree, edits) in self.edition.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
+            if !edits.is_empty() {
+                tree.append(&mut self.writer, std::mem::take(edits)).await?;
+            }
+        }
+        self.edit_bytes = 0;
+        self.writer.flush().await
+    }
+
+    async fn flush_if_large(&mut self) -> Result<()> {
+        let is_large = self.edit_bytes >= self.blobs.shared.tuning.batch_bytes / 4;
+        if is_large { self.flush().await } else { Ok(()) }
+    }
+
+    /// Writes every tree anew, without the bytes of anything removed.
+    pub async fn rewrite(&mut self) -> Result<()> {
+        self.flush().await?;
+        let Edition { trees, epoch_ends, centroids, .. } = &mut self.edition;
+        let old_catalogs = epoch_ends.iter_mut().map(|(_, catalog)| catalog);
+        for tree in trees.each_mut().into_iter().chain(old_catalogs).collect::<Vec<_>>() {
+            tree.rewrite(&mut self.writer).await?;
+        }
+        if let Some(extent) = centroids {
+            *extent = self.writer.add(&self.blobs.read_one(*extent).await?);
+        }
+        self.writer.flush().await
+    }
+
+    /// Stores all but the edition itself, which the caller commits.
+    pub async fn finish(mut self) -> Result<(Edition, Outline)> {
+        let postings = std::mem::take(&mut self.postings);
+        postings.post(&self.blobs, &self.edition.trees.ledger, &mut self.edits.ledger).await?;
+        if self.version > self.edition.manifest.version {
+            self.drop_unused_anchors().await?;
+            self.add_version()?;
+        }
+        for (tree, edits) in self.edition.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
+            tree.update(&mut self.writer, std::mem::take(edits)).await?;
+        }
+        self.writer.flush().await?;
+        Ok((self.edition, self.outline))
+    }
+
+    async fn drop_unused_anchors(&mut self) -> Result<()> {
+        let ids: Vec<u128> = self.anchor_uses.keys().map(|&id| id.into()).collect();
+        for (id, uses) in self.edition.trees.anchor_uses.get_many(&self.blobs, &ids).await? {
+            *self.anchor_uses.entry(id as AnchorId).or_default() += decode::<i64>(&uses)?;
+        }
+        for (id, uses) in std::mem::take(&mut self.anchor_uses) {
+            self.edits.anchor_uses.insert(id.into(), (uses > 0).then(|| encode(&uses)));
+            if uses == 0 {
+                self.outline.anchors.remove(id);
+                self.pack.drop_anchor(id);
+                self.edits.anchors.insert(id.into(), None);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the new version's manifest, and the way to it from the one before.
+    fn add_version(&mut self) -> Result<()> {
+        let (edition, edits, context) =
+            (&mut self.edition, &mut self.edits, &self.blobs.shared.context);
+        let (from, to, table) = (edition.manifest.version, self.version, &self.outline.table);
+        for (cell, state) in (0..).zip(table.iter()).filter(|(_, state)| state.version == to) {
+            edits.table.insert(cell, Some(encode(state)));
+        }
+        let counts = || table.iter().map(|state| state.sum.count);
+        let target = Manifest {
+            version: to,
+            epoch: self.epoch,
+            count: counts().map(u64::from).sum(),
+            content: content_digest(table.iter().copied(), self.outline.anchors.digest()),
+            parent: edition.manifest.digest(),
+            writer: context.name.clone(),
+            unix_ms: context.host.clock.unix_ms(),
+        };
+        let regroups = target.epoch != edition.manifest.epoch;
+        edition.largest_cell.1 = counts().max().unwrap_or(0);
+        if regroups {
+            edition.largest_cell.0 = edition.largest_cell.1;
+        }
+        if from == 0 {
+            edition.rewritten_unix_ms = target.unix_ms;
+        }
+
+        let before = edition.odometer;
+        match self.pack.seal(from, to)? {
+            Some(pack) => {
+                edition.odometer += pack.len() as u64;
+                edits.packs.insert(from.into(), Some(pack));
+            }
+            None => edition.forget_packs_before(to),
+        }
+        edits.digests.insert(to.into(), Some(encode(&target.digest())));
+        edition.manifest = target.clone();
+        let link = Link {
+            edition: edition.number - 1,
+            target,
+            odometer: (before, edition.odometer),
+            regroups,
+        };
+        edits.links.insert(from.into(), Some(encode(&link)));
+        Ok(())
+    }
+}
+
+impl Edition {
+    /// From now on, devices below `version` compare cells.
+    pub fn forget_packs_before(&mut self, version: u64) {
+        self.bridged_from = self.bridged_from.max(version);
+        self.trees.packs.trim(version.into());
+        self.epoch_ends.retain(|&(end, _)| end >= version);
+    }
+}

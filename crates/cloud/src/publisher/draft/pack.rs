@@ -1,0 +1,85 @@
+//! Gathers a draft's changes into the pack that devices download.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use cellsync_codec::{AnchorId, Cell, Key};
+use cellsync_protocol::{Anchor, CellDelta, Moves, Pack, seal};
+
+use crate::Result;
+use crate::publisher::edition::{Coded, IdHash};
+use crate::publisher::storage::decode;
+
+/// Records are named by their keys in the tree of cells.
+#[derive(Default)]
+pub struct PackDraft {
+    /// None once the pack has grown too large to be worth keeping.
+    room_bytes: Option<usize>,
+    removed: BTreeSet<u128>,
+    inserted: BTreeMap<u128, Bytes>,
+    new_anchors: BTreeMap<AnchorId, Bytes>,
+    dropped_anchors: Vec<AnchorId>,
+    pub moves: Option<Moves>,
+}
+
+impl PackDraft {
+    pub fn new(most_bytes: usize) -> PackDraft {
+        PackDraft { room_bytes: Some(most_bytes), ..PackDraft::default() }
+    }
+
+    pub fn insert(&mut self, key: u128, coded: &Bytes) {
+        if self.has_room(coded.len()) {
+            self.inserted.insert(key, coded.clone());
+        }
+    }
+
+    pub fn remove(&mut self, key: u128) {
+        if self.has_room(size_of::<Key>()) && self.inserted.remove(&key).is_none() {
+            self.removed.insert(key);
+        }
+    }
+
+    pub fn add_anchor(&mut self, id: AnchorId, anchor: &Bytes) {
+        if self.has_room(anchor.len()) {
+            self.new_anchors.insert(id, anchor.clone());
+        }
+    }
+
+    pub fn drop_anchor(&mut self, id: AnchorId) {
+        if self.has_room(size_of::<AnchorId>()) && self.new_anchors.remove(&id).is_none() {
+            self.dropped_anchors.push(id);
+        }
+    }
+
+    fn has_room(&mut self, bytes: usize) -> bool {
+        match self.room_bytes.map(|room| room.checked_sub(bytes)) {
+            Some(None) => *self = PackDraft::default(),
+            left => self.room_bytes = left.flatten(),
+        }
+        self.room_bytes.is_some()
+    }
+
+    /// The pack's envelope, unless it grew too large.
+    pub fn seal(&self, from: u64, to: u64) -> Result<Option<Bytes>> {
+        if self.room_bytes.is_none() {
+            return Ok(None);
+        }
+        let mut cells = BTreeMap::<Cell, CellDelta>::new();
+        for (cell, id) in self.removed.iter().map(|&key| IdHash::split(key)) {
+            cells.entry(cell).or_default().removed.push(id.key());
+        }
+        for (&key, coded) in &self.inserted {
+            let delta = cells.entry(IdHash::split(key).0).or_default();
+            delta.inserted.push(decode::<Coded>(coded)?.record);
+        }
+        let pack = Pack {
+            from,
+            to,
+            new_anchors: self.new_anchors.iter().map(|(&id, bytes)| Anchor { id, bytes }).collect(),
+            dropped_anchors: self.dropped_anchors.clone(),
+            moves: self.moves.clone(),
+            cells: cells.into_iter().map(|(cell, delta)| CellDelta { cell, ..delta }).collect(),
+        };
+        Ok(Some(seal(&pack).into()))
+    }
+}

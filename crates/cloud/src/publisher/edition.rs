@@ -1,0 +1,218 @@
+//! All that a region has published, as one small value that names its trees, and what they hold.
+
+use cellsync_codec::{Cell, Key, Record};
+use cellsync_protocol::Manifest;
+use serde::{Deserialize, Serialize};
+
+use super::storage::{Extent, Tree};
+use crate::history::Given;
+use crate::log::State;
+
+/// One entry of a region's chain of publications. Most add a version; some only take in held
+/// captures' receipts, or tidy up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Edition {
+    /// Its slot in the chain.
+    pub number: u64,
+    /// The last slot of the region's log that it has taken in.
+    pub slot: u64,
+    pub manifest: Manifest,
+    pub trees: Trees,
+    /// The epoch's centres, as little-endian floats. Epoch 0 has none.
+    pub centroids: Option<Extent>,
+    pub next_anchor: u32,
+    /// The number that the next original gets.
+    pub next_serial: u64,
+    /// The size of all live records.
+    pub record_bytes: u64,
+    /// The most records that a cell had when the epoch began, and has now.
+    pub largest_cell: (u32, u32),
+    /// Bits that each value of a new code gets beyond the usual, as this region has needed them.
+    pub extra_bits: u8,
+    /// The size of all packs that were ever published.
+    pub odometer: u64,
+    /// Packs lead to the newest version from this one and all later.
+    pub bridged_from: u64,
+    /// No step leads to a version below this any more.
+    pub versions_from: u64,
+    /// The version of the last restore, or 0.
+    pub restored_at: u64,
+    /// The catalog at the end of each recent epoch, by its version.
+    pub epoch_ends: Vec<(u64, Tree)>,
+    /// Parts that were staged before this edition can no longer be imported.
+    pub parts_from: u64,
+    /// When the trees were last written anew, or else first written.
+    pub rewritten_unix_ms: u64,
+    /// The last version that removed a record, if the store may still hold its bytes.
+    pub unerased: Option<u64>,
+}
+
+impl State for Edition {
+    type Entry = Edition;
+
+    fn apply(&mut self, _: u64, entry: &Edition) {
+        self.clone_from(entry);
+    }
+}
+
+/// An edition's sorted maps, or something for each of them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Trees<T = Tree> {
+    /// [`IdHash`] to [`Place`].
+    pub catalog: T,
+    /// [`IdHash::within`] a cell to [`Coded`].
+    pub cells: T,
+    /// Serial number to [`Original`].
+    pub originals: T,
+    /// Cell to its state.
+    pub table: T,
+    /// Anchor id to its bytes.
+    pub anchors: T,
+    /// Anchor id to how many records need it.
+    pub anchor_uses: T,
+    /// Every version that was ever published, to its manifest's digest.
+    pub digests: T,
+    /// Recent version to the [`Link`] that leads on from it.
+    pub links: T,
+    /// Recent version to the sealed pack that leads on from it.
+    pub packs: T,
+    /// Device and version to receipts.
+    pub ledger: T,
+}
+
+impl<T> Trees<T> {
+    pub fn each(&self) -> [&T; 10] {
+        let Trees {
+            catalog,
+            cells,
+            originals,
+            table,
+            anchors,
+            anchor_uses,
+            digests,
+            links,
+            packs,
+            ledger,
+        } = self;
+        [catalog, cells, originals, table, anchors, anchor_uses, digests, links, packs, ledger]
+    }
+
+    pub fn each_mut(&mut self) -> [&mut T; 10] {
+        let Trees {
+            catalog,
+            cells,
+            originals,
+            table,
+            anchors,
+            anchor_uses,
+            digests,
+            links,
+            packs,
+            ledger,
+        } = self;
+        [catalog, cells, originals, table, anchors, anchor_uses, digests, links, packs, ledger]
+    }
+}
+
+/// From one published version to the next.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    /// The last edition that had the earlier version.
+    pub edition: u64,
+    pub target: Manifest,
+    /// [`Edition::odometer`] before and after.
+    pub odometer: (u64, u64),
+    /// Whether the target is the first version of an epoch.
+    pub regroups: bool,
+}
+
+/// Stands for an id: its [`Key`], and 48 more bits that tell apart ids with one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IdHash(pub u128);
+
+impl IdHash {
+    const BITS: u32 = 112;
+
+    pub fn of(id: &str) -> IdHash {
+        let hash = blake3::hash(id.as_bytes());
+        let (&[key, more, ..], _) = hash.as_bytes().as_chunks() else {
+            unreachable!("it has 32 bytes")
+        };
+        IdHash(
+            u128::from(u64::from_le_bytes(key)) << 48 | u128::from(u64::from_le_bytes(more) >> 16),
+        )
+    }
+
+    pub fn key(self) -> Key {
+        Key((self.0 >> 48) as u64)
+    }
+
+    /// Its key in [`Trees::cells`].
+    pub fn within(self, cell: Cell) -> u128 {
+        u128::from(cell) << Self::BITS | self.0
+    }
+
+    /// The reverse of [`IdHash::within`].
+    pub fn split(key: u128) -> (Cell, IdHash) {
+        ((key >> Self::BITS) as Cell, IdHash(key & ((1 << Self::BITS) - 1)))
+    }
+
+    /// All keys within a cell.
+    pub fn range(cell: Cell) -> std::ops::RangeInclusive<u128> {
+        IdHash(0).within(cell)..=IdHash((1 << Self::BITS) - 1).within(cell)
+    }
+}
+
+/// Where a record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub cell: Cell,
+    /// Its original's.
+    pub serial: u64,
+}
+
+/// A record as devices get it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Coded<'a> {
+    /// Its original's.
+    pub serial: u64,
+    #[serde(borrow)]
+    pub record: Record<'a>,
+}
+
+/// A record as it was given.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Original<'a> {
+    pub id: &'a str,
+    pub payload: &'a str,
+    /// Little-endian floats.
+    #[serde(with = "serde_bytes")]
+    pub vector: &'a [u8],
+}
+
+impl<'a> From<&'a Given> for Original<'a> {
+    fn from(given: &'a Given) -> Original<'a> {
+        Original {
+            id: &given.id,
+            payload: &given.payload,
+            vector: bytemuck::cast_slice(&given.vector),
+        }
+    }
+}
+
+impl From<Original<'_>> for Given {
+    fn from(original: Original) -> Given {
+        Given {
+            id: original.id.into(),
+            payload: original.payload.into(),
+            vector: floats(original.vector),
+        }
+    }
+}
+
+/// Reads little-endian floats.
+pub fn floats(bytes: &[u8]) -> Vec<f32> {
+    bytes.as_chunks().0.iter().map(|&value| f32::from_le_bytes(value)).collect()
+}
+
+const _: () = assert!(cfg!(target_endian = "little"), "floats are stored as they lie in memory");

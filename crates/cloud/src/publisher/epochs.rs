@@ -1,0 +1,253 @@
+//! Training the centroids that all regions share.
+
+use bytes::Bytes;
+use cellsync_codec::kmeans::Centroids;
+use cellsync_protocol::Digest;
+use rand::SeedableRng;
+use rand::seq::index;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::edition::floats;
+use super::outline::{POINTS_PER_TASK, points, project};
+use super::publish::OUTGROWN;
+use super::storage::{Blobs, Tree};
+use super::{Publisher, Shared};
+use crate::log::{Body, Piece, State, Tip};
+use crate::{Error, Result};
+
+/// How many records are sampled for each centroid.
+const SAMPLES_PER_CELL: usize = 64;
+/// The most that a sample takes in memory, which counts at high dimensions.
+const SAMPLE_BYTES: usize = 256 << 20;
+/// Rounds of k-means from the last epoch's centroids.
+const WARM_ROUNDS: usize = 4;
+/// How many of the canary's records the old and new centroids are tried on.
+const TRIAL_RECORDS: usize = 8192;
+/// New centroids are dropped if the canary's records lie this much further from them, squared.
+const WORSE: f32 = 1.15;
+const KEPT_EPOCHS: u64 = 8;
+
+/// A set of centroids.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    pub number: u32,
+    pub trained_unix_ms: u64,
+    /// The region that takes it first.
+    pub canary: String,
+    /// How many records all regions had.
+    records: u64,
+    centres: Piece,
+}
+
+/// The newest entry of the log of epochs, whose slots are their numbers.
+impl State for Option<Epoch> {
+    type Entry = Epoch;
+
+    fn apply(&mut self, _: u64, entry: &Epoch) {
+        *self = Some(entry.clone());
+    }
+}
+
+/// How a retrain ended.
+#[derive(Clone, Debug)]
+pub(crate) enum Training {
+    Trained(Epoch),
+    TooFew {
+        records: u64,
+        needed: u64,
+    },
+    /// The new centroids fit the canary worse, by this factor, and were dropped.
+    Worse {
+        canary: String,
+        factor: f32,
+    },
+}
+
+/// Originals to sample from.
+struct Stock {
+    region: String,
+    blobs: Blobs,
+    originals: Tree,
+    records: u64,
+}
+
+impl Publisher {
+    pub async fn newest_epoch(&self) -> Result<Option<Epoch>> {
+        Ok(self.shared.epochs.refresh().await?.state.clone())
+    }
+
+    /// Trains and stores the next epoch from a sample of what `regions` have published.
+    pub async fn train(&self, regions: &[String]) -> Result<Training> {
+        let _turn = self.training.lock().await;
+        let last = self.shared.epochs.refresh().await?;
+        self.train_after(&last, &self.stocks(regions).await?).await
+    }
+
+    /// The epoch that `region` should be on before it imports `parts`. It is trained now if the
+    /// import would swamp the newest.
+    pub async fn epoch_for_import(
+        &self,
+        regions: &[String],
+        region: &str,
+        parts: &[Digest],
+    ) -> Result<u32> {
+        let publication = self.region(region);
+        let staged = publication.staged(&*publication.refresh().await?, parts).await?;
+        let runs: Vec<_> = staged.into_iter().map(|part| part.run).collect();
+        let imported: u64 = runs.iter().map(|run| run.entries).sum();
+        let is_large = imported > OUTGROWN * self.shared.tuning.cell_records;
+        let _turn = if is_large { Some(self.training.lock().await) } else { None };
+        let last = self.shared.epochs.refresh().await?;
+        if is_large && imported > last.state.as_ref().map_or(0, |epoch| epoch.records) * 2 {
+            let mut stocks = self.stocks(regions).await?;
+            stocks.extend(runs.into_iter().map(|run| Stock {
+                region: region.into(),
+                blobs: publication.blobs.clone(),
+                originals: Some(run).into(),
+                records: run.entries,
+            }));
+            if let Training::Trained(epoch) = self.train_after(&last, &stocks).await? {
+                return Ok(epoch.number);
+            }
+        }
+        Ok(last.slot as u32)
+    }
+
+    /// Deletes old epochs. A region keeps its own copy of the centroids that it follows.
+    pub async fn collect_epochs(&self) -> Result<()> {
+        let newest = self.shared.epochs.refresh().await?.slot;
+        if newest > KEPT_EPOCHS {
+            self.shared.epochs.collect(newest + 1 - KEPT_EPOCHS).await?;
+        }
+        Ok(())
+    }
+
+    async fn stocks(&self, regions: &[String]) -> Result<Vec<Stock>> {
+        let stock = |region: &String| {
+            let (publication, region) = (self.region(region), region.clone());
+            async move {
+                let edition = publication.refresh().await?;
+                let (originals, records) =
+                    (edition.trees.originals.clone(), edition.manifest.count);
+                Ok::<_, Error>(Stock {
+                    region,
+                    blobs: publication.blobs.clone(),
+                    originals,
+                    records,
+                })
+            }
+        };
+        futures::future::try_join_all(regions.iter().map(stock)).await
+    }
+
+    async fn train_after(&self, last: &Tip<Option<Epoch>>, stocks: &[Stock]) -> Result<Training> {
+        let (shared, tuning) = (&self.shared, &self.shared.tuning);
+        let records: u64 = stocks.iter().map(|stock| stock.records).sum();
+        let largest = stocks.iter().max_by_key(|stock| stock.records);
+        let Some(canary) = largest.filter(|_| records >= tuning.fewest_to_train.max(1)) else {
+            return Ok(Training::TooFew { records, needed: tuning.fewest_to_train });
+        };
+        let (width, seed) =
+            (shared.space.width(), u64::from_le_bytes(shared.context.host.random()));
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let cells = (records.div_ceil(tuning.cell_records) as usize).clamp(2, tuning.most_cells);
+        let wanted = (cells * SAMPLES_PER_CELL).max(TRIAL_RECORDS).min(SAMPLE_BYTES / (4 * width));
+        let mut sample = Vec::with_capacity(wanted.min(records as usize) * width);
+        for stock in stocks {
+            stock.sample(wanted as f64 / records as f64, &mut rng, &mut sample).await?;
+        }
+        let mut trial = Vec::new();
+        canary.sample(TRIAL_RECORDS as f64 / canary.records as f64, &mut rng, &mut trial).await?;
+        if sample.is_empty() {
+            return Ok(Training::TooFew { records, needed: tuning.fewest_to_train });
+        }
+
+        let old = shared.centroids(last.slot as u32).await?;
+        let train = move || {
+            // Starting from the old centres keeps most records in their cells, and the moves small.
+            let new = match &old {
+                Some(old) if (cells * 2 / 3..=cells * 2).contains(&old.count()) => {
+                    old.refine(&sample, WARM_ROUNDS, seed)
+                }
+                _ => Centroids::train(width, &sample, cells, seed),
+            };
+            // With fewer cells, distances are bound to grow.
+            let comparable = old.filter(|old| old.count() <= new.count());
+            (comparable.map_or(1.0, |old| distortion(&new, &trial) / distortion(&old, &trial)), new)
+        };
+        let (factor, new) = shared.offload(train).await;
+        if factor > WORSE {
+            return Ok(Training::Worse { canary: canary.region.clone(), factor });
+        }
+
+        let mut body = Body::default();
+        let epoch = Epoch {
+            number: last.slot as u32 + 1,
+            trained_unix_ms: shared.context.host.clock.unix_ms(),
+            canary: canary.region.clone(),
+            records,
+            centres: body.push([Bytes::copy_from_slice(bytemuck::cast_slice(new.centres()))]),
+        };
+        // If another node has just trained one, that does as well.
+        let newest = match shared.epochs.append(last, epoch, body).await? {
+            Some(tip) => tip,
+            None => shared.epochs.refresh().await?,
+        };
+        newest.state.clone().map(Training::Trained).ok_or_else(|| shared.epochs.contended())
+    }
+}
+
+impl Shared {
+    /// An epoch's centroids, if it has any and is still kept.
+    pub async fn centroids(&self, epoch: u32) -> Result<Option<Centroids>> {
+        let epoch = u64::from(epoch);
+        if !(1..=self.epochs.refresh().await?.slot).contains(&epoch) {
+            return Ok(None);
+        }
+        let read = async {
+            let slot = self.epochs.read(epoch, epoch).await?.remove(0);
+            self.epochs.pieces(&slot, &[slot.entry.centres]).await
+        };
+        let (width, centres) = match read.await {
+            Err(Error::Gone(_)) => return Ok(None),
+            centres => (self.space.width(), centres?.remove(0)),
+        };
+        Ok(Some(self.offload(move || Centroids::new(width, floats(&centres))).await))
+    }
+}
+
+impl Stock {
+    /// Appends the points of about `share` of the records. It takes them a block at a time.
+    async fn sample(&self, share: f64, rng: &mut ChaCha8Rng, sample: &mut Vec<f32>) -> Result<()> {
+        let shared = &self.blobs.shared;
+        let blocks = self.originals.block_ranges(&self.blobs).await?;
+        let count = ((blocks.len() as f64 * share).ceil() as usize).min(blocks.len());
+        let mut chosen = index::sample(rng, blocks.len(), count).into_vec();
+        chosen.sort_unstable();
+        for chosen in
+            chosen.chunks(shared.tuning.batch_bytes.div_ceil(4 * shared.tuning.block_bytes))
+        {
+            let ranges = chosen.iter().map(|&block| blocks[block].clone()).collect();
+            let (space, originals) =
+                (shared.space.clone(), self.originals.read(&self.blobs, ranges).await?);
+            let to_points = move || {
+                let some = |some| {
+                    points(space.width(), some, |(_, one): &(_, Bytes), point| {
+                        project(&space, one, point)
+                    })
+                };
+                originals.par_chunks(POINTS_PER_TASK).map(some).collect::<Result<Vec<_>>>()
+            };
+            sample.extend(shared.offload(to_points).await?.into_iter().flatten());
+        }
+        Ok(())
+    }
+}
+
+/// The summed squared distance of `points` to their nearest centres. It is never zero.
+fn distortion(centroids: &Centroids, points: &[f32]) -> f32 {
+    let sum: f64 = centroids.assign(points).iter().map(|&(_, distance)| f64::from(distance)).sum();
+    (sum as f32).max(f32::MIN_POSITIVE)
+}

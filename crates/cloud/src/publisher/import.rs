@@ -1,0 +1,214 @@
+//! Parts of an import: their format on the wire, and their staging in the store.
+//!
+//! A part is `CSIP`, a format byte, postcard records of id, payload and little-endian floats, and
+//! an xxh3 of all that. It is stored as a run of originals, which an edition can adopt as it lies.
+
+use bytes::Bytes;
+use cellsync_codec::MAX_ID_BYTES;
+use cellsync_protocol::{Digest, check_id, check_payload};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Publication;
+use super::edition::{Edition, IdHash, Original, floats};
+use super::storage::{
+    BlobWriter, Blobs, Run, RunWriter, Tree, decode, decode_each, encode, encode_onto,
+};
+use crate::{Error, Result};
+
+const HEADER: &[u8] = b"CSIP\x01";
+/// The size at which a part is sent. It leaves room for one more record of any size.
+const FULL_BYTES: usize = 8 << 20;
+/// Publishing an import takes 64 bytes of memory for each record.
+const MAX_RECORDS: usize = 16_000_000;
+const IDS_PER_READ: usize = 1 << 16;
+const PARALLEL_READS: usize = 16;
+
+/// Builds one part of an import, as the body of a request.
+#[derive(Debug)]
+pub struct ImportPart(Vec<u8>);
+
+impl Default for ImportPart {
+    fn default() -> ImportPart {
+        ImportPart(HEADER.to_vec())
+    }
+}
+
+impl ImportPart {
+    /// The longest body that a node takes.
+    pub const MAX_BYTES: usize = 16 << 20;
+
+    /// An empty part.
+    pub fn new() -> ImportPart {
+        ImportPart::default()
+    }
+
+    /// Adds a record. The payload is JSON text, or empty for none.
+    pub fn push(&mut self, id: &str, payload: &str, vector: &[f32]) {
+        encode_onto(&mut self.0, &Original { id, payload, vector: bytemuck::cast_slice(vector) });
+    }
+
+    /// Whether it has no record.
+    pub fn is_empty(&self) -> bool {
+        self.0.len() == HEADER.len()
+    }
+
+    /// Whether it should be sent before another record is added.
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= FULL_BYTES
+    }
+
+    /// The request's body.
+    pub fn finish(mut self) -> Vec<u8> {
+        self.0.extend(xxh3_64(&self.0).to_le_bytes());
+        self.0
+    }
+
+    /// The length of a body's first vector.
+    pub(crate) fn dim(body: &[u8]) -> Result<usize> {
+        Ok(records(body)?.next().ok_or_else(no_records)??.vector.len() / size_of::<f32>())
+    }
+}
+
+fn records(body: &[u8]) -> Result<impl Iterator<Item = Result<Original<'_>>>> {
+    let whole =
+        body.split_last_chunk().filter(|(covered, sum)| xxh3_64(covered).to_le_bytes() == **sum);
+    let malformed = || Error::invalid("the body is not a whole import part of a known format");
+    let records =
+        whole.and_then(|(covered, _)| covered.strip_prefix(HEADER)).ok_or_else(malformed)?;
+    let is_whole = |original: &Original| original.vector.len().is_multiple_of(size_of::<f32>());
+    Ok(decode_each(records).map(move |record| record.ok().filter(is_whole).ok_or_else(malformed)))
+}
+
+fn no_records() -> Error {
+    Error::invalid("the import part has no records")
+}
+
+/// What is stored beside a part's blob.
+#[derive(Serialize, Deserialize)]
+pub struct Staged {
+    /// Its originals, by row from 0.
+    pub run: Run,
+    /// By row.
+    pub ids: Vec<IdHash>,
+}
+
+/// A region's staged parts.
+pub struct Parts {
+    blobs: Blobs,
+    /// Holds each part's [`Staged`].
+    folder: Path,
+}
+
+impl Parts {
+    pub fn new(blobs: Blobs, folder: Path) -> Parts {
+        Parts { blobs, folder }
+    }
+
+    /// The number of the edition that was newest when `part` was staged. Parts expire by that, and
+    /// not by anyone's clock.
+    pub fn staged_at(part: Digest) -> u64 {
+        (u128::from_be_bytes(part.0) >> 64) as u64
+    }
+
+    pub fn path(&self, part: Digest) -> Path {
+        self.folder.clone().join(part.to_string())
+    }
+
+    /// All of `parts`, unless one is unknown or has expired.
+    pub async fn load(&self, edition: &Edition, parts: &[Digest]) -> Result<Option<Vec<Staged>>> {
+        if parts.iter().any(|&part| Parts::staged_at(part) < edition.parts_from) {
+            return Ok(None);
+        }
+        let store = &self.blobs.shared.context.store;
+        let read = |&part| async move { store.get_value(&self.path(part)).await };
+        let reads: Vec<_> = parts.iter().map(read).collect();
+        let staged: Vec<_> = stream::iter(reads).buffered(PARALLEL_READS).try_collect().await?;
+        Ok(staged.into_iter().collect())
+    }
+}
+
+impl Publication {
+    /// Checks and stores one [`ImportPart`].
+    pub async fn stage(&self, body: Bytes) -> Result<Digest> {
+        let (shared, edition) = (&self.blobs.shared, self.refresh().await?);
+        let nonce = u64::from_le_bytes(shared.context.host.random());
+        let part = Digest((u128::from(edition.number) << 64 | u128::from(nonce)).to_be_bytes());
+        let (space, mut writer) = (shared.space.clone(), BlobWriter::for_part(&self.blobs, part));
+        let write = move || {
+            let (mut run, mut ids) = (RunWriter::default(), Vec::new());
+            for (row, original) in (0..).zip(records(&body)?) {
+                let original = original?;
+                let checked = check_id(original.id)
+                    .and_then(|()| check_payload(original.payload))
+                    .and_then(|()| Ok(space.check(&floats(original.vector))?));
+                if let Err(cause) = checked {
+                    let id: String = original.id.chars().take(MAX_ID_BYTES).collect();
+                    return Err(Error::Invalid(format!("record {id:?}: {cause}")));
+                }
+                ids.push(IdHash::of(original.id));
+                run.push(&mut writer, row, Some(&encode(&original)));
+            }
+            Ok((Staged { run: run.finish(&mut writer).ok_or_else(no_records)?, ids }, writer))
+        };
+        let (staged, mut writer) = shared.offload(write).await?;
+        writer.flush().await?;
+        shared.context.store.put_value(&self.parts.path(part), &staged).await?;
+        Ok(part)
+    }
+
+    /// Checks that `parts` can be imported, and counts their records. No id may occur twice, nor
+    /// be published already unless `overwrite`.
+    pub async fn check_import(&self, parts: &[Digest], overwrite: bool) -> Result<u64> {
+        let edition = self.refresh().await?;
+        let staged = self.staged(&edition, parts).await?;
+        let mut ids: Vec<u128> = staged.iter().flat_map(|part| &part.ids).map(|id| id.0).collect();
+        if ids.len() > MAX_RECORDS {
+            let count = ids.len();
+            return Err(Error::Invalid(format!(
+                "the import has {count} records, and may have {MAX_RECORDS} at most"
+            )));
+        }
+        let sort = move || {
+            ids.par_sort_unstable();
+            ids
+        };
+        let ids = self.blobs.shared.offload(sort).await;
+        if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
+            let id = self.staged_id(&staged, pair[0]).await?;
+            return Err(Error::Invalid(format!("the import has the id {id:?} twice")));
+        }
+        for ids in ids.chunks(IDS_PER_READ).filter(|_| !overwrite) {
+            if let Some(&(taken, _)) =
+                edition.trees.catalog.get_many(&self.blobs, ids).await?.first()
+            {
+                let id = self.staged_id(&staged, taken).await?;
+                return Err(Error::Conflict(format!(
+                    "the import would overwrite the record {id:?}"
+                )));
+            }
+        }
+        Ok(ids.len() as u64)
+    }
+
+    /// The id that has this [`IdHash`].
+    async fn staged_id(&self, staged: &[Staged], hash: u128) -> Result<String> {
+        for Staged { run, ids } in staged {
+            if let Some(row) = ids.iter().position(|id| id.0 == hash)
+                && let Some(original) = Tree::from(Some(*run)).get(&self.blobs, row as u128).await?
+            {
+                return Ok(decode::<Original>(&original)?.id.into());
+            }
+        }
+        Err(Error::Damaged("a staged part lacks one of its records".into()))
+    }
+
+    pub(super) async fn staged(&self, edition: &Edition, parts: &[Digest]) -> Result<Vec<Staged>> {
+        let unknown =
+            || Error::invalid("a part of the import was never staged here, or has expired");
+        self.parts.load(edition, parts).await?.ok_or_else(unknown)
+    }
+}

@@ -1,0 +1,122 @@
+//! Each device's receipts, by the published version that they come with.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use cellsync_codec::Key;
+use cellsync_protocol::{Receipt, split_capture_id};
+
+use super::storage::{Blobs, Edits, Tree, decode, encode};
+use crate::Result;
+
+/// The version under which an empty entry says that a device has logged writes.
+const KNOWN: u64 = 0;
+
+fn entry(device: Key, version: u64) -> u128 {
+    u128::from(device.0) << 64 | u128::from(version)
+}
+
+fn span(device: &str, after: u64, through: u64) -> RangeInclusive<u128> {
+    let device = Key::of(device);
+    entry(device, after.saturating_add(1))..=entry(device, through)
+}
+
+/// A device's receipts of the versions above `after`, up to `through`.
+pub async fn read(
+    blobs: &Blobs,
+    ledger: &Tree,
+    device: &str,
+    after: u64,
+    through: u64,
+) -> Result<Vec<Receipt>> {
+    let mut receipts = Vec::new();
+    if after < through {
+        for (_, entry) in ledger.read(blobs, vec![span(device, after, through)]).await? {
+            decode::<Vec<Receipt>>(&entry)?.into_iter().for_each(|one| append(&mut receipts, one));
+        }
+    }
+    Ok(receipts)
+}
+
+/// Adds a receipt, in place of the last if it says all that one did.
+fn append(receipts: &mut Vec<Receipt>, receipt: Receipt) {
+    if receipts.last().is_some_and(|last| subsumes(&receipt, last)) {
+        receipts.pop();
+    }
+    receipts.push(receipt);
+}
+
+fn subsumes(later: &Receipt, earlier: &Receipt) -> bool {
+    matches!(
+        (later, earlier),
+        (Receipt::Logged { upto: a, shared: x }, Receipt::Logged { upto: b, shared: y })
+            if a.stream == b.stream && x == y
+    )
+}
+
+/// The receipts of one edition.
+#[derive(Default)]
+pub struct Postings {
+    receipts: BTreeMap<(Key, u64), Vec<Receipt>>,
+    /// The devices that have a `Logged` among them.
+    writers: BTreeSet<Key>,
+}
+
+impl Postings {
+    pub fn logged(&mut self, device: &str, version: u64, receipt: Receipt) {
+        let device = Key::of(device);
+        self.writers.insert(device);
+        append(self.receipts.entry((device, version)).or_default(), receipt);
+    }
+
+    /// Notes that `id` was deleted or overwritten, in case it is a device's.
+    pub fn touched(&mut self, id: &str, version: u64) {
+        if let Some((device, _)) = split_capture_id(id) {
+            let receipts = self.receipts.entry((Key::of(device), version)).or_default();
+            receipts.push(Receipt::Touched(Key::of(id)));
+        }
+    }
+
+    /// Adds them to `edits`, but only for devices that have logged writes.
+    pub async fn post(self, blobs: &Blobs, ledger: &Tree, edits: &mut Edits) -> Result<()> {
+        let entries = |&(device, version)| [entry(device, KNOWN), entry(device, version)];
+        let keys: BTreeSet<u128> = self.receipts.keys().flat_map(entries).collect();
+        let stored = ledger.get_many(blobs, &Vec::from_iter(keys)).await?;
+        let stored = BTreeMap::from_iter(stored);
+        for ((device, version), later) in self.receipts {
+            if !stored.contains_key(&entry(device, KNOWN)) {
+                if !self.writers.contains(&device) {
+                    continue;
+                }
+                edits.insert(entry(device, KNOWN), Some(encode(&Vec::<Receipt>::new())));
+            }
+            // Held captures' receipts wait under the next version, where more may join them.
+            let earlier = stored.get(&entry(device, version)).map(|entry| decode(entry));
+            let mut receipts = earlier.transpose()?.unwrap_or_default();
+            later.into_iter().for_each(|receipt| append(&mut receipts, receipt));
+            edits.insert(entry(device, version), Some(encode(&receipts)));
+        }
+        Ok(())
+    }
+}
+
+/// Removes the entries up to `through` that only say less than the entry after them. That delays
+/// a receipt to a later version, so no step may still lead to a version below `through`.
+pub async fn condense(blobs: &Blobs, ledger: &Tree, through: u64, edits: &mut Edits) -> Result<()> {
+    let mut scan = ledger.scan(0, blobs.shared.tuning.blob_bytes);
+    let mut previous: Option<(u128, Receipt)> = None;
+    while let Some(entries) = scan.next(blobs).await? {
+        for (key, value) in entries {
+            let receipts: Vec<Receipt> = decode(&value)?;
+            // Every device's entries start with an empty one, so none is compared with another's.
+            if let (Some((earlier_key, earlier)), Some(first)) = (previous, receipts.first())
+                && key as u64 <= through
+                && subsumes(first, &earlier)
+            {
+                edits.insert(earlier_key, None);
+            }
+            previous = <[Receipt; 1]>::try_from(receipts).ok().map(|[only]| (key, only));
+        }
+    }
+    Ok(())
+}

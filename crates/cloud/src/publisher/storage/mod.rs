@@ -1,0 +1,54 @@
+//! Sorted maps on an object store, where every change makes a new map and leaves the old readable.
+//!
+//! A [`Tree`] is a few sorted *runs*, newer ones hiding older. A run is an index and *blocks*, and
+//! each of those is a checksummed [`Extent`] of an immutable *blob*. One publish writes the small
+//! runs of all its trees into one blob, so its cost follows the change and not the region.
+
+mod blobs;
+mod cache;
+mod run;
+mod spill;
+mod tree;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::blobs::{BlobId, BlobWriter, Blobs, Extent};
+pub(super) use self::cache::Cache;
+pub(super) use self::run::{Run, RunWriter};
+pub(super) use self::spill::{Piece, Spill};
+pub(super) use self::tree::{Edits, Entry, Scan, Tree};
+use crate::{Error, Result};
+
+/// A value's stored form.
+pub(super) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("writing to memory can't fail").into()
+}
+
+/// Reads what [`encode`] wrote.
+pub(super) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(unreadable)
+}
+
+/// Reads values that were encoded one after another.
+pub(super) fn decode_each<'a, T: Deserialize<'a>>(
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = Result<T>> {
+    std::iter::from_fn(move || {
+        let rest = std::mem::take(&mut bytes);
+        let next = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest))?;
+        Some(next.map_err(unreadable).map(|(value, rest)| {
+            bytes = rest;
+            value
+        }))
+    })
+}
+
+/// Appends a value's stored form to `buffer`.
+pub(super) fn encode_onto(buffer: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, buffer).expect("writing to memory can't fail");
+}
+
+fn unreadable(error: postcard::Error) -> Error {
+    Error::Damaged(format!("a published value can't be read: {error}"))
+}

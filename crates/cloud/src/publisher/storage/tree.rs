@@ -1,0 +1,273 @@
+//! A sorted map from 128-bit keys to bytes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::run::Block;
+use super::{BlobId, BlobWriter, Blobs, Run, RunWriter};
+use crate::Result;
+
+/// A run is merged with the newer ones once they weigh this fraction of it.
+const MERGE_RATIO: u64 = 4;
+/// A run of this many blocks is worth keeping as it is, though that keeps its blobs alive.
+const LARGE_RUN_BLOCKS: u64 = 16;
+
+/// A key and its value.
+pub type Entry = (u128, Bytes);
+/// New values by key, or none to remove a key.
+pub type Edits = BTreeMap<u128, Option<Bytes>>;
+
+/// One state of a map. It is small, as it only names its runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tree {
+    /// Oldest first.
+    runs: Vec<Run>,
+    /// Keys below it are dropped whenever their run is rewritten.
+    floor: u128,
+}
+
+impl From<Option<Run>> for Tree {
+    fn from(run: Option<Run>) -> Tree {
+        Tree { runs: run.into_iter().collect(), floor: 0 }
+    }
+}
+
+impl Tree {
+    /// The entries in `ranges`, which rise and don't overlap.
+    pub async fn read(
+        &self,
+        blobs: &Blobs,
+        ranges: Vec<RangeInclusive<u128>>,
+    ) -> Result<Vec<Entry>> {
+        Ok(live(select(blobs, &self.runs, ranges).await?))
+    }
+
+    /// The entries with these keys, which rise. Values are copied, so any number may be asked for.
+    pub async fn get_many(&self, blobs: &Blobs, keys: &[u128]) -> Result<Vec<Entry>> {
+        let tuning = &blobs.shared.tuning;
+        let mut found = Vec::new();
+        for keys in keys.chunks(tuning.batch_bytes.div_ceil(tuning.block_bytes)) {
+            let entries = self.read(blobs, keys.iter().map(|&key| key..=key).collect()).await?;
+            found.extend(entries.iter().map(|(key, value)| (*key, Bytes::copy_from_slice(value))));
+        }
+        Ok(found)
+    }
+
+    pub async fn get(&self, blobs: &Blobs, key: u128) -> Result<Option<Bytes>> {
+        Ok(self.get_many(blobs, &[key]).await?.pop().map(|(_, value)| value))
+    }
+
+    /// Reads the entries from `start` on, about `bytes` at a time.
+    pub fn scan(&self, start: u128, bytes: usize) -> Scan {
+        Scan { runs: self.runs.clone(), start: Some(start), bytes }
+    }
+
+    /// Cuts all keys into rising ranges, of which each starts where a block of some run does.
+    pub async fn block_ranges(&self, blobs: &Blobs) -> Result<Vec<RangeInclusive<u128>>> {
+        let indexes = indexes(blobs, &self.runs).await?;
+        let starts: BTreeSet<u128> =
+            indexes.iter().flat_map(|blocks| blocks.iter().map(|b| b.first)).collect();
+        let ends = starts.iter().skip(1).map(|next| next - 1).chain([u128::MAX]);
+        Ok(starts.iter().zip(ends).map(|(&start, end)| start..=end).collect())
+    }
+
+    pub fn runs(&self) -> &[Run] {
+        &self.runs
+    }
+
+    /// Gives up the keys below `floor`.
+    pub fn trim(&mut self, floor: u128) {
+        self.floor = self.floor.max(floor);
+        self.runs.retain(|run| run.last >= floor);
+    }
+
+    /// Applies `edits`, merged with as many of the newest runs as keeps the runs few.
+    pub async fn update(&mut self, writer: &mut BlobWriter, edits: Edits) -> Result<()> {
+        // A tombstone weighs as much as what it frees.
+        let mean_bytes = self.runs.first().map_or(0, |run| run.bytes / run.entries);
+        let weight = |run: &Run| run.bytes + run.tombstones * mean_bytes;
+        let edited =
+            edits.values().map(|edit| edit.as_ref().map_or(mean_bytes, |v| v.len() as u64));
+        // A run that is smaller than this costs more to name than to rewrite.
+        let trifle = writer.blobs().shared.tuning.block_bytes as u64 / 16;
+        let (mut kept, mut newer) = (self.runs.len(), edited.sum::<u64>());
+        for (place, run) in self.runs.iter().enumerate().rev() {
+            let has_newer = !edits.is_empty() || place + 1 < self.runs.len();
+            if has_newer && weight(run) <= trifle.max(newer * MERGE_RATIO) {
+                kept = place;
+            }
+            newer += weight(run);
+        }
+        let merged = self.merge(writer, kept, edits).await?;
+        self.runs.splice(kept.., merged);
+        Ok(())
+    }
+
+    /// Applies `edits` without merging, as one of many batches before an [`Tree::update`].
+    pub async fn append(&mut self, writer: &mut BlobWriter, edits: Edits) -> Result<()> {
+        let Some(run) = self.merge(writer, self.runs.len(), edits).await? else { return Ok(()) };
+        self.push(writer, run).await
+    }
+
+    /// Adds a newest run. A large one is joined to a run that it can simply follow.
+    pub async fn push(&mut self, writer: &mut BlobWriter, run: Run) -> Result<()> {
+        let large = LARGE_RUN_BLOCKS * writer.blobs().shared.tuning.block_bytes as u64;
+        let passed = self.runs.iter_mut().rev().take_while(|older| older.last < run.first);
+        match passed.filter(|older| older.bytes.min(run.bytes) >= large).last() {
+            Some(older) => {
+                writer.flush().await?;
+                let mut joined = RunWriter::default();
+                joined.adopt(writer.blobs(), older, 0).await?;
+                joined.adopt(writer.blobs(), &run, 0).await?;
+                *older = joined.finish(writer).expect("no run is empty");
+            }
+            None => self.runs.push(run),
+        }
+        Ok(())
+    }
+
+    /// Writes all live entries anew, so that it refers to no older blob.
+    pub async fn rewrite(&mut self, writer: &mut BlobWriter) -> Result<()> {
+        self.runs = Vec::from_iter(self.merge(writer, 0, Edits::new()).await?);
+        Ok(())
+    }
+
+    /// One run with `edits` and the runs after the first `kept`.
+    async fn merge(
+        &self,
+        writer: &mut BlobWriter,
+        kept: usize,
+        mut edits: Edits,
+    ) -> Result<Option<Run>> {
+        let blobs = writer.blobs().clone();
+        let (runs, bytes) = (self.runs[kept..].to_vec(), blobs.shared.tuning.blob_bytes);
+        let mut scan = Scan { runs, start: Some(self.floor), bytes };
+        let mut merged = RunWriter::default();
+        while let Some(mut entries) = scan.next_with_tombstones(&blobs).await? {
+            let later = scan.start.map(|next| edits.split_off(&next)).unwrap_or_default();
+            entries.extend(std::mem::replace(&mut edits, later));
+            for (key, value) in newest_of_each(entries) {
+                if value.is_some() || kept > 0 {
+                    merged.push(writer, key, value.as_deref());
+                }
+            }
+            writer.relieve().await?;
+        }
+        Ok(merged.finish(writer))
+    }
+}
+
+impl Run {
+    /// Adds the blobs that it needs.
+    pub async fn blobs(&self, blobs: &Blobs, needed: &mut BTreeSet<BlobId>) -> Result<()> {
+        needed.insert(self.index.blob);
+        needed.extend(self.blocks(blobs).await?.iter().map(|block| block.extent.blob));
+        Ok(())
+    }
+}
+
+/// Reads a tree in order, in bounded memory.
+pub struct Scan {
+    runs: Vec<Run>,
+    /// None at the end.
+    start: Option<u128>,
+    bytes: usize,
+}
+
+impl Scan {
+    /// The next entries, which may be none even before the end.
+    pub async fn next(&mut self, blobs: &Blobs) -> Result<Option<Vec<Entry>>> {
+        Ok(self.next_with_tombstones(blobs).await?.map(live))
+    }
+
+    async fn next_with_tombstones(
+        &mut self,
+        blobs: &Blobs,
+    ) -> Result<Option<Vec<(u128, Option<Bytes>)>>> {
+        let Some(start) = self.start else { return Ok(None) };
+        let mut ahead = Vec::new();
+        for blocks in indexes(blobs, &self.runs).await? {
+            let later = &blocks[blocks.partition_point(|block| block.first <= start)..];
+            ahead.extend_from_slice(&later[..later.len().min(fitting(later, self.bytes) + 1)]);
+        }
+        ahead.sort_by_key(|block| block.first);
+        let next = ahead.get(fitting(&ahead, self.bytes)).map(|block| block.first);
+        let range = start..=next.map_or(u128::MAX, |next| next - 1);
+        let entries = select(blobs, &self.runs, vec![range]).await?;
+        self.start = next;
+        Ok(Some(entries))
+    }
+}
+
+/// How many of the first blocks fit in `bytes`.
+fn fitting(blocks: &[Block], bytes: usize) -> usize {
+    let take = |room: &mut usize, block: &Block| {
+        *room = room.checked_sub(block.extent.len as usize)?;
+        Some(())
+    };
+    blocks.iter().scan(bytes, take).count()
+}
+
+async fn indexes(blobs: &Blobs, runs: &[Run]) -> Result<Vec<Arc<[Block]>>> {
+    try_join_all(runs.iter().map(|run| run.blocks(blobs))).await
+}
+
+/// The newest entry of `runs` for each key in `ranges`.
+async fn select(
+    blobs: &Blobs,
+    runs: &[Run],
+    ranges: Vec<RangeInclusive<u128>>,
+) -> Result<Vec<(u128, Option<Bytes>)>> {
+    let meets = |first: u128, last: u128| {
+        let next = ranges.get(ranges.partition_point(|range| *range.end() < first));
+        next.is_some_and(|range| *range.start() <= last)
+    };
+    let runs: Vec<Run> = runs.iter().copied().filter(|run| meets(run.first, run.last)).collect();
+    let mut blocks = Vec::new();
+    for index in indexes(blobs, &runs).await? {
+        let mut rest = &index[..];
+        for range in &ranges {
+            rest = &rest[rest.partition_point(|block| block.last < *range.start())..];
+            let within = rest.partition_point(|block| block.first <= *range.end());
+            blocks.extend_from_slice(&rest[..within]);
+            rest = &rest[within..];
+        }
+    }
+    if blocks.is_empty() {
+        return Ok(Vec::new());
+    }
+    let extents: Vec<_> = blocks.iter().map(|block| block.extent).collect();
+    // A large read is a job passing through, and would push out what polls and small changes need.
+    let bytes: usize = extents.iter().map(|extent| extent.len as usize).sum();
+    let contents = blobs.read(&extents, bytes <= blobs.shared.tuning.blob_bytes / 2).await?;
+    let parse = move || {
+        let mut selected = Vec::new();
+        for (block, bytes) in blocks.iter().zip(&contents) {
+            block.select(bytes, &ranges, &mut selected)?;
+        }
+        Ok(newest_of_each(selected))
+    };
+    blobs.shared.offload(parse).await
+}
+
+/// Sorts entries that are listed oldest first, and keeps the last of each key.
+fn newest_of_each(mut entries: Vec<(u128, Option<Bytes>)>) -> Vec<(u128, Option<Bytes>)> {
+    entries.sort_by_key(|entry| entry.0);
+    entries.dedup_by(|newer, kept| {
+        let same = newer.0 == kept.0;
+        if same {
+            kept.1 = newer.1.take();
+        }
+        same
+    });
+    entries
+}
+
+fn live(entries: Vec<(u128, Option<Bytes>)>) -> Vec<Entry> {
+    entries.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+}

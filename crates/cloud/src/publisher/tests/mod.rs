@@ -1,0 +1,282 @@
+//! The publisher against a plain model of its log, with real replicas for devices.
+
+mod histories;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use cellsync_codec::{Key, Metric};
+use cellsync_host::{Host, MemoryDisk};
+use cellsync_protocol::{
+    Collection, Dtype, Manifest, Next, Poll, Position, Receipt, Resource, Route, Step, StreamId,
+};
+use cellsync_replica::{Replica, Sink, Source};
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{ImportPart, Publication, PublishTuning, Publisher, Training};
+use crate::context::Context;
+use crate::history::{Change, Commit, Given, History};
+use crate::{Error, Result, Tuning};
+
+const REGION: &str = "north";
+const DIM: usize = 8;
+
+fn collection() -> Collection {
+    Collection { id: 7, dim: DIM, metric: Metric::L2, model: None, dtype: Dtype::F32 }
+}
+
+/// A region's log, and what each of its versions holds.
+#[derive(Clone, Default)]
+struct Model {
+    commits: Vec<Commit>,
+    version: u64,
+    records: BTreeMap<String, Given>,
+    versions: BTreeMap<u64, BTreeMap<String, Given>>,
+    /// Each device's receipts, with their versions.
+    ledgers: BTreeMap<String, Vec<(u64, Receipt)>>,
+}
+
+#[async_trait::async_trait]
+impl History for Mutex<Model> {
+    async fn after(&self, slot: u64) -> Result<Vec<Commit>> {
+        tokio::task::yield_now().await;
+        Ok(self.lock().commits.iter().skip(slot as usize).take(3).cloned().collect())
+    }
+}
+
+impl Model {
+    /// Logs one write. `imported` are the records of its parts, if it is an import.
+    fn log(&mut self, changes: Vec<Change>, imported: Vec<Given>) {
+        let version = self.version + if changes == [Change::Restore] { 1000 } else { 1 };
+        for change in changes.iter().cloned().chain(imported.into_iter().map(Change::Upsert)) {
+            match change {
+                Change::Upsert(given) => {
+                    self.touch(&given.id, version);
+                    self.records.insert(given.id.clone(), given);
+                }
+                Change::Share(given) => drop(self.records.insert(given.id.clone(), given)),
+                Change::Delete(id) => {
+                    self.touch(&id, version);
+                    self.records.remove(&id);
+                }
+                Change::Logged { device, upto, shared } => {
+                    let receipt = Receipt::Logged { upto, shared };
+                    self.ledgers.entry(device).or_default().push((version, receipt));
+                }
+                _ => {}
+            }
+        }
+        if !matches!(changes[..], [Change::Logged { shared: false, .. }]) {
+            self.version = version;
+            self.versions.insert(version, self.records.clone());
+        }
+        let changes = changes.into_iter().map(|change| (version, change)).collect();
+        let slot = self.commits.len() as u64 + 1;
+        self.commits.push(Commit { slot, changes, version: self.version });
+    }
+
+    fn touch(&mut self, id: &str, version: u64) {
+        let ledger = id.split_once('/').and_then(|(device, _)| self.ledgers.get_mut(device));
+        if let Some(ledger) = ledger {
+            ledger.push((version, Receipt::Touched(Key::of(id))));
+        }
+    }
+}
+
+/// A store, its log, and the randomness of a test.
+struct World {
+    objects: Arc<dyn ObjectStore>,
+    model: Mutex<Model>,
+    tuning: PublishTuning,
+    host: Host,
+    rng: ChaCha8Rng,
+}
+
+impl World {
+    fn new(seed: u64, tuning: PublishTuning) -> World {
+        World {
+            objects: Arc::new(InMemory::new()),
+            model: Mutex::default(),
+            tuning,
+            host: Host::simulated(MemoryDisk::new(seed), seed),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+
+    /// A node with an empty cache.
+    fn node(&mut self) -> Publisher {
+        let host = Host { disk: MemoryDisk::new(0), ..self.host.clone() };
+        let context = Context::new("node", host, self.objects.clone(), Tuning::default());
+        Publisher::new(context, "/cache".into(), &collection(), self.tuning.clone()).unwrap()
+    }
+
+    /// A record near one of a few topics, and now and then very near.
+    fn record(&mut self, id: String) -> Given {
+        let (topic, noise) =
+            (self.rng.random_range(0..DIM), [0.3, 0.3, 0.001][self.rng.random_range(0..3)]);
+        let value = |axis| f32::from(axis == topic) + self.rng.random_range(-noise..noise);
+        let vector = (0..DIM).map(value).collect();
+        Given { id, payload: format!("{{\"n\":{}}}", self.rng.random::<u32>()), vector }
+    }
+
+    fn records(&mut self, ids: std::ops::Range<u32>) -> Vec<Given> {
+        ids.map(|id| self.record(id.to_string())).collect()
+    }
+
+    fn log(&self, changes: impl IntoIterator<Item = Change>) {
+        self.model.lock().log(changes.into_iter().collect(), Vec::new());
+    }
+
+    fn head(&self) -> u64 {
+        self.model.lock().version
+    }
+
+    async fn publish(&self, node: &Publisher) -> Manifest {
+        node.region(REGION).publish(&self.model, self.head()).await.unwrap().manifest
+    }
+
+    async fn import(&self, node: &Publisher, records: Vec<Given>) {
+        let mut parts = Vec::new();
+        for some in records.chunks(40) {
+            parts.push(node.region(REGION).stage(part_of(some)).await.unwrap());
+        }
+        node.region(REGION).check_import(&parts, true).await.unwrap();
+        let epoch = node.epoch_for_import(&[REGION.into()], REGION, &parts).await.unwrap();
+        self.log([Change::Epoch(epoch)]);
+        self.model.lock().log(vec![Change::Import { parts }], records);
+    }
+
+    async fn retrain(&self, node: &Publisher) -> Training {
+        let training = node.train(&[REGION.into()]).await.unwrap();
+        if let Training::Trained(epoch) = &training {
+            self.log([Change::Epoch(epoch.number)]);
+        }
+        training
+    }
+}
+
+fn part_of(records: &[Given]) -> bytes::Bytes {
+    let mut part = ImportPart::new();
+    records.iter().for_each(|given| part.push(&given.id, &given.payload, &given.vector));
+    part.finish().into()
+}
+
+fn logged(device: &str, stream: u8, seq: u64, shared: bool) -> Change {
+    let upto = Position { stream: StreamId([stream; 12]), seq };
+    Change::Logged { device: device.into(), upto, shared }
+}
+
+struct Tablet {
+    name: String,
+    replica: Replica,
+    receipts: Vec<Receipt>,
+    receipts_through: u64,
+}
+
+struct Link<'a>(&'a Publication, &'a str);
+
+#[async_trait::async_trait]
+impl Source for Link<'_> {
+    async fn read(
+        &self,
+        resource: &Resource,
+        _: u64,
+        sink: &mut Sink<'_>,
+    ) -> cellsync_replica::Result<()> {
+        match self.0.resource(self.1, resource).await {
+            Err(Error::Gone(_)) => Err(cellsync_replica::Error::Gone),
+            envelope => sink(&envelope.unwrap()),
+        }
+    }
+}
+
+impl Tablet {
+    fn new(name: &str) -> Tablet {
+        let space = collection().space().unwrap();
+        let replica = Replica::open(MemoryDisk::new(0), Path::new("/region"), space).unwrap();
+        Tablet { name: name.into(), replica, receipts: Vec::new(), receipts_through: 0 }
+    }
+
+    fn poll(&self) -> Poll {
+        let holds = self.replica.view().manifest.map(|manifest| manifest.held());
+        Poll { holds, receipts_through: self.receipts_through, ..Poll::default() }
+    }
+
+    async fn next(&self, world: &World, node: &Publisher) -> Next {
+        node.region(REGION).next(&self.name, &self.poll(), world.head()).await.unwrap()
+    }
+
+    /// Takes a step, and checks all that it then holds. It fails if the step is no longer kept.
+    async fn take(&mut self, world: &World, node: &Publisher, step: &Step) -> bool {
+        let mut download = self.replica.begin(step.clone()).unwrap();
+        loop {
+            let part = match download.next(&Link(&node.region(REGION), &self.name)).await {
+                Err(cellsync_replica::Error::Gone) => return false,
+                part => part.unwrap(),
+            };
+            let (is_last, receipts) = (part.is_last(), part.receipts().to_vec());
+            self.replica.install(part).unwrap();
+            if is_last {
+                self.receipts.retain(|_| !step.restored);
+                self.receipts.extend(receipts);
+                self.receipts_through = step.target.version;
+                self.check(&world.model.lock());
+                return true;
+            }
+        }
+    }
+
+    /// The routes by which it got in step.
+    async fn sync(&mut self, world: &World, node: &Publisher) -> Vec<Route> {
+        let mut routes = Vec::new();
+        loop {
+            match self.next(world, node).await {
+                Next::InStep => return routes,
+                Next::Step(step) => {
+                    self.take(world, node, &step).await;
+                    routes.push(step.route);
+                }
+                next => panic!("{next:?}"),
+            }
+            assert!(routes.len() < 200, "it makes no progress: {routes:?}");
+        }
+    }
+
+    fn check(&self, model: &Model) {
+        let view = self.replica.view();
+        let version = view.manifest.unwrap().version;
+        let records = model.versions.get(&version).cloned().unwrap_or_default();
+        assert_eq!(view.snapshot.count(), records.len());
+        let space = view.snapshot.anchors().space();
+        let (mut given_point, mut held_point) =
+            (vec![0.0; space.width()], vec![0.0; space.width()]);
+        for (id, given) in &records {
+            let record = view.snapshot.get(id).expect("it has every record of its version");
+            assert_eq!(record.payload, given.payload);
+            space.project(&given.vector, &mut given_point).unwrap();
+            view.snapshot.anchors().decode(record.code, &mut held_point).unwrap();
+            assert!(space.distance(&given_point, &held_point) < 0.01);
+        }
+        let ledger = model.ledgers.get(&self.name).into_iter().flatten();
+        let due: Vec<_> = ledger.filter(|line| line.0 <= version).map(|line| line.1).collect();
+        assert_eq!(meaning(&self.receipts), meaning(&due), "{} at version {version}", self.name);
+    }
+}
+
+/// Receipts without those that tell a device nothing.
+fn meaning(receipts: &[Receipt]) -> Vec<Receipt> {
+    let needless = |receipt: &&Receipt| matches!(receipt, Receipt::Touched(_));
+    let mut receipts: Vec<_> = receipts.iter().skip_while(needless).copied().collect();
+    let kind = |receipt: &Receipt| match *receipt {
+        Receipt::Logged { upto, shared } => Some((upto.stream, shared)),
+        Receipt::Touched(_) => None,
+    };
+    receipts.reverse();
+    receipts.dedup_by(|a, b| kind(a).is_some() && kind(a) == kind(b));
+    receipts
+}

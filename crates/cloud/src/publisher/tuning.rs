@@ -1,0 +1,86 @@
+//! The publisher's sizes and retentions.
+
+use std::time::Duration;
+
+const HOUR: Duration = Duration::from_secs(3600);
+const DAY: Duration = HOUR.saturating_mul(24);
+
+/// How a node publishes. Nodes of one cluster may differ in everything but the retentions.
+#[derive(Clone, Debug)]
+pub struct PublishTuning {
+    /// The memory that all regions' cached blocks, anchors and packs share.
+    pub cache_bytes: usize,
+    /// How much of a region one job works on at a time.
+    pub batch_bytes: usize,
+    /// How many regions are published at once, besides one import or epoch.
+    pub publishes: usize,
+    /// How many regions keep a searchable copy in the cache folder.
+    pub searched_regions: usize,
+    /// The unit in which stored trees are read.
+    pub block_bytes: usize,
+    /// The size at which a stored object is closed.
+    pub blob_bytes: usize,
+    /// The size up to which packs are merged into one step.
+    pub step_bytes: u64,
+    /// A change larger than this gets no pack, and devices compare cells instead.
+    pub pack_bytes: usize,
+    /// How many records an epoch has for each centroid, until it has `most_cells`.
+    pub cell_records: u64,
+    /// The most centroids in an epoch.
+    pub most_cells: usize,
+    /// The fewest records that an epoch is trained on.
+    pub fewest_to_train: u64,
+    /// Cells are encoded together until they have this many records.
+    pub group_records: usize,
+    /// How long a superseded version can still be downloaded, and a staged part imported.
+    pub version_retention: Duration,
+    /// How long packs are kept. A device that was away for longer compares cells.
+    pub pack_retention: Duration,
+    /// How often a region that has lost records is rewritten without them.
+    pub erase_every: Duration,
+}
+
+impl Default for PublishTuning {
+    fn default() -> Self {
+        PublishTuning {
+            cache_bytes: 512 << 20,
+            batch_bytes: 96 << 20,
+            publishes: 4,
+            searched_regions: 4,
+            block_bytes: 64 << 10,
+            blob_bytes: 8 << 20,
+            step_bytes: 4 << 20,
+            pack_bytes: 32 << 20,
+            cell_records: 1000,
+            most_cells: 2048,
+            fewest_to_train: 100,
+            group_records: 500,
+            version_retention: DAY,
+            pack_retention: 30 * DAY,
+            erase_every: 14 * DAY,
+        }
+    }
+}
+
+impl PublishTuning {
+    /// Thresholds so low that a hundred short records and a few minutes cross them all.
+    pub fn tiny() -> Self {
+        PublishTuning {
+            cache_bytes: 64 << 10,
+            batch_bytes: 8 << 10,
+            searched_regions: 1,
+            block_bytes: 256,
+            blob_bytes: 8 << 10,
+            step_bytes: 2 << 10,
+            pack_bytes: 8 << 10,
+            cell_records: 10,
+            most_cells: 8,
+            fewest_to_train: 8,
+            group_records: 30,
+            version_retention: Duration::from_secs(120),
+            pack_retention: Duration::from_secs(600),
+            erase_every: Duration::from_secs(300),
+            ..PublishTuning::default()
+        }
+    }
+}

@@ -8,6 +8,7 @@
 mod anchors;
 mod code;
 mod encode;
+mod gauge;
 pub mod kmeans;
 mod record;
 mod score;
@@ -15,6 +16,7 @@ mod space;
 
 pub use anchors::{AnchorId, Anchors, CodeError};
 pub use encode::{Encoded, encode_group, encode_group_finer};
+pub use gauge::Reading;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
 pub use score::Scorer;
 pub use space::{DIMS, MAX_MAGNITUDE, Metric, Space, SpaceError, UnknownMetric, VectorError};

@@ -1,6 +1,6 @@
 //! Codes keep recall on data of any shape, at a bounded size.
 
-use cellsync_codec::{Anchors, MAX_MAGNITUDE, Metric, encode_group, encode_group_finer};
+use cellsync_codec::{Anchors, MAX_MAGNITUDE, Metric, Reading, encode_group, encode_group_finer};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -207,5 +207,32 @@ fn an_exact_match_scores_one_under_cosine() {
             Region::of(Metric::Cosine, &nested(&[0.0; 384], &[(count, 1.0)], &mut seeded(4)));
         let score = region.space.score(region.estimates(&region.points[0])[0]);
         assert!((0.9998..=1.0).contains(&score), "{score}");
+    }
+}
+
+#[test]
+fn readings_show_the_loss_that_held_out_queries_suffer() {
+    let (vectors, queries) = sample(&[0.0; DIM], &[(70, 1.0), (30, 0.02)]);
+    let fine = Region::of(Metric::Cosine, &vectors);
+    // Coded apart from most of its burst, a point gets too few bits.
+    let mut coarse = Region::of(Metric::Cosine, &vectors);
+    for (points, codes) in coarse.points.chunks(20).zip(coarse.codes.chunks_mut(20)) {
+        let mut encoded = encode_group(&coarse.anchors, 1 << 20, &[], &points.concat());
+        encoded.renumber(coarse.anchors.iter().last().map_or(0, |(id, _)| id + 1));
+        encoded
+            .anchors
+            .into_iter()
+            .for_each(|(id, anchor)| coarse.anchors.insert(id, anchor).unwrap());
+        codes.clone_from_slice(&encoded.codes);
+    }
+    for (region, expected) in [(fine, 0.002..0.02), (coarse, 0.1..0.5)] {
+        let codes = Vec::from_iter(region.codes.iter().map(Vec::as_slice));
+        let own = region.points[..100].concat();
+        let groups = region.points.chunks(500).zip(codes.chunks(500));
+        let readings = groups
+            .map(|(points, codes)| Reading::take(&region.anchors, &own, &points.concat(), codes));
+        let read = f64::from(readings.fold(Reading::default(), Reading::merge).loss());
+        let suffered = 1.0 - region.recall(&queries);
+        assert!(expected.contains(&read) && expected.contains(&suffered), "{read} {suffered}");
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cellsync_host::Host;
 use object_store::ObjectStore;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::store::Store;
@@ -18,13 +19,27 @@ pub(crate) struct Context {
     pub host: Host,
     pub store: Store,
     pub tuning: Tuning,
+    /// When the node started, by the runtime's clock and by the calendar.
+    started: (Instant, u64),
     killed: CancellationToken,
 }
 
 impl Context {
     pub fn new(name: &str, host: Host, objects: Arc<dyn ObjectStore>, tuning: Tuning) -> Arc<Self> {
         let store = Store::new(objects, tuning.store_timeout);
-        Arc::new(Context { name: name.into(), host, store, tuning, killed: Default::default() })
+        let (started, killed) = ((Instant::now(), host.clock.unix_ms()), Default::default());
+        Arc::new(Context { name: name.into(), host, store, tuning, started, killed })
+    }
+
+    /// The calendar, less any jump ahead since the node started. Such a jump must erase nothing.
+    pub fn steady_unix_ms(&self) -> u64 {
+        let (instant, unix_ms) = self.started;
+        self.host.clock.unix_ms().min(unix_ms + instant.elapsed().as_millis() as u64)
+    }
+
+    /// What was logged before this time has passed its retention.
+    pub fn expired_before_ms(&self) -> u64 {
+        self.steady_unix_ms().saturating_sub(self.tuning.retention.as_millis() as u64)
     }
 
     /// Starts a task that ends, at the latest, when the node is killed.

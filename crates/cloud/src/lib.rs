@@ -2,16 +2,28 @@
 #![allow(unused_variables, dead_code, unused_imports)]
 
 pub mod api;
+mod budget;
+mod cloud;
+mod cluster;
 mod context;
+mod control;
+mod epochs;
 mod error;
+mod health;
 mod history;
+mod http;
 mod log;
 mod node;
+mod probe;
 mod publisher;
+mod region;
 mod serve;
+mod served;
+mod status;
 mod store;
 mod stored;
 mod tuning;
+mod upkeep;
 
 pub use api::{Client, ClientError};
 pub use error::{Error, Result};

@@ -1,15 +1,20 @@
 //! A node, apart from its sockets.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::http::{Request, Response};
 use bytes::Bytes;
-use cellsync_host::Host;
+use cellsync_host::{Host, Lock};
 use cellsync_server::Key;
+use futures::FutureExt;
 use object_store::ObjectStore;
 
-use crate::{Result, Tuning};
+use crate::cloud::Cloud;
+use crate::context::Context;
+use crate::probe::probe;
+use crate::{Error, Result, Tuning};
 
 /// Carries requests to the other nodes of a cluster.
 #[async_trait::async_trait]
@@ -38,27 +43,52 @@ pub struct NodeParts {
 
 /// One node of a cloud. It is cheap to clone.
 #[derive(Clone)]
-pub struct Node {}
+pub struct Node {
+    cloud: Arc<Cloud>,
+    _cache_lock: Arc<Lock>,
+}
 
 impl Node {
-    /// Claims the cache, and checks that the store keeps its promises.
+    /// Claims the cache, checks that the store keeps its promises, and joins the cluster.
     pub async fn start(parts: NodeParts) -> Result<Node> {
-        todo!()
+        let NodeParts { store, host, cache, url, admin_key, peers, tuning } = parts;
+        host.disk.create_dir_all(&cache)?;
+        let lock = host.disk.lock(&cache).map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => {
+                Error::Conflict(format!("another node is using the cache {}", cache.display()))
+            }
+            _ => error.into(),
+        })?;
+        let context = Context::new(&url, host, store, tuning);
+        probe(&context).await?;
+        let cloud = Arc::new(Cloud::new(context, cache.join("regions"), &admin_key, peers));
+        cloud.control.refresh().await?;
+        cloud.cluster.beat().await?;
+        Ok(Node { cloud, _cache_lock: Arc::new(lock) })
     }
 
     /// The admin API, the sync protocol and the fleet page.
     pub fn router(&self) -> axum::Router {
-        todo!()
+        crate::http::router(self.cloud.clone())
     }
 
     /// Heartbeats, publishing, retraining and collection, until it is dropped or the node is killed.
     /// Requests get right answers without it.
     pub fn background(&self) -> impl Future<Output = ()> + Send + use<> {
-        async { todo!() }
+        self.cloud.context.until_killed(self.cloud.clone().upkeep()).map(drop)
+    }
+
+    /// Hands this node's regions to the others. Drop [`Node::background`] first.
+    pub async fn leave(&self) -> Result<()> {
+        self.cloud.cluster.leave().await?;
+        if self.cloud.cluster.members().iter().filter(|(_, alive)| *alive).count() > 1 {
+            tokio::time::sleep(2 * self.cloud.context.tuning.heartbeat_interval).await;
+        }
+        self.cloud.health.save().await
     }
 
     /// Stops every task and request of the node where it stands, as a crash would.
     pub fn kill(&self) {
-        todo!()
+        self.cloud.context.kill();
     }
 }

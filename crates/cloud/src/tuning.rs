@@ -15,6 +15,10 @@ pub struct Tuning {
     pub retention: Duration,
     /// How often the store is swept for what has passed its retention.
     pub collect_interval: Duration,
+    /// How often a node publishes what nobody has asked for yet.
+    pub publish_interval: Duration,
+    /// How often new centroids are trained.
+    pub retrain_interval: Duration,
     /// How often a node tells the others that it is alive. Five missed beats count as death.
     pub heartbeat_interval: Duration,
     /// How often a node saves what it has heard of devices' health.
@@ -42,6 +46,8 @@ impl Default for Tuning {
             checkpoint_slots: 64,
             retention: Duration::from_secs(30 * 24 * 3600),
             collect_interval: Duration::from_secs(6 * 3600),
+            publish_interval: Duration::from_secs(5),
+            retrain_interval: Duration::from_secs(7 * 24 * 3600),
             heartbeat_interval: Duration::from_millis(500),
             health_interval: Duration::from_secs(2),
             recent_streams: 8,
@@ -63,6 +69,7 @@ impl Tuning {
             checkpoint_slots: 4,
             retention: Duration::from_secs(120),
             collect_interval: Duration::from_secs(30),
+            publish_interval: Duration::from_secs(2),
             recent_streams: 1,
             recent_requests: 16,
             commit_bytes: 4 << 10,

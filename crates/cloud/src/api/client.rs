@@ -141,16 +141,11 @@ impl Client {
         self.post(&region_path(region, "/search"), request).await
     }
 
-    /// Sends one finished [`ImportPart`](crate::ImportPart), unless the cloud has it from an
-    /// earlier attempt, and returns its name. Several may be sent at once.
+    /// Sends one finished [`ImportPart`](crate::ImportPart), and returns its name. Several may be
+    /// sent at once.
     pub async fn stage(&self, region: &str, part: Vec<u8>) -> Result<String> {
-        let path = region_path(region, &format!("/parts/{}", Digest::of(&part)));
-        let staged: Staged = match self.get(&path).await {
-            Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {
-                decode(self.send(Method::PUT, &path, part.into()).await?).await?
-            }
-            outcome => outcome?,
-        };
+        let path = region_path(region, "/parts");
+        let staged: Staged = decode(self.send(Method::POST, &path, part.into()).await?).await?;
         Ok(staged.part)
     }
 

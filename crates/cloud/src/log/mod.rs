@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::{Error, Result, stored};
-use coalesce::Coalesced;
+pub(crate) use coalesce::Coalesced;
 use floor::Floor;
 use slot::Slots;
 pub(crate) use slot::{Body, Piece, Slot};
@@ -115,7 +115,7 @@ impl<S: State> Log<S> {
             self.tip.lock().take();
             return Err(Error::Unavailable("the log moved on while this node was paused".into()));
         }
-        if !rooted && tip.slot >= floor {
+        if !rooted && tip.slot >= self.floor.read().await? {
             // The store was put back to a backup under this node, so the slot follows nothing.
             self.tip.lock().take();
             if won {
@@ -181,6 +181,23 @@ impl<S: State> Log<S> {
     /// The first slot that has not been collected.
     pub async fn floor(&self) -> Result<u64> {
         self.floor.read().await
+    }
+
+    /// The first kept slot up to `last` that was written at `unix_ms` or later, or else `last + 1`.
+    ///
+    /// It reads each slot before that one. A bisection would be quicker, but one writer with a
+    /// calendar in the past could then make every slot before its own look old.
+    pub async fn first_since(&self, unix_ms: u64, last: u64) -> Result<u64> {
+        let mut next = self.floor().await?;
+        while next <= last {
+            for slot in self.read(next, last.min(next + READ_AHEAD - 1)).await? {
+                if slot.unix_ms >= unix_ms {
+                    return Ok(next);
+                }
+                next += 1;
+            }
+        }
+        Ok(next)
     }
 
     /// Removes the slots before `keep_from`, but never the newest.

@@ -1,11 +1,18 @@
 //! A node as a process: a real store, real sockets and TLS.
 
+mod stores;
+
+use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::{Request, Response};
+use bytes::Bytes;
+use cellsync_host::Host;
 use cellsync_server::Key;
 
-use crate::{Result, Tuning};
+use crate::{Error, Node, NodeParts, Peers, Result, Tuning};
 
 /// How a node runs.
 #[derive(Clone, Debug)]
@@ -60,7 +67,50 @@ pub async fn serve(
     ready: impl FnOnce(&str),
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> Result<()> {
-    todo!()
+    let host = Host::real();
+    let store = stores::open(&config.store, config.instance_credentials)?;
+    let unusable = |error| Error::Invalid(format!("cannot listen on {}: {error}", config.listen));
+    let listener = std::net::TcpListener::bind(&config.listen).map_err(unusable)?;
+    let address = listener.local_addr().map_err(unusable)?;
+    let url = config.advertise.unwrap_or_else(|| format!("http://{address}"));
+    let peers = Arc::new(HttpPeers(http_client(None).map_err(Error::invalid)?));
+    let Config { cache, admin_key, tuning, .. } = config;
+    let node =
+        Node::start(NodeParts { store, host, cache, url: url.clone(), admin_key, peers, tuning })
+            .await?;
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    ready(&url);
+    let leaving = node.clone();
+    let stop = async move {
+        tokio::select! {
+            biased;
+            () = shutdown => {}
+            () = leaving.background() => {}
+        }
+        if let Err(error) = leaving.leave().await {
+            tracing::warn!(%error, "couldn't tell the other nodes of this shutdown");
+        }
+    };
+    cellsync_server::serve(listener, node.router(), stop).await?;
+    node.kill();
+    Ok(())
+}
+
+struct HttpPeers(reqwest::Client);
+
+#[async_trait::async_trait]
+impl Peers for HttpPeers {
+    async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
+        let (parts, body) = request.into_parts();
+        let request = self.0.request(parts.method, format!("{url}{}", parts.uri));
+        let answer =
+            request.headers(parts.headers).body(body).send().await.map_err(io::Error::other)?;
+        let (status, headers) = (answer.status(), answer.headers().clone());
+        let mut response = Response::new(answer.bytes().await.map_err(io::Error::other)?);
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
+    }
 }
 
 /// A client that follows no redirect, so that a key goes only where it was meant to.

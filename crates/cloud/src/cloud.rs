@@ -1,0 +1,121 @@
+//! Everything that one node holds, and how the collection and its regions come to exist.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cellsync_codec::Space;
+use cellsync_protocol::{Collection, Digest};
+use cellsync_server::Key;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::budget::Budget;
+use crate::cluster::Cluster;
+use crate::context::Context;
+use crate::control::{Control, Edit};
+use crate::health::HealthBoard;
+use crate::log::Log;
+use crate::publisher::Publisher;
+use crate::region::Region;
+use crate::served::Served;
+use crate::{Error, Peers, Result};
+
+/// One node's state. All of it is a cache of the store.
+pub(crate) struct Cloud {
+    pub context: Arc<Context>,
+    pub control: Log<Control>,
+    pub cluster: Cluster,
+    pub budget: Arc<Budget>,
+    pub health: HealthBoard,
+    /// The hash of the admin key that the node was started with.
+    pub startup_key: Digest,
+    /// When this node last started a retrain unasked.
+    pub last_retrain: Mutex<Option<Instant>>,
+    cache: PathBuf,
+    logs: Mutex<BTreeMap<String, Arc<Region>>>,
+    vectors: Mutex<Option<Arc<Vectors>>>,
+}
+
+/// The part of a node that needs the collection to be fixed.
+pub(crate) struct Vectors {
+    pub collection: Collection,
+    pub space: Space,
+    pub publisher: Publisher,
+    served: Mutex<BTreeMap<String, Arc<Served>>>,
+}
+
+impl Cloud {
+    pub fn new(context: Arc<Context>, cache: PathBuf, key: &Key, peers: Arc<dyn Peers>) -> Cloud {
+        Cloud {
+            control: Log::new(context.clone(), Path::from("control")),
+            cluster: Cluster::new(context.clone(), peers),
+            budget: Budget::new(context.tuning.write_buffer_bytes),
+            health: HealthBoard::new(context.clone()),
+            startup_key: Digest::of(key.expose().as_bytes()),
+            context,
+            last_retrain: Mutex::default(),
+            cache,
+            logs: Mutex::default(),
+            vectors: Mutex::default(),
+        }
+    }
+
+    /// A region's log, whether or not the region exists.
+    pub fn region(&self, name: &str) -> Arc<Region> {
+        let new = || Arc::new(Region::new(self.context.clone(), name));
+        self.logs.lock().entry(name.into()).or_insert_with(new).clone()
+    }
+
+    /// The publisher and its collection, which a write or an enrolment must have fixed.
+    pub fn vectors(&self, control: &Control) -> Result<Arc<Vectors>> {
+        let mut vectors = self.vectors.lock();
+        if let Some(vectors) = vectors.as_ref() {
+            return Ok(vectors.clone());
+        }
+        let empty = || Error::NotFound("the collection has no records yet".into());
+        let collection = control.collection().ok_or_else(empty)?;
+        let space = collection.space().map_err(|error| Error::Damaged(error.to_string()))?;
+        let tuning = self.context.tuning.publish.clone();
+        let publisher =
+            Publisher::new(self.context.clone(), self.cache.clone(), &collection, tuning)?;
+        let new = Vectors { collection, space, publisher, served: Mutex::default() };
+        Ok(vectors.insert(Arc::new(new)).clone())
+    }
+
+    /// A region's log together with what is published of it, whether or not the region exists.
+    pub fn served(&self, control: &Control, name: &str) -> Result<Arc<Served>> {
+        let vectors = self.vectors(control)?;
+        let new = || Arc::new(Served::new(self.context.clone(), &vectors, name, self.region(name)));
+        Ok(vectors.served.lock().entry(name.into()).or_insert_with(new).clone())
+    }
+
+    /// Readies `region` for a write whose vectors, if any, were checked against `draft`: it fixes
+    /// the collection and creates the region if `control` shows that to be needed.
+    pub async fn prepare(
+        &self,
+        control: &Control,
+        region: &str,
+        draft: Option<&Collection>,
+    ) -> Result<Control> {
+        let edits = |control: &Control| {
+            let fix = draft.map(|draft| control.fix(draft)).transpose()?.flatten();
+            let create = (!control.regions.contains(region)).then(|| Edit::Region(region.into()));
+            let edits: Vec<Edit> = fix.into_iter().chain(create).collect();
+            Ok((!edits.is_empty()).then_some(edits))
+        };
+        if edits(control)?.is_none() {
+            return Ok(control.clone());
+        }
+        let control = self.control.update(edits).await?.state.clone();
+        // Now, so that a new region's version doesn't move by itself a moment later.
+        self.follow_epoch(region, self.newest_epoch(&control).await?).await?;
+        Ok(control)
+    }
+
+    /// The collection that a write of vectors with `dim` values should be checked against.
+    pub fn draft(&self, control: &Control, dim: Option<usize>) -> Option<Collection> {
+        control.draft(u64::from_le_bytes(self.context.host.random()), dim)
+    }
+}

@@ -1,0 +1,85 @@
+//! Passing a request to its region's writer, and noticing quickly when that has gone.
+//!
+//! A deadline can't tell a dead writer from a busy one, and giving up on a busy one starts a race
+//! that makes it busier. So a request waits for as long as the writer beats and answers pings.
+
+use axum::http::{HeaderValue, Request, Response};
+use bytes::Bytes;
+use cellsync_protocol::Digest;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use super::{Cluster, Peer};
+
+/// On a request, the key of the node that it is meant for. On the answer, the same key again.
+pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
+
+const BEATS_BETWEEN_PINGS: u32 = 1;
+const BEATS_FOR_A_PING: u32 = 3;
+
+impl Cluster {
+    /// The answer of `region`'s writer. There is none if this node should do the work.
+    pub async fn forward(&self, region: &str, request: &Request<Bytes>) -> Option<Response<Bytes>> {
+        while let Some(peer) = self.writer(region) {
+            tokio::select! {
+                biased;
+                answer = self.send(&peer, request.clone()) => if answer.is_some() { return answer },
+                () = self.until_lost(&peer) => {}
+            }
+            if !std::mem::replace(&mut peer.pulse.lock().suspect, true) {
+                tracing::warn!(node = peer.card.url, "a node doesn't answer; its regions move on");
+            }
+        }
+        None
+    }
+
+    /// Asks `region`'s writer to publish its head, and says whether another node has done so.
+    pub async fn ask_to_publish(&self, region: &str) -> bool {
+        let request = Request::post(format!("/peer/v1/regions/{region}/publish"));
+        let request = request.body(Bytes::new()).expect("a region's name is safe in a path");
+        self.forward(region, &request).await.is_some_and(|answer| answer.status().is_success())
+    }
+
+    /// Whether a request's [`PEER_KEY`] is this node's.
+    pub fn is_own_key(&self, key: &HeaderValue) -> bool {
+        // Comparing hashes takes the same time wherever the keys differ.
+        Digest::of(key.as_bytes()) == Digest::of(self.card.key.to_string().as_bytes())
+    }
+
+    /// Gives the nodes that failed to answer another chance.
+    pub async fn ping_suspects(&self) {
+        let suspects = self.peers().into_iter().filter(|p| p.is_alive() && p.pulse.lock().suspect);
+        let retry = |peer: std::sync::Arc<Peer>| async move {
+            if self.ping(&peer).await {
+                peer.pulse.lock().suspect = false;
+            }
+        };
+        join_all(suspects.map(retry)).await;
+    }
+
+    async fn until_lost(&self, peer: &Peer) {
+        loop {
+            sleep(self.context.tuning.heartbeat_interval * BEATS_BETWEEN_PINGS).await;
+            if !peer.takes_requests() || !self.ping(peer).await {
+                return;
+            }
+        }
+    }
+
+    async fn ping(&self, peer: &Peer) -> bool {
+        let patience = self.context.tuning.heartbeat_interval * BEATS_FOR_A_PING;
+        let request = Request::get("/healthz").body(Bytes::new()).expect("the request is fixed");
+        let ping =
+            async { matches!(timeout(patience, self.send(peer, request)).await, Ok(Some(_))) };
+        timeout(patience, peer.pings.run(ping)).await.unwrap_or(false)
+    }
+
+    /// The peer's own answer. Whatever else may have taken its address doesn't echo the key.
+    async fn send(&self, peer: &Peer, mut request: Request<Bytes>) -> Option<Response<Bytes>> {
+        let mut key = HeaderValue::try_from(peer.card.key.to_string()).expect("it is hexadecimal");
+        key.set_sensitive(true);
+        request.headers_mut().insert(PEER_KEY, key.clone());
+        let mut response = self.transport.send(&peer.card.url, request).await.ok()?;
+        (response.headers_mut().remove(PEER_KEY) == Some(key)).then_some(response)
+    }
+}

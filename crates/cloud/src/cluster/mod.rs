@@ -1,0 +1,173 @@
+//! Which nodes are alive, and which of them should write a region.
+//!
+//! Racing writers are slow and each node's cache is small, so a region's requests go to one node,
+//! chosen by rendezvous hashing. That is for speed only. Nodes may disagree about it, and any that
+//! can't reach the writer does the work itself.
+//!
+//! Each run of a node rewrites `nodes/RUN` twice a second. No clocks are compared: a node is dead
+//! once its object has stayed the same over several of this node's own successful beats.
+
+mod forward;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cellsync_protocol::Digest;
+use futures::future::try_join_all;
+use object_store::ObjectMeta;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::context::Context;
+use crate::log::Coalesced;
+use crate::{Error, Peers, Result};
+pub(crate) use forward::PEER_KEY;
+
+const FOLDER: &str = "nodes";
+const BEATS_TO_DEATH: u32 = 5;
+/// A dead node shows in the status for this long.
+const BEATS_TO_REMOVAL: u32 = 1200;
+
+/// What a node says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Card {
+    pub url: String,
+    pub build: String,
+    /// Known only to those who can read the store, so a request that carries it is from a node of
+    /// this cluster, and is meant for this run.
+    key: Digest,
+}
+
+/// Another node.
+pub(crate) struct Peer {
+    card: Card,
+    pulse: Mutex<Pulse>,
+    pings: Coalesced<bool>,
+}
+
+struct Pulse {
+    e_tag: Option<String>,
+    missed_beats: u32,
+    /// It was seen to beat. A card that came with a copy of some other cluster's store never does.
+    proven: bool,
+    /// It failed to answer this node, and hasn't answered a ping since.
+    suspect: bool,
+}
+
+impl Peer {
+    fn is_alive(&self) -> bool {
+        self.pulse.lock().missed_beats < BEATS_TO_DEATH
+    }
+
+    fn takes_requests(&self) -> bool {
+        let pulse = self.pulse.lock();
+        pulse.proven && !pulse.suspect && pulse.missed_beats < BEATS_TO_DEATH
+    }
+}
+
+/// One node's view of its cluster.
+pub(crate) struct Cluster {
+    context: Arc<Context>,
+    transport: Arc<dyn Peers>,
+    card: Card,
+    path: Path,
+    /// Absent until the first listing.
+    peers: Mutex<Option<BTreeMap<Path, Arc<Peer>>>>,
+}
+
+impl Cluster {
+    pub fn new(context: Arc<Context>, transport: Arc<dyn Peers>) -> Cluster {
+        let (url, key) = (context.name.clone(), Digest(context.host.random()));
+        let card = Card { url, build: env!("CARGO_PKG_VERSION").into(), key };
+        let path = Path::from_iter([FOLDER, &Digest(context.host.random()).to_string()]);
+        Cluster { context, transport, card, path, peers: Mutex::default() }
+    }
+
+    /// The node that should write `region`, unless that is this one.
+    pub fn writer(&self, region: &str) -> Option<Arc<Peer>> {
+        let rank = |url: &str| xxh3_64_with_seed(region.as_bytes(), xxh3_64(url.as_bytes()));
+        let peers = self.peers.lock();
+        let able = peers.as_ref()?.values().filter(|peer| peer.takes_requests());
+        let best = able.max_by_key(|peer| rank(&peer.card.url))?;
+        (rank(&best.card.url) > rank(&self.card.url)).then(|| best.clone())
+    }
+
+    /// The URL of the node that should write `region`.
+    pub fn writer_url(&self, region: &str) -> String {
+        self.writer(region).map_or_else(|| self.card.url.clone(), |peer| peer.card.url.clone())
+    }
+
+    /// Every node that has beaten lately, by URL, and whether it still does.
+    pub fn members(&self) -> Vec<(Card, bool)> {
+        let mut runs: Vec<_> =
+            self.peers().iter().map(|p| (p.card.clone(), p.is_alive())).collect();
+        runs.push((self.card.clone(), true));
+        runs.sort_by_key(|(card, alive)| (card.url.clone(), !alive));
+        runs.dedup_by(|a, b| a.0.url == b.0.url);
+        runs
+    }
+
+    /// Says that this node is alive, and sees who else is.
+    pub async fn beat(&self) -> Result<()> {
+        let beat = async {
+            let change: [u8; 8] = self.context.host.random();
+            self.context.store.put_value(&self.path, &(&self.card, change)).await?;
+            self.look(1).await
+        };
+        let patience = self.context.tuning.heartbeat_interval * 2 * BEATS_TO_DEATH;
+        let late = |_| Error::Unavailable("the store is too slow for a heartbeat".into());
+        tokio::time::timeout(patience, beat).await.map_err(late)?
+    }
+
+    /// Reads the others' heartbeats, `beats` of this node's own after it last did.
+    pub async fn look(&self, beats: u32) -> Result<()> {
+        let mut listed = self.context.store.list(&Path::from(FOLDER)).await?;
+        listed.retain(|object| object.location != self.path);
+        let known = self.peers.lock().clone();
+        let observe = listed.into_iter().map(|object| self.observe(object, known.as_ref(), beats));
+        let peers = try_join_all(observe).await?.into_iter().flatten().collect();
+        *self.peers.lock() = Some(peers);
+        Ok(())
+    }
+
+    /// Tells the others to stop sending requests here.
+    pub async fn leave(&self) -> Result<()> {
+        self.context.store.delete(&self.path).await
+    }
+
+    async fn observe(
+        &self,
+        ObjectMeta { location, e_tag, .. }: ObjectMeta,
+        known: Option<&BTreeMap<Path, Arc<Peer>>>,
+        beats: u32,
+    ) -> Result<Option<(Path, Arc<Peer>)>> {
+        let Some(peer) = known.and_then(|known| known.get(&location)) else {
+            let card = match self.context.store.get_value::<(Card, [u8; 8])>(&location).await {
+                Ok(Some((card, _))) => card,
+                Ok(None) | Err(Error::Damaged(_)) => return Ok(None),
+                Err(error) => return Err(error),
+            };
+            let pulse = Pulse { e_tag, missed_beats: 0, proven: known.is_some(), suspect: false };
+            let peer = Peer { card, pulse: Mutex::new(pulse), pings: Coalesced::default() };
+            return Ok(Some((location, Arc::new(peer))));
+        };
+        let missed_beats = {
+            let mut pulse = peer.pulse.lock();
+            pulse.missed_beats += beats;
+            if pulse.e_tag != e_tag {
+                (pulse.e_tag, pulse.missed_beats, pulse.proven) = (e_tag, 0, true);
+            }
+            pulse.missed_beats
+        };
+        if missed_beats >= BEATS_TO_REMOVAL {
+            self.context.store.delete(&location).await?;
+        }
+        Ok(Some((location, peer.clone())))
+    }
+
+    fn peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.lock().iter().flat_map(BTreeMap::values).cloned().collect()
+    }
+}

@@ -1,0 +1,119 @@
+//! Who is asking, and whether they may.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::http::HeaderMap;
+use axum::middleware::Next;
+use axum::response::Response;
+use cellsync_protocol::{Digest, Token};
+use cellsync_server::{ApiError, bearer};
+
+use super::{Answer, refuse};
+use crate::api::Role;
+use crate::cloud::Cloud;
+use crate::cluster::PEER_KEY;
+use crate::control::{Control, Device};
+use crate::log::Tip;
+
+/// A node that is cut off from the store says so after this long, and its clients try another.
+const STORE_PATIENCE: Duration = Duration::from_secs(4);
+
+/// What a route asks of its callers.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    /// A key with at least this role.
+    Role(Role),
+    /// A device's token.
+    Token,
+    /// This node's peer key.
+    Peer,
+}
+
+/// A request's right to be served. Handlers take it as an extension.
+#[derive(Clone)]
+pub(super) struct Access {
+    tip: Arc<Tip<Control>>,
+    /// The name of the device that asks, or else empty.
+    pub device: String,
+}
+
+impl Access {
+    /// The control log's state when the request was let in.
+    pub fn control(&self) -> &Control {
+        &self.tip.state
+    }
+
+    /// The record of the device that asks.
+    pub fn enrolment(&self) -> &Device {
+        &self.control().devices[&self.device]
+    }
+
+    /// Checks a request against everything that was revoked before it arrived.
+    pub async fn fresh(cloud: &Cloud, need: Need, headers: &HeaderMap) -> Answer<Access> {
+        if !matches!(need, Need::Peer) {
+            bearer(headers)?;
+        }
+        let cut_off = |_| ApiError::unavailable("this node can't reach the object store");
+        let refresh = tokio::time::timeout(STORE_PATIENCE, cloud.control.refresh());
+        Access::check(cloud, refresh.await.map_err(cut_off)??, need, headers)
+    }
+
+    /// Lets in a request that this node has no reason to refuse, without asking the store. That
+    /// is enough to read its body, but not to act on it.
+    pub async fn likely(cloud: &Cloud, need: Need, headers: &HeaderMap) -> Answer<Access> {
+        match cloud.control.seen().map(|tip| Access::check(cloud, tip, need, headers)) {
+            Some(Ok(access)) => Ok(access),
+            _ => Access::fresh(cloud, need, headers).await,
+        }
+    }
+
+    fn check(
+        cloud: &Cloud,
+        tip: Arc<Tip<Control>>,
+        need: Need,
+        headers: &HeaderMap,
+    ) -> Answer<Access> {
+        let device = match need {
+            // Its value was checked as the request entered.
+            Need::Peer if headers.contains_key(PEER_KEY) => String::new(),
+            Need::Peer => return Err(ApiError::unauthorized("only other nodes may ask this")),
+            Need::Role(needed) => match role(cloud, &tip.state, key_hash(headers)?) {
+                Some(role) if role >= needed => String::new(),
+                Some(_) => return Err(ApiError::forbidden("this key is read-only")),
+                None => return Err(ApiError::unauthorized("the key is wrong or revoked")),
+            },
+            Need::Token => match bearer(headers)?.parse::<Token>() {
+                Ok(token) if tip.state.holder(&token).is_some() => token.device,
+                _ => return Err(ApiError::unauthorized("the token is wrong, replaced or revoked")),
+            },
+        };
+        Ok(Access { tip, device })
+    }
+}
+
+/// Lets through only the requests that meet a route's need.
+pub(super) async fn guard(
+    State((cloud, need)): State<(Arc<Cloud>, Need)>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    match Access::fresh(&cloud, need, request.headers()).await {
+        Ok(access) => {
+            request.extensions_mut().insert(access);
+            next.run(request).await
+        }
+        Err(error) => refuse(request, error).await,
+    }
+}
+
+/// The hash of a request's key.
+pub(super) fn key_hash(headers: &HeaderMap) -> Answer<Digest> {
+    Ok(Digest::of(bearer(headers)?.as_bytes()))
+}
+
+/// What the key with this hash allows on this node.
+pub(super) fn role(cloud: &Cloud, control: &Control, hash: Digest) -> Option<Role> {
+    control.keys.get(&hash).copied().unwrap_or((hash == cloud.startup_key).then_some(Role::Admin))
+}

@@ -1,0 +1,134 @@
+//! A node's HTTP interface.
+//!
+//! A request passes [`relay`], which may hand it to its region's writer, and then [`auth`].
+
+mod auth;
+mod bulk;
+mod devices;
+mod keys;
+mod operate;
+mod regions;
+mod relay;
+mod sync;
+mod upload;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{FromRequestParts, RawPathParams, Request, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, delete, get, post, put};
+use cellsync_protocol::check_name;
+use cellsync_server::{ApiError, Json, discard, with_json_errors};
+
+use crate::Error;
+use crate::api::Role;
+use crate::cloud::Cloud;
+use crate::cluster::PEER_KEY;
+use crate::context::stopped;
+use auth::Need;
+
+/// A handler's result.
+type Answer<T> = Result<T, ApiError>;
+type Shared = State<Arc<Cloud>>;
+
+pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
+    type Route = MethodRouter<Arc<Cloud>>;
+    let here = |need: Need, route: Route| {
+        route.route_layer(from_fn_with_state((cloud.clone(), need), auth::guard))
+    };
+    let at_writer = |need: Need, route: Route| {
+        here(need, route).route_layer(from_fn_with_state((cloud.clone(), need), relay::relay))
+    };
+    let once = |route: Route| {
+        let route = at_writer(Need::Role(Role::Admin), route);
+        route.route_layer(from_fn_with_state(cloud.clone(), relay::stamp))
+    };
+    let (read, admin) = (Need::Role(Role::ReadOnly), Need::Role(Role::Admin));
+
+    let routes = [
+        ("/healthz", get(|| async { Json(serde_json::json!({"status": "ok"})) })),
+        ("/v1/status", here(read, get(operate::status))),
+        ("/v1/collection", here(read, get(operate::collection))),
+        ("/v1/collection", here(admin, put(operate::put_collection))),
+        ("/v1/retrain", here(admin, post(operate::retrain))),
+        ("/v1/regions/{region}", at_writer(read, get(regions::info))),
+        ("/v1/regions/{region}", at_writer(admin, put(regions::put))),
+        ("/v1/regions/{region}/changes", once(post(regions::change))),
+        ("/v1/regions/{region}/captures", here(read, get(regions::captures))),
+        ("/v1/regions/{region}/records/{*id}", at_writer(read, get(regions::record))),
+        ("/v1/regions/{region}/search", at_writer(read, post(regions::search))),
+        ("/v1/regions/{region}/parts", here(admin, post(bulk::stage))),
+        ("/v1/regions/{region}/import", once(post(bulk::import))),
+        ("/v1/regions/{region}/bundle", here(read, get(bulk::bundle))),
+        ("/v1/regions/{region}/export", here(read, get(bulk::export))),
+        ("/v1/devices", here(admin, post(devices::enroll))),
+        ("/v1/devices/{name}", here(admin, put(devices::reassign).delete(devices::revoke))),
+        ("/v1/keys", here(admin, get(keys::list).post(keys::create))),
+        ("/v1/keys/{id}", here(admin, delete(keys::revoke))),
+        ("/sync/v1/regions/{region}/poll", at_writer(Need::Token, post(sync::poll))),
+        ("/sync/v1/regions/{region}/fetch", at_writer(Need::Token, post(sync::fetch))),
+        ("/sync/v1/regions/{region}/packs/{digest}", here(Need::Token, get(sync::pack))),
+        ("/sync/v1/regions/{region}/upload", post(upload::upload)),
+        ("/peer/v1/regions/{region}/publish", here(Need::Peer, post(regions::publish))),
+    ];
+    let router =
+        routes.into_iter().fold(Router::new(), |all, (path, route)| all.route(path, route));
+    with_json_errors(router).layer(from_fn_with_state(cloud.clone(), enter)).with_state(cloud)
+}
+
+/// Every request's first and last step.
+async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
+    let peer_key = request.headers().get(PEER_KEY).cloned();
+    if peer_key.as_ref().is_some_and(|key| !cloud.cluster.is_own_key(key)) {
+        let error = ApiError::new(StatusCode::MISDIRECTED_REQUEST, "misdirected", "wrong node");
+        return refuse(request, error).await;
+    }
+    let Some(mut response) = cloud.context.until_killed(next.run(request)).await else {
+        return ApiError::from(stopped()).into_response();
+    };
+    if let Some(key) = peer_key {
+        response.headers_mut().insert(PEER_KEY, key);
+    }
+    response
+}
+
+/// Answers with `error` before the body has been read.
+async fn refuse(request: Request, error: ApiError) -> Response {
+    discard(request.into_body()).await;
+    error.into_response()
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> ApiError {
+        match error {
+            Error::Invalid(_) => ApiError::invalid(error),
+            Error::NotFound(_) => ApiError::not_found(error),
+            Error::Conflict(_) => ApiError::conflict(error),
+            Error::Gone(_) => ApiError::gone(error),
+            Error::Unavailable(_) | Error::Store(_) => ApiError::unavailable(error),
+            Error::Damaged(_) | Error::Cache(_) => {
+                tracing::error!(%error, "a request failed");
+                ApiError::internal(error)
+            }
+        }
+    }
+}
+
+/// The checked name of the region in a request's path.
+struct RegionName(String);
+
+impl<S: Send + Sync> FromRequestParts<S> for RegionName {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Answer<RegionName> {
+        let params = RawPathParams::from_request_parts(parts, state).await;
+        let params = params.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
+        let (_, name) = params.iter().next().expect("the route starts with its region");
+        check_name(name).map_err(ApiError::invalid)?;
+        Ok(RegionName(name.into()))
+    }
+}

@@ -1,0 +1,195 @@
+//! A region's settings, writes and reads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use cellsync_codec::Space;
+use cellsync_index as index;
+use cellsync_protocol::Manifest;
+use cellsync_server::{
+    ApiError, HitView, Json, MAX_BODY_BYTES, MAX_RECORDS, Payload, SearchRequest, Vector,
+    check_count, parse, read_body, search_response,
+};
+use serde::Deserialize;
+use tokio::time::Instant;
+
+use super::auth::Access;
+use super::relay::ticket;
+use super::{Answer, RegionName, Shared};
+use crate::api::{Captures, Changes, Record, RegionInfo, RegionSettings, Written};
+use crate::cloud::Cloud;
+use crate::control::Control;
+use crate::history::Given;
+use crate::region::{Batch, Cursor, Write, fault};
+use crate::served::Served;
+
+const DEFAULT_PAGE: usize = 1000;
+
+/// A region that exists. It has no publication until the collection is fixed.
+pub(super) fn existing(
+    cloud: &Cloud,
+    control: &Control,
+    region: &str,
+) -> Answer<Option<Arc<Served>>> {
+    if !control.regions.contains(region) {
+        return Err(ApiError::not_found(format!("there is no region {region}")));
+    }
+    Ok(control.collection().map(|_| cloud.served(control, region)).transpose()?)
+}
+
+pub(super) async fn info(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+) -> Answer<Json<RegionInfo>> {
+    let (head, manifest) = match existing(&cloud, access.control(), &region)? {
+        Some(served) => served.catch_up().await.map(|(head, newest)| (head, newest.manifest))?,
+        None => {
+            let head = cloud.region(&region).head().await?;
+            (head.clone(), Manifest { version: head.state.version, ..Manifest::default() })
+        }
+    };
+    let Manifest { version, epoch, count, .. } = manifest;
+    let (captures, keep_captures) = (head.state.mode, head.state.keep_captures);
+    Ok(Json(RegionInfo { version, epoch, count, captures, keep_captures }))
+}
+
+/// Another node wants the region's head published.
+pub(super) async fn publish(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+) -> Answer<()> {
+    cloud.served(access.control(), &region)?.catch_up().await?;
+    Ok(())
+}
+
+pub(super) async fn put(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    Json(settings): Json<RegionSettings>,
+) -> Answer<Json<RegionSettings>> {
+    cloud.prepare(access.control(), &region, None).await?;
+    let state = &cloud.region(&region).submit(Write::Settings(settings)).await?.head.state;
+    Ok(Json(RegionSettings {
+        captures: Some(state.mode),
+        keep_captures: Some(state.keep_captures),
+    }))
+}
+
+pub(super) async fn change(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer<Json<Written>> {
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let (node, control) = (cloud.clone(), access.control().clone());
+    let check = move || -> Answer<_> {
+        let changes: Changes = parse(&body)?;
+        check_count(changes.upsert.len())?;
+        check_count(changes.delete.len())?;
+        let first = changes.upsert.first();
+        let draft = first.and_then(|first| node.draft(&control, Some(first.vector.0.len())));
+        let space = first.zip(draft.as_ref()).map(|(first, draft)| {
+            draft.space().map_err(|cause| fault("upsert", 0, &first.id, cause))
+        });
+        let space: Option<Space> = space.transpose()?;
+        Ok((Batch::new(changes, space.as_ref())?, draft, ticket(&node, &headers, &body)))
+    };
+    let (batch, draft, ticket) = cloud.context.host.offload(check).await?;
+    cloud.prepare(access.control(), &region, draft.as_ref()).await?;
+    let version = cloud.region(&region).write(Write::Change(ticket, batch)).await?;
+    Ok(Json(Written { version }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Page {
+    after: Option<String>,
+    limit: Option<usize>,
+}
+
+pub(super) async fn captures(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    page: Result<Query<Page>, QueryRejection>,
+) -> Answer<Response> {
+    let Query(Page { after, limit }) = page?;
+    let limit = limit.unwrap_or(DEFAULT_PAGE);
+    if !(1..=MAX_RECORDS).contains(&limit) {
+        return Err(ApiError::invalid(format!("limit is {limit}, but must be 1 to {MAX_RECORDS}")));
+    }
+    let after: Option<Cursor> =
+        after.filter(|text| !text.is_empty()).map(|t| t.parse()).transpose()?;
+    let (page, next) = match existing(&cloud, access.control(), &region)? {
+        Some(served) => served.replay.feed(after, limit).await?,
+        None => (Vec::new(), after.unwrap_or_default()),
+    };
+    let captures =
+        Captures { captures: page.into_iter().map(Record::from).collect(), next: next.to_string() };
+    Ok(cloud.context.host.offload(move || Json(captures).into_response()).await)
+}
+
+pub(super) async fn record(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    path: Result<Path<(String, String)>, PathRejection>,
+) -> Answer<Json<Record>> {
+    let Path((region, id)) = path?;
+    let absent = || ApiError::not_found(format!("{region} has no record {id:?}"));
+    let served = existing(&cloud, access.control(), &region)?.ok_or_else(absent)?;
+    served.catch_up().await?;
+    Ok(Json(served.publication.record(&id).await?.ok_or_else(absent)?.into()))
+}
+
+pub(super) async fn search(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    request: SearchRequest,
+) -> Answer<Response> {
+    if request.own_captures || request.region.as_ref().is_some_and(|other| *other != region) {
+        return Err(ApiError::invalid("the cloud searches only the region in the path"));
+    }
+    let Some(served) = existing(&cloud, access.control(), &region)? else {
+        let version = cloud.region(&region).head().await?.state.version;
+        let versions = BTreeMap::from([(&region, version)]);
+        return Ok(search_response([], &versions, true, Default::default()));
+    };
+    let space = cloud.vectors(access.control())?.space.clone();
+    let mut point = vec![0.0; space.width()];
+    space.project(&request.vector.0, &mut point).map_err(ApiError::invalid)?;
+    served.catch_up().await?;
+    let view = served.publication.view().await?;
+    let search = move || {
+        let started = Instant::now();
+        let query = index::Query { point: &point, k: request.k(), filter: request.filter.as_ref() };
+        let found = index::search(&[&view.snapshot], query);
+        let hits = found.hits.iter().map(|hit| HitView {
+            id: hit.record.id,
+            region: &region,
+            score: space.score(hit.distance),
+            payload: hit.record.payload,
+        });
+        let versions = BTreeMap::from([(&region, view.manifest.as_ref().map_or(0, |m| m.version))]);
+        let complete = view.complete || view.manifest.is_none();
+        search_response(hits, &versions, complete, started.elapsed())
+    };
+    Ok(cloud.context.host.offload(search).await)
+}
+
+impl From<Given> for Record {
+    fn from(Given { id, payload, vector }: Given) -> Record {
+        Record { id, vector: Vector(vector), payload: Payload(payload) }
+    }
+}

@@ -1,0 +1,130 @@
+//! Handing a request to its region's writer, in a way that lets this node take it back.
+
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{Request, State};
+use axum::http::header::{AUTHORIZATION, CONNECTION, TRANSFER_ENCODING};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue};
+use axum::middleware::Next;
+use axum::response::Response;
+use bytes::Bytes;
+use cellsync_protocol::Digest;
+use cellsync_server::{ApiError, MAX_BODY_BYTES, read_body};
+
+use super::auth::{Access, Need};
+use super::{Answer, RegionName, Shared, refuse};
+use crate::api::{IDEMPOTENCY_KEY, Role};
+use crate::budget::Share;
+use crate::cloud::Cloud;
+use crate::cluster::PEER_KEY;
+use crate::region::Ticket;
+
+/// [`Ticket::since_slot`], as the first node that had the request saw it.
+const SINCE_SLOT: &str = "cellsync-since-slot";
+/// The longest body of a poll or a fetch.
+const MAX_SYNC_BYTES: usize = 256 << 10;
+/// A body up to this long is let in whatever the load, so that uploads never crowd out polls.
+const SMALL_BYTES: usize = 16 << 10;
+
+/// Reads the body within the node's budget, and has the region's writer answer if it can.
+pub(super) async fn relay(
+    State((cloud, need)): State<(Arc<Cloud>, Need)>,
+    RegionName(region): RegionName,
+    request: Request,
+    next: Next,
+) -> Answer<Response> {
+    let limit = if matches!(need, Need::Token) { MAX_SYNC_BYTES } else { MAX_BODY_BYTES };
+    let declared = request.body().size_hint().upper();
+    let admit =
+        Access::likely(&cloud, need, request.headers()).await.and_then(|_| match declared {
+            Some(bytes) if bytes <= SMALL_BYTES as u64 || bytes > limit as u64 => Ok(None),
+            bytes => {
+                admit(&cloud, &region, None, bytes.map_or(limit, |bytes| bytes as usize)).map(Some)
+            }
+        });
+    let _share = match admit {
+        Ok(share) => share,
+        Err(error) => return Ok(refuse(request, error).await),
+    };
+    let (parts, body) = request.into_parts();
+    let body = read_body(body, limit).await?;
+    match forward(&cloud, &region, &parts, || body.clone()).await {
+        Some(answer) => Ok(answer.map(Body::from)),
+        None => Ok(next.run(Request::from_parts(parts, body.into())).await),
+    }
+}
+
+/// The writer's answer to a request, unless this node should serve it.
+pub(super) async fn forward(
+    cloud: &Cloud,
+    region: &str,
+    parts: &Parts,
+    body: impl FnOnce() -> Bytes,
+) -> Option<Response<Bytes>> {
+    if parts.headers.contains_key(PEER_KEY) || cloud.cluster.writer(region).is_none() {
+        return None;
+    }
+    let mut request = Request::new(body());
+    *request.method_mut() = parts.method.clone();
+    *request.uri_mut() = parts.uri.path_and_query()?.clone().into();
+    for name in [AUTHORIZATION, IDEMPOTENCY_KEY.parse().ok()?, SINCE_SLOT.parse().ok()?] {
+        if let Some(value) = parts.headers.get(&name) {
+            request.headers_mut().insert(name, value.clone());
+        }
+    }
+    let mut answer = cloud.cluster.forward(region, &request).await?;
+    answer.headers_mut().remove(CONNECTION);
+    answer.headers_mut().remove(TRANSFER_ENCODING);
+    Some(answer)
+}
+
+/// A share of the node's memory for a write, or the refusal that says to come back.
+pub(super) fn admit(
+    cloud: &Cloud,
+    region: &str,
+    device: Option<&str>,
+    bytes: usize,
+) -> Answer<Share> {
+    cloud.budget.admit(region, device, bytes).ok_or_else(|| {
+        let [spread] = cloud.context.host.random();
+        let message = format!("this node has all the writes to {region} that it can hold");
+        ApiError::overloaded(message).retry_after(1 + u32::from(spread % 4))
+    })
+}
+
+/// Gives a write what its [`Ticket`] is made of, so that every node that tries it has the same.
+pub(super) async fn stamp(
+    State(cloud): Shared,
+    RegionName(region): RegionName,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    if !request.headers().contains_key(PEER_KEY) {
+        let headers = request.headers_mut();
+        let stamp = async {
+            Access::likely(&cloud, Need::Role(Role::Admin), headers).await?;
+            headers.insert(SINCE_SLOT, cloud.region(&region).head().await?.slot.into());
+            headers.insert(IDEMPOTENCY_KEY, idempotency_key(&cloud, headers));
+            Ok(())
+        };
+        if let Err(error) = stamp.await {
+            return refuse(request, error).await;
+        }
+    }
+    next.run(request).await
+}
+
+/// The ticket of a request that was [`stamp`]ed. A key used again with another body is a new write.
+pub(super) fn ticket(cloud: &Cloud, headers: &HeaderMap, body: &[u8]) -> Ticket {
+    let since_slot = headers.get(SINCE_SLOT).and_then(|value| value.to_str().ok()?.parse().ok());
+    let request = Digest::of_value(&(idempotency_key(cloud, headers).as_bytes(), Digest::of(body)));
+    Ticket { request, since_slot: since_slot.unwrap_or(0) }
+}
+
+/// The client's own, or else a random one.
+pub(super) fn idempotency_key(cloud: &Cloud, headers: &HeaderMap) -> HeaderValue {
+    let random = || Digest(cloud.context.host.random()).to_string().try_into().expect("it is hex");
+    headers.get(IDEMPOTENCY_KEY).cloned().unwrap_or_else(random)
+}

@@ -1,0 +1,199 @@
+//! A device's upload, which is logged chunk by chunk while it is still arriving.
+//!
+//! So a slow link holds a few seconds of its data in memory and no more, and a cut loses only the
+//! frame that it falls in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream};
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::response::Response;
+use bytes::{Bytes, BytesMut};
+use cellsync_protocol::{
+    MAX_UPLOAD_BYTES, MAX_UPLOAD_STREAMS, UploadHead, UploadReply, WireError, open, seal,
+    sealed_len, unseal,
+};
+use cellsync_server::{ApiError, discard};
+use futures::StreamExt;
+use tokio::time::{Instant, timeout_at};
+
+use super::auth::{Access, Need};
+use super::relay::{admit, forward};
+use super::sync::reply;
+use super::{Answer, RegionName, Shared, refuse};
+use crate::budget::Share;
+use crate::cloud::Cloud;
+use crate::region::Upload;
+
+/// A body that sends nothing for this long counts as cut.
+const STALL: Duration = Duration::from_secs(30);
+/// So does one that takes this long, however it trickles.
+const MAX_DURATION: Duration = Duration::from_secs(600);
+
+pub(super) async fn upload(
+    State(cloud): Shared,
+    RegionName(region): RegionName,
+    request: Request,
+) -> Answer<Response> {
+    let access = Access::likely(&cloud, Need::Token, request.headers()).await;
+    let share = match access.and_then(|access| admit(&cloud, &region, Some(&access.device), 0)) {
+        Ok(share) => share,
+        Err(error) => return Ok(refuse(request, error).await),
+    };
+    let (parts, body) = request.into_parts();
+    let receiver = Receiver { cloud: cloud.clone(), region, parts };
+    // The server drops a request whose connection breaks, and the frames that did arrive with it.
+    cloud.context.detach(receiver.receive(Envelopes::new(body, share))).await?
+}
+
+struct Receiver {
+    cloud: Arc<Cloud>,
+    region: String,
+    parts: Parts,
+}
+
+impl Receiver {
+    async fn receive(self, mut envelopes: Envelopes) -> Answer<Response> {
+        let (mut head, mut logged) = (None, None);
+        let outcome = loop {
+            let mut frames = envelopes.next_chunk(&self.cloud).await;
+            if head.is_none() && !frames.is_empty() {
+                head = Some(frames.remove(0));
+            }
+            let Some(head) = &head else {
+                break Err(ApiError::invalid(envelopes.end.clone().unwrap_or(WireError::Cut)));
+            };
+            if !frames.is_empty() || (envelopes.end.is_some() && logged.is_none()) {
+                match self.log(head, frames).await {
+                    Ok(answer) if answer.refused.is_some() => break Ok(answer),
+                    Ok(answer) => logged = Some(answer),
+                    // A 4xx would say that nothing has changed.
+                    Err(error) if error.status.is_client_error() => break logged.ok_or(error),
+                    Err(error) => break Err(error),
+                }
+            }
+            if envelopes.end.is_some() {
+                break Ok(logged.expect("the last chunk is always logged"));
+            }
+        };
+        envelopes.discard_rest().await;
+        Ok(reply(seal(&outcome?)))
+    }
+
+    /// Has the region's writer log a chunk, as an upload of its own.
+    async fn log(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<UploadReply> {
+        let whole = || [std::slice::from_ref(head), &frames].concat().concat().into();
+        let Some(answer) = forward(&self.cloud, &self.region, &self.parts, whole).await else {
+            return self.log_here(head, frames).await;
+        };
+        if answer.status() == StatusCode::OK {
+            return open(answer.body()).map_err(ApiError::internal);
+        }
+        Err(relayed_error(&answer))
+    }
+
+    async fn log_here(&self, head: &[u8], frames: Vec<Bytes>) -> Answer<UploadReply> {
+        let (cloud, region) = (&self.cloud, &self.region);
+        let UploadHead { nonce, streams } = open(head).map_err(ApiError::invalid)?;
+        if streams.len() > MAX_UPLOAD_STREAMS {
+            return Err(ApiError::invalid(format!(
+                "it may name {MAX_UPLOAD_STREAMS} streams at most"
+            )));
+        }
+        let access = Access::fresh(cloud, Need::Token, &self.parts.headers).await?;
+        if !access.enrolment().writes(region) {
+            return Err(ApiError::forbidden("that region has never been this device's first"));
+        }
+        let (vectors, device) = (cloud.vectors(access.control())?, access.device.clone());
+        let has_frames = !frames.is_empty();
+        let check = move || Upload::check(&device, frames, &vectors.collection, &vectors.space);
+        let (upload, refused) = cloud.context.host.offload(check).await?;
+        if has_frames {
+            cloud.prepare(access.control(), region, None).await?;
+        }
+        let log = cloud.region(region);
+        let marks = log.marks(log.upload(upload).await?, &access.device, &streams).await?;
+        Ok(UploadReply { nonce, marks, refused })
+    }
+}
+
+fn relayed_error(answer: &Response<Bytes>) -> ApiError {
+    let body = serde_json::from_slice::<cellsync_server::ErrorBody>(answer.body());
+    let message =
+        body.map_or_else(|_| "the region's writer failed".into(), |body| body.error.message);
+    let retry_after = answer.headers().get(axum::http::header::RETRY_AFTER);
+    let retry_after_s = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
+    ApiError { retry_after_s, ..ApiError::new(answer.status(), "relayed", message) }
+}
+
+/// Cuts a body into whole envelopes.
+struct Envelopes {
+    body: BodyDataStream,
+    share: Share,
+    unsplit: BytesMut,
+    received: usize,
+    started: Instant,
+    /// Why no more will come. A body that ends properly is [`WireError::Cut`] too.
+    end: Option<WireError>,
+}
+
+impl Envelopes {
+    fn new(body: Body, share: Share) -> Envelopes {
+        let (body, started) = (body.into_data_stream(), Instant::now());
+        Envelopes { body, share, unsplit: BytesMut::new(), received: 0, started, end: None }
+    }
+
+    /// The envelopes that arrive until they are due to be logged. There are none only at the end.
+    async fn next_chunk(&mut self, cloud: &Cloud) -> Vec<Bytes> {
+        let tuning = &cloud.context.tuning;
+        let (mut chunk, mut bytes) = (Vec::new(), 0);
+        let due = Instant::now() + tuning.upload_chunk_delay;
+        while self.end.is_none() {
+            let has_room = self.share.hold(bytes + self.unsplit.len());
+            if !chunk.is_empty() && (bytes >= tuning.upload_chunk_bytes || !has_room) {
+                break;
+            }
+            let stalled = (Instant::now() + STALL).min(self.started + MAX_DURATION);
+            match timeout_at(if chunk.is_empty() { stalled } else { due }, self.body.next()).await {
+                Ok(Some(Ok(data))) => self.unsplit.extend_from_slice(&data),
+                Err(_) if !chunk.is_empty() => break,
+                _ => self.end = Some(WireError::Cut),
+            }
+            while let Some(envelope) = self.split() {
+                bytes += envelope.len();
+                chunk.push(envelope);
+            }
+        }
+        self.share.hold(bytes + self.unsplit.len());
+        chunk
+    }
+
+    fn split(&mut self) -> Option<Bytes> {
+        let checked = sealed_len(&self.unsplit).and_then(|len| {
+            if self.received + len > MAX_UPLOAD_BYTES {
+                return Err(WireError::Malformed("it is longer than an upload may be"));
+            }
+            unseal(self.unsplit.get(..len).ok_or(WireError::Cut)?).map(|_| len)
+        });
+        match checked {
+            Ok(len) => {
+                self.received += len;
+                return Some(self.unsplit.split_to(len).freeze());
+            }
+            Err(WireError::Cut) => {}
+            Err(error) => self.end = Some(error),
+        }
+        None
+    }
+
+    async fn discard_rest(self) {
+        let Envelopes { body, share, end, .. } = self;
+        drop(share);
+        if end != Some(WireError::Cut) {
+            discard(Body::from_stream(body)).await;
+        }
+    }
+}

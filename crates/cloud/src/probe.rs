@@ -1,0 +1,31 @@
+//! The start-up check that a store honours create-if-absent. Some accept the condition and ignore it.
+
+use bytes::Bytes;
+use cellsync_protocol::Digest;
+use futures::future::try_join_all;
+use object_store::path::Path;
+
+use crate::context::Context;
+use crate::{Error, Result};
+
+const RACERS: u8 = 4;
+
+/// Races for one name, then tries it once more. The first winner's bytes must be what is read.
+pub(crate) async fn probe(context: &Context) -> Result<()> {
+    let store = &context.store;
+    let path = Path::from_iter(["probes", &Digest(context.host.random()).to_string()]);
+    let create = |racer: u8| store.create(&path, Bytes::from(vec![racer]));
+    let mut won = try_join_all((0..RACERS).map(create)).await?;
+    won.push(create(RACERS).await?);
+    let read = store.get(&path).await?;
+    store.delete(&path).await?;
+
+    // A winner whose request was repeated reports a loss, so there may seem to be none.
+    let stored = read.and_then(|bytes| bytes.first().copied()).filter(|&racer| racer < RACERS);
+    if stored.is_some() && (0..).zip(won).all(|(racer, won)| !won || stored == Some(racer)) {
+        return Ok(());
+    }
+    Err(Error::invalid(
+        "the store doesn't honour create-if-absent (If-None-Match: *), so it would lose writes",
+    ))
+}

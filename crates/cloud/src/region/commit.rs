@@ -1,0 +1,145 @@
+//! Group commit: the writes that arrive while one slot is being stored share the next.
+//!
+//! There is no timer, so a lone write waits only for the store, and a busy region's commits grow
+//! until they keep up.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tokio::sync::oneshot;
+
+use super::state::Entry;
+use super::write::Decision;
+use super::{Head, Region, Write};
+use crate::Result;
+use crate::context::stopped;
+use crate::log::{ATTEMPTS, Body};
+
+/// The most writes in one commit, however small they are.
+const MAX_COMMIT_WRITES: usize = 4096;
+
+/// What became of a write.
+pub(crate) struct Outcome {
+    /// The first version that has it. There is none if what it was prepared against has changed.
+    pub version: Option<u64>,
+    /// A head that covers it.
+    pub head: Head,
+}
+
+/// The writes that wait. Their callers hold the memory budget that bounds it.
+#[derive(Default)]
+pub(super) struct Queue {
+    waiting: VecDeque<Waiting>,
+    committing: bool,
+}
+
+type Waiting = (Write, oneshot::Sender<Result<Outcome>>);
+
+impl Region {
+    /// Logs `write`, and returns once that is durable.
+    pub async fn submit(self: &Arc<Self>, write: Write) -> Result<Outcome> {
+        let (reply, outcome) = oneshot::channel();
+        let was_committing = {
+            let mut queue = self.queue.lock();
+            queue.waiting.push_back((write, reply));
+            std::mem::replace(&mut queue.committing, true)
+        };
+        if !was_committing {
+            self.context.spawn(self.clone().commit_until_idle());
+        }
+        outcome.await.map_err(|_| stopped())?
+    }
+
+    /// Logs a write that depends on nothing that can change, and returns its version.
+    pub async fn write(self: &Arc<Self>, write: Write) -> Result<u64> {
+        Ok(self.submit(write).await?.version.expect("only uploads and imports go stale"))
+    }
+
+    async fn commit_until_idle(self: Arc<Self>) {
+        // Between commits of a busy region, the last one's head is as good a guess as a read.
+        let mut guess = None;
+        while let Some(group) = self.next_group() {
+            let (writes, replies): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+            match self.commit(&writes, guess.take()).await {
+                Ok((head, versions)) => {
+                    for (reply, version) in replies.into_iter().zip(versions) {
+                        let outcome =
+                            version.map(|version| Outcome { version, head: head.clone() });
+                        _ = reply.send(outcome);
+                    }
+                    guess = Some(head);
+                }
+                Err(error) => {
+                    tracing::warn!(log = %self.folder, %error, "a commit failed");
+                    replies.into_iter().for_each(|reply| _ = reply.send(Err(error.clone())));
+                }
+            }
+        }
+    }
+
+    fn next_group(&self) -> Option<Vec<Waiting>> {
+        let mut queue = self.queue.lock();
+        queue.waiting.retain(|(_, reply)| !reply.is_closed());
+        let Some(first) = queue.waiting.pop_front() else {
+            queue.committing = false;
+            return None;
+        };
+        let (mut bytes, alone) = (first.0.bytes(), first.0.goes_alone());
+        let mut group = vec![first];
+        while !alone
+            && bytes < self.context.tuning.commit_bytes
+            && group.len() < MAX_COMMIT_WRITES
+            && let Some(next) = queue.waiting.pop_front_if(|(write, _)| !write.goes_alone())
+        {
+            bytes += next.0.bytes();
+            group.push(next);
+        }
+        Some(group)
+    }
+
+    /// Every decision, even to do nothing, holds only if the head that it was made on turns out to
+    /// be the newest: by winning the next slot, or by having been read just now.
+    async fn commit(
+        &self,
+        writes: &[Write],
+        mut guess: Option<Head>,
+    ) -> Result<(Head, Vec<Result<Option<u64>>>)> {
+        for _ in 0..ATTEMPTS {
+            let fresh = guess.is_none();
+            let head = match guess.take() {
+                Some(head) => head,
+                None => self.head().await?,
+            };
+            let (entry, body, versions) = self.plan(&head, writes);
+            if entry.ops.is_empty() {
+                if fresh {
+                    return Ok((head, versions));
+                }
+            } else if let Some(head) = self.log.append(&head, entry, body).await? {
+                return Ok((head, versions));
+            }
+        }
+        Err(self.log.contended())
+    }
+
+    fn plan(&self, head: &Head, writes: &[Write]) -> (Entry, Body, Vec<Result<Option<u64>>>) {
+        let (mut state, mut body) = (head.state.clone(), Body::default());
+        let mut entry = Entry {
+            version: state.version,
+            captures: state.captures,
+            recent_requests: self.context.tuning.recent_requests,
+            ops: Vec::new(),
+        };
+        let decide = |write: &Write| match write.decide(&state, &mut body)? {
+            Decision::Log(op) => {
+                state.apply_op(head.slot + 1, &op);
+                entry.ops.push(op);
+                Ok(Some(state.version))
+            }
+            Decision::Done(version) => Ok(Some(version)),
+            Decision::Stale => Ok(None),
+        };
+        let versions = writes.iter().map(decide).collect();
+        (entry, body, versions)
+    }
+}

@@ -1,0 +1,157 @@
+//! The captures feed: every confirmed add once, in order, read straight from the log.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use cellsync_protocol::Digest;
+use futures::future::try_join_all;
+
+use super::replay::{WINDOW, captures};
+use super::state::Entry;
+use super::{Head, Replay};
+use crate::history::Given;
+use crate::log::Slot;
+use crate::{Error, Result};
+
+/// The most vector values in a page, whatever its limit.
+const MAX_PAGE_VALUES: usize = 8 << 20;
+
+/// A place in the feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Cursor {
+    /// The captures before it.
+    passed: u64,
+    /// The next capture is in this slot or a later one.
+    slot: u64,
+    /// The start of that slot's digest. After a restore, the same numbers mean other captures.
+    check: u32,
+}
+
+impl Cursor {
+    fn new(passed: u64, slot: u64, Digest([a, b, c, d, ..]): Digest) -> Cursor {
+        Cursor { passed, slot, check: u32::from_be_bytes([a, b, c, d]) }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{:08x}", self.passed, self.slot, self.check)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Cursor> {
+        let parse = || {
+            let [passed, slot, check] = text.split('-').collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            let check = u32::from_str_radix(check, 16).ok()?;
+            Some(Cursor { passed: passed.parse().ok()?, slot: slot.parse().ok()?, check })
+        };
+        parse().ok_or_else(|| Error::invalid("after must be a cursor that this feed gave as next"))
+    }
+}
+
+impl Replay {
+    /// Up to `limit` captures, from the oldest that is kept or after a cursor, and the next cursor.
+    /// There are none only at the end.
+    pub async fn feed(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
+        let head = self.region.head().await?;
+        let (mut cursor, mut from) = self.resume(&head, after).await?;
+        let limit = limit.min(MAX_PAGE_VALUES / self.collection.dim) as u64;
+        let end = head.state.captures.min(cursor.passed + limit);
+        let mut page = Vec::new();
+        while cursor.passed < end {
+            let wanted = cursor.passed..end;
+            let last = head.slot.min(from + WINDOW - 1);
+            let mut slots = self.region.log.read(from, last).await?;
+            slots.retain(|slot| !overlap(&wanted, &slot.entry).is_empty());
+            let Some(newest) = slots.last() else {
+                from = self.seek(cursor.passed, last + 1..head.slot).await?;
+                continue;
+            };
+            cursor = Cursor::new(overlap(&wanted, &newest.entry).end, newest.number, newest.digest);
+            from = last + 1;
+            let reads = slots.into_iter().map(|slot| self.read(slot, wanted.clone()));
+            page.extend(try_join_all(reads).await?.into_iter().flatten());
+        }
+        Ok((page, cursor))
+    }
+
+    /// Checks a cursor, and finds the first slot to read.
+    async fn resume(&self, head: &Head, after: Option<Cursor>) -> Result<(Cursor, u64)> {
+        let lost =
+            || Error::Gone("the cursor is not from this history; read from the start".into());
+        let cursor = after.unwrap_or_default();
+        if cursor.slot > head.slot || cursor.passed > head.state.captures {
+            return Err(lost());
+        }
+        if head.slot == 0 {
+            return Ok((cursor, 1));
+        }
+        let from = self.region.log.floor().await?.max(cursor.slot);
+        let slot = self.slot(from).await?;
+        let kept_from = slot.entry.captures;
+        match after {
+            None if kept_from > 0 => Ok((Cursor::new(kept_from, from, slot.digest), from)),
+            _ if from == cursor.slot && cursor != Cursor::new(cursor.passed, from, slot.digest) => {
+                Err(lost())
+            }
+            _ if cursor.passed < kept_from => Err(Error::Gone(format!(
+                "{} captures after the cursor have passed their retention; read from the start",
+                kept_from - cursor.passed
+            ))),
+            _ => Ok((cursor, from)),
+        }
+    }
+
+    /// The slot with the capture that has `passed` others before it. It is `among.end` at most.
+    async fn seek(&self, passed: u64, mut among: Range<u64>) -> Result<u64> {
+        while !among.is_empty() {
+            let middle = among.start.midpoint(among.end);
+            match self.slot(middle).await?.entry.captures_after() > passed {
+                true => among.end = middle,
+                false => among.start = middle + 1,
+            }
+        }
+        Ok(among.start)
+    }
+
+    async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
+        Ok(self.region.log.read(number, number).await?.remove(0))
+    }
+
+    /// A slot's share of the `wanted` captures.
+    async fn read(&self, slot: Arc<Slot<Entry>>, wanted: Range<u64>) -> Result<Vec<Given>> {
+        let mut start = slot.entry.captures;
+        let (mut picks, mut pieces) = (Vec::new(), Vec::new());
+        for (at, (_, run)) in slot.entry.runs().enumerate() {
+            let end = start + run.adds();
+            let pick = wanted.start.max(start)..wanted.end.min(end);
+            if !pick.is_empty() {
+                picks.push((at, pick.start - start..pick.end - start));
+                pieces.push(run.frames);
+            }
+            start = end;
+        }
+        let bodies = self.region.log.pieces(&slot, &pieces).await?;
+        let collection = self.collection.clone();
+        let decode = move || {
+            let (runs, mut found): (Vec<_>, _) = (slot.entry.runs().collect(), Vec::new());
+            for ((at, pick), frames) in picks.into_iter().zip(bodies) {
+                found.extend(captures(runs[at].0, runs[at].1, &frames, pick, &collection)?);
+            }
+            Ok(found)
+        };
+        self.region.context.host.offload(decode).await
+    }
+}
+
+/// Those of the `wanted` captures that an entry has.
+fn overlap(wanted: &Range<u64>, entry: &Entry) -> Range<u64> {
+    wanted.start.max(entry.captures)..wanted.end.min(entry.captures_after())
+}

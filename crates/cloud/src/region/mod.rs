@@ -1,0 +1,64 @@
+//! One region's log, which orders and confirms every write to it.
+//!
+//! ```text
+//! regions/REGION/{slots,checkpoints,floors}/  the log
+//! regions/REGION/marks/DEVICE/N               the marks of a device's older streams
+//! ```
+
+mod batch;
+mod commit;
+mod feed;
+mod marks;
+mod replay;
+mod retention;
+mod state;
+mod upload;
+mod write;
+
+use std::sync::Arc;
+
+use object_store::path::Path;
+use parking_lot::Mutex;
+
+use crate::Result;
+use crate::context::Context;
+use crate::log::{Log, Tip};
+pub(crate) use batch::{Batch, fault};
+pub(crate) use feed::Cursor;
+pub(crate) use replay::Replay;
+pub(crate) use state::RegionState;
+pub(crate) use upload::Upload;
+pub(crate) use write::{Ticket, Write};
+
+/// A region's log as of one slot.
+pub(crate) type Head = Arc<Tip<RegionState>>;
+
+/// One node's handle on a region. A region that was never written is an empty log.
+pub(crate) struct Region {
+    context: Arc<Context>,
+    folder: Path,
+    log: Log<RegionState>,
+    queue: Mutex<commit::Queue>,
+}
+
+impl Region {
+    /// Reads nothing yet. The name must have passed `check_name`.
+    pub fn new(context: Arc<Context>, name: &str) -> Region {
+        let folder = Path::from_iter(["regions", name]);
+        let log = Log::new(context.clone(), folder.clone());
+        Region { context, folder, log, queue: Mutex::default() }
+    }
+
+    /// A head that covers every write confirmed before this call.
+    pub async fn head(&self) -> Result<Head> {
+        self.log.refresh().await
+    }
+
+    /// The newest head that this node has seen, which may be stale.
+    pub async fn seen(&self) -> Result<Head> {
+        match self.log.seen() {
+            Some(head) => Ok(head),
+            None => self.head().await,
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Reading the log back as the changes that it made.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cellsync_protocol::{
+    Action, Collection, Frame, Position, WireError, capture_id, open, sealed_len,
+};
+use futures::future::try_join_all;
+
+use super::state::{Entry, Op, Run};
+use super::{Batch, Region};
+use crate::history::{Change, Commit, Given, History};
+use crate::log::{Piece, Slot};
+use crate::{Error, Result, stored};
+
+/// Slots that are read at once.
+pub(super) const WINDOW: u64 = 16;
+/// One call of [`History::after`] ends at the commit that passes either.
+const MAX_BODY_BYTES: u64 = 32 << 20;
+const MAX_COMMITS: usize = 1024;
+
+/// A region's log, with the collection that its vectors are decoded by.
+#[derive(Clone)]
+pub(crate) struct Replay {
+    pub region: Arc<Region>,
+    pub collection: Collection,
+}
+
+#[async_trait::async_trait]
+impl History for Replay {
+    async fn after(&self, slot: u64) -> Result<Vec<Commit>> {
+        let mut head = self.region.seen().await?;
+        if head.slot <= slot {
+            head = self.region.head().await?;
+        }
+        if head.slot < slot {
+            return Err(stored::damaged(
+                &self.region.folder,
+                "ends before what was published of it",
+            ));
+        }
+        let (mut commits, mut bytes, mut next) = (Vec::new(), 0, slot + 1);
+        while next <= head.slot && bytes < MAX_BODY_BYTES && commits.len() < MAX_COMMITS {
+            let mut slots = self.region.log.read(next, head.slot.min(next + WINDOW - 1)).await?;
+            slots.retain(|slot| {
+                let fits = bytes < MAX_BODY_BYTES;
+                bytes += joining(&slot.entry).iter().map(|piece| piece.len).sum::<u64>();
+                fits
+            });
+            next += slots.len() as u64;
+            commits.extend(try_join_all(slots.into_iter().map(|slot| self.commit(slot))).await?);
+        }
+        Ok(commits)
+    }
+}
+
+impl Replay {
+    async fn commit(&self, slot: Arc<Slot<Entry>>) -> Result<Commit> {
+        let bodies = self.region.log.pieces(&slot, &joining(&slot.entry)).await?;
+        if bodies.is_empty() {
+            return decode(&slot, &bodies, &self.collection);
+        }
+        let collection = self.collection.clone();
+        self.region.context.host.offload(move || decode(&slot, &bodies, &collection)).await
+    }
+}
+
+/// The pieces of an entry whose records join the region.
+fn joining(entry: &Entry) -> Vec<Piece> {
+    let pieces = |op: &Op| match op {
+        Op::Upload { shared: true, runs, .. } => runs.iter().map(|run| run.frames).collect(),
+        Op::Change { body, .. } => vec![*body],
+        _ => Vec::new(),
+    };
+    entry.ops.iter().flat_map(pieces).collect()
+}
+
+fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) -> Result<Commit> {
+    let mut bodies = bodies.iter();
+    let mut body = || bodies.next().expect("there is one for each joining piece");
+    let mut commit = Commit { slot: slot.number, changes: Vec::new(), version: slot.entry.version };
+    for op in &slot.entry.ops {
+        let mut changes = Vec::new();
+        match op {
+            Op::Upload { device, shared, runs } => {
+                for run in runs {
+                    let adds = match shared {
+                        true => captures(device, run, body(), 0..run.adds(), collection)?,
+                        false => Vec::new(),
+                    };
+                    changes.extend(run_changes(device, *shared, run, adds));
+                }
+            }
+            Op::Change { .. } => changes.extend(Batch::decode(body())?),
+            Op::Import { parts, .. } => changes.push(Change::Import { parts: parts.clone() }),
+            Op::Epoch(epoch) => changes.push(Change::Epoch(*epoch)),
+            Op::Restore { .. } => changes.push(Change::Restore),
+            Op::Settings(_) | Op::Archive { .. } | Op::Pad => {}
+        }
+        let after = op.version_after(commit.version);
+        let version = after.max(commit.version + 1);
+        commit.changes.extend(changes.into_iter().map(|change| (version, change)));
+        commit.version = after;
+    }
+    Ok(commit)
+}
+
+/// A run's changes in order, given its adds if they are shared.
+fn run_changes(device: &str, shared: bool, run: &Run, adds: Vec<Given>) -> Vec<Change> {
+    let logged = |seq| Change::Logged {
+        device: device.into(),
+        upto: Position { stream: run.stream, seq },
+        shared,
+    };
+    let mut adds = adds.into_iter().map(Change::Share);
+    let (mut changes, mut next) = (Vec::new(), run.first);
+    for (seq, key) in &run.deletes {
+        changes.extend(adds.by_ref().take((seq - next) as usize));
+        changes.extend([logged(*seq), Change::Delete(capture_id(device, key))]);
+        next = seq + 1;
+    }
+    if next <= run.last {
+        changes.extend(adds.chain([logged(run.last)]));
+    }
+    changes
+}
+
+/// The `wanted` among a run's adds, counted from 0. Only their frames are unpacked.
+pub(super) fn captures(
+    device: &str,
+    run: &Run,
+    mut frames: &[u8],
+    wanted: Range<u64>,
+    collection: &Collection,
+) -> Result<Vec<Given>> {
+    let unreadable = |error| Error::Damaged(format!("a logged frame is unreadable: {error}"));
+    let (mut found, mut seen) = (Vec::new(), 0);
+    while seen < wanted.end {
+        let split =
+            sealed_len(frames).and_then(|n| frames.split_at_checked(n).ok_or(WireError::Cut));
+        let (sealed, rest) = split.map_err(unreadable)?;
+        let frame: Frame = open(sealed).map_err(unreadable)?;
+        frames = rest;
+        let adds = (frame.first.seq..).zip(&frame.writes).filter_map(|(seq, write)| {
+            let Action::Add { payload } = &write.action else { return None };
+            Some((seq, &write.key, payload))
+        });
+        let mut values = None;
+        for (at, (_, key, payload)) in adds.enumerate().filter(|(_, add)| add.0 >= run.first) {
+            if wanted.contains(&seen) {
+                let values = match &values {
+                    Some(values) => values,
+                    None => &*values.insert(frame.unpack_vectors(collection).map_err(unreadable)?),
+                };
+                let vector = values[at * collection.dim..][..collection.dim].to_vec();
+                found.push(Given { id: capture_id(device, key), payload: payload.clone(), vector });
+            }
+            seen += 1;
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,113 @@
+//! The writes that a region takes, and what each does to a given state.
+
+use cellsync_protocol::{Digest, StreamId};
+
+use super::marks::Archive;
+use super::state::{Op, RegionState};
+use super::{Batch, Upload};
+use crate::api::RegionSettings;
+use crate::log::Body;
+use crate::{Error, Result};
+
+/// Every version fits a JSON number exactly.
+const MAX_VERSION: u64 = 1 << 53;
+/// How far a restore jumps at least. It is more versions than a region makes between backups.
+const RESTORE_JUMP: u64 = 1 << 32;
+
+/// Makes a back-office write take effect once, though several nodes may try to log it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ticket {
+    pub request: Digest,
+    /// The log's last slot when the request reached the cloud. No copy is at or before it.
+    pub since_slot: u64,
+}
+
+/// A write that waits for its commit.
+pub(crate) enum Write {
+    Upload(Upload, Archive),
+    Change(Ticket, Batch),
+    /// It is refused if the back office has upserted anything after `checked_at`.
+    Import {
+        ticket: Ticket,
+        parts: Vec<Digest>,
+        checked_at: Option<u64>,
+    },
+    Epoch(u32),
+    /// Jumps to this version, or further.
+    Restore {
+        at_least: u64,
+    },
+    Settings(RegionSettings),
+    Archive {
+        device: String,
+        slot: u64,
+        moved: Vec<(StreamId, u64)>,
+    },
+    Pad,
+}
+
+/// What a [`Write`] comes to.
+pub(super) enum Decision {
+    Log(Op),
+    /// It changes nothing, or took effect earlier. Either way it is in this version.
+    Done(u64),
+    /// What it was prepared against has changed.
+    Stale,
+}
+
+impl Write {
+    /// The bytes that it adds to a commit.
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Write::Upload(upload, _) => upload.bytes(),
+            Write::Change(_, batch) => batch.bytes.len(),
+            _ => 0,
+        }
+    }
+
+    /// Whether it needs a commit of its own, so that it is published as a step of its own.
+    pub(super) fn goes_alone(&self) -> bool {
+        matches!(self, Write::Import { .. } | Write::Epoch(_) | Write::Restore { .. })
+    }
+
+    /// Decides what it does after `state`, and adds its bulk to `body` if that is anything.
+    pub(super) fn decide(&self, state: &RegionState, body: &mut Body) -> Result<Decision> {
+        if let Write::Change(ticket, _) | Write::Import { ticket, .. } = self {
+            if let Some(version) = state.answer_to(ticket.request) {
+                return Ok(Decision::Done(version));
+            }
+            if ticket.since_slot < state.forgotten_slot {
+                return Err(Error::Unavailable("the write waited too long to be logged".into()));
+            }
+        }
+        let nothing = Decision::Done(state.version);
+        Ok(Decision::Log(match self {
+            Write::Upload(upload, archive) => return Ok(upload.decide(state, archive, body)),
+            Write::Change(ticket, batch) => Op::Change {
+                request: ticket.request,
+                body: body.push([batch.bytes.clone()]),
+                upserts: batch.has_upserts,
+            },
+            Write::Import { checked_at: Some(version), .. } if state.last_upsert > *version => {
+                return Ok(Decision::Stale);
+            }
+            Write::Import { ticket, parts, .. } => {
+                Op::Import { request: ticket.request, parts: parts.clone() }
+            }
+            Write::Epoch(epoch) if *epoch <= state.epoch => return Ok(nothing),
+            Write::Epoch(epoch) => Op::Epoch(*epoch),
+            Write::Restore { at_least } => match (state.version + RESTORE_JUMP).max(*at_least) {
+                version if version < MAX_VERSION - RESTORE_JUMP => Op::Restore { version },
+                version => return Err(Error::Invalid(format!("version {version} is too high"))),
+            },
+            Write::Settings(settings) => Op::Settings(*settings),
+            Write::Archive { device, slot, moved } => {
+                if state.devices.get(device).is_none_or(|marks| marks.archive_slot >= *slot) {
+                    return Ok(nothing);
+                }
+                Op::Archive { device: device.clone(), slot: *slot, moved: moved.clone() }
+            }
+            Write::Pad => Op::Pad,
+        }))
+    }
+}

@@ -1,0 +1,57 @@
+//! Opening the store that an operator names.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ObjectStore, RetryConfig};
+use url::Url;
+
+use crate::{Error, Result};
+
+/// Opens a folder, which is created if need be, or `s3://BUCKET/PREFIX`.
+pub(super) fn open(location: &str, instance_credentials: bool) -> Result<Arc<dyn ObjectStore>> {
+    let unusable =
+        |cause: String| Error::Invalid(format!("cannot use the store {location}: {cause}"));
+    let url = location.contains("://").then(|| Url::parse(location)).transpose();
+    match url.map_err(|error| unusable(error.to_string()))? {
+        None => folder(location.as_ref()),
+        Some(url) if url.scheme() == "s3" => {
+            s3(&url, AmazonS3Builder::from_env(), instance_credentials)
+        }
+        Some(url)
+            if url.scheme() == "file"
+                && let Ok(path) = url.to_file_path() =>
+        {
+            folder(&path)
+        }
+        Some(_) => Err("it must be a folder or s3://BUCKET/PREFIX".into()),
+    }
+    .map_err(|cause| unusable(cause.to_string()))
+}
+
+type Opened = std::result::Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
+
+fn folder(path: &std::path::Path) -> Opened {
+    cellsync_host::Host::real().disk.create_dir_all(path)?;
+    // By default it doesn't sync, and a power cut would lose confirmed writes.
+    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+}
+
+fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened {
+    // With no keys, the client would ask the instance metadata address for some.
+    if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() && !instance_credentials
+    {
+        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
+                    or pass --instance-credentials to use the machine's own"
+            .into());
+    }
+    // The default keeps trying for minutes. Callers here have deadlines, and retry by themselves.
+    let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
+    let retry = RetryConfig { backoff, max_retries: 3, retry_timeout: Duration::from_secs(10) };
+    let bucket = builder.with_bucket_name(url.host_str().unwrap_or_default()).with_retry(retry);
+    let prefix = object_store::path::Path::from_url_path(url.path())?;
+    Ok(Arc::new(PrefixStore::new(bucket.build()?, prefix)))
+}

@@ -1,0 +1,135 @@
+//! The whole cloud at a glance, for `cellsync status` and the fleet page.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::Result;
+use crate::api::{Condition, DeviceStatus, NodeStatus, RegionStatus, Status};
+use crate::cloud::Cloud;
+use crate::control::{Control, Device};
+use crate::health::{Report, Reports};
+
+const PARALLEL_REGIONS: usize = 32;
+const DAY_MS: u64 = 24 * 3600 * 1000;
+/// Tablets are often offline for three days.
+const SILENT_AFTER_MS: u64 = 4 * DAY_MS;
+const LOW_SPACE_BYTES: u64 = 256 << 20;
+
+impl Cloud {
+    pub async fn status(&self, control: &Control) -> Result<Status> {
+        let mut readers = BTreeMap::<&str, usize>::new();
+        for device in control.devices.values().filter(|device| !device.is_revoked()) {
+            device.regions.iter().for_each(|region| *readers.entry(region).or_default() += 1);
+        }
+        let names: Vec<String> = control.regions.iter().cloned().collect();
+        let regions = stream::iter(names).map(|name| {
+            let devices = readers.get(name.as_str()).copied().unwrap_or(0);
+            self.region_status(control, name, devices)
+        });
+        let regions = regions.buffered(PARALLEL_REGIONS).try_collect::<Vec<_>>();
+        let (regions, reports, (), epoch) = tokio::try_join!(
+            biased;
+            regions,
+            self.health.gather(),
+            self.cluster.look(0),
+            self.newest_epoch(control),
+        )?;
+        let now_ms = self.context.host.clock.unix_ms();
+        let devices =
+            control.devices.iter().map(|(name, d)| device_status(name, d, &reports, now_ms));
+        let nodes = self.node_status(control);
+        let down = nodes.iter().filter(|node| !node.up);
+        let warnings = down.map(|node| format!("The node {} is down.", node.url)).collect();
+        let collection = control.settings.clone();
+        Ok(Status { collection, epoch, nodes, regions, devices: devices.collect(), warnings })
+    }
+
+    fn node_status(&self, control: &Control) -> Vec<NodeStatus> {
+        let writers: Vec<String> =
+            control.regions.iter().map(|r| self.cluster.writer_url(r)).collect();
+        let status = self.cluster.members().into_iter().map(|(card, up)| NodeStatus {
+            regions: writers.iter().filter(|url| **url == card.url).count(),
+            url: card.url,
+            build: card.build,
+            up,
+        });
+        status.collect()
+    }
+
+    async fn region_status(
+        &self,
+        control: &Control,
+        name: String,
+        devices: usize,
+    ) -> Result<RegionStatus> {
+        let state = &self.region(&name).head().await?.state;
+        let manifest = match control.collection() {
+            Some(_) => {
+                self.served(control, &name)?.publication.published(state.version).await?.manifest
+            }
+            None => Default::default(),
+        };
+        Ok(RegionStatus {
+            name,
+            version: state.version,
+            published: manifest.version,
+            epoch: manifest.epoch,
+            count: manifest.count,
+            captures: state.mode,
+            confirmed_captures: state.captures,
+            devices,
+        })
+    }
+}
+
+fn device_status(name: &str, device: &Device, reports: &Reports, now_ms: u64) -> DeviceStatus {
+    let report = |region: &String| reports.get(&(name.into(), region.clone()));
+    let polls: Vec<_> = device.regions.iter().map(|region| (region, report(region))).collect();
+    let last = polls.iter().filter_map(|poll| poll.1).max_by_key(|report| report.unix_ms);
+    let (condition, reason) = match last {
+        _ if device.is_revoked() => (Condition::Revoked, String::new()),
+        None => (Condition::NeverSeen, String::new()),
+        Some(last) => diagnose(&polls, last, now_ms),
+    };
+    let held = |(region, report): &(&String, Option<&Report>)| {
+        Some(((*region).clone(), (*report)?.holds?))
+    };
+    DeviceStatus {
+        name: name.into(),
+        regions: device.regions.clone(),
+        condition,
+        reason,
+        versions: polls.iter().filter_map(held).collect(),
+        last_seen_unix_ms: last.map(|report| report.unix_ms),
+        pending: last.map(|report| report.health.pending),
+        free_bytes: last.map(|report| report.health.free_bytes),
+        build: last.map(|report| report.health.build.clone()),
+    }
+}
+
+fn diagnose(
+    polls: &[(&String, Option<&Report>)],
+    last: &Report,
+    now_ms: u64,
+) -> (Condition, String) {
+    let region_where = |test: fn(Option<&Report>) -> bool| {
+        polls.iter().find(|(_, report)| test(*report)).map(|(region, _)| region)
+    };
+    let (health, silent_ms) = (&last.health, now_ms.saturating_sub(last.unix_ms));
+    if let Some(region) = region_where(|report| report.is_some_and(|report| report.forked)) {
+        (Condition::Failing, format!("holds a version of {region} that the cloud has lost"))
+    } else if let Some(error) = &health.last_error {
+        (Condition::Failing, error.clone())
+    } else if health.free_bytes < LOW_SPACE_BYTES {
+        (Condition::ShortOfSpace, format!("{} MB free", health.free_bytes >> 20))
+    } else if silent_ms > SILENT_AFTER_MS {
+        (Condition::Silent, format!("no poll for {} days", silent_ms / DAY_MS))
+    } else if let Some(region) = region_where(|report| report.is_none_or(|r| !r.in_step)) {
+        (Condition::Behind, format!("downloading {region}"))
+    } else if health.pending > 0 {
+        (Condition::Behind, format!("{} writes to upload", health.pending))
+    } else {
+        (Condition::InStep, String::new())
+    }
+}

@@ -1,0 +1,136 @@
+//! What a node does unasked. Each duty is safe on any node at any time, so none needs a lock:
+//! they go to a region's writer only so that they aren't done twice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use crate::Result;
+use crate::cloud::Cloud;
+use crate::control::Control;
+
+/// The duties that concern no one region go to the writer of this name, which no region can have.
+const CLOUD_WIDE: &str = "/";
+const PARALLEL_REGIONS: usize = 4;
+/// How long a log's held captures may wait to be taken in, in rounds of publishing.
+const ROUNDS_TO_FULL_PUBLISH: u32 = 12;
+
+impl Cloud {
+    /// Never returns.
+    pub async fn upkeep(self: Arc<Self>) {
+        let tuning = &self.context.tuning;
+        let (heartbeat, publish) = (tuning.heartbeat_interval, tuning.publish_interval);
+        tokio::join!(
+            biased;
+            every(heartbeat, "send a heartbeat", || self.cluster.beat()),
+            every(heartbeat, "ping", || async { Ok(self.cluster.ping_suspects().await) }),
+            every(tuning.health_interval, "save devices' health", || self.health.save()),
+            every(publish, "publish", || self.publish_own()),
+            every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),
+            every(tuning.collect_interval, "collect", || self.collect_own()),
+        );
+    }
+
+    /// Publishes what this node has logged, so that a poll seldom has to wait for it.
+    async fn publish_own(&self) -> Result<()> {
+        let Some(tip) = self.control.seen() else { return Ok(()) };
+        self.for_own_regions(&tip.state, "publish", |region| {
+            let served = self.served(&tip.state, &region);
+            async move {
+                let served = served?;
+                served.publish(served.log().seen().await?.state.version).await.map(drop)
+            }
+        })
+        .await;
+        Ok(())
+    }
+
+    /// Finishes any rollout that a dead node left, and starts one when it is due.
+    async fn keep_up_epochs(self: &Arc<Self>) -> Result<()> {
+        let control = &self.control.refresh().await?.state;
+        if control.collection().is_none() {
+            return Ok(());
+        }
+        let newest = self.vectors(control)?.publisher.newest_epoch().await?;
+        let number = newest.as_ref().map_or(0, |epoch| epoch.number);
+        let outgrown = self.for_own_regions(control, "publish", |region| async move {
+            self.follow_epoch(&region, number).await?;
+            Ok(self.served(control, &region)?.publish_all().await?.outgrown)
+        });
+        let outgrown = outgrown.await.contains(&true);
+        let interval_ms = self.context.tuning.retrain_interval.as_millis() as u64;
+        let due_ms = newest.map(|epoch| epoch.trained_unix_ms.saturating_add(interval_ms));
+        let due = due_ms.is_some_and(|due_ms| due_ms <= self.context.steady_unix_ms());
+        if (outgrown || (due && self.cluster.writer(CLOUD_WIDE).is_none())) && self.may_retrain() {
+            let outcome = self.retrain(control).await?;
+            tracing::info!(?outcome, outgrown, "retrained");
+        }
+        Ok(())
+    }
+
+    async fn collect_own(&self) -> Result<()> {
+        let tip = self.control.refresh().await?;
+        let control = &tip.state;
+        self.for_own_regions(control, "collect", |region| async move {
+            let served = self.served(control, &region)?;
+            served.log().collect(served.publish_all().await?.slot).await?;
+            served.publication.collect().await
+        })
+        .await;
+        if self.cluster.writer(CLOUD_WIDE).is_none() {
+            let keep_from = self.control.first_since(self.context.expired_before_ms(), tip.slot);
+            self.control.collect(keep_from.await?).await?;
+            self.health.collect().await?;
+            if control.collection().is_some() {
+                self.vectors(control)?.publisher.collect_epochs().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Does a duty for each region that this node writes. One's failure doesn't hold up the rest.
+    async fn for_own_regions<T, F: Future<Output = Result<T>>>(
+        &self,
+        control: &Control,
+        duty: &str,
+        work: impl Fn(String) -> F,
+    ) -> Vec<T> {
+        let own = |region: &&String| self.cluster.writer(region).is_none();
+        let regions: Vec<String> = match control.collection() {
+            Some(_) => control.regions.iter().filter(own).cloned().collect(),
+            None => Vec::new(),
+        };
+        let attempts = stream::iter(regions).map(|region| {
+            let outcome = work(region.clone());
+            async move {
+                outcome
+                    .await
+                    .inspect_err(|error| tracing::warn!(region, %error, "couldn't {duty}"))
+                    .ok()
+            }
+        });
+        let outcomes: Vec<Option<T>> = attempts.buffer_unordered(PARALLEL_REGIONS).collect().await;
+        outcomes.into_iter().flatten().collect()
+    }
+
+    /// A retrain that comes to nothing would otherwise be tried again every minute.
+    fn may_retrain(&self) -> bool {
+        let mut last = self.last_retrain.lock();
+        let rested = last.is_none_or(|at| at.elapsed() >= self.context.tuning.collect_interval);
+        if rested {
+            *last = Some(tokio::time::Instant::now());
+        }
+        rested
+    }
+}
+
+async fn every<F: Future<Output = Result<()>>>(pause: Duration, duty: &str, work: impl Fn() -> F) {
+    loop {
+        sleep(pause).await;
+        if let Err(error) = work().await {
+            tracing::warn!(%error, "couldn't {duty}");
+        }
+    }
+}

@@ -1,15 +1,18 @@
-//! Conditions on the top-level fields of payloads.
+//! Conditions on the top-level fields of payloads, and the inverted index that answers them.
 
 mod condition;
+mod segment;
+mod selection;
+mod term;
 
-use std::collections::BTreeMap;
-
+use cellsync_codec::Record;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
-use crate::records::{Records, Row};
-use condition::{Condition, Scalar};
+use crate::records::Records;
+use condition::Condition;
+pub(crate) use segment::{SEGMENT_ROWS, Segment, SegmentWriter};
+pub(crate) use selection::Selection;
 
 /// The most fields in one filter.
 pub const MAX_FILTER_FIELDS: usize = 16;
@@ -46,6 +49,7 @@ pub enum FilterError {
 pub struct Filter {
     conditions: Vec<(String, Condition)>,
     source: Map<String, Value>,
+    id_prefix: String,
 }
 
 impl TryFrom<Value> for Filter {
@@ -58,7 +62,8 @@ impl TryFrom<Value> for Filter {
         }
         let parse =
             |(field, json): (&String, _)| Ok((field.clone(), Condition::parse(field, json)?));
-        Ok(Filter { conditions: source.iter().map(parse).collect::<Result<_, _>>()?, source })
+        let conditions = source.iter().map(parse).collect::<Result<_, _>>()?;
+        Ok(Filter { conditions, source, id_prefix: String::new() })
     }
 }
 
@@ -69,45 +74,33 @@ impl From<Filter> for Value {
 }
 
 impl Filter {
+    /// Also asks for ids of the form `OWNER/KEY`, as a device's captures have. That is no part of
+    /// the JSON form. An owner has no slash.
+    pub fn owned_by(self, owner: &str) -> Filter {
+        Filter { id_prefix: format!("{owner}/"), ..self }
+    }
+
     /// Whether it has no condition, and so matches every record.
     pub fn is_empty(&self) -> bool {
-        self.conditions.is_empty()
+        self.conditions.is_empty() && self.id_prefix.is_empty()
     }
 
-    /// Whether a payload, as JSON text or empty for none, meets every condition.
+    /// Whether a payload, as JSON text or empty for none, meets every condition on payloads.
     pub fn matches(&self, payload: &str) -> bool {
-        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(payload).unwrap_or_default();
-        self.conditions.iter().all(|(field, condition)| {
-            let value = fields.get(field).and_then(|json| Scalar::parse(json));
-            value.is_some_and(|value| condition.accepts(&value))
-        })
+        let met = term::fields(payload).filter(|(name, value)| {
+            self.conditions
+                .iter()
+                .any(|(field, condition)| field == name && condition.accepts(value))
+        });
+        met.count() == self.conditions.len()
     }
 
-    /// The live rows that may match.
-    pub(crate) fn select<'a>(&'a self, records: &'a Records) -> Selection<'a> {
-        Selection { filter: self, records }
-    }
-}
-
-/// The live rows that match a filter, and perhaps a few that don't: [`Filter::matches`] decides.
-pub(crate) struct Selection<'a> {
-    filter: &'a Filter,
-    records: &'a Records,
-}
-
-impl Selection<'_> {
-    pub fn contains(&self, row: Row) -> bool {
-        let record = self.records.checked(row).filter(|_| self.records.is_live(row));
-        record.is_some_and(|record| self.filter.matches(record.payload))
+    /// Whether a record meets every condition.
+    pub fn accepts(&self, record: Record<'_>) -> bool {
+        record.id.starts_with(&self.id_prefix) && self.matches(record.payload)
     }
 
-    /// No fewer than the rows that it contains.
-    pub fn at_most(&self) -> usize {
-        self.records.count()
-    }
-
-    /// The rows that it contains, rising.
-    pub fn rows(&self) -> impl Iterator<Item = Row> {
-        (0..self.records.end()).filter(|&row| self.contains(row))
+    pub(crate) fn select(&self, records: &Records) -> Selection {
+        Selection::new(self, records)
     }
 }

@@ -46,6 +46,7 @@ impl Draft {
             let is_buried = |&row: &u32| !records.is_live(row) && records.code(row).is_some();
             buried.push(rows.filter(is_buried).count() as u16);
         }
+        self.records.index_damaged_segments(shelf)?;
         self.records.live.reset(self.records.live.to_vec());
         self.records.sums.reset(sums);
         self.records.buried.reset(buried);

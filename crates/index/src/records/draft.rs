@@ -12,6 +12,7 @@ use super::keys::Entry;
 use super::page::PageWriter;
 use super::pages::{BLOCK_ROWS, block_rows};
 use super::{Records, Row, anchors, is_set};
+use crate::filter::SEGMENT_ROWS;
 use crate::shelf::{BlobId, Shelf};
 use crate::{Error, Result};
 
@@ -79,6 +80,10 @@ impl Draft {
         self.add_key(Entry { key: record.key().0, digest, row }, shelf)?;
         if (row + 1).is_multiple_of(BLOCK_ROWS) {
             self.flush_rows(shelf)?;
+            // In a huge commit, index the pages while they are still in the cache.
+            if (row + 1 - self.records.segments.end) as usize >= SEGMENT_ROWS {
+                self.records.index_new_rows(shelf)?;
+            }
         }
         Ok(())
     }
@@ -177,6 +182,7 @@ impl Draft {
     /// Puts all that waits on the shelf, which makes `records` whole.
     pub fn flush(&mut self, shelf: &mut Shelf) -> Result<()> {
         self.flush_rows(shelf)?;
+        self.records.index_new_rows(shelf)?;
         self.flush_keys(shelf)?;
         self.flush_anchors(shelf)?;
         self.records.live.save(shelf)?;

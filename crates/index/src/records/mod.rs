@@ -1,7 +1,8 @@
 //! The records of one commit, by row.
 //!
 //! The truth is the *pages* of records, the anchors, a liveness bit and a cell for each row. The
-//! key table and the cells' sums follow from those, and an audit can make them again.
+//! key table, the cells' sums and the payloads' index follow from those, and an audit can make them
+//! again.
 
 mod anchors;
 mod audit;
@@ -12,6 +13,7 @@ mod keys;
 mod page;
 mod pages;
 mod reclaim;
+mod segments;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -30,6 +32,7 @@ use column::Column;
 pub(crate) use draft::Draft;
 use keys::Keys;
 use pages::{BLOCK_ROWS, Pages};
+use segments::Segments;
 
 /// A record's number on this device. It never changes and is never reused.
 pub(crate) type Row = u32;
@@ -44,19 +47,21 @@ mod kind {
     pub const LIVE: u8 = 19;
     pub const SUMS: u8 = 20;
     pub const BURIED: u8 = 21;
+    pub const SEGMENT: u8 = 22;
 }
 
 /// Whether searches read the blobs of a kind.
 pub(crate) fn is_searched(kind: u8) -> bool {
-    matches!(kind, kind::PAGE | kind::ANCHORS | kind::FRAGMENT | 32..)
+    matches!(kind, kind::PAGE | kind::ANCHORS | kind::FRAGMENT | kind::SEGMENT | 32..)
 }
 
 /// What the records keep in each commit's label.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Head {
     dim: usize,
     metric: Metric,
     end: Row,
+    indexed_end: Row,
     is_damaged: bool,
     anchors_swept_at: Option<usize>,
 }
@@ -72,6 +77,7 @@ pub(crate) struct Records {
     cells: Cells,
     sums: Column<CellSum, { kind::SUMS }>,
     keys: Keys,
+    segments: Segments,
     /// For each block, how many dead rows still take up space in it.
     buried: Column<u16, { kind::BURIED }>,
     /// Shared by all commits since the last audit, so that any reader can call for the next.
@@ -85,8 +91,7 @@ impl Records {
     pub fn load(space: &Space, shelf: &Shelf) -> Result<(Records, bool)> {
         let (dim, metric) = (space.dim(), space.metric());
         let head = postcard::from_bytes(&shelf.label().head);
-        let head =
-            head.unwrap_or(Head { dim, metric, end: 0, is_damaged: false, anchors_swept_at: None });
+        let head = head.unwrap_or(Head { dim, metric, ..Head::default() });
         if (head.dim, head.metric) != (dim, metric) {
             return Err(Error::Invalid(format!(
                 "the index holds {} vectors of {} values, not {metric} vectors of {dim}",
@@ -102,11 +107,12 @@ impl Records {
         let records = Records {
             pages: Pages::load(shelf, head.end),
             anchors,
-            count: live.iter().map(|word| word.count_ones() as usize).sum(),
+            count: count_set(&live),
             live,
             cells: Cells::load(shelf),
             sums: Column::load(shelf, &mut is_intact),
             keys: Keys::load(shelf),
+            segments: Segments::load(shelf, head.indexed_end),
             buried: Column::load(shelf, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
             anchors_swept_at: head.anchors_swept_at,
@@ -119,9 +125,14 @@ impl Records {
         if self.end() == 0 {
             return Bytes::new();
         }
-        let (dim, metric) = (self.anchors.space().dim(), self.anchors.space().metric());
-        let (is_damaged, anchors_swept_at) = (self.is_damaged(), self.anchors_swept_at);
-        let head = Head { dim, metric, end: self.end(), is_damaged, anchors_swept_at };
+        let head = Head {
+            dim: self.anchors.space().dim(),
+            metric: self.anchors.space().metric(),
+            end: self.end(),
+            indexed_end: self.segments.end,
+            is_damaged: self.is_damaged(),
+            anchors_swept_at: self.anchors_swept_at,
+        };
         postcard::to_stdvec(&head).expect("plain data").into()
     }
 
@@ -131,6 +142,7 @@ impl Records {
         match id.kind {
             kind::PAGE | kind::FRAGMENT => self.pages.moved(id, blob.unchecked().clone()),
             kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),
+            kind::SEGMENT => self.segments.moved(id.number, blob.unchecked().clone()),
             kind::KEYS => self.keys.moved(id.number, blob),
             kind::CELLS => self.cells.set(id.number, Some(blob)),
             _ => {}
@@ -155,6 +167,17 @@ impl Records {
     #[inline]
     pub fn is_live(&self, row: Row) -> bool {
         is_set(&self.live, row)
+    }
+
+    /// The liveness bits. Rows past their end are dead.
+    pub fn live_words(&self) -> &[u64] {
+        &self.live
+    }
+
+    /// How many rows are live in a range that starts and ends on words.
+    fn count_among(&self, rows: Range<Row>) -> usize {
+        let word = |row: Row| self.live.len().min(row as usize / 64);
+        count_set(&self.live[word(rows.start)..word(rows.end)])
     }
 
     fn live_among(&self, rows: Range<Row>) -> impl Iterator<Item = Row> {
@@ -248,6 +271,10 @@ impl Records {
 }
 
 #[inline]
-fn is_set(words: &[u64], row: Row) -> bool {
+pub(crate) fn is_set(words: &[u64], row: Row) -> bool {
     words.get(row as usize / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
+}
+
+pub(crate) fn count_set(words: &[u64]) -> usize {
+    words.iter().map(|word| word.count_ones() as usize).sum()
 }

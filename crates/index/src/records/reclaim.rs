@@ -1,9 +1,9 @@
-//! Frees the space that removed records still take in the pages, the key table and the anchors.
+//! Frees the space that removed records still take in pages, keys, segments and anchors.
 
 use std::collections::BTreeSet;
 
-use super::pages::{BLOCK_ROWS, block_rows};
-use super::{Draft, Records, is_set};
+use super::pages::block_rows;
+use super::{Draft, Records, Row, is_set};
 use crate::Result;
 use crate::shelf::Shelf;
 
@@ -37,21 +37,26 @@ impl Records {
         self.anchors_swept_at.get_or_insert(0);
     }
 
+    fn should_purge_keys(&self) -> bool {
+        self.keys.len() > self.count + self.count / DEAD_KEY_RATIO + SLACK_RECORDS
+    }
+
     /// Whether [`Draft::reclaim`] has anything to do.
     pub fn is_wasteful(&self, shelf: &Shelf) -> bool {
-        let most_keys = self.count + self.count / DEAD_KEY_RATIO + SLACK_RECORDS;
-        self.should_repack(shelf) || self.keys.len() > most_keys || self.should_sweep_anchors()
+        self.should_repack(shelf)
+            || self.should_purge_keys()
+            || self.should_sweep_anchors()
+            || self.stale_segment().is_some()
     }
 
     /// The blocks with nearly the highest share of dead records. They come in order, so that after
     /// a mass removal the old volumes empty one by one, and need no compaction.
     fn worst_blocks(&self) -> Vec<u32> {
-        let words = self.live.chunks(BLOCK_ROWS as usize / 64);
-        let live = words.map(|words| words.iter().map(|word| word.count_ones()).sum::<u32>());
-        let share =
-            |(&buried, live)| f32::from(buried) / (f32::from(buried) + live as f32).max(1.0);
-        let shares: Vec<f32> =
-            self.buried.iter().zip(live.chain(std::iter::repeat(0))).map(share).collect();
+        let share = |(block, &buried): (u32, &u16)| {
+            let live = self.count_among(block_rows(block, Row::MAX));
+            f32::from(buried) / (usize::from(buried) + live).max(1) as f32
+        };
+        let shares: Vec<f32> = (0..).zip(self.buried.iter()).map(share).collect();
         let least = 0.75 * shares.iter().copied().fold(0.0, f32::max);
         (0..).zip(shares).filter(|&(_, share)| share >= least).map(|(block, _)| block).collect()
     }
@@ -63,21 +68,23 @@ impl Draft {
         // On a full disk each step must fit in the reserve.
         let (pages, chunks) =
             if shelf.is_short_of_space() { (1, 1) } else { (PAGES_PER_STEP, KEY_CHUNKS_PER_STEP) };
-        if !self.records.should_repack(shelf) {
-            if self.records.should_sweep_anchors() {
-                return self.sweep_anchors(shelf);
+        if self.records.should_repack(shelf) {
+            for block in self.records.worst_blocks().into_iter().take(pages) {
+                if !self.is_block_intact(block, shelf) {
+                    return self.audit(shelf);
+                }
+                self.repack(block, shelf)?;
             }
+            Ok(())
+        } else if self.records.should_purge_keys() {
             let Records { keys, live, .. } = &mut self.records;
             let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), shelf)?;
-            return if is_intact { Ok(()) } else { self.audit(shelf) };
+            if is_intact { Ok(()) } else { self.audit(shelf) }
+        } else if let Some(rows) = self.records.stale_segment() {
+            self.records.index(rows, shelf)
+        } else {
+            self.sweep_anchors(shelf)
         }
-        for block in self.records.worst_blocks().into_iter().take(pages) {
-            if !self.is_block_intact(block, shelf) {
-                return self.audit(shelf);
-            }
-            self.repack(block, shelf)?;
-        }
-        Ok(())
     }
 
     fn sweep_anchors(&mut self, shelf: &mut Shelf) -> Result<()> {

@@ -8,7 +8,7 @@ use cellsync_codec::{
     Anchors, Cell, CellSum, Encoded, Key, Member, Metric, Record, Space, encode_group,
 };
 use cellsync_host::MemoryDisk;
-use cellsync_index::{Index, MAX_K, Query, Result, Snapshot, search};
+use cellsync_index::{Filter, Index, MAX_K, Query, Result, Snapshot, search};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -192,6 +192,12 @@ impl Model {
         }
         let ids: BTreeSet<_> = hits.iter().map(|hit| hit.record.id).collect();
         assert_eq!((ids.len(), hits.len()), (self.records.len().min(MAX_K), ids.len()));
+
+        let filter = Filter::try_from(serde_json::json!({"n": {"lt": 5}})).unwrap();
+        let hits =
+            search(&[snapshot], Query { point: &point, k: MAX_K, filter: Some(&filter) }).hits;
+        let matches = self.records.values().filter(|stored| filter.matches(&stored.payload));
+        assert_eq!(hits.len(), matches.count());
     }
 }
 

@@ -87,10 +87,8 @@ impl<'a> Transaction<'a> {
     pub(crate) fn preview(&mut self, note: Bytes) -> Result<Snapshot> {
         self.draft.flush(self.shelf)?;
         let records = self.draft.records.clone();
-        if self.searchable_end < records.end() {
-            self.leaves.insert(self.searchable_end..records.end(), &records, self.shelf)?;
-            self.searchable_end = records.end();
-        }
+        self.leaves.insert(self.searchable_end..records.end(), &records, self.shelf)?;
+        self.searchable_end = records.end();
         Ok(Snapshot { records, leaves: self.leaves.clone(), note })
     }
 

@@ -4,7 +4,7 @@
 //! an xxh3 of all that. It is stored as a run of originals, which an edition can adopt as it lies.
 
 use bytes::Bytes;
-use cellsync_codec::MAX_ID_BYTES;
+use cellsync_codec::{MAX_ID_BYTES, Space};
 use cellsync_protocol::{Digest, check_id, check_payload};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -71,6 +71,26 @@ impl ImportPart {
     pub(crate) fn dim(body: &[u8]) -> Result<usize> {
         Ok(records(body)?.next().ok_or_else(no_records)??.vector.len() / size_of::<f32>())
     }
+
+    /// Checks every record of a body, as staging it would.
+    pub(crate) fn check(body: &[u8], space: &Space) -> Result<()> {
+        checked_records(body, space)?.try_for_each(|record| record.map(drop))
+    }
+}
+
+fn checked_records<'a>(
+    body: &'a [u8],
+    space: &Space,
+) -> Result<impl Iterator<Item = Result<Original<'a>>>> {
+    Ok(records(body)?.map(|original| {
+        let original = original?;
+        let checked = check_id(original.id)
+            .and_then(|()| check_payload(original.payload))
+            .and_then(|()| Ok(space.check(&floats(original.vector))?));
+        let id = &original.id[..original.id.floor_char_boundary(MAX_ID_BYTES)];
+        checked.map_err(|cause| Error::Invalid(format!("record {id:?}: {cause}")))?;
+        Ok(original)
+    }))
 }
 
 fn records(body: &[u8]) -> Result<impl Iterator<Item = Result<Original<'_>>>> {
@@ -140,24 +160,26 @@ impl Publication {
         let (space, mut writer) = (shared.space.clone(), BlobWriter::for_part(&self.blobs, part));
         let write = move || {
             let (mut run, mut ids) = (RunWriter::default(), Vec::new());
-            for (row, original) in (0..).zip(records(&body)?) {
+            for (row, original) in (0..).zip(checked_records(&body, &space)?) {
                 let original = original?;
-                let checked = check_id(original.id)
-                    .and_then(|()| check_payload(original.payload))
-                    .and_then(|()| Ok(space.check(&floats(original.vector))?));
-                if let Err(cause) = checked {
-                    let id: String = original.id.chars().take(MAX_ID_BYTES).collect();
-                    return Err(Error::Invalid(format!("record {id:?}: {cause}")));
-                }
                 ids.push(IdHash::of(original.id));
                 run.push(&mut writer, row, Some(&encode(&original)));
             }
-            Ok((Staged { run: run.finish(&mut writer).ok_or_else(no_records)?, ids }, writer))
+            Ok::<_, Error>((
+                Staged { run: run.finish(&mut writer).ok_or_else(no_records)?, ids },
+                writer,
+            ))
         };
         let (staged, mut writer) = shared.offload(write).await?;
         writer.flush().await?;
         shared.context.store.put_value(&self.parts.path(part), &staged).await?;
         Ok(part)
+    }
+
+    /// Whether `part` is staged, and not about to expire.
+    pub async fn is_staged(&self, part: Digest) -> Result<bool> {
+        let is_young = Parts::staged_at(part).max(1) >= self.chain.floor().await?;
+        Ok(is_young && self.parts.load(&*self.refresh().await?, &[part]).await?.is_some())
     }
 
     /// Checks that `parts` can be imported, and counts their records. No id may occur twice, nor

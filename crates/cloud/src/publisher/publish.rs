@@ -13,8 +13,10 @@ use crate::history::{Change, Commit, History};
 use crate::log::{Body, Tip};
 use crate::{Error, Result};
 
-/// A cell has outgrown its epoch once it has doubled, and has this many times the usual records.
+/// A region needs its first epoch once it has records for this many cells.
 pub(super) const OUTGROWN: u64 = 8;
+/// It needs a new one early once a cell has doubled, and has this many times the usual records.
+const SWOLLEN: u64 = 32;
 /// The most reads of the log that go into an edition with no new version.
 const MOST_READS: usize = 16;
 
@@ -172,11 +174,12 @@ impl Publication {
 
     fn describe(&self, edition: &Edition) -> Published {
         let (at_first, now) = edition.largest_cell;
-        let usual = self.blobs.shared.tuning.cell_records;
+        let times = if edition.centroids.is_some() { SWOLLEN } else { OUTGROWN };
+        let most = times * self.blobs.shared.tuning.cell_records;
         Published {
             manifest: edition.manifest.clone(),
             slot: edition.slot,
-            outgrown: u64::from(now) > (OUTGROWN * usual).max(2 * u64::from(at_first)),
+            outgrown: u64::from(now) > most.max(2 * u64::from(at_first)),
         }
     }
 }

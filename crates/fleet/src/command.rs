@@ -1,14 +1,13 @@
 //! `cellsync fleet` and `cellsync demo`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::Parser;
 
-use crate::check::Verdicts;
-use crate::faults;
-use crate::report::{Report, save};
+use crate::outcome::Outcome;
 use crate::shift::{self, plan::Plan};
+use crate::{faults, load};
 
 /// The demo, as flags of `cellsync fleet`.
 const DEMO: &str = "fleet --tablets 4 --regions 2 --mode mixed --nodes 2 --vectors 20000 \
@@ -29,7 +28,9 @@ pub struct FleetArgs {
 enum Other {
     /// Race writers and readers while nodes and tablets fail, and check every answer
     Faults(faults::Plan),
-    /// Show saved results, and join those of a shift change's parts
+    /// Load the cloud with thousands of light clients, and look for every capture afterwards
+    Load(load::Plan),
+    /// Show saved results, and join those of a run's parts
     Report {
         /// Files written by --json
         #[arg(required = true)]
@@ -53,46 +54,25 @@ pub struct DemoArgs {
 
 /// Runs `cellsync fleet`. It blocks, and must not be called inside an async runtime.
 pub fn fleet(args: FleetArgs) -> Result<()> {
-    match args.other {
-        None => shift_change(&args.plan),
-        Some(Other::Faults(plan)) => {
-            let results = faults::run(&plan)?;
-            print!("{results}");
-            save(plan.site.json.as_deref(), || Ok(serde_json::to_string(&results)?))?;
-            require_all_held(&results.verdicts)
+    let (outcome, json, html) = match args.other {
+        None => {
+            (Outcome::ShiftChange(shift::run(&args.plan)?), args.plan.site.json, args.plan.html)
         }
+        Some(Other::Faults(plan)) => (Outcome::Faults(faults::run(&plan)?), plan.site.json, None),
+        Some(Other::Load(plan)) => (Outcome::Load(load::run(&plan)?), plan.site.json, None),
         Some(Other::Report { files, json, html }) => {
-            let mut report = Report::read(&files[0])?;
-            files[1..].iter().try_for_each(|file| report.merge(Report::read(file)?))?;
-            publish(&report, json.as_deref(), html.as_deref())
+            let mut outcome = Outcome::read(&files[0])?;
+            files[1..].iter().try_for_each(|file| outcome.merge(Outcome::read(file)?))?;
+            (outcome, json, html)
         }
-    }
+    };
+    outcome.publish(json.as_deref(), html.as_deref())
 }
 
 /// Runs `cellsync demo`. It blocks, and must not be called inside an async runtime.
 pub fn demo(args: DemoArgs) -> Result<()> {
     eprintln!("A small shift change, with real processes on this machine. It is the same as");
     eprintln!("  cellsync {DEMO}\n");
-    shift_change(&Plan { html: args.html, ..Plan::try_parse_from(DEMO.split_whitespace())? })
-}
-
-fn shift_change(plan: &Plan) -> Result<()> {
-    publish(&shift::run(plan)?, plan.site.json.as_deref(), plan.html.as_deref())
-}
-
-fn publish(report: &Report, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
-    println!("{report}");
-    save(json, || Ok(serde_json::to_string(report)?))?;
-    save(html, || Ok(report.page()))?;
-    require_all_held(&report.verdicts)
-}
-
-fn require_all_held(verdicts: &Verdicts) -> Result<()> {
-    let breaches = verdicts.broken().into_iter().map(|promise| {
-        format!("\n{}\n  {}", promise.statement(), verdicts.0[&promise].examples.join("\n  "))
-    });
-    match String::from_iter(breaches) {
-        breaches if breaches.is_empty() => Ok(()),
-        breaches => bail!("promises were broken{breaches}"),
-    }
+    let plan = Plan { html: args.html, ..Plan::try_parse_from(DEMO.split_whitespace())? };
+    fleet(FleetArgs { other: None, plan })
 }

@@ -133,7 +133,7 @@ pub struct RegionState {
 }
 
 /// What a tablet says of itself. It names no version or epoch until its first download is complete.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 #[allow(missing_docs)]
 pub struct Status {
     pub version: Option<u64>,

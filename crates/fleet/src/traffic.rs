@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
+use crate::flags::Part;
 use crate::history::{Record, Time};
 use crate::rig::{Client, Clock, Cursor};
 
@@ -48,6 +49,11 @@ pub struct Rows(pub u64);
 impl Rows {
     /// More rows than any writer will use.
     pub const PLENTY: u64 = 1 << 24;
+
+    /// The first part starts at row 0, and the others far beyond it.
+    pub fn of_part(part: Part) -> Rows {
+        Rows((part.number() - 1) << 36)
+    }
 
     pub fn take(&mut self, count: u64) -> Range<u64> {
         self.0 += count;

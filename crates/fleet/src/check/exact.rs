@@ -26,6 +26,9 @@ pub fn nearest(
     rows: &[u64],
     k: usize,
 ) -> Vec<Vec<Neighbour>> {
+    if queries.is_empty() {
+        return Vec::new();
+    }
     let unit_queries = unit_rows(vectors, queries);
     let empty = || floors.iter().map(|&floor| Best { floor, found: Vec::new() }).collect();
     let blocks = rows.par_chunks(BLOCK_ROWS).enumerate();

@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 
 use crate::check::check;
 use crate::data::{Clusters, Shape, Vectors};
+use crate::flags::{Mode, Site, count};
 use crate::history::Call;
 use crate::link::{Place, Quality};
-use crate::rig::{Client, Cloud, Confinement, Rig, Site, StandIn, Tablet, for_each, resolve};
-use crate::shift::plan::{Mode, count};
+use crate::rig::{Client, Cloud, Confinement, Rig, StandIn, Tablet, for_each, resolve};
 use crate::traffic::{Rows, audit, uneven_homes};
 use clients::{Pace, Workplace};
 pub use results::Results;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::HumanCount;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::nemesis::Fault;
 use crate::check::Verdicts;
@@ -17,7 +17,7 @@ use crate::rig::Clock;
 /// Writes that paused for longer than this are listed.
 const STALL: Duration = Duration::from_secs(1);
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Results {
     /// Since 1970, to line the other times up with faults that something else caused.
     began: Duration,
@@ -27,7 +27,7 @@ pub struct Results {
     /// Spells in which a region confirmed no write, though each node was being sent some.
     stalls: Vec<(String, Range<Time>)>,
     /// For each kind of call, how many succeeded and how many failed.
-    calls: BTreeMap<&'static str, [u64; 2]>,
+    calls: BTreeMap<String, [u64; 2]>,
     pub verdicts: Verdicts,
 }
 
@@ -65,7 +65,7 @@ impl Results {
                 (Call::Sync(answer), _) => ("tablet: sync", answer.is_ok()),
                 (Call::Outage, _) => continue,
             };
-            self.calls.entry(kind).or_default()[usize::from(!succeeded)] += 1;
+            self.calls.entry(kind.to_owned()).or_default()[usize::from(!succeeded)] += 1;
         }
         confirmations.sort_unstable();
         let stalls = confirmations.windows(2).filter(|pair| pair[1] - pair[0] > STALL);

@@ -5,11 +5,9 @@ mod latency;
 mod page;
 mod summary;
 
-use std::fs;
-use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::check::Verdicts;
@@ -17,12 +15,8 @@ use crate::link::{Quality, Usage};
 pub use latency::{Latencies, Searches};
 pub use summary::{Table, row, verdict_table};
 
-/// The version of the JSON form.
-const FORMAT: u32 = 1;
-
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
-    format: u32,
     pub setting: Setting,
     pub verdicts: Verdicts,
     pub idle: Searches,
@@ -75,7 +69,6 @@ pub struct Slice {
 impl Report {
     pub fn new(setting: Setting, slice: Duration) -> Report {
         Report {
-            format: FORMAT,
             setting,
             verdicts: Verdicts::default(),
             idle: Searches::default(),
@@ -86,15 +79,6 @@ impl Report {
             slice,
             timeline: Vec::new(),
         }
-    }
-
-    pub fn read(path: &Path) -> Result<Report> {
-        let read = || -> Result<Report> {
-            let report: Report = serde_json::from_slice(&fs::read(path)?)?;
-            ensure!(report.format == FORMAT, "it has format {}, not {FORMAT}", report.format);
-            Ok(report)
-        };
-        read().with_context(|| format!("can't read the report {}", path.display()))
     }
 
     /// Adds another part of the same shift change.
@@ -123,10 +107,4 @@ impl Report {
         self.timeline.resize(self.timeline.len().max(index + 1), Slice::default());
         &mut self.timeline[index]
     }
-}
-
-/// Writes results to a file, if one was asked for.
-pub fn save(path: Option<&Path>, contents: impl FnOnce() -> Result<String>) -> Result<()> {
-    let Some(path) = path else { return Ok(()) };
-    fs::write(path, contents()?).with_context(|| format!("can't write {}", path.display()))
 }

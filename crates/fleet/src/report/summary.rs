@@ -166,6 +166,6 @@ impl fmt::Display for Report {
         writeln!(f, "\n{}", self.description().join("\n"))?;
         self.tables().iter().try_for_each(|table| write!(f, "\n{table}"))?;
         let [wait, took] = [&self.shift.wait, &self.shift.took].map(|times| times.micros(0.99));
-        write!(f, "\nsearch p99: {wait} us from when due, {took} us in the tablet")
+        writeln!(f, "\nsearch p99: {wait} us from when due, {took} us in the tablet")
     }
 }

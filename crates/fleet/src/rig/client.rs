@@ -36,6 +36,12 @@ pub struct Recorder {
 }
 
 impl Recorder {
+    pub fn enter_tablet(&self, name: &str) -> Party {
+        let tablets = &mut self.history.lock().tablets;
+        tablets.push(name.to_owned());
+        Party::Tablet(tablets.len() - 1)
+    }
+
     pub fn record(&self, party: Party, sent: Time, ended: Time, call: Call) {
         self.history.lock().events.push(Event { party, sent, ended, call });
     }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::{Client, Confinement, Recorder, Rig, Server, for_each, random_key};
 use crate::data::Vectors;
+use crate::flags::Part;
 use crate::history::{History, Party};
 
 /// How long the back office waits for an answer.
@@ -117,17 +118,21 @@ impl<'a> Cloud<'a> {
         }
     }
 
-    /// Waits until runs 1 to `runs` have all called this for `stage`. Each leaves a record in one
+    /// Waits until every part has called this for `stage`. Each leaves a record in one
     /// small region, so they need no other way to reach each other.
-    pub fn meet(&self, stage: &str, run: u64, runs: u64) -> Result<()> {
+    pub fn meet(&self, stage: &str, part: Part) -> Result<()> {
+        if part.total() == 1 {
+            return Ok(());
+        }
         let region = format!("{}meeting", self.rig.site.prefix);
         let mark = |run| format!("{stage}-{run}");
         let deadline = self.rig.clock.now() + MEETING_LIMIT;
         self.rig.runtime.block_on(async {
             let vector = Vector(vec![1.0; self.dim]);
-            let upsert = vec![Record { id: mark(run), vector, payload: Default::default() }];
+            let upsert =
+                vec![Record { id: mark(part.number()), vector, payload: Default::default() }];
             self.admin.change(&region, &Changes { upsert, delete: Vec::new() }).await?;
-            for other in 1..=runs {
+            for other in 1..=part.total() {
                 while !matches!(self.admin.record(&region, &mark(other)).await, Ok(Some(_))) {
                     ensure!(self.rig.clock.now() < deadline, "part {other} never reached {stage}");
                     tokio::time::sleep(Duration::from_millis(500)).await;

@@ -16,36 +16,17 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::flags::Site;
 use crate::history::Time;
 pub use client::{Client, Cursor, Recorder};
 pub use cloud::{Cloud, Node, resolve};
 pub use confinement::{Confinement, MemoryCap, allowed_cores};
 use server::Server;
 pub use tablet::{StandIn, Tablet};
-
-/// Where a run happens.
-#[derive(Clone, Debug, clap::Args)]
-#[command(next_help_heading = "Where it runs")]
-pub struct Site {
-    /// Keep stores, tablets and logs in this new folder [default: a temporary one]
-    #[arg(long)]
-    pub dir: Option<PathBuf>,
-    /// Use these running nodes (http://HOST:PORT, with CELLSYNC_ADMIN_KEY) instead of starting any
-    #[arg(long, value_delimiter = ',', value_name = "URL")]
-    pub cloud: Vec<String>,
-    /// Give the nodes that it starts this store [default: a folder]
-    #[arg(long, value_name = "URL", conflicts_with = "cloud")]
-    pub store: Option<String>,
-    /// Start the names of its regions and tablets with this, to keep runs on one cloud apart
-    #[arg(long, default_value = "")]
-    pub prefix: String,
-    /// Also write the results to this file
-    #[arg(long, value_name = "FILE")]
-    pub json: Option<PathBuf>,
-}
 
 /// Tells the time since a run began.
 #[derive(Clone, Copy)]
@@ -80,6 +61,9 @@ struct Belongings {
 
 impl Rig {
     pub fn new(site: &Site) -> Result<Rig> {
+        // Links and light clients take thousands of sockets. Small runs do without.
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
         let folder = match &site.dir {
             Some(dir) => {
                 let listing = fs::create_dir_all(dir).and_then(|()| fs::read_dir(dir));

@@ -11,7 +11,7 @@ use super::cloud::urls;
 use super::confinement::disk_bytes;
 use super::{Client, Cloud, Confinement, Recorder, Rig, Server, random_key};
 use crate::data::FIRST_QUERY;
-use crate::history::{Call, Party};
+use crate::history::Call;
 use crate::link::{Link, Quality};
 
 /// The longest that a sync, or the maintenance after it, may take on a perfect link.
@@ -25,9 +25,7 @@ pub struct Tablet {
 impl Tablet {
     /// Enters a tablet that listens at `address` in its region's history.
     pub fn new(name: &str, region: &Arc<Recorder>, address: SocketAddr, key: &str) -> Tablet {
-        let names = &mut region.history.lock().tablets;
-        let party = Party::Tablet(names.len());
-        names.push(name.to_owned());
+        let party = region.enter_tablet(name);
         let timeout = SYNC_LIMIT + Duration::from_secs(30);
         Tablet {
             name: name.into(),

@@ -73,7 +73,7 @@ pub fn observe(shift: &Shift) -> Result<Observed> {
     });
     let technicians = Vec::from_iter(technicians);
 
-    shift.meet("idle")?;
+    shift.cloud.meet("idle", plan.part)?;
     rig.say(format_args!("searching idle tablets for {} s", plan.idle_s));
     let idle = rig.clock.now()..rig.clock.now() + Duration::from_secs(plan.idle_s.into());
     for_each(&technicians, usize::MAX, |_, technician| {
@@ -84,7 +84,7 @@ pub fn observe(shift: &Shift) -> Result<Observed> {
     let state = |office: &crate::rig::Client| office.patiently(|| office.region());
     let heads: Result<Vec<_>, _> = regions.iter().map(|region| state(&region.office)).collect();
     let heads = heads.context("can't read the regions' versions")?;
-    shift.meet("reconnect")?;
+    shift.cloud.meet("reconnect", plan.part)?;
     let backlog = u64::from(plan.captures) * members.len() as u64;
     let bar = rig.begin(format_args!("reconnecting at {} kbps", plan.kbps), backlog);
     let reconnected = rig.clock.now();

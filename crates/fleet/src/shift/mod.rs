@@ -108,9 +108,8 @@ impl Shift<'_> {
     /// Imports the regions, and gives each tablet its first download.
     fn set_up(&mut self, vectors: &Arc<dyn Vectors>) -> Result<()> {
         let (plan, rig) = (self.plan, self.rig);
-        let tag = if plan.part.of > 1 { format!("{}.", plan.part.number) } else { String::new() };
         // Rows that are sure to be used come first, so that real files cover them.
-        let mut rows = Rows((plan.part.number - 1) << 36);
+        let mut rows = Rows::of_part(plan.part);
         let mut spare = Rows(rows.0 + (1 << 35));
         for index in 0..plan.regions {
             let imported = rows.take(plan.vectors);
@@ -118,7 +117,7 @@ impl Shift<'_> {
             let doomed = sample(&mut random, plan.vectors as usize, plan.changes as usize);
             let deleted =
                 doomed.iter().map(|i| (i.to_string(), imported.start + i as u64)).collect();
-            let (name, shares) = (format!("region-{tag}{index}"), plan.mode.shares(index));
+            let (name, shares) = (plan.part.name("region", index), plan.mode.shares(index));
             let office = self.cloud.create_region(&name, shares, vectors, imported)?;
             let (inserted, spare) = (rows.take(plan.changes.into()), spare.take(Rows::PLENTY));
             self.regions.push(Region { office, inserted, deleted, spare });
@@ -129,10 +128,10 @@ impl Shift<'_> {
         let seats = Vec::from_iter(seats);
         let bar = rig.begin("first downloads, on a fast link", plan.tablets as u64);
         self.members = for_each(&seats, threads(), |index, (region, captures, spare)| {
-            let name = format!("tablet-{tag}{index}");
+            let name = plan.part.name("tablet", index);
             let confinement = self.confinement(index, &name)?;
             let capped = confinement.memory.is_some();
-            let link = (plan.link(), plan.seed ^ (plan.part.number << 32) ^ index as u64);
+            let link = (plan.link(), plan.seed ^ (plan.part.number() << 32) ^ index as u64);
             let recorder = &self.regions[*region].office.recorder;
             let stand_in = StandIn::start(rig, &self.cloud, recorder, &name, confinement, link)?;
             stand_in.tablet.sync()?;
@@ -193,18 +192,12 @@ impl Shift<'_> {
     }
 
     fn retrain(&self, occasion: &str) -> Result<()> {
-        self.meet(&format!("before-{occasion}"))?;
+        self.cloud.meet(&format!("before-{occasion}"), self.plan.part)?;
         self.rig.say("retraining");
-        if self.plan.part.number == 1 {
+        if self.plan.part.number() == 1 {
             self.cloud.retrain()?;
         }
-        self.meet(&format!("after-{occasion}"))
-    }
-
-    /// Waits until every part has come this far.
-    fn meet(&self, stage: &str) -> Result<()> {
-        let part = self.plan.part;
-        if part.of == 1 { Ok(()) } else { self.cloud.meet(stage, part.number, part.of) }
+        self.cloud.meet(&format!("after-{occasion}"), self.plan.part)
     }
 
     /// How long a link takes to carry a tablet's captures as bare float32.

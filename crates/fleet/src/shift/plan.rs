@@ -1,15 +1,13 @@
 //! The settings of a shift change. The defaults are the main job.
 
 use std::path::PathBuf;
-use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use clap::builder::RangedU64ValueParser;
+use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
 
+use crate::flags::{Mode, Part, Site, count, up_to};
 use crate::link::Quality;
-use crate::rig::Site;
 
 /// A named set of defaults.
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -18,53 +16,6 @@ pub enum Preset {
     Main,
     /// The same at 2 Mbps with no crash: a few minutes. Its workload never changes
     Bench,
-}
-
-/// What regions do with captures.
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-pub enum Mode {
-    /// They stay searchable on their own tablet only
-    Hold,
-    /// They join the region
-    Share,
-    /// Every second region shares
-    Mixed,
-}
-
-impl Mode {
-    pub fn shares(self, region: usize) -> bool {
-        self == Mode::Share || (self == Mode::Mixed && region % 2 == 1)
-    }
-}
-
-/// This run's place among several that share a cloud.
-#[derive(Clone, Copy, Debug)]
-pub struct Part {
-    pub number: u64,
-    pub of: u64,
-}
-
-impl FromStr for Part {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Part> {
-        let (number, of) = text.split_once('/').context("it must look like 2/5")?;
-        let part = Part { number: number.parse()?, of: of.parse()? };
-        ensure!((1..=part.of).contains(&part.number), "parts count from 1 to {}", part.of);
-        Ok(part)
-    }
-}
-
-/// Parses a count of at least one.
-pub fn count() -> RangedU64ValueParser<usize> {
-    RangedU64ValueParser::new().range(1..=1_000_000)
-}
-
-/// Parses a number from 0 to `MOST`.
-pub fn up_to<const MOST: u32>(text: &str) -> Result<f64> {
-    let number = text.parse()?;
-    ensure!((0.0..=f64::from(MOST)).contains(&number), "it must be from 0 to {MOST}");
-    Ok(number)
 }
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -107,9 +58,6 @@ pub struct Plan {
     /// Each tablet's memory cap, page cache included; 0 for none
     #[arg(long, default_value_t = 1000, help_heading = "The fleet")]
     pub memory_mb: u32,
-    /// Be part I of N runs on one cloud, which wait for each other and reconnect together
-    #[arg(long, default_value = "1/1", value_name = "I/N", help_heading = "The fleet")]
-    pub part: Part,
 
     /// Captures that each tablet makes
     #[arg(long, default_value_t = 15_000, help_heading = "While offline")]
@@ -157,6 +105,8 @@ pub struct Plan {
     pub adds_per_s: f64,
 
     #[command(flatten)]
+    pub part: Part,
+    #[command(flatten)]
     pub site: Site,
 }
 
@@ -164,7 +114,6 @@ impl Plan {
     pub fn check(&self) -> Result<()> {
         ensure!(self.regions <= self.tablets, "there must be a tablet for each region");
         ensure!(u64::from(self.changes) <= self.vectors, "--changes must not exceed --vectors");
-        ensure!(self.part.of == 1 || !self.site.cloud.is_empty(), "--part needs --cloud");
         Ok(())
     }
 

@@ -1,0 +1,92 @@
+//! The flags that several workloads take.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use clap::builder::RangedU64ValueParser;
+
+/// Where a run happens.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Where it runs")]
+pub struct Site {
+    /// Keep stores, tablets and logs in this new folder [default: a temporary one]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Use these running nodes (http://HOST:PORT, with CELLSYNC_ADMIN_KEY) instead of starting any
+    #[arg(long, value_delimiter = ',', value_name = "URL")]
+    pub cloud: Vec<String>,
+    /// Give the nodes that it starts this store [default: a folder]
+    #[arg(long, value_name = "URL", conflicts_with = "cloud")]
+    pub store: Option<String>,
+    /// Start the names of its regions and tablets with this, to keep runs on one cloud apart
+    #[arg(long, default_value = "", hide_default_value = true)]
+    pub prefix: String,
+    /// Also write the results to this file
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+}
+
+/// What regions do with captures.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Mode {
+    /// They stay searchable on their own tablet only
+    Hold,
+    /// They join the region
+    Share,
+    /// Every second region shares
+    Mixed,
+}
+
+impl Mode {
+    pub fn shares(self, region: usize) -> bool {
+        self == Mode::Share || (self == Mode::Mixed && region % 2 == 1)
+    }
+}
+
+/// A run's place among several that share a cloud.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Part {
+    /// Be part I of N runs on one cloud, which wait for each other and start together
+    #[arg(long = "part", value_name = "I/N", value_parser = place, requires = "cloud")]
+    #[arg(help_heading = "Where it runs")]
+    place: Option<(u64, u64)>,
+}
+
+impl Part {
+    /// It counts from 1.
+    pub fn number(self) -> u64 {
+        self.place.map_or(1, |place| place.0)
+    }
+
+    pub fn total(self) -> u64 {
+        self.place.map_or(1, |place| place.1)
+    }
+
+    /// A name that no other part uses.
+    pub fn name(self, kind: &str, index: usize) -> String {
+        match self.place {
+            Some((number, _)) => format!("{kind}-{number}.{index}"),
+            None => format!("{kind}-{index}"),
+        }
+    }
+}
+
+fn place(text: &str) -> Result<(u64, u64)> {
+    let (number, total) = text.split_once('/').context("it must look like 2/5")?;
+    let (number, total) = (number.parse()?, total.parse()?);
+    ensure!(1 <= number && number <= total && total <= 1000, "it must be 1 <= I <= N <= 1000");
+    Ok((number, total))
+}
+
+/// Parses a count of at least one.
+pub fn count() -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..=1_000_000)
+}
+
+/// Parses a number from 0 to `MOST`.
+pub fn up_to<const MOST: u32>(text: &str) -> Result<f64> {
+    let number = text.parse()?;
+    ensure!((0.0..=f64::from(MOST)).contains(&number), "it must be from 0 to {MOST}");
+    Ok(number)
+}

@@ -1,0 +1,135 @@
+//! The cloud's side of a shift change, at the scale of a whole fleet: thousands of light clients
+//! that each upload real captures at a tablet's pace. Afterwards every capture is looked for.
+
+mod client;
+mod results;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::task::JoinSet;
+
+use crate::check::{Promise, check};
+use crate::data::{Clusters, Shape, Vectors};
+use crate::flags::{Mode, Part, Site, count};
+use crate::rig::{Cloud, Rig, for_each};
+use crate::traffic::{Rows, audit, random, uneven_homes};
+use client::{Conditions, LightClient};
+pub use results::Results;
+
+/// The clients start within this time of each other.
+const RAMP: Duration = Duration::from_secs(3);
+/// How many regions are set up, or read back, at once.
+const THREADS: usize = 8;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Plan {
+    /// Decides the vectors, and when each client starts
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Light clients, each enrolled as a tablet and with a connection of its own
+    #[arg(long, default_value_t = 500, value_parser = count())]
+    clients: usize,
+    /// Regions. The first have the most clients
+    #[arg(long, default_value_t = 4, value_parser = count())]
+    regions: usize,
+    /// Vectors in each region at the start
+    #[arg(long, default_value_t = 1_000)]
+    vectors: u32,
+    /// Values in a vector
+    #[arg(long, default_value_t = 384, value_parser = clap::value_parser!(u16).range(2..=4096))]
+    dim: u16,
+    /// What regions do with captures
+    #[arg(long, value_enum, default_value_t = Mode::Hold)]
+    mode: Mode,
+    /// Captures that each client uploads
+    #[arg(long, default_value_t = 1_000, value_parser = count())]
+    captures: usize,
+    /// The rate at which each sends
+    #[arg(long, default_value_t = 200, value_parser = count())]
+    kbps: usize,
+    /// Seconds after which a client starts no new upload, and fails the test
+    #[arg(long, default_value_t = 600)]
+    limit_s: u32,
+    /// Cloud nodes to start
+    #[arg(long, default_value_t = 1, value_parser = count())]
+    nodes: usize,
+    #[command(flatten)]
+    part: Part,
+    #[command(flatten)]
+    pub site: Site,
+}
+
+/// Runs the load and checks it.
+pub fn run(plan: &Plan) -> Result<Results> {
+    let rig = Rig::new(&plan.site)?;
+    let results = drive(plan, &rig);
+    rig.shut_down().and(results)
+}
+
+fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
+    let cloud = Cloud::open(rig, plan.nodes, plan.dim.into())?;
+    let vectors = Clusters::new(Shape::embeddings(plan.dim.into()), plan.seed);
+    let vectors: Arc<dyn Vectors> = Arc::new(vectors);
+    let mut rows = Rows::of_part(plan.part);
+    let imports = Vec::from_iter((0..plan.regions).map(|_| rows.take(plan.vectors.into())));
+    let offices = for_each(&imports, THREADS, |index, imported| {
+        let name = plan.part.name("region", index);
+        cloud.create_region(&name, plan.mode.shares(index), &vectors, imported.clone())
+    })?;
+
+    rig.say(format_args!("enrolling {} clients", plan.clients));
+    let homes = uneven_homes(plan.clients, plan.regions);
+    let devices = Vec::from_iter(homes.iter().enumerate().map(|(index, &home)| {
+        let name = format!("{}{}", plan.site.prefix, plan.part.name("client", index));
+        (name, offices[home].recorder.region.clone())
+    }));
+    let tokens = cloud.enroll(&devices)?;
+
+    cloud.meet("start", plan.part)?;
+    let news = format_args!("uploading {} captures each, at {} kbps", plan.captures, plan.kbps);
+    let bar = rig.begin(news, (plan.clients * plan.captures) as u64);
+    let conditions = Arc::new(Conditions {
+        http: reqwest::Client::builder().no_proxy().build()?,
+        nodes: cloud.addresses.clone(),
+        bytes_per_second: plan.kbps as f64 * 125.0,
+        began: rig.clock.now(),
+        limit: Duration::from_secs(plan.limit_s.into()),
+        results: Mutex::new(Results::new(plan.clients, plan.regions, cloud.addresses.len())),
+        bar,
+    });
+    let mut clients = JoinSet::new();
+    for (((name, _), token), home) in devices.into_iter().zip(tokens).zip(homes) {
+        let (recorder, rows) = (offices[home].recorder.clone(), rows.take(plan.captures as u64));
+        let party = recorder.enter_tablet(&name);
+        let mut random = random(plan.seed, rows.start);
+        let delay = RAMP.mul_f64(random.random());
+        let client = LightClient { conditions: conditions.clone(), recorder, party, name, token };
+        clients.spawn_on(client.run(rows, delay, random), rig.runtime.handle());
+    }
+    let outcomes = rig.runtime.block_on(clients.join_all());
+    conditions.bar.finish_and_clear();
+    let mut results = std::mem::take(&mut *conditions.results.lock());
+    for outcome in outcomes {
+        let describe =
+            || outcome.as_ref().map_or_else(|error| format!("{error:#}"), |()| "".into());
+        results.verdicts.expect(Promise::Convergence, outcome.is_ok(), describe);
+    }
+
+    // Reading back is heavy, and would disturb the parts that are still uploading.
+    cloud.meet("uploaded", plan.part)?;
+    let bar = rig.begin("looking for every capture in the feeds", plan.regions as u64);
+    let verdicts = for_each(&offices, THREADS, |_, office| {
+        audit(office, [])?;
+        let mut history = office.recorder.history.lock();
+        let verdicts = check(&history, &*vectors).verdicts;
+        history.events = Vec::new();
+        bar.inc(1);
+        Ok(verdicts)
+    })?;
+    verdicts.into_iter().for_each(|verdicts| results.verdicts.merge(verdicts));
+    Ok(results)
+}

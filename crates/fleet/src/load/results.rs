@@ -1,0 +1,109 @@
+//! What the cloud took from the light clients, second by second.
+
+use std::fmt;
+use std::time::Duration;
+
+use indicatif::{DecimalBytes, HumanCount};
+use serde::{Deserialize, Serialize};
+
+use super::client::Setback;
+use crate::check::Verdicts;
+use crate::report::{Latencies, Table, row, verdict_table};
+
+/// Seconds in a row of the printed timeline.
+const SPELL: usize = 5;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Results {
+    clients: usize,
+    regions: usize,
+    nodes: usize,
+    /// From when an upload's last byte was first due to leave until it was confirmed.
+    confirmations: Latencies,
+    pub(super) polls: Latencies,
+    pub(super) drained: Latencies,
+    seconds: Vec<Tally>,
+    pub verdicts: Verdicts,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Tally {
+    captures: u64,
+    bytes: u64,
+    refused: u64,
+    failed: u64,
+}
+
+impl Tally {
+    fn plus(self, other: &Tally) -> Tally {
+        Tally {
+            captures: self.captures + other.captures,
+            bytes: self.bytes + other.bytes,
+            refused: self.refused + other.refused,
+            failed: self.failed + other.failed,
+        }
+    }
+}
+
+impl Results {
+    pub(super) fn new(clients: usize, regions: usize, nodes: usize) -> Results {
+        Results { clients, regions, nodes, ..Results::default() }
+    }
+
+    pub(super) fn confirm(&mut self, at: Duration, captures: u64, bytes: usize, wait: Duration) {
+        self.confirmations.add(wait);
+        self.count(at.as_secs(), &Tally { captures, bytes: bytes as u64, ..Tally::default() });
+    }
+
+    pub(super) fn suffer(&mut self, at: Duration, setback: &Setback) {
+        let refused = u64::from(matches!(setback, Setback::Refused { .. }));
+        self.count(at.as_secs(), &Tally { refused, failed: 1 - refused, ..Tally::default() });
+    }
+
+    /// Adds another part of the same run.
+    pub fn merge(&mut self, other: Results) {
+        self.clients += other.clients;
+        self.regions += other.regions;
+        self.confirmations.merge(&other.confirmations);
+        self.polls.merge(&other.polls);
+        self.drained.merge(&other.drained);
+        (0..).zip(&other.seconds).for_each(|(second, tally)| self.count(second, tally));
+        self.verdicts.merge(other.verdicts);
+    }
+
+    fn count(&mut self, second: u64, tally: &Tally) {
+        let second = second as usize;
+        self.seconds.resize(self.seconds.len().max(second + 1), Tally::default());
+        self.seconds[second] = self.seconds[second].plus(tally);
+    }
+}
+
+impl fmt::Display for Results {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let line = |name: String, seconds: &[Tally]| {
+            let sum = seconds.iter().fold(Tally::default(), Tally::plus);
+            let rate = |total| total / seconds.len().max(1) as u64;
+            let (captures, bytes) = (HumanCount(rate(sum.captures)), DecimalBytes(rate(sum.bytes)));
+            row([&name, &captures, &bytes, &HumanCount(sum.refused), &HumanCount(sum.failed)])
+        };
+        let mut timeline =
+            vec![row([&"Confirmed", &"captures/s", &"bytes/s", &"refused", &"failed"])];
+        let spells = (0..).step_by(SPELL).zip(self.seconds.chunks(SPELL));
+        timeline.extend(spells.map(|(start, seconds)| line(format!("from {start} s"), seconds)));
+        timeline.push(line("the whole run".into(), &self.seconds));
+
+        let line = |name: &str, times: &Latencies| {
+            let [p50, p99, worst] =
+                [0.5, 0.99, 1.0].map(|share| HumanCount(times.micros(share) / 1000));
+            row([&name, &HumanCount(times.count()), &p50, &p99, &worst])
+        };
+        let waits = Table(vec![
+            row([&"Milliseconds", &"count", &"p50", &"p99", &"worst"]),
+            line("an upload's confirmation", &self.confirmations),
+            line("a poll", &self.polls),
+            line("a client's drain", &self.drained),
+        ]);
+        writeln!(f, "\nClients {}, regions {}, nodes {}", self.clients, self.regions, self.nodes)?;
+        write!(f, "\n{}\n{waits}\n{}", Table(timeline), verdict_table(&self.verdicts))
+    }
+}

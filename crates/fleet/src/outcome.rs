@@ -1,0 +1,83 @@
+//! The results of any workload: printing them, saving them, and failing if a promise was broken.
+
+use std::fmt::Display;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::check::Verdicts;
+use crate::report::Report;
+use crate::{faults, load};
+
+/// The version of the JSON form.
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "a run has only one")]
+pub enum Outcome {
+    ShiftChange(Report),
+    Faults(faults::Results),
+    Load(load::Results),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved<T> {
+    format: u32,
+    results: T,
+}
+
+impl Outcome {
+    pub fn read(path: &Path) -> Result<Outcome> {
+        let read = || -> Result<Outcome> {
+            let Saved { format, results } = serde_json::from_slice(&fs::read(path)?)?;
+            ensure!(format == FORMAT, "it has format {format}, not {FORMAT}");
+            Ok(serde_json::from_value(results)?)
+        };
+        read().with_context(|| format!("can't read the results in {}", path.display()))
+    }
+
+    /// Adds another part of the same run.
+    pub fn merge(&mut self, other: Outcome) -> Result<()> {
+        match (self, other) {
+            (Outcome::ShiftChange(ours), Outcome::ShiftChange(theirs)) => ours.merge(theirs)?,
+            (Outcome::Load(ours), Outcome::Load(theirs)) => ours.merge(theirs),
+            _ => bail!("only the parts of one shift change, or of one load, can be joined"),
+        }
+        Ok(())
+    }
+
+    /// Prints it and writes the files that were asked for. Then it fails if a promise was broken.
+    pub fn publish(&self, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
+        let (text, verdicts): (&dyn Display, _) = match self {
+            Outcome::ShiftChange(report) => (report, &report.verdicts),
+            Outcome::Faults(results) => (results, &results.verdicts),
+            Outcome::Load(results) => (results, &results.verdicts),
+        };
+        print!("{text}");
+        if let Some(path) = json {
+            write(path, &serde_json::to_string(&Saved { format: FORMAT, results: self })?)?;
+        }
+        if let Some(path) = html {
+            let Outcome::ShiftChange(report) = self else {
+                bail!("only a shift change has a page")
+            };
+            write(path, &report.page())?;
+        }
+        require_all_held(verdicts)
+    }
+}
+
+fn write(path: &Path, text: &str) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("can't write {}", path.display()))
+}
+
+fn require_all_held(verdicts: &Verdicts) -> Result<()> {
+    let breaches = String::from_iter(verdicts.broken().into_iter().map(|promise| {
+        format!("\n{}\n  {}", promise.statement(), verdicts.0[&promise].examples.join("\n  "))
+    }));
+    ensure!(breaches.is_empty(), "promises were broken{breaches}");
+    Ok(())
+}

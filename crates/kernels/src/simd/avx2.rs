@@ -15,6 +15,19 @@ impl Avx2 {
     pub(crate) fn new() -> Avx2 {
         Avx2(())
     }
+
+    /// Trades the bits of `b` within `mask` for those of `a` that are `GAP` higher.
+    #[inline(always)]
+    fn exchange<const GAP: i32>(self, a: __m256i, b: __m256i, mask: u8) -> Ints {
+        // SAFETY: `self` proves that the processor has the instructions.
+        unsafe {
+            let change = _mm256_and_si256(
+                _mm256_xor_si256(_mm256_srli_epi64::<GAP>(a), b),
+                cast([mask; 32]),
+            );
+            [_mm256_xor_si256(a, _mm256_slli_epi64::<GAP>(change)), _mm256_xor_si256(b, change)]
+        }
+    }
 }
 
 type Floats = [__m256; 2];
@@ -91,21 +104,31 @@ impl Simd for Avx2 {
                 _mm256_add_epi32(sums[i], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)))
             })
         }
+    }
 
-        fn spread(low: [u64; 2], high: &[[u8; 8]]) -> Ints {
-            const ONES: u64 = 0x0101_0101_0101_0101;
-            let source: Ints = cast([0, ONES, 2 * ONES, 3 * ONES, 4 * ONES, 5 * ONES, 6 * ONES, 7 * ONES]);
-            let bit: __m256i = cast([0x8040_2010_0804_0201_u64; 4]);
-            let mut bytes = [_mm256_setzero_si256(); 2];
-            for p in (0..2 + high.len().min(6)).rev() {
-                let plane = if p < 2 { low[p] } else { u64::from_le_bytes(high[p - 2]) };
-                let plane = _mm256_set1_epi64x(plane as i64);
-                bytes = each!(i => {
-                    let own = _mm256_and_si256(_mm256_shuffle_epi8(plane, source[i]), bit);
-                    _mm256_sub_epi8(_mm256_add_epi8(bytes[i], bytes[i]), _mm256_cmpeq_epi8(own, bit))
-                });
-            }
-            bytes
+    /// Transposes bits within bytes, between planes 4, 2 and 1 apart, and then the bytes.
+    #[inline(always)]
+    fn spread(self, low: [u64; 2], high: &[[u8; 8]]) -> Ints {
+        // SAFETY: `self` proves the instructions. The loads touch only the words that their masks
+        // select, which are within `high`, and need no alignment.
+        unsafe {
+            let (count, start) =
+                (_mm256_set1_epi64x(high.len() as i64), high.as_ptr().cast::<i64>());
+            let [front, back] = each!(i => {
+                let positions = cast([[i64::MAX, i64::MAX, 0, 1], [2, 3, 4, 5]][i]);
+                let present = _mm256_cmpgt_epi64(count, positions);
+                _mm256_maskload_epi64(start.wrapping_sub(2).wrapping_add(4 * i), present)
+            });
+            let front = _mm256_or_si256(front, _mm256_zextsi128_si256(cast(low)));
+            let [a, b] = self.exchange::<4>(front, back, 0x0f);
+            let (a, b) =
+                (_mm256_permute2x128_si256::<0x20>(a, b), _mm256_permute2x128_si256::<0x31>(a, b));
+            let [a, b] = self.exchange::<2>(a, b, 0x33);
+            let [a, b] =
+                self.exchange::<1>(_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b), 0x55);
+            let (a, b) = (_mm256_unpacklo_epi8(a, b), _mm256_unpackhi_epi8(a, b));
+            let halves = [_mm256_unpacklo_epi16(a, b), _mm256_unpackhi_epi16(a, b)];
+            each!(i => _mm256_permutevar8x32_epi32(halves[i], cast([0, 4, 1, 5, 2, 6, 3, 7])))
         }
     }
 }

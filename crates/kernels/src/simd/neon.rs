@@ -132,18 +132,34 @@ impl<const DOT: bool> Simd for Neon<DOT> {
         }
 
         fn spread(low: [u64; 2], high: &[[u8; 8]]) -> Ints {
-            const ONES: u64 = 0x0101_0101_0101_0101;
-            let bit = cast([0x8040_2010_0804_0201_u64; 2]);
-            let mut bytes = [vdupq_n_u8(0); 4];
-            for p in (0..2 + high.len().min(6)).rev() {
-                let plane = if p < 2 { low[p] } else { u64::from_le_bytes(high[p - 2]) };
-                let plane = cast([plane; 2]);
-                bytes = each!(i => {
-                    let source = cast([2 * i as u64 * ONES, (2 * i as u64 + 1) * ONES]);
-                    vsliq_n_u8::<1>(vtstq_u8(vqtbl1q_u8(plane, source), bit), bytes[i])
-                });
-            }
-            cast(bytes)
+            let pairs: [uint8x16_t; 4] = each!(i => match (i, high.get((2 * i as usize).saturating_sub(2)..)) {
+                (0, _) => cast(low),
+                (_, Some(&[first, second, ..])) => cast([first, second]),
+                (_, Some(&[first])) => cast([first, [0; 8]]),
+                _ => vdupq_n_u8(0),
+            });
+            // Transposes bits within bytes, between planes 4, 2 and 1 apart, and then the bytes.
+            let ([a, c], [b, d]) = (exchange::<4>(pairs[0], pairs[2], 0x0f), exchange::<4>(pairs[1], pairs[3], 0x0f));
+            let ([a, b], [c, d]) = (exchange::<2>(a, b, 0x33), exchange::<2>(c, d, 0x33));
+            let fours = [interleave_four(a, b), interleave_four(c, d)];
+            cast([vzipq_u32(fours[0][0], fours[1][0]), vzipq_u32(fours[0][1], fours[1][1])])
         }
     }
+}
+
+/// Trades the bits of `b` within `mask` for those of `a` that are `GAP` higher.
+#[inline]
+#[target_feature(enable = "neon")]
+fn exchange<const GAP: i32>(a: uint8x16_t, b: uint8x16_t, mask: u8) -> [uint8x16_t; 2] {
+    let mask = vdupq_n_u8(mask);
+    [vbslq_u8(mask, a, vshlq_n_u8::<GAP>(b)), vbslq_u8(mask, vshrq_n_u8::<GAP>(a), b)]
+}
+
+/// The last exchange for two pairs of planes. Lane `j` of the result has byte `j` of all four.
+#[inline]
+#[target_feature(enable = "neon")]
+fn interleave_four(a: uint8x16_t, b: uint8x16_t) -> [uint32x4_t; 2] {
+    let (even, odd) = (vzip1q_u64(cast(a), cast(b)), vzip2q_u64(cast(a), cast(b)));
+    let [even, odd] = exchange::<1>(cast(even), cast(odd), 0x55);
+    cast(vzipq_u16(cast(vzip1q_u8(even, odd)), cast(vzip2q_u8(even, odd))))
 }

@@ -19,3 +19,4 @@ mod shift;
 mod traffic;
 
 pub use command::{DemoArgs, FleetArgs, demo, fleet};
+pub use rig::disk_bytes;

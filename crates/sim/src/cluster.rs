@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use cellsync_cloud::{Node, NodeParts, Tuning};
+use cellsync_cloud::{Node, NodeParts, PublishTuning, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use object_store::memory::InMemory;
 
@@ -21,6 +21,7 @@ pub(crate) struct Cluster {
     objects: Arc<InMemory>,
     machines: Vec<Machine>,
     backup: Option<InMemory>,
+    tuning: Tuning,
 }
 
 struct Machine {
@@ -41,7 +42,21 @@ impl Cluster {
             running: None,
         };
         let machines = world.urls.iter().map(machine).collect();
-        Cluster { world: world.clone(), objects: Arc::default(), machines, backup: None }
+        let tuning = Tuning {
+            retention: if world.forgetful { Duration::from_secs(10) } else { NEVER },
+            collect_interval: Duration::from_secs(10),
+            heartbeat_interval: Duration::from_secs(1),
+            health_interval: Duration::from_secs(20),
+            recent_requests: Tuning::default().recent_requests,
+            publish: PublishTuning {
+                version_retention: world.fate.millis(5000..40_000),
+                pack_retention: world.fate.millis(1000..60_000),
+                erase_every: world.fate.millis(5000..60_000),
+                ..PublishTuning::tiny()
+            },
+            ..Tuning::tiny()
+        };
+        Cluster { world: world.clone(), objects: Arc::default(), machines, backup: None, tuning }
     }
 
     /// Deals faults until the run is over.
@@ -114,15 +129,6 @@ impl Cluster {
         let (world, machine) = (&self.world, &mut self.machines[number]);
         let (fate, process, url) = (world.fate.clone(), Process::default(), machine.url.clone());
         fate.note(format_args!("{url} starts"));
-        let mut tuning = Tuning {
-            retention: if world.forgetful { Duration::from_secs(10) } else { NEVER },
-            collect_interval: Duration::from_secs(10),
-            heartbeat_interval: Duration::from_secs(1),
-            health_interval: Duration::from_secs(20),
-            recent_requests: Tuning::default().recent_requests,
-            ..Tuning::tiny()
-        };
-        tuning.publish.pack_retention = Duration::from_secs(fate.among(1..60));
         let host = Host::simulated(machine.disk.clone(), fate.seed());
         let network = world.network.clone();
         let node = Node::start(NodeParts {
@@ -136,7 +142,7 @@ impl Cluster {
             admin_key: ADMIN_KEY.parse()?,
             peers: Arc::new(PeerLink { network, url: url.clone(), process: process.clone() }),
             url,
-            tuning,
+            tuning: self.tuning.clone(),
         });
         let node = node.await?;
         world.network.listen(&machine.url, node.router(), &process);

@@ -8,8 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
 use cellsync::Found;
 use cellsync_cloud::ImportPart;
-use cellsync_cloud::api::{IDEMPOTENCY_KEY, RegionInfo, Verified, Written};
-use cellsync_protocol::Digest;
+use cellsync_cloud::api::{IDEMPOTENCY_KEY, RegionInfo, Staged, Verified, Written};
 use http::{Request, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
@@ -207,13 +206,10 @@ impl Office {
             for &tag in tags {
                 part.push(&format!("r{tag}"), &tag.to_string(), &self.0.vector(tag));
             }
-            let part = part.finish();
-            let name = Digest::of(&part).to_string();
-            let path = format!("regions/{region}/parts/{name}");
-            if self.send::<Value>("PUT", &path, part).await.or_none()?.is_none() {
-                return Ok(());
-            }
-            parts.push(name);
+            let path = format!("regions/{region}/parts");
+            let staged = self.send::<Staged>("POST", &path, part.finish()).await.or_none()?;
+            let Some(staged) = staged else { return Ok(()) };
+            parts.push(staged.part);
         }
         let writes: Vec<_> = tags.iter().map(|&tag| (format!("r{tag}"), Some(tag))).collect();
         self.write(region, "import", json!({"parts": parts, "overwrite": true}), &writes).await

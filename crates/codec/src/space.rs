@@ -170,7 +170,11 @@ impl Space {
         if self.metric == Metric::Cosine {
             normalize(point);
         }
-        self.rotation.apply(Isa::best(), point);
+        match self.metric {
+            // Only l2 can rank by differences that are a millionth of the vectors' lengths.
+            Metric::L2 => self.rotation.apply_precisely(Isa::best(), point),
+            Metric::Cosine | Metric::Dot => self.rotation.apply(Isa::best(), point),
+        }
         Ok(())
     }
 

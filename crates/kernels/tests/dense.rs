@@ -153,6 +153,15 @@ fn a_rotation_keeps_products_and_spreads_every_axis() {
         };
         let (a, b) = (random(width, 10), random(width, 11));
         assert_near(dot(&rotate(&a), &rotate(&b)), dot(&a, &b), 1e-3);
+        let precise = agreed(|isa| {
+            let mut point = a.clone();
+            rotation.apply_precisely(isa, &mut point);
+            point
+        });
+        precise
+            .into_iter()
+            .zip(rotate(&a))
+            .for_each(|(precise, quick)| assert_near(quick, precise, 2e-6));
         for axis in (0..width).step_by(width / 16 - 1) {
             let unit: Vec<_> = (0..width).map(|i| f32::from(i == axis)).collect();
             assert!(rotate(&unit).iter().all(|value| value.abs() * (width as f32).sqrt() < 6.0));

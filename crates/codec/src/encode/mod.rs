@@ -25,6 +25,8 @@ const PART_POINTS: usize = 1000;
 const MAX_PARTS: usize = 256;
 /// Cuts by k-means before a group is taken to have no structure left.
 const MAX_CUTS: usize = 12;
+/// Up to this width a bit costs less than an id does, so every value gets one more.
+const NARROW: usize = 128;
 /// A settled code is too coarse once its error is this many times what a fresh one may have.
 const SLACK: f32 = 1.6;
 
@@ -133,7 +135,7 @@ impl Group {
                 points.extend_from_slice(&point);
             }
         }
-        let fineness = (1 << extra_bits.min(16)) as f32;
+        let fineness = (1 << (extra_bits.min(16) + u8::from(width <= NARROW))) as f32;
         Group { width, points, members, fresh: fresh.len() / width, fineness }
     }
 

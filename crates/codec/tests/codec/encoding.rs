@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use crate::region::Region;
 use crate::{near, nested, on_threads, seeded};
 
-const DIM: usize = 128;
+const DIM: usize = 192;
 const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
 
 /// Stored vectors and held-out queries of one shape.
@@ -59,7 +59,7 @@ fn exact_copies_cost_little() {
 #[test]
 fn a_large_common_offset() {
     assert_shape_is_good(&[2.0; DIM], &[(4, 1.0), (400, 0.7)], 8.5);
-    let (vectors, queries) = sample(&[1000.0; DIM], &[(4, 1.0), (400, 0.7)]);
+    let (vectors, queries) = sample(&[5000.0; DIM], &[(4, 1.0), (400, 0.7)]);
     assert_good(&Region::of(Metric::L2, &vectors), &queries, 8.5);
 }
 
@@ -79,7 +79,7 @@ fn lengths_that_vary_widely() {
 #[test]
 fn few_and_many_dimensions() {
     for dim in [2, 3, 17, 65, 1000] {
-        assert_shape_is_good(&vec![0.0; dim], &[(4, 1.0), (250, 0.5)], 10.0);
+        assert_shape_is_good(&vec![0.0; dim], &[(4, 1.0), (250, 0.5)], 11.0);
     }
 }
 
@@ -89,7 +89,7 @@ fn a_big_group_is_cut_up_the_same_way_on_any_number_of_threads() {
     let [one, four] =
         [1, 4].map(|threads| on_threads(threads, || Region::of(Metric::L2, &vectors)));
     assert!(one.codes == four.codes && one.anchors.digest() == four.anchors.digest());
-    assert_good(&one, &queries, 8.5);
+    assert_good(&one, &queries, 9.5);
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn points_codes_and_scores_keep_their_exact_bits() {
         let space = Space::new(380, metric, 7).unwrap();
         let (mut query, mut point) = ([0.0; 384], [0.0; 384]);
         space
-            .project(&Vec::from_iter((0..380).map(|i| (i % 17) as f32 - 7.5)), &mut query)
+            .project(&Vec::from_iter((0..380).map(|i| (i % 17) as f32 / 3.0 - 2.5)), &mut query)
             .unwrap();
         let (mut anchors, mut scorer) = (Anchors::new(space), Scorer::default());
         anchors.insert(3, code(u32::MAX, 0.0625, 0.0, 4).into()).unwrap();
@@ -36,5 +36,5 @@ fn points_codes_and_scores_keep_their_exact_bits() {
             values.push(scorer.distance(&anchors, &code));
         }
     }
-    assert_eq!(xxh3_64(bytemuck::cast_slice(&values)), 0xa84bc710a21da98b);
+    assert_eq!(xxh3_64(bytemuck::cast_slice(&values)), 0xf933ea11ffaf47f9);
 }

@@ -33,14 +33,61 @@ impl Rotation {
         let (factors, point) = (blocks(&self.factors), blocks_mut(point));
         dispatch!(isa, rotate(factors: &[Block], point: &mut [Block]))
     }
+
+    /// [`Rotation::apply`] in double precision: slower, but rounded once and not fifty times.
+    pub fn apply_precisely(&self, isa: Isa, point: &mut [f32]) {
+        assert_eq!(point.len(), self.width);
+        let factors = blocks(&self.factors);
+        dispatch!(isa, rotate_precisely(factors: &[Block], point: &mut [f32]))
+    }
+}
+
+/// The blocks that a round covers: `len` of `all`.
+#[inline(always)]
+fn span(place: usize, len: usize, all: usize) -> std::ops::Range<usize> {
+    let start = (all - len) * place / 2;
+    start..start + len
+}
+
+#[inline(always)]
+fn rotate_precisely<S: Simd>(_: S, factors: &[Block], point: &mut [f32]) {
+    #[inline(always)]
+    fn mix(values: &mut [f64], gap: usize) {
+        for run in values.chunks_exact_mut(2 * gap) {
+            let (front, back) = run.split_at_mut(gap);
+            for (a, b) in front.iter_mut().zip(back) {
+                (*a, *b) = (*a + *b, *a - *b);
+            }
+        }
+    }
+    let len = factors.len() / ROUNDS.len();
+    let mut wide: Vec<f64> = point.iter().map(|&value| value.into()).collect();
+    let blocks = wide.as_chunks_mut::<64>().0;
+    for (place, factors) in ROUNDS.into_iter().zip(factors.chunks_exact(len)) {
+        let covered = &mut blocks[span(place, len, point.len() / 64)];
+        for (block, factors) in covered.iter_mut().zip(factors) {
+            for (value, &factor) in block.iter_mut().zip(factors.as_flattened()) {
+                *value *= f64::from(factor);
+            }
+            for stage in 0..6 {
+                mix(block, 1 << stage);
+            }
+        }
+        for stage in 0..len.ilog2() {
+            mix(covered.as_flattened_mut(), 64 << stage);
+        }
+    }
+    for (value, wide) in point.iter_mut().zip(wide) {
+        *value = wide as f32;
+    }
 }
 
 #[inline(always)]
 fn rotate<S: Simd>(s: S, factors: &[Block], point: &mut [Block]) {
     let len = factors.len() / ROUNDS.len();
     for (place, factors) in ROUNDS.into_iter().zip(factors.chunks_exact(len)) {
-        let start = (point.len() - len) * place / 2;
-        let covered = &mut point[start..][..len];
+        let span = span(place, len, point.len());
+        let covered = &mut point[span];
         for (block, factors) in covered.iter_mut().zip(factors) {
             transform_block(s, block, factors);
         }

@@ -1,0 +1,89 @@
+//! `cellsync import`. Files that NumPy and PyArrow write are tried in the Python tests.
+
+use serde_json::json;
+
+use crate::harness::{DIM, Site, fails, floats, npy, vectors};
+
+#[test]
+fn a_bad_file_is_explained_and_changes_nothing() {
+    let (site, rows) = (Site::with_cloud(), vectors(50, 1));
+    let with = |row: [f32; DIM]| npy(&[&rows[..37], &[row], &rows[37..]].concat());
+    let whole = npy(&rows);
+    let line = |extra: &str| format!("{{\"vector\": [1, 2]{extra}}}\n");
+    let files: [(&str, Vec<u8>, &[&str]); _] = [
+        ("nan.npy", with([f32::NAN; DIM]), &["row 37", "NaN"]),
+        ("zero.npy", with([0.0; DIM]), &["row 37", "zero"]),
+        ("cut.npy", whole[..whole.len() - 1].into(), &["cut off", "49 of its 50 rows"]),
+        ("header.npy", whole[..40].into(), &["cut off"]),
+        ("twice.npy", whole.repeat(2), &["more bytes"]),
+        ("empty.npy", npy::<DIM>(&[]), &["no rows"]),
+        ("table.csv", b"1,2\n".into(), &["--format"]),
+        ("cut.fvecs", [2u32, 1, 1, 2, 1].map(u32::to_le_bytes).concat(), &["row 1", "cut off"]),
+        ("not.parquet", whole.clone(), &["not a Parquet file"]),
+        ("ragged.jsonl", (line("") + r#"{"vector": [1]}"#).into(), &["row 1", "1 values"]),
+        ("cut.jsonl", (line("") + "\n{\"vec").into(), &["row 1", "line 3", "bad JSON"]),
+        ("some.jsonl", (line(r#", "id": 1"#) + &line("")).into(), &["row 1", "others don't"]),
+        ("again.jsonl", line(r#", "id": "twin""#).repeat(2).into(), &["twin"]),
+        ("id.jsonl", line(&format!(r#", "id": "{:129}""#, "")).into(), &["row 0", "129 bytes"]),
+        ("big.jsonl", line(&format!(r#", "note": "{:4096}""#, "")).into(), &["row 0", "payload"]),
+    ];
+    for (name, bytes, causes) in files {
+        site.write(name, bytes);
+        site.refuses(&format!("import --region north {name}"), &[&[name], causes].concat());
+    }
+    site.write("good.npy", whole);
+    site.refuses("import --region north absent.npy", &["absent.npy", "No such file"]);
+    site.refuses("import --region ../north good.npy", &["../north"]);
+    site.write("ids.txt", "a\nb\n");
+    site.refuses("import --region north good.npy --ids ids.txt", &["row 2", "too few lines"]);
+    let import = "import --region north good.npy";
+    fails(site.command(import).env("CELLSYNC_ADMIN_KEY", "wrong"), &["key", "401"]);
+    fails(site.command(import).env_remove("CELLSYNC_ADMIN_KEY"), &["CELLSYNC_ADMIN_KEY"]);
+    fails(site.command(import).env_remove("CELLSYNC_URL"), &["CELLSYNC_URL"]);
+
+    let status = site.cloud().get("/v1/status");
+    assert_eq!((&status["regions"], &status["collection"]["dim"]), (&json!([]), &json!(null)));
+}
+
+#[test]
+fn row_numbers_never_overwrite_unless_asked() {
+    let (site, first, second) = (Site::with_cloud(), vectors(30, 1), vectors(20, 2));
+    site.write("first.npy", npy(&first));
+    site.write("second.npy", npy(&second));
+    site.write("narrow.npy", npy(&[[1.0, 2.0]]));
+    let vector =
+        |id| floats(&site.cloud().get(&format!("/v1/regions/north/records/{id}"))["vector"]);
+    site.run("import --region north first.npy");
+    let before = site.cloud().get("/v1/regions/north");
+
+    site.refuses("import --region north second.npy --first-id 29", &["29", "overwrite"]);
+    site.refuses("import --region north narrow.npy --first-id 30", &["row 0", "2 values"]);
+    assert_eq!(site.cloud().get("/v1/regions/north"), before);
+    site.run("import --region north second.npy --first-id 30");
+    assert_eq!([vector(0), vector(30)], [first[0], second[0]]);
+    site.run("import --region north second.npy --overwrite");
+    assert_eq!([vector(0), vector(20)], [second[0], first[20]]);
+    assert_eq!(site.cloud().get("/v1/regions/north")["count"], 50);
+}
+
+#[test]
+fn an_export_imports_as_it_was() {
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(3, 1)));
+    site.write("ids.txt", "\u{feff}valve 1\r\npump/é\r\n7\r\n");
+    site.write("payloads.jsonl", "{\"depth\": 1.50}\nnull\n\"text\"\n");
+    site.run("import --region north rows.npy --ids ids.txt --payloads payloads.jsonl");
+    let record = site.cloud().get("/v1/regions/north/records/valve%201");
+    assert_eq!(record["payload"], json!({"depth": 1.5}));
+
+    site.run("export --region north north.jsonl");
+    site.run("import --region south north.jsonl");
+    site.run("export --region south south.jsonl");
+    let [north, south] = ["north.jsonl", "south.jsonl"].map(|name| {
+        let text = std::fs::read_to_string(site.path(name)).unwrap();
+        text.lines().map(String::from).collect::<std::collections::BTreeSet<_>>()
+    });
+    assert_eq!((north.len(), &north), (3, &south));
+    site.refuses("export --region west west.jsonl", &["west"]);
+    assert!(!site.path("west.jsonl").exists());
+}

@@ -1,0 +1,132 @@
+//! The conventions that both APIs share, without a socket.
+
+use std::os::unix::fs::PermissionsExt;
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use cellsync_host::Host;
+use cellsync_server::{ApiError, Key, Payload, Vector, parse, read_body};
+use proptest::prelude::*;
+use serde::Deserialize;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Changes {
+    #[serde(default)]
+    upsert: Vec<Record>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Record {
+    id: String,
+    vector: Vector,
+    #[serde(default)]
+    payload: Payload,
+}
+
+fn refusal(body: &str) -> String {
+    let error = parse::<Changes>(body.as_bytes()).unwrap_err();
+    assert_eq!(error.status, StatusCode::BAD_REQUEST);
+    error.message
+}
+
+#[test]
+fn a_bad_value_names_its_record_and_cause() {
+    let causes = [
+        ("NaN", "NaN is not a finite number"),
+        ("Infinity", "Infinity is not a finite number"),
+        ("-Infinity", "Infinity is not a finite number"),
+        ("null", "null"),
+        ("1e39", "out of range"),
+        ("\"1\"", "string"),
+    ];
+    for (value, cause) in causes {
+        let good = r#"{"id": "a", "vector": [1, 2]}"#;
+        let bad = format!("{{\"vector\": [1,\n {value}], \"id\": \"NaN \\\"b\"}}");
+        let message = refusal(&format!(r#"{{"upsert": [{good}, {bad}]}}"#));
+        assert!(message.starts_with(r#"upsert[1].vector[1] (id "NaN \"b"): "#), "{message}");
+        assert!(message.contains(cause), "{message}");
+    }
+}
+
+#[test]
+fn a_body_that_is_not_the_request_is_refused() {
+    assert!(refusal(r#"{"upserts": []}"#).contains("unknown field `upserts`"));
+    assert!(refusal(r#"{"upsert": [{"id": "a"}]}"#).contains("missing field `vector`"));
+    assert!(refusal(r#"{"upsert": ["#).contains("bad JSON"));
+    assert!(refusal("{} {}").contains("bad JSON"));
+    assert!(refusal("[[]]").contains("must be a JSON object"));
+    assert!(refusal(&format!(r#"{{"{}": 1}}"#, "x".repeat(100_000))).len() < 1000);
+    assert!(parse::<Changes>(b"").unwrap().upsert.is_empty());
+}
+
+#[test]
+fn a_payload_loses_only_its_white_space() {
+    let body = r#"{"id": "a", "vector": [], "payload": {"z": [1.50, 123456789012345678901234567890],
+        "a b": " \" \\", "c": null}}"#;
+    let Record { id, vector, payload } = parse(body.as_bytes()).unwrap();
+    let compact = r#"{"z":[1.50,123456789012345678901234567890],"a b":" \" \\","c":null}"#;
+    assert_eq!((&*id, vector.0.len(), &*payload.0), ("a", 0, compact));
+    assert_eq!(serde_json::to_string(&payload).unwrap(), compact);
+    assert_eq!(serde_json::from_str::<Payload>("null").unwrap(), Payload::default());
+}
+
+proptest! {
+    #[test]
+    fn floats_survive_both_ways_and_by_way_of_float64(bits in prop::collection::vec(any::<u32>(), 64)) {
+        let awkward = [-0.0, f32::MAX, f32::from_bits(1), 7.038531e-26, -7.038531e-26];
+        let values: Vec<f32> =
+            bits.into_iter().map(f32::from_bits).filter(|x| x.is_finite()).chain(awkward).collect();
+        let same = |other: &[f32]| other.iter().map(|x| x.to_bits()).eq(values.iter().map(|x| x.to_bits()));
+
+        let ours = serde_json::to_string(&Vector(values.clone())).unwrap();
+        prop_assert!(same(&serde_json::from_str::<Vector>(&ours).unwrap().0));
+        let doubles: Vec<f64> = serde_json::from_str(&ours).unwrap();
+        prop_assert!(same(&doubles.iter().map(|&x| x as f32).collect::<Vec<_>>()));
+        let doubles: Vec<f64> = values.iter().map(|&x| x.into()).collect();
+        let theirs = serde_json::to_string(&doubles).unwrap();
+        prop_assert!(same(&serde_json::from_str::<Vector>(&theirs).unwrap().0));
+    }
+
+    #[test]
+    fn a_mangled_body_never_panics(at in 0..70usize, cut in 0..8usize, junk in "[\"\\\\{}\\[\\],:é\nNaI0-]{0,4}") {
+        let good = r#"{"upsert": [{"id": "a", "vector": [1, NaN], "payload": {"b": "c\\"}}, {"id": 1}]}"#;
+        let mangled = format!("{}{junk}{}", &good[..at], &good[at + cut..]);
+        prop_assert!(parse::<Changes>(mangled.as_bytes()).is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_body_is_limited_whether_or_not_it_declares_its_length() {
+    let chunked = |chunks| {
+        let chunks = std::iter::repeat_n([0u8; 10].as_slice(), chunks).map(Ok::<_, std::io::Error>);
+        Body::from_stream(futures::stream::iter(chunks))
+    };
+    assert_eq!(read_body(chunked(10), 100).await.unwrap().len(), 100);
+    assert_eq!(read_body(vec![0; 100].into(), 100).await.unwrap().len(), 100);
+    for body in [chunked(11), vec![0; 101].into()] {
+        assert_eq!(read_body(body, 100).await.unwrap_err().status, StatusCode::PAYLOAD_TOO_LARGE);
+    }
+}
+
+#[test]
+fn overload_says_when_to_retry() {
+    let retry_after = |error: ApiError| error.into_response().headers().get("retry-after").cloned();
+    assert_eq!(retry_after(ApiError::unavailable("")).unwrap(), "1");
+    assert_eq!(retry_after(ApiError::overloaded("").retry_after(7)).unwrap(), "7");
+    assert_eq!(retry_after(ApiError::invalid("")), None);
+}
+
+#[test]
+fn a_generated_key_is_kept_for_its_owner_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("new/admin.key");
+    let key = Key::load_or_create(&Host::real(), &path).unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(Key::load_or_create(&Host::real(), &path).unwrap().matches(key.expose()));
+    assert!(!key.matches("") && !key.matches(Key::generate(&Host::real()).expose()));
+    assert!(!format!("{key:?}").contains(key.expose()));
+    assert!(" ".parse::<Key>().is_err());
+}

@@ -9,9 +9,10 @@ use parquet::basic::LogicalType;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::Field;
 use parquet::record::reader::RowIter;
 use parquet::schema::types::{ColumnDescPtr, Type};
-use serde_json::value::to_raw_value;
+use serde_json::value::{RawValue, to_raw_value};
 
 use super::{Entry, Fields, Source};
 
@@ -97,6 +98,16 @@ fn list<T: DataType>(
     Ok((rows == 1).then(|| values.into_iter().map(float).collect()))
 }
 
+/// Payloads seldom share one schema, so a `payload` column often holds objects as JSON text.
+fn to_json(name: &str, field: &Field) -> serde_json::Result<Box<RawValue>> {
+    match field {
+        Field::Str(text) if name == "payload" && text.starts_with('{') => {
+            serde_json::from_str(text)
+        }
+        _ => to_raw_value(&field.to_json_value()),
+    }
+}
+
 impl Source for Parquet {
     fn rows(&self) -> Option<u64> {
         self.file.metadata().file_metadata().num_rows().try_into().ok()
@@ -107,7 +118,8 @@ impl Source for Parquet {
         let mut values = Vec::new();
         if let Some(others) = &mut self.others {
             for (name, field) in others.next().context("a column ends early")??.into_columns() {
-                values.push((name, to_raw_value(&field.to_json_value())?));
+                let value = to_json(&name, &field).context("its payload is not JSON")?;
+                values.push((name, value));
             }
         }
         let others: BTreeMap<_, _> = values.iter().map(|(name, x)| (name.clone(), &**x)).collect();

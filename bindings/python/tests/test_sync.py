@@ -1,0 +1,89 @@
+"""A device and the cloud's client, against a real cloud."""
+
+import signal
+import socket
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+from numpy.typing import NDArray
+
+import cellsync
+from cellsync.cloud import Cloud
+
+Floats = NDArray[np.float32]
+
+
+def test_writes_travel_both_ways(cloud: Cloud, tmp_path: Path, vectors: Floats) -> None:
+    version = cloud.upsert("north", map(str, range(100)), vectors[:100])
+    token = cloud.enroll("tablet", "north")
+    with cellsync.Device.open(
+        tmp_path / "t", cloud=cloud.url, token=token, auto_sync=False
+    ) as device:
+        seen: list[cellsync.Progress] = []
+        device.sync(progress=seen.append)
+        ids = device.add(vectors[100:], payloads=range(100))
+        found = device.search(vectors[7], k=10)
+        assert (found.ids[0], found.payloads[0], found.regions[0]) == ("7", None, "north")
+        assert found.versions == {"north": version}
+        assert (seen[-1].count, device.status().pending) == (100, 100)
+
+        cloud.delete("north", "7")
+        status = device.sync()
+        assert (status.count, status.pending) == (199, 0)
+        assert "7" not in device.search(vectors[7]).ids
+        assert set(device.search(vectors[7], k=200, own_captures=True).ids) == set(ids)
+
+    pages = list(cloud.captures("north", limit=30))
+    captures = [capture for page in pages for capture in page.captures]
+    assert [(c.id, c.payload) for c in captures] == list(zip(ids, range(100), strict=True))
+    assert np.stack([c.vector for c in captures]).tobytes() == vectors[100:].tobytes()
+    assert list(cloud.captures("north", after=pages[-1].next)) == []
+
+
+def test_the_client_administers(cloud: Cloud, vectors: Floats) -> None:
+    cloud.set_collection(16, "dot", model="m")
+    cloud.set_region("north", "hold")
+    odd_ids = ["a/b c?", "..", "é%2F"]
+    cloud.upsert("north", odd_ids, vectors[:3], [{"n": 0}, {"n": 1}, None])
+    assert [cloud.record("north", id).id for id in odd_ids] == odd_ids
+    assert cloud.search("north", vectors[0], filter={"n": 1})["hits"][0]["id"] == ".."
+    assert cloud.region("north")["count"] == 3
+    cloud.enroll("tablet", ["north"])
+    cloud.reassign("tablet", ["south", "north"])
+    assert cloud.status()["devices"][0]["regions"] == ["south", "north"]
+    assert cloud.retrain()["outcome"] == "too_few_records"
+
+    with pytest.raises(cellsync.ConflictError):
+        cloud.enroll("tablet", "north")
+    cloud.revoke("tablet")
+    with pytest.raises(cellsync.NotFoundError):
+        cloud.record("north", "absent")
+    with pytest.raises(cellsync.InvalidError, match="short"):
+        cloud.upsert("north", ["short"], [[1, 2]])
+    with pytest.raises(cellsync.ForbiddenError):
+        Cloud(key="wrong").status()
+
+
+def test_a_sync_can_be_stopped(cloud: Cloud, tmp_path: Path, vectors: Floats) -> None:
+    cloud.set_collection(16)
+    token = cloud.enroll("tablet", "north")
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        with cellsync.Device.open(
+            tmp_path / "t", cloud=url, token=token, auto_sync=False
+        ) as device:
+            device.add(vectors)
+            with pytest.raises(TimeoutError):
+                device.sync(0.2)
+
+            # The timers run only if the sync has released the GIL.
+            cancel = threading.Event()
+            threading.Timer(0.1, cancel.set).start()
+            with pytest.raises(cellsync.SyncStoppedError):
+                device.sync(cancel=cancel)
+            threading.Timer(0.5, signal.raise_signal, [signal.SIGINT]).start()
+            with pytest.raises(KeyboardInterrupt):
+                device.sync()
+            assert device.status().pending == 200

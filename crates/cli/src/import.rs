@@ -3,10 +3,11 @@
 //! A part is named by its content and the cloud keeps those it has been sent, so an import that is
 //! run again after a kill sends only the rest.
 
+use std::collections::HashSet;
 use std::mem;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use cellsync_cloud::api::{CollectionSettings, Import, Imported};
 use cellsync_cloud::{Client, ImportPart};
 use cellsync_codec::Space;
@@ -14,6 +15,7 @@ use cellsync_protocol::check_name;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::connect::Connection;
 use crate::console::{Progress, print, waiting};
@@ -74,11 +76,11 @@ pub async fn import(
 }
 
 /// Reads every row before any is sent, because the first part fixes a new collection's `dim`.
-fn check(input: Input, collection: &CollectionSettings) -> Result<u64> {
+fn check(mut input: Input, collection: &CollectionSettings) -> Result<u64> {
     let progress = Progress::counting("checking", "rows", input.rows());
     let (mut space, mut rows) = (None, 0);
-    for row in input {
-        let row = row?;
+    let mut seen = HashSet::new();
+    while let Some(row) = input.next().transpose()? {
         let space = match &mut space {
             Some(space) => space,
             None => {
@@ -87,6 +89,9 @@ fn check(input: Input, collection: &CollectionSettings) -> Result<u64> {
             }
         };
         row.check(space)?;
+        if input.has_ids() && !seen.insert(xxh3_128(row.id.as_bytes())) {
+            bail!("row {}: the id {:?} is an earlier row's too", row.number, row.id);
+        }
         progress.advance(1);
         rows += 1;
     }

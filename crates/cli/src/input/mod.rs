@@ -10,7 +10,7 @@ mod parquet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cellsync_codec::Space;
 use cellsync_protocol::{check_id, check_payload};
 use cellsync_server::Payload;
@@ -138,6 +138,11 @@ impl Input {
         self.source.rows()
     }
 
+    /// Whether the rows read so far brought their own ids, rather than being numbered.
+    pub fn has_ids(&self) -> bool {
+        self.named == Some(true)
+    }
+
     fn read(&mut self) -> Result<Option<Row>> {
         let Some(Entry { mut id, mut payload, vector }) = self.source.next()? else {
             return Ok(None);
@@ -166,7 +171,7 @@ impl Input {
             if let Some(lines) = lines
                 && lines.next()?.is_some()
             {
-                return Err(anyhow!("{option} has more lines than the {} vectors", self.number));
+                bail!("{option} has more lines than the {} vectors", self.number);
             }
         }
         Ok(())

@@ -23,7 +23,7 @@ fn a_bad_file_is_explained_and_changes_nothing() {
         ("ragged.jsonl", (line("") + r#"{"vector": [1]}"#).into(), &["row 1", "1 values"]),
         ("cut.jsonl", (line("") + "\n{\"vec").into(), &["row 1", "line 3", "bad JSON"]),
         ("some.jsonl", (line(r#", "id": 1"#) + &line("")).into(), &["row 1", "others don't"]),
-        ("again.jsonl", line(r#", "id": "twin""#).repeat(2).into(), &["twin"]),
+        ("again.jsonl", line(r#", "id": "twin""#).repeat(2).into(), &["row 1", "twin"]),
         ("id.jsonl", line(&format!(r#", "id": "{:129}""#, "")).into(), &["row 0", "129 bytes"]),
         ("big.jsonl", line(&format!(r#", "note": "{:4096}""#, "")).into(), &["row 0", "payload"]),
     ];

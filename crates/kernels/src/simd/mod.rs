@@ -119,12 +119,12 @@ macro_rules! dispatch {
     ($isa:expr, $kernel:ident($($name:ident: $type:ty),*) $(-> $out:ty)?) => {{
         use $crate::{Level, simd};
         #[cfg(target_arch = "x86_64")]
-        #[target_feature(enable = "avx2,fma,bmi2")]
+        #[target_feature(enable = "avx2,fma,bmi2,popcnt")]
         fn avx2($($name: $type),*) $(-> $out)? {
             $kernel(simd::avx2::Avx2::new(), $($name),*)
         }
         #[cfg(target_arch = "x86_64")]
-        #[target_feature(enable = "bmi2,avx512f,avx512bw,avx512dq,avx512vl")]
+        #[target_feature(enable = "bmi2,popcnt,avx512f,avx512bw,avx512dq,avx512vl")]
         #[target_feature(enable = "avx512vbmi,avx512vnni,gfni")]
         fn avx512($($name: $type),*) $(-> $out)? {
             $kernel(simd::avx512::Avx512::new(), $($name),*)

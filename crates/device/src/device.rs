@@ -1,54 +1,192 @@
-//! An [`crate::Engine`] on the real machine, with the threads that drive it.
-#![allow(unused_variables, missing_docs)]
+//! An [`Engine`] on the real machine, with the threads that drive it.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
+use cellsync_host::{Disk, Host, RealDisk};
 use cellsync_protocol::Collection;
+use cellsync_replica::Bundle;
+use futures::executor::block_on;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 
-use crate::{Capture, Found, Options, Record, Result, Search, Status, SyncOptions};
+use crate::{
+    Capture, Engine, Error, Found, HttpTransport, Options, Record, Result, Search, Status,
+    SyncOptions,
+};
 
+/// Background computation gets half the cores, within these bounds.
+const POOL_THREADS: (usize, usize) = (2, 8);
+
+/// One tablet's index. Share it between threads: no call waits for the network but a sync, and a
+/// search waits for nothing at all.
 #[derive(Debug)]
-pub struct Device {}
+pub struct Device {
+    engine: ArcSwapOption<Engine>,
+    collection: Collection,
+    runtime: Handle,
+    closing: CancellationToken,
+    driver: Mutex<Option<JoinHandle<()>>>,
+}
 
 impl Device {
+    /// Opens a device's folder, or creates it. It doesn't wait for the cloud.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Device> {
-        todo!()
+        let transport = Arc::new(HttpTransport::new(options.ca_certificate.as_deref())?);
+        let bundle = options.seed.as_deref().map(open_bundle).transpose()?;
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads((cores / 2).clamp(POOL_THREADS.0, POOL_THREADS.1))
+            .thread_name(|_| "cellsync-index".into())
+            .start_handler(|_| lower_priority())
+            .build()
+            .map_err(std::io::Error::other)?;
+        let engine =
+            Engine::open_with(Host::real(), transport, dir.as_ref(), &options, Some(pool))?;
+        if let Some(bundle) = bundle {
+            block_on(engine.seed(&bundle))?;
+        }
+
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("cellsync-work")
+            .on_thread_start(lower_priority)
+            .build()?;
+        let (handle, closing) = (runtime.handle().clone(), CancellationToken::new());
+        let (driven, closed) = (engine.clone(), closing.clone());
+        let driver = thread::Builder::new().name("cellsync-sync".into()).spawn(move || {
+            lower_priority();
+            runtime.block_on(closed.run_until_cancelled(async {
+                if options.auto_sync {
+                    tokio::join!(
+                        driven.maintain_forever(),
+                        driven.upload_forever(),
+                        driven.download_forever()
+                    );
+                }
+                driven.maintain_forever().await;
+            }));
+        })?;
+        Ok(Device {
+            collection: engine.collection().clone(),
+            engine: ArcSwapOption::from_pointee(engine),
+            runtime: handle,
+            closing,
+            driver: Mutex::new(Some(driver)),
+        })
     }
+
+    fn with<T>(&self, call: impl FnOnce(&Engine) -> Result<T>) -> Result<T> {
+        call(self.engine.load().as_deref().ok_or(Error::Closed)?)
+    }
+
+    /// The settings of the vectors that it holds.
     pub fn collection(&self) -> &Collection {
-        todo!()
+        &self.collection
     }
+
+    /// The `k` records nearest to `vector`, best first.
     pub fn search(&self, vector: &[f32], k: usize) -> Result<Found> {
-        todo!()
+        self.search_with(Search::new(vector, k))
     }
+
+    /// A search with a filter or a scope. Both apply before the top k is chosen.
     pub fn search_with(&self, search: Search<'_>) -> Result<Found> {
-        todo!()
+        self.with(|engine| engine.search(search))
     }
+
+    /// Saves captures, all or none, and returns their ids. From then on they survive a crash, are
+    /// found by searches, and reach the cloud exactly once.
+    ///
+    /// Adding a key again changes nothing if the content is the same, and is a conflict if not.
     pub fn add(&self, captures: &[Capture<'_>]) -> Result<Vec<String>> {
-        todo!()
+        self.with(|engine| engine.add(captures))
     }
+
+    /// Deletes ids of this device's own, here at once and in the cloud at the next sync. An id that
+    /// doesn't exist is no error.
     pub fn delete(&self, ids: &[impl AsRef<str>]) -> Result<()> {
-        todo!()
+        self.with(|engine| engine.delete(ids))
     }
+
+    /// The record with this id, from the first region that has one.
     pub fn get(&self, id: &str) -> Result<Option<Record>> {
-        todo!()
+        self.with(|engine| engine.get(id))
     }
+
+    /// How the device stands.
     pub fn status(&self) -> Result<Status> {
-        todo!()
+        self.with(|engine| Ok(engine.status()))
     }
+
+    /// Returns once every earlier write is confirmed, and every write that the cloud had confirmed
+    /// is searchable. It retries through cuts until `timeout`.
     pub fn sync(&self, timeout: Duration) -> Result<Status> {
-        todo!()
+        self.sync_with(SyncOptions::within(timeout))
     }
+
+    /// A sync that can be cancelled, given a budget and watched.
     pub fn sync_with(&self, options: SyncOptions) -> Result<Status> {
-        todo!()
+        block_on(tokio::task::unconstrained(self.sync_async(options)))
     }
+
+    /// [`Device::sync_with`] for any async runtime. The work runs on the device's own threads, and
+    /// stops if the future is dropped.
     pub async fn sync_async(&self, options: SyncOptions) -> Result<Status> {
-        todo!()
+        let engine = self.with(|engine| Ok(engine.clone()))?;
+        let task = self.runtime.spawn(async move { engine.sync(options).await });
+        match tokio_util::task::AbortOnDropHandle::new(task).await {
+            Ok(outcome) => outcome,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => Err(Error::Closed),
+        }
     }
+
+    /// Stops the background work, waits for calls under way and releases the folder. Dropping the
+    /// device does the same. No saved write depends on either.
     pub fn close(&self) {
-        todo!()
+        let mut driver = self.driver.lock();
+        let Some(engine) = self.engine.swap(None) else { return };
+        self.closing.cancel();
+        if driver.take().is_some_and(|driver| driver.join().is_err()) {
+            tracing::error!("the device's background work had panicked");
+        }
+        while Arc::strong_count(&engine) > 1 {
+            thread::sleep(Duration::from_millis(1));
+        }
+        if let Err(error) = engine.flush() {
+            tracing::warn!(%error, "the next open will have more to work out");
+        }
     }
+
+    /// Reads all of a closed device's folder without changing it, and describes each fault.
     pub fn verify(dir: impl AsRef<Path>) -> Result<Vec<String>> {
-        todo!()
+        Engine::verify(&Host::real(), dir.as_ref())
     }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn open_bundle(path: &Path) -> Result<Bundle> {
+    let unusable = |error: &dyn std::error::Error| {
+        Error::Invalid(format!("the bundle {} is unusable: {error}", path.display()))
+    };
+    let bytes = RealDisk.open(path).and_then(|file| file.map(0..file.size()?));
+    let bytes = bytes.map_err(|error| unusable(&error))?;
+    Bundle::open(bytes).map_err(|error| unusable(&error))
+}
+
+/// Lets the app's own threads go first. On Linux a priority belongs to one thread.
+fn lower_priority() {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    // It fails only if the priority is lower already.
+    let _ = rustix::process::setpriority_process(None, 10);
 }

@@ -142,6 +142,12 @@ impl Error {
     }
 }
 
+impl From<crate::Refused> for Error {
+    fn from(crate::Refused { id, reason }: crate::Refused) -> Error {
+        Error::Refused { id, reason }
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
         match error.kind() {

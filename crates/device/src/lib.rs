@@ -1,12 +1,20 @@
 //! Offline vector search that keeps its index in step with a central copy.
 
 mod answers;
+mod book;
+mod context;
 mod device;
 mod engine;
 mod error;
+mod identity;
+mod log;
 mod options;
+mod region;
 mod requests;
+mod room;
+mod sealed;
 mod sync;
+mod view;
 
 pub use answers::{Found, Hit, Progress, Record, Refused, Status};
 pub use cellsync_codec::Metric;

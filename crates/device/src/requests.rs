@@ -75,7 +75,7 @@ pub enum Scope<'a> {
     All,
     /// One region, with the device's captures for it.
     Region(&'a str),
-    /// The device's own captures.
+    /// The ids under the device's own name.
     Captures,
 }
 

@@ -6,6 +6,10 @@ use std::io;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use http::uri::Scheme;
+use reqwest::redirect::Policy;
+use reqwest::{Certificate, Client, ClientBuilder};
+use tokio::sync::OnceCell;
 
 use crate::{Error, Result};
 
@@ -20,21 +24,31 @@ pub trait Transport: Debug + Send + Sync {
 }
 
 /// HTTP and HTTPS over the machine's network.
-#[derive(Clone, Debug)]
-pub struct HttpTransport(reqwest::Client);
+#[derive(Debug)]
+pub struct HttpTransport {
+    /// Trusts only the given certificates. Without any it serves plain HTTP alone.
+    private: Client,
+    /// Trusts the system's, if none were given. They are slow to load, so it waits until needed.
+    public: Option<OnceCell<Client>>,
+}
+
+/// The token must reach only the URLs that the device was given.
+fn client() -> ClientBuilder {
+    Client::builder().redirect(Policy::none()).no_proxy()
+}
 
 impl HttpTransport {
     /// A client that trusts the PEM `ca_certificate` if given, or else the system's.
     pub fn new(ca_certificate: Option<&[u8]>) -> Result<HttpTransport> {
-        let unusable = |error| Error::Invalid(format!("TLS can't be set up: {}", causes(error)));
-        // The token must reach only the URLs that the device was given.
-        let mut client =
-            reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).no_proxy();
-        if let Some(pem) = ca_certificate {
-            client = client
-                .tls_certs_only(reqwest::Certificate::from_pem_bundle(pem).map_err(unusable)?);
+        let unusable =
+            |cause: String| Error::Invalid(format!("the CA certificate is unusable: {cause}"));
+        let trusted = Certificate::from_pem_bundle(ca_certificate.unwrap_or_default());
+        let trusted = trusted.map_err(causes).map_err(unusable)?;
+        if ca_certificate.is_some() && trusted.is_empty() {
+            return Err(unusable("it holds no PEM certificate".into()));
         }
-        client.build().map(HttpTransport).map_err(unusable)
+        let private = client().tls_certs_only(trusted).build().map_err(causes).map_err(unusable)?;
+        Ok(HttpTransport { private, public: ca_certificate.is_none().then(OnceCell::new) })
     }
 }
 
@@ -42,7 +56,14 @@ impl HttpTransport {
 impl Transport for HttpTransport {
     async fn send(&self, request: http::Request<Bytes>) -> io::Result<http::Response<Body>> {
         let cut = |error| io::Error::other(causes(error));
-        let reply = self.0.execute(request.try_into().map_err(cut)?).await.map_err(cut)?;
+        let client =
+            match self.public.as_ref().filter(|_| request.uri().scheme() == Some(&Scheme::HTTPS)) {
+                Some(public) => {
+                    public.get_or_try_init(|| async { client().build() }).await.map_err(cut)?
+                }
+                None => &self.private,
+            };
+        let reply = client.execute(request.try_into().map_err(cut)?).await.map_err(cut)?;
         let (status, headers) = (reply.status(), reply.headers().clone());
         let mut reply = http::Response::new(reply.bytes_stream().map_err(cut).boxed());
         (*reply.status_mut(), *reply.headers_mut()) = (status, headers);

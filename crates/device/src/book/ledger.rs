@@ -1,0 +1,135 @@
+//! The part of a book that the log doesn't hold.
+
+use std::collections::BTreeMap;
+
+use cellsync_protocol::{Held, Receipt};
+use serde::{Deserialize, Serialize};
+
+use super::expiry::Ages;
+use super::{Book, Fate};
+
+/// The most descriptions of damage that are kept.
+const MAX_DAMAGE_REPORTS: usize = 16;
+
+/// What the cloud has said about a region's local writes. If it is lost, the cloud says it again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Whether any write may have reached the cloud.
+    pub offered: bool,
+    /// The cloud has logged the writes up to this one, except those skipped.
+    pub confirmed: u64,
+    /// Receipts have covered the writes up to this one.
+    pub covered: u64,
+    /// The version up to which receipts have been applied.
+    pub receipts_through: u64,
+    /// Writes that uploads step over.
+    pub skipped: BTreeMap<u64, Skip>,
+    /// Receipts whose version is being installed.
+    pub staged: Option<Staged>,
+    /// Whether a record of the region may be a capture whose original has expired.
+    pub forgot_shared: bool,
+    /// Descriptions of damage, each with the age at which it was found.
+    pub damage: Vec<(u64, String)>,
+    /// Runs of equal fates from write 1 on. `None` is for writes that are no longer kept.
+    fates: Vec<(u64, Option<Fate>)>,
+    pub(super) ages: Ages,
+}
+
+/// Why a write can't be uploaded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Skip {
+    Refused { id: String, reason: String },
+    Damaged,
+}
+
+/// Saved before a version is installed, so that a crash can't part it from its receipts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Staged {
+    /// What the replica held before. If it still does, the install never happened.
+    pub from: Option<Held>,
+    /// The version that the receipts reach.
+    pub through: u64,
+    pub receipts: Vec<Receipt>,
+    /// Whether they replace all earlier receipts.
+    pub restart: bool,
+}
+
+impl Ledger {
+    /// The last write that was durable when this was saved.
+    pub fn written(&self) -> u64 {
+        self.fates.iter().map(|(count, _)| count).sum()
+    }
+
+    fn push_fates(&mut self, count: u64, fate: Option<Fate>) {
+        match self.fates.last_mut() {
+            Some((run, last)) if *last == fate => *run += count,
+            _ if count > 0 => self.fates.push((count, fate)),
+            _ => {}
+        }
+    }
+}
+
+impl Book {
+    /// Whether the ledger has changed since [`Book::ledger_to_save`].
+    pub fn is_unsaved(&self) -> bool {
+        self.ledger_changed
+    }
+
+    /// Changes the ledger.
+    pub fn edit_ledger(&mut self) -> &mut Ledger {
+        self.ledger_changed = true;
+        &mut self.ledger
+    }
+
+    /// The ledger as of now.
+    pub fn ledger_to_save(&mut self) -> Ledger {
+        if std::mem::take(&mut self.fates_changed) {
+            self.ledger.fates.clear();
+        }
+        let mut written = self.ledger.written();
+        for slot in &self.slots[self.position_after(written)..] {
+            self.ledger.push_fates(slot.number - written - 1, None);
+            // The log tells deletes apart, and leaving them to it makes longer runs.
+            self.ledger.push_fates(
+                1,
+                Some(if slot.fate == Fate::Delete { Fate::Live } else { slot.fate }),
+            );
+            written = slot.number;
+        }
+        self.ledger.push_fates(self.last - written, None);
+        self.ledger_changed = false;
+        self.ledger.clone()
+    }
+
+    /// Gives freshly loaded slots their fates, and counts the writes that should have had one.
+    pub(super) fn restore_fates(&mut self) -> u64 {
+        let mut runs = self.ledger.fates.iter();
+        let (mut end, mut fate) = (0, None);
+        let mut missing: u64 = runs.clone().filter_map(|&(count, fate)| fate.map(|_| count)).sum();
+        self.slots.retain_mut(|slot| {
+            while slot.number > end {
+                let Some(&(count, next)) = runs.next() else { return true };
+                (end, fate) = (end + count, next);
+            }
+            if let Some(fate) = fate {
+                missing -= 1;
+                if slot.fate != Fate::Delete {
+                    slot.fate = fate;
+                }
+            }
+            fate.is_some()
+        });
+        missing
+    }
+
+    /// Notes damage for the status.
+    pub fn report_damage(&mut self, description: String) {
+        let age = self.ledger.ages.now_ms;
+        if self.ledger.damage.iter().all(|(_, known)| *known != description) {
+            tracing::warn!("{description}");
+            let damage = &mut self.edit_ledger().damage;
+            damage.drain(..damage.len().saturating_sub(MAX_DAMAGE_REPORTS - 1));
+            damage.push((age, description));
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! What has become of each local write to one region. Nothing here does IO.
+//!
+//! The log says what was written, and the [`Ledger`] what the cloud has said since. A write is
+//! *confirmed* once the cloud has logged it, and *covered* once the device has installed the
+//! version that its receipt belongs to. Both happen in the order of the writes' numbers.
+
+mod expiry;
+mod ledger;
+mod receipts;
+mod uploads;
+
+use std::ops::Range;
+
+use cellsync_codec::Key;
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+
+pub use ledger::{Ledger, Skip, Staged};
+
+use crate::log::{Contents, Line, Place, Stream};
+
+/// Where a write stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// An add that is searched as a local capture.
+    Live,
+    /// An add that is now a record of the region.
+    Shared,
+    /// A held add that is no longer among the newest, or whose region the device has left.
+    Evicted,
+    /// An add whose id was then deleted or overwritten in the cloud.
+    Touched,
+    /// An add whose id this device then deleted.
+    Deleted,
+    /// A delete.
+    Delete,
+}
+
+/// One write. With its share of the key table it takes about 30 bytes of heap.
+#[derive(Clone, Copy, Debug)]
+pub struct Slot {
+    pub number: u64,
+    pub key: Key,
+    pub place: Place,
+    pub fate: Fate,
+}
+
+impl Slot {
+    pub fn is_live(&self) -> bool {
+        self.fate == Fate::Live
+    }
+
+    pub fn line(&self) -> Line {
+        let Slot { number, key, place, fate } = *self;
+        Line { number, key, place, is_delete: fate == Fate::Delete }
+    }
+}
+
+impl From<Line> for Slot {
+    fn from(Line { number, key, place, is_delete }: Line) -> Slot {
+        Slot { number, key, place, fate: if is_delete { Fate::Delete } else { Fate::Live } }
+    }
+}
+
+/// The writes that are still kept.
+#[derive(Debug, Default)]
+pub struct Book {
+    /// By rising number.
+    slots: Vec<Slot>,
+    /// The position in `slots` of each key's newest write.
+    newest: HashTable<u32>,
+    /// By rising base.
+    streams: Vec<Stream>,
+    ledger: Ledger,
+    /// The highest number ever given to a write.
+    last: u64,
+    live: usize,
+    /// The keys of captures that have stopped being live, until [`Book::take_ended`].
+    ended: Vec<Key>,
+    /// Bytes of the log that may have become free since [`Book::forget`].
+    loose_bytes: u64,
+    ledger_changed: bool,
+    fates_changed: bool,
+}
+
+impl Book {
+    /// Puts a log's writes and its ledger together. It also returns how many writes that the ledger
+    /// knows are missing from the log.
+    pub fn new(slots: Vec<Slot>, contents: &Contents, ledger: Ledger) -> (Book, u64) {
+        let begun = contents.segments.last().map_or(0, |segment| segment.first.saturating_sub(1));
+        let last = ledger.written().max(begun).max(slots.last().map_or(0, |slot| slot.number));
+        let streams = contents.streams.clone();
+        let mut book =
+            Book { slots, streams, ledger, last, fates_changed: true, ..Book::default() };
+        let missing = book.restore_fates();
+        book.slots.shrink_to_fit();
+        book.index_keys();
+        book.ended.clear();
+        let is_loose = |slot: &&Slot| slot.fate != Fate::Live;
+        book.loose_bytes = book.slots.iter().filter(is_loose).map(|slot| slot.place.bytes()).sum();
+        (book, missing)
+    }
+
+    fn index_keys(&mut self) {
+        self.newest = HashTable::with_capacity(self.slots.len());
+        self.live = self.slots.iter().filter(|slot| slot.fate == Fate::Live).count();
+        (0..self.slots.len()).for_each(|position| self.make_newest(position));
+    }
+
+    fn make_newest(&mut self, position: usize) {
+        let (slots, key) = (&self.slots, self.slots[position].key);
+        let key_at = |position: &u32| slots[*position as usize].key;
+        let entry = self.newest.entry(key.0, |at| key_at(at) == key, |at| key_at(at).0);
+        let before = std::mem::replace(entry.or_insert(position as u32).get_mut(), position as u32);
+        if before as usize != position && self.slots[before as usize].fate != Fate::Delete {
+            self.set_fate(before as usize, Fate::Deleted);
+        }
+    }
+
+    /// Takes in a write that has become durable.
+    pub fn push(&mut self, stream: Stream, line: Line) {
+        if self.streams.last() != Some(&stream) {
+            self.streams.push(stream);
+        }
+        if self.slots.len() == self.slots.capacity() {
+            // Doubling would waste megabytes of a tablet's heap.
+            self.slots.reserve_exact(16 + self.slots.len() / 8);
+        }
+        self.slots.push(line.into());
+        self.last = line.number;
+        self.live += usize::from(!line.is_delete);
+        self.make_newest(self.slots.len() - 1);
+    }
+
+    fn set_fate(&mut self, position: usize, fate: Fate) {
+        let slot = &mut self.slots[position];
+        if slot.fate == fate {
+            return;
+        }
+        if slot.fate == Fate::Live {
+            self.live -= 1;
+            self.ended.push(slot.key);
+        }
+        self.live += usize::from(fate == Fate::Live);
+        self.loose_bytes += slot.place.bytes();
+        slot.fate = fate;
+        (self.fates_changed, self.ledger_changed) = (true, true);
+    }
+
+    /// The keys of the captures that have stopped being live since the last call.
+    pub fn take_ended(&mut self) -> Vec<Key> {
+        std::mem::take(&mut self.ended)
+    }
+
+    /// The highest number ever given to a write.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    /// How many captures are live.
+    pub fn live(&self) -> usize {
+        self.live
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The position in `slots` of the first write above `number`.
+    fn position_after(&self, number: u64) -> usize {
+        self.slots.partition_point(|slot| slot.number <= number)
+    }
+
+    /// The writes above `number`.
+    pub fn after(&self, number: u64) -> &[Slot] {
+        &self.slots[self.position_after(number)..]
+    }
+
+    fn positions(&self, numbers: Range<u64>) -> Range<usize> {
+        let [start, end] =
+            [numbers.start, numbers.end].map(|n| self.slots.partition_point(|s| s.number < n));
+        start..end.max(start)
+    }
+
+    /// The writes with these numbers.
+    pub fn within(&self, numbers: Range<u64>) -> &[Slot] {
+        &self.slots[self.positions(numbers)]
+    }
+
+    /// The numbers of the live captures above `number`.
+    pub fn live_after(&self, number: u64) -> impl Iterator<Item = u64> {
+        self.after(number).iter().filter(|slot| slot.fate == Fate::Live).map(|slot| slot.number)
+    }
+
+    fn position(&self, number: u64) -> Option<usize> {
+        self.slots.binary_search_by_key(&number, |slot| slot.number).ok()
+    }
+
+    pub fn slot(&self, number: u64) -> Option<&Slot> {
+        self.position(number).map(|position| &self.slots[position])
+    }
+
+    pub fn is_live(&self, number: u64) -> bool {
+        self.slot(number).is_some_and(Slot::is_live)
+    }
+
+    /// The position among all the writes of the last one to a key.
+    pub fn newest_position(&self, key: Key) -> Option<usize> {
+        self.newest.find(key.0, |&at| self.slots[at as usize].key == key).map(|&at| at as usize)
+    }
+
+    /// The last write to a key.
+    pub fn newest(&self, key: Key) -> Option<&Slot> {
+        self.newest_position(key).map(|position| &self.slots[position])
+    }
+
+    /// The capture that the device holds under a key, as its own or as a record of the region.
+    pub fn capture(&self, key: Key) -> Option<&Slot> {
+        self.newest(key).filter(|slot| matches!(slot.fate, Fate::Live | Fate::Shared))
+    }
+
+    /// Whether a local write takes precedence over the region's record with this key.
+    pub fn overrides(&self, key: Key) -> bool {
+        self.newest(key).is_some_and(|slot| match slot.fate {
+            Fate::Live => true,
+            Fate::Delete => slot.number > self.ledger.covered || self.is_refused(slot),
+            _ => false,
+        })
+    }
+
+    fn stream_position(&self, number: u64) -> Option<usize> {
+        self.streams.partition_point(|stream| stream.base < number).checked_sub(1)
+    }
+
+    /// The stream of a write that is still kept.
+    pub fn stream_of(&self, slot: &Slot) -> Option<Stream> {
+        self.stream_position(slot.number).map(|position| self.streams[position])
+    }
+
+    /// The number of a stream's write, or of its last if a copy of this folder has gone further.
+    fn number_in(&self, stream: usize, seq: u64) -> u64 {
+        let end = self.streams.get(stream + 1).map_or(self.last, |next| next.base);
+        self.streams[stream].base.saturating_add(seq).min(end)
+    }
+
+    /// Records where compaction has put the writes with these numbers.
+    pub fn relocate(&mut self, numbers: Range<u64>, places: &[Place]) {
+        let positions = self.positions(numbers);
+        self.slots[positions].iter_mut().zip(places).for_each(|(slot, &place)| slot.place = place);
+    }
+}

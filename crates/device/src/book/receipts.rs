@@ -1,0 +1,103 @@
+//! How local writes retire.
+
+use cellsync_protocol::{Position, Receipt};
+
+use super::{Book, Fate};
+
+impl Book {
+    /// Whether the cloud may have anything to say about these writes.
+    pub fn expects_receipts(&self) -> bool {
+        self.ledger.offered && !self.slots.is_empty()
+    }
+
+    /// Applies the staged receipts, now that their version is installed. Returns the captures that
+    /// are live again, because what ended them belongs to a lost history.
+    pub fn apply_staged(&mut self) -> Vec<u64> {
+        let Some(staged) = self.edit_ledger().staged.take() else { return Vec::new() };
+        let mut revived = Vec::new();
+        if staged.restart {
+            (self.ledger.covered, self.ledger.receipts_through) = (0, 0);
+            revived.extend((0..self.slots.len()).filter(|&position| {
+                matches!(self.slots[position].fate, Fate::Shared | Fate::Touched)
+            }));
+            revived.iter().for_each(|&position| self.set_fate(position, Fate::Live));
+        }
+        for receipt in staged.receipts {
+            match receipt {
+                Receipt::Logged { upto, shared } => self.cover(upto, shared),
+                Receipt::Touched(key) => {
+                    let Some(position) = self.newest_position(key) else { continue };
+                    let slot = &self.slots[position];
+                    let is_add = slot.fate != Fate::Delete;
+                    if is_add && slot.number <= self.ledger.covered && !self.is_refused(slot) {
+                        self.set_fate(position, Fate::Touched);
+                    }
+                }
+            }
+        }
+        self.ledger.receipts_through = self.ledger.receipts_through.max(staged.through);
+        let slots = revived.into_iter().map(|position| &self.slots[position]);
+        slots.filter(|slot| slot.fate == Fate::Live).map(|slot| slot.number).collect()
+    }
+
+    fn cover(&mut self, upto: Position, shared: bool) {
+        let Some(stream) = self.streams.iter().rposition(|s| s.id == upto.stream) else { return };
+        let end = self.number_in(stream, upto.seq);
+        if shared {
+            let start = self.ledger.covered.max(self.streams[stream].base);
+            for position in self.positions(start + 1..end + 1) {
+                let slot = &self.slots[position];
+                if matches!(slot.fate, Fate::Live | Fate::Evicted) && !self.is_refused(slot) {
+                    self.set_fate(position, Fate::Shared);
+                }
+            }
+        }
+        self.ledger.covered = self.ledger.covered.max(end);
+        // The upload's own reply may have been lost.
+        self.ledger.confirmed = self.ledger.confirmed.max(end);
+    }
+
+    /// Whether these receipts show that another copy of this device has added to the region.
+    pub fn has_twin(&self, receipts: &[Receipt]) -> bool {
+        receipts.iter().any(|receipt| match *receipt {
+            Receipt::Logged { upto, shared: true } => {
+                let stream = self.streams.iter().rposition(|s| s.id == upto.stream);
+                stream.is_none_or(|i| self.number_in(i, upto.seq) - self.streams[i].base < upto.seq)
+            }
+            _ => false,
+        })
+    }
+
+    /// How many live captures up to `held` the cloud has.
+    pub fn evictable(&self, held: u64) -> usize {
+        let held = held.min(self.ledger.confirmed);
+        let refused = self.refusals().filter(|(slot, ..)| slot.is_live() && slot.number <= held);
+        self.live - self.live_after(held).count() - refused.count()
+    }
+
+    /// Keeps only the newest `keep` live captures among those up to `held`.
+    pub fn evict(&mut self, held: u64, keep: u64) {
+        if self.live as u64 <= keep {
+            return;
+        }
+        let mut excess = (self.evictable(held) as u64).saturating_sub(keep);
+        for position in 0..self.slots.len() {
+            if excess == 0 {
+                break;
+            }
+            let slot = &self.slots[position];
+            if slot.fate == Fate::Live && !self.is_refused(slot) {
+                self.set_fate(position, Fate::Evicted);
+                excess -= 1;
+            }
+        }
+    }
+
+    /// Stops searching a capture that can be neither read nor found in the index.
+    pub fn lose(&mut self, number: u64) {
+        if let Some(position) = self.position(number).filter(|&p| self.slots[p].fate == Fate::Live)
+        {
+            self.set_fate(position, Fate::Evicted);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! What all of a device's regions share.
+
+use std::path::PathBuf;
+
+use cellsync_codec::Space;
+use cellsync_host::Host;
+use cellsync_protocol::Collection;
+use rayon::ThreadPool;
+use tokio::sync::Notify;
+
+use crate::Tuning;
+use crate::room::Room;
+use crate::view::Board;
+
+#[derive(Debug)]
+pub struct Context {
+    pub host: Host,
+    pub folder: Folder,
+    pub tuning: Tuning,
+    pub collection: Collection,
+    pub space: Space,
+    pub device: String,
+    /// Whether this is a plain embedded index, with no cloud.
+    pub is_plain: bool,
+    pub board: Board,
+    pub room: Room,
+    /// Where heavy computation runs, if not on the caller's thread.
+    pub pool: Option<ThreadPool>,
+    pub upkeep_is_due: Notify,
+    pub upload_is_due: Notify,
+}
+
+impl Context {
+    /// Runs work on an index. Take locks outside it: a pool thread that waits picks up other work.
+    pub fn compute<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        match &self.pool {
+            Some(pool) => pool.install(work),
+            None => work(),
+        }
+    }
+}
+
+/// The layout of a device's folder.
+#[derive(Clone, Debug)]
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    /// What can't be replaced: a log and a ledger for each region.
+    pub fn logs(&self) -> PathBuf {
+        self.0.join("captures")
+    }
+
+    /// What can be fetched or computed again.
+    pub fn indexes(&self, region: &str) -> PathBuf {
+        self.0.join("index").join(region)
+    }
+
+    pub fn replica(&self, region: &str) -> PathBuf {
+        self.indexes(region).join(REPLICA)
+    }
+
+    pub fn captures_index(&self, region: &str) -> PathBuf {
+        self.indexes(region).join("own")
+    }
+}
+
+/// The name of a replica's folder among [`Folder::indexes`].
+pub const REPLICA: &str = "replica";

@@ -1,0 +1,113 @@
+//! Checking adds and deletes as the cloud will, and sending them to their regions.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use cellsync_codec::Key;
+use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
+
+use crate::region::{Holding, Write};
+use crate::{Capture, Engine, Error, Result};
+
+/// The most that one add's vectors and payloads may take. It keeps a segment under 32 GiB.
+const MAX_ADD_BYTES: u64 = 16 << 30;
+/// More than an entry of the log takes beside its vector and payload.
+const ENTRY_BYTES: usize = 300;
+/// The random bytes in a generated key.
+const KEY_BYTES: usize = 12;
+
+impl Engine {
+    /// See [`crate::Device::add`].
+    pub fn add(&self, captures: &[Capture<'_>]) -> Result<Vec<String>> {
+        let context = &self.0.context;
+        let mut random = vec![0; KEY_BYTES * captures.iter().filter(|c| c.key.is_none()).count()];
+        context.host.entropy.fill(&mut random);
+        let mut keys = random.chunks(KEY_BYTES).map(hex::encode);
+        let id = |capture: &Capture<'_>| match capture.key {
+            Some(key) => capture_id(&context.device, key),
+            None => capture_id(&context.device, &keys.next().unwrap_or_default()),
+        };
+        let ids: Vec<_> = captures.iter().map(id).collect();
+
+        let (mut batch, mut bytes) = (Vec::with_capacity(captures.len()), 0);
+        for (index, (Capture { vector, payload, .. }, id)) in captures.iter().zip(&ids).enumerate()
+        {
+            if *payload == Some("") {
+                return Err(Error::Invalid(format!(
+                    "record {index}: the payload is empty, not JSON"
+                )));
+            }
+            let payload = payload.unwrap_or_default();
+            (context.collection.dtype.check(&context.space, vector))
+                .and_then(|()| check_payload(payload))
+                .map_err(|cause| Error::Record { index, cause })?;
+            batch.push(Write { payload, vector, ..self.delete_of(index, id)? });
+            bytes += (size_of_val(*vector) + payload.len() + ENTRY_BYTES) as u64;
+        }
+        if bytes > MAX_ADD_BYTES {
+            return Err(Error::Invalid("an add may take 16 GiB at most: split it".into()));
+        }
+
+        let regions = self.0.regions.load_full();
+        let (first, others) = regions.all.split_first().expect("a device has a region");
+        let mut fresh = Vec::with_capacity(batch.len());
+        'adds: for add in self.distinct(batch)? {
+            // A retry may come after the device has been given another region.
+            for region in others {
+                match region.holding(&add)? {
+                    Holding::Nothing => {}
+                    Holding::Same => continue 'adds,
+                    Holding::Other => return Err(add.conflict(&context.device)),
+                }
+            }
+            fresh.push(add);
+        }
+        first.write(&fresh)?;
+        first.settle_adds()?;
+        Ok(ids)
+    }
+
+    /// See [`crate::Device::delete`].
+    pub fn delete(&self, ids: &[impl AsRef<str>]) -> Result<()> {
+        let checked = ids.iter().enumerate().map(|(index, id)| self.delete_of(index, id.as_ref()));
+        let batch = self.distinct(checked.collect::<Result<_>>()?)?;
+        for (rank, region) in self.0.regions.load_full().all.iter().enumerate() {
+            let applies = |delete: &&Write<'_>| rank == 0 || region.has_capture(delete.hash);
+            let deletes: Vec<_> = batch.iter().filter(applies).copied().collect();
+            self.0.context.room.insist(|| region.write(&deletes))?;
+        }
+        Ok(())
+    }
+
+    /// Checks that this device may write `id`.
+    fn delete_of<'a>(&self, index: usize, id: &'a str) -> Result<Write<'a>> {
+        let device = &self.0.context.device;
+        check_id(id).map_err(|cause| Error::Record { index, cause })?;
+        match split_capture_id(id) {
+            Some((owner, "")) if owner == device => {
+                Err(Error::Invalid(format!("record {index}: the key is empty")))
+            }
+            Some((owner, key)) if owner == device => {
+                Ok(Write { index, hash: Key::of(id), key, payload: "", vector: &[] })
+            }
+            _ => Err(Error::ForeignId { id: id.into(), device: device.clone() }),
+        }
+    }
+
+    /// Drops repeats within one call.
+    fn distinct<'a>(&self, batch: Vec<Write<'a>>) -> Result<Vec<Write<'a>>> {
+        let mut first_with = HashMap::with_capacity(batch.len());
+        let mut distinct: Vec<Write<'a>> = Vec::with_capacity(batch.len());
+        for write in batch {
+            match first_with.entry(write.hash) {
+                Entry::Vacant(entry) => {
+                    entry.insert(distinct.len());
+                    distinct.push(write);
+                }
+                Entry::Occupied(first) if distinct[*first.get()].change() == write.change() => {}
+                Entry::Occupied(_) => return Err(write.conflict(&self.0.context.device)),
+            }
+        }
+        Ok(distinct)
+    }
+}

@@ -1,0 +1,284 @@
+//! The capture log: one region's local writes, exactly as given. It is the only data on a device
+//! that can't be fetched or computed again.
+//!
+//! Writes are numbered from 1 and appended to *segments*, one sealed [`Entry`] each. A segment that
+//! has been closed gets a *summary*, so that opening reads none of its vectors.
+
+mod append;
+mod scan;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cellsync_codec::Key;
+use cellsync_host::{Advice, Disk, File};
+use cellsync_protocol::{StreamId, capture_id};
+use serde::{Deserialize, Serialize};
+
+pub use append::Appender;
+pub use scan::Contents;
+
+use crate::Result;
+use crate::sealed::{self, ALIGN, if_found};
+
+const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored as they lie in memory");
+
+/// An add or a delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change<'a> {
+    /// The id, less the device's name.
+    pub key: &'a str,
+    /// JSON text, or empty for none.
+    pub payload: &'a str,
+    /// Little-endian float32 values. A delete has none.
+    #[serde(with = "serde_bytes")]
+    pub vector: &'a [u8],
+}
+
+/// A [`Change`] that has been read back.
+#[derive(Clone, Debug)]
+pub struct Original {
+    pub key: String,
+    pub payload: String,
+    pub vector: Vec<f32>,
+}
+
+impl Original {
+    pub fn as_change(&self) -> Change<'_> {
+        Change {
+            key: &self.key,
+            payload: &self.payload,
+            vector: bytemuck::cast_slice(&self.vector),
+        }
+    }
+}
+
+/// The writes of one open. Its write with the sequence number `n` has the number `base + n`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    pub id: StreamId,
+    pub base: u64,
+}
+
+/// One write on disk. It stands alone, so damage to its neighbours takes nothing from it.
+#[derive(Debug, Serialize, Deserialize)]
+struct Entry<'a> {
+    number: u64,
+    /// The last write of its call. Without that one, a crash has cut the call short.
+    call_end: u64,
+    /// The last write that had been synced when this was written.
+    durable: u64,
+    stream: Stream,
+    region: &'a str,
+    #[serde(borrow)]
+    change: Change<'a>,
+}
+
+/// Where a write lies in its segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[repr(Rust, packed(2))]
+pub struct Place {
+    /// The offset, in units of [`ALIGN`].
+    word: u32,
+    len: u16,
+}
+
+impl Place {
+    fn new(offset: u64, len: usize) -> Place {
+        Place { word: (offset / ALIGN as u64) as u32, len: len as u16 }
+    }
+
+    fn offset(self) -> u64 {
+        u64::from(self.word) * ALIGN as u64
+    }
+
+    pub fn end(self) -> u64 {
+        self.offset() + self.bytes()
+    }
+
+    pub fn bytes(self) -> u64 {
+        self.len.into()
+    }
+}
+
+/// What is remembered of a write without reading it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub number: u64,
+    pub key: Key,
+    pub place: Place,
+    pub is_delete: bool,
+}
+
+/// One file of the log. Its writes end where the next segment's begin: any beyond are left over
+/// from a call that failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Segment {
+    pub serial: u32,
+    /// The number that its first write had.
+    pub first: u64,
+    pub size: u64,
+    pub has_summary: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    /// The segment's size, which tells a summary from one of before a compaction.
+    size: u64,
+    streams: Vec<Stream>,
+    lines: Vec<Line>,
+}
+
+/// The folder of one region's log.
+#[derive(Debug)]
+pub struct Log {
+    pub disk: Arc<dyn Disk>,
+    pub dir: PathBuf,
+    pub device: String,
+    pub region: Arc<str>,
+}
+
+const SEGMENT: &str = "log";
+const SUMMARY: &str = "sum";
+const DRAFT: &str = "tmp";
+/// Writes reach the disk in pieces of this size, however large a call is.
+const WRITE_BYTES: usize = 1 << 20;
+
+impl Log {
+    fn path(&self, segment: &Segment, extension: &str) -> PathBuf {
+        self.dir.join(format!("{:08}-{:012}.{extension}", segment.serial, segment.first))
+    }
+
+    /// The hash of the id that `key` stands for.
+    pub fn key_of(&self, key: &str) -> Key {
+        Key::of(&capture_id(&self.device, key))
+    }
+
+    fn line(&self, entry: &Entry<'_>, place: Place) -> Line {
+        let Change { key, vector, .. } = entry.change;
+        Line { number: entry.number, key: self.key_of(key), place, is_delete: vector.is_empty() }
+    }
+
+    /// Reads some writes of one segment. A damaged one comes back as `None`.
+    pub fn read(&self, segment: &Segment, places: &[Place]) -> Result<Vec<Option<Original>>> {
+        let mut originals = Vec::new();
+        self.visit(segment, places, |entry| {
+            originals.push(entry.map(|Entry { change, .. }| Original {
+                key: change.key.to_owned(),
+                payload: change.payload.to_owned(),
+                vector: bytemuck::pod_collect_to_vec(change.vector),
+            }));
+            Ok(())
+        })?;
+        Ok(originals)
+    }
+
+    fn visit(
+        &self,
+        segment: &Segment,
+        places: &[Place],
+        mut visit: impl FnMut(Option<Entry<'_>>) -> io::Result<()>,
+    ) -> Result<()> {
+        let file = if_found(self.disk.open(&self.path(segment, SEGMENT)))?;
+        let size = file.as_ref().map_or(Ok(0), |file| file.size())?;
+        let mut bytes = Vec::new();
+        for place in places {
+            bytes.clear();
+            if let Some(file) = file.as_ref().filter(|_| place.end() <= size) {
+                bytes.resize(place.len.into(), 0);
+                file.read_at(place.offset(), &mut bytes)?;
+            }
+            visit(sealed::unseal(&bytes, place.offset())?.map(|(entry, _)| entry))?;
+        }
+        Ok(())
+    }
+
+    /// Writes a closed segment's summary. It isn't synced, since it can be made again.
+    pub fn summarize(
+        &self,
+        segment: &Segment,
+        streams: Vec<Stream>,
+        lines: Vec<Line>,
+    ) -> Result<()> {
+        let size = self.disk.open(&self.path(segment, SEGMENT))?.size()?;
+        sealed::write(
+            &*self.disk,
+            &self.path(segment, SUMMARY),
+            &Summary { size, streams, lines },
+        )?;
+        self.release_cache(segment);
+        Ok(())
+    }
+
+    /// Leaves the page cache to the indexes.
+    pub fn release_cache(&self, segment: &Segment) {
+        if let Ok(file) = self.disk.open(&self.path(segment, SEGMENT)) {
+            file.advise(0..segment.size, Advice::Passed);
+        }
+    }
+
+    /// Copies some writes of a closed segment to a draft, and returns their places there. A damaged
+    /// one gets a place that reads as damaged.
+    pub fn draft(&self, segment: &Segment, places: &[Place]) -> Result<Vec<Place>> {
+        let path = self.path(segment, DRAFT);
+        if_found(self.disk.remove_file(&path))?;
+        let mut writer = Writer::new(self.disk.create(&path)?, 0);
+        let mut moved = Vec::new();
+        let copied = self.visit(segment, places, |entry| {
+            moved.push(entry.map_or(Ok(Place::new(0, 0)), |entry| writer.push(&entry))?);
+            Ok(())
+        });
+        let outcome = copied.and_then(|()| Ok(writer.flush().and_then(|()| writer.file.sync())?));
+        if outcome.is_err() {
+            self.disk.remove_file(&path)?;
+        }
+        outcome.map(|()| moved)
+    }
+
+    /// Puts a segment's draft in its place. After a crash either is right.
+    pub fn adopt_draft(&self, segment: &Segment) -> Result<()> {
+        if_found(self.disk.remove_file(&self.path(segment, SUMMARY)))?;
+        Ok(self.disk.rename(&self.path(segment, DRAFT), &self.path(segment, SEGMENT))?)
+    }
+
+    /// Removes a closed segment.
+    pub fn remove(&self, segment: &Segment) -> Result<()> {
+        for extension in [SUMMARY, SEGMENT] {
+            if_found(self.disk.remove_file(&self.path(segment, extension)))?;
+        }
+        Ok(())
+    }
+}
+
+/// Buffers entries on their way to a file.
+struct Writer {
+    file: Arc<dyn File>,
+    /// Where `buffer` will go.
+    offset: u64,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    fn new(file: Arc<dyn File>, offset: u64) -> Writer {
+        Writer { file, offset, buffer: Vec::new() }
+    }
+
+    fn push(&mut self, entry: &Entry<'_>) -> io::Result<Place> {
+        if self.buffer.len() >= WRITE_BYTES {
+            self.flush()?;
+        }
+        let start = self.buffer.len();
+        // Salted with its offset, an entry can't be mistaken for one inside another's vector.
+        let offset = self.offset + start as u64;
+        sealed::seal(entry, offset, &mut self.buffer);
+        Ok(Place::new(offset, self.buffer.len() - start))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.write_at(self.offset, &self.buffer)?;
+        self.offset += self.buffer.len() as u64;
+        self.buffer.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! Reading a log's folder at open, and telling a torn tail from damage.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cellsync_host::File;
+
+use super::{DRAFT, Entry, Line, Log, Place, SEGMENT, SUMMARY, Segment, Stream, Summary};
+use crate::Result;
+use crate::sealed::{self, ALIGN, Stored};
+
+/// The unit in which a power loss drops unsynced bytes.
+const SECTOR_BYTES: usize = 512;
+
+/// What a folder holds, apart from its lines.
+#[derive(Debug, Default)]
+pub struct Contents {
+    pub segments: Vec<Segment>,
+    /// By rising base.
+    pub streams: Vec<Stream>,
+    /// A description of each damaged stretch.
+    pub damage: Vec<String>,
+    /// The newest segment's writes that nothing proves to be durable.
+    unproven: Range<u64>,
+    /// Whether the newest segment can be appended to.
+    ends_cleanly: bool,
+}
+
+/// An intact entry, less its content.
+struct Seen {
+    line: Line,
+    call_end: u64,
+    stream: Stream,
+}
+
+impl Log {
+    /// Passes each write's line to `take`, by rising number, and changes nothing. Writes up to
+    /// `durable` are known to have been synced. Unless `thorough`, it trusts the summaries.
+    pub fn load(
+        &self,
+        durable: u64,
+        thorough: bool,
+        mut take: impl FnMut(Line),
+    ) -> Result<Contents> {
+        let mut segments: Vec<_> =
+            self.disk.list(&self.dir)?.iter().filter_map(|n| parse(n)).collect();
+        segments.sort_by_key(|segment| segment.serial);
+        let mut contents = Contents::default();
+        let mut last = 0;
+        for (i, mut segment) in segments.iter().copied().enumerate() {
+            let end = segments[i + 1..].first().map_or(u64::MAX, |next| next.first);
+            let file = self.disk.open(&self.path(&segment, SEGMENT))?;
+            segment.size = file.size()?;
+            (contents.unproven, contents.ends_cleanly) = (0..0, false);
+            let summary = match sealed::read::<Summary>(&*self.disk, &self.path(&segment, SUMMARY))?
+            {
+                Stored::Intact(summary) if summary.size == segment.size && !thorough => {
+                    segment.has_summary = true;
+                    summary
+                }
+                _ => self.scan(
+                    &file.map(0..segment.size)?,
+                    segment.first..end,
+                    durable,
+                    &mut contents,
+                )?,
+            };
+            for stream in summary.streams {
+                if contents.streams.last().is_none_or(|before| before.base < stream.base) {
+                    contents.streams.push(stream);
+                }
+            }
+            for line in summary.lines {
+                if (last + 1..end).contains(&line.number) {
+                    last = line.number;
+                    take(line);
+                }
+            }
+            contents.segments.push(segment);
+        }
+        Ok(contents)
+    }
+
+    /// Makes what [`Log::load`] found durable, and returns the file to go on appending to.
+    pub fn secure(&self, contents: &Contents) -> Result<Option<(Arc<dyn File>, u64)>> {
+        for name in self.disk.list(&self.dir)?.iter().filter(|name| name.ends_with(DRAFT)) {
+            self.disk.remove_file(&self.dir.join(name))?;
+        }
+        let Some(newest) = contents.segments.last() else { return Ok(None) };
+        let file = self.disk.open(&self.path(newest, SEGMENT))?;
+        // After a failed sync the page cache shows bytes that only writing them again will save.
+        let Range { start, end } = contents.unproven;
+        for offset in (start..end).step_by(super::WRITE_BYTES) {
+            let mut bytes = vec![0; super::WRITE_BYTES.min((end - offset) as usize)];
+            file.read_at(offset, &mut bytes)?;
+            file.write_at(offset, &bytes)?;
+        }
+        if start < end {
+            file.sync()?;
+        }
+        self.disk.sync_dir(&self.dir)?;
+        Ok(contents.ends_cleanly.then_some((file, newest.size)))
+    }
+
+    fn scan(
+        &self,
+        bytes: &[u8],
+        numbers: Range<u64>,
+        mut durable: u64,
+        contents: &mut Contents,
+    ) -> Result<Summary> {
+        let mut seen = Vec::new();
+        // Each unreadable stretch, and how many entries come before it.
+        let mut gaps: Vec<(Range<usize>, usize)> = Vec::new();
+        let mut offset = 0;
+        while offset < bytes.len() {
+            if let Some((entry, len)) = sealed::unseal::<Entry>(&bytes[offset..], offset as u64)? {
+                durable = durable.max(entry.durable);
+                let line = self.line(&entry, Place::new(offset as u64, len));
+                seen.push(Seen { line, call_end: entry.call_end, stream: entry.stream });
+                offset += len;
+                continue;
+            }
+            let end = bytes.len().min(offset + ALIGN);
+            match gaps.last_mut() {
+                Some((gap, _)) if gap.end == offset => gap.end = end,
+                _ => gaps.push((offset..end, seen.len())),
+            }
+            offset = end;
+        }
+
+        let mut kept = seen.partition_point(|seen| seen.line.number < numbers.end);
+        let mut ends_in_damage = false;
+        for (gap, before) in &gaps {
+            let missing = seen[..*before].last().map_or(numbers.start, |seen| seen.line.number + 1);
+            if missing >= numbers.end || (missing > durable && looks_torn(bytes, gap)) {
+                tracing::info!(region = &*self.region, missing, "a crash cut a call short");
+                kept = kept.min(*before);
+                break;
+            }
+            ends_in_damage = gap.end == bytes.len();
+            contents.damage.push(format!(
+                "the capture log of region {} has {} damaged bytes from write {missing} on",
+                self.region,
+                gap.len()
+            ));
+        }
+        if let Some(&Seen { line, call_end, .. }) = seen[..kept].last()
+            && call_end > line.number.max(durable)
+            && !ends_in_damage
+        {
+            kept = seen[..kept].partition_point(|seen| seen.call_end < call_end);
+        }
+        contents.ends_cleanly = gaps.is_empty() && kept == seen.len();
+        seen.truncate(kept);
+
+        let unproven = &seen[seen.partition_point(|seen| seen.line.number <= durable)..];
+        if let (Some(first), Some(Seen { line, .. })) = (unproven.first(), unproven.last()) {
+            contents.unproven = first.line.place.offset()..line.place.end();
+        }
+        let mut streams: Vec<_> = seen.iter().map(|seen| seen.stream).collect();
+        streams.dedup();
+        let lines = seen.iter().map(|seen| seen.line).collect();
+        Ok(Summary { size: bytes.len() as u64, streams, lines })
+    }
+}
+
+fn parse(name: &str) -> Option<Segment> {
+    let (serial, first) = name.strip_suffix(SEGMENT)?.strip_suffix('.')?.split_once('-')?;
+    Some(Segment {
+        serial: serial.parse().ok()?,
+        first: first.parse().ok()?,
+        size: 0,
+        has_summary: false,
+    })
+}
+
+/// Whether a power loss could have left this unreadable stretch: it ends early, or has a sector
+/// that was never written.
+fn looks_torn(bytes: &[u8], gap: &Range<usize>) -> bool {
+    let stretch = &bytes[gap.clone()];
+    let to_boundary = gap.start.next_multiple_of(SECTOR_BYTES) - gap.start;
+    let (head, rest) = stretch.split_at(to_boundary.min(stretch.len()));
+    let mut sectors = [head].into_iter().chain(rest.chunks(SECTOR_BYTES));
+    let is_blank = |sector: &[u8]| !sector.is_empty() && sector.iter().all(|&byte| byte == 0);
+    let is_cut = gap.end == bytes.len()
+        && sealed::claimed_len(stretch).map_or(stretch.len() < ALIGN, |len| len > stretch.len())
+        && sealed::checked_body(stretch, gap.start as u64).is_none();
+    is_cut || stretch.ends_with(&[0]) || sectors.any(is_blank)
+}

@@ -1,0 +1,244 @@
+//! Keeping the index of captures equal to the book's live captures.
+
+use std::sync::Arc;
+
+use cellsync_codec::Key;
+use cellsync_index::{Index, Original, Snapshot};
+use cellsync_protocol::{StreamId, split_capture_id};
+use serde::{Deserialize, Serialize};
+
+use super::{Region, State};
+use crate::book::Book;
+use crate::context::Context;
+use crate::view::Fresh;
+use crate::{Result, sealed};
+
+/// The vectors encoded at a time, which bounds a fold's memory.
+const CHUNK_BYTES: usize = 3 << 20;
+/// A fold of very many chunks makes them larger, up to this factor, as that encodes better.
+const MAX_CHUNK_GROWTH: usize = 32;
+/// An open puts up to this many tails' worth of captures in the tail, rather than wait for a fold.
+const TAILS_AT_OPEN: usize = 8;
+
+/// What each commit of the index says about itself.
+#[derive(Default, Serialize, Deserialize)]
+struct Note {
+    folded: u64,
+    /// That write's stream. It tells this log from another copy's that has the same numbers.
+    stream: Option<StreamId>,
+}
+
+impl Note {
+    fn at(book: &Book, folded: u64) -> Note {
+        Note {
+            folded,
+            stream: book.slot(folded).and_then(|slot| book.name(slot)).map(|n| n.stream),
+        }
+    }
+}
+
+/// Opens the index and says how far it has got. One that isn't of this log starts again empty.
+pub fn open_index(context: &Context, region: &str, book: &Book) -> Result<(Index, u64)> {
+    let (disk, dir) = (&context.host.disk, context.folder.captures_index(region));
+    let open = || Ok(Index::open(disk.clone(), &dir, context.space.clone())?);
+    let index = context.room.insist(|| context.compute(open))?;
+    let note = sealed::unseal::<Note>(index.snapshot().note(), 0)?.unwrap_or_default().0;
+    let stream = Note::at(book, note.folded).stream;
+    if note.folded <= book.last() && (stream.is_none() || stream == note.stream) {
+        return Ok((index, note.folded));
+    }
+    drop(index);
+    disk.remove_dir_all(&dir)?;
+    Ok((open()?, 0))
+}
+
+impl State {
+    /// Shows the index's latest commit.
+    fn show_index(&mut self, index: &Index) {
+        self.drop_ended();
+        let State { book, captures, .. } = self;
+        captures.snapshot = index.snapshot().without(captures.stale.iter().copied());
+        captures.is_busy = index.is_busy();
+        let expected = book.live() - book.live_after(captures.folded).count();
+        if captures.snapshot.count() + captures.missing.len() != expected {
+            self.compare_index(index.snapshot());
+        }
+    }
+
+    /// Works out what the index lacks, and what it has too much.
+    fn compare_index(&mut self, whole: Snapshot) {
+        let State { book, captures, .. } = self;
+        let slots = book.within(0..captures.folded + 1);
+        let mut is_indexed = vec![false; slots.len()];
+        captures.stale.clear();
+        for key in whole.members().map(|member| member.key) {
+            match book.newest_position(key) {
+                Some(at) if slots.get(at).is_some_and(|slot| slot.is_live()) => {
+                    is_indexed[at] = true
+                }
+                _ => captures.stale.push(key),
+            }
+        }
+        let missing =
+            slots.iter().zip(is_indexed).filter(|(slot, is_indexed)| slot.is_live() && !is_indexed);
+        captures.missing = missing.map(|(slot, _)| slot.number).collect();
+        captures.snapshot = whole.without(captures.stale.iter().copied());
+    }
+
+    /// Whether some live captures are neither in the index nor in the tail.
+    fn has_backlog(&self) -> bool {
+        let captures = &self.captures;
+        !captures.missing.is_empty()
+            || self.book.live_after(captures.folded).nth(captures.tail.len()).is_some()
+    }
+}
+
+impl Region {
+    pub(super) fn fold_is_due(&self, state: &State) -> bool {
+        let captures = &state.captures;
+        captures.tail.len().max(captures.stale.len()) >= self.context.tuning.tail_records.max(1)
+            || captures.is_behind
+            || !captures.missing.is_empty()
+    }
+
+    /// Makes every live capture searchable after an open.
+    pub(super) fn recover_captures(&self) -> Result<()> {
+        let mut index = self.index.lock();
+        let mut state = self.state();
+        state.compare_index(index.snapshot());
+        let most = TAILS_AT_OPEN * self.context.tuning.max_tail_records;
+        let numbers: Vec<_> = state.book.live_after(state.captures.folded).take(most + 1).collect();
+        drop(state);
+        if numbers.len() <= most {
+            let fresh = self.originals(&numbers)?.into_iter().map(Arc::new);
+            self.state().captures.tail = fresh.collect();
+        }
+        // Searching what there is beats not opening. Answers say that they are incomplete.
+        let has_backlog = self.state().has_backlog();
+        if has_backlog && let Err(error) = self.fold(&mut index) {
+            tracing::warn!(%error, "the index of captures can't be rebuilt yet");
+        }
+        self.publish(&mut self.state());
+        Ok(())
+    }
+
+    /// Returns once every durable add is searchable, and the tail is within its limit.
+    pub fn settle_adds(&self) -> Result<()> {
+        let limit = self.context.tuning.max_tail_records;
+        let is_due = |state: &State| state.captures.tail.len() > limit || state.has_backlog();
+        if !is_due(&self.state()) {
+            return Ok(());
+        }
+        let mut index = self.index.lock();
+        if !is_due(&self.state()) {
+            return Ok(());
+        }
+        // A long tail only slows searches down.
+        self.fold(&mut index)
+            .or_else(|error| if self.state().has_backlog() { Err(error) } else { Ok(()) })
+    }
+
+    pub(super) fn tend_captures(&self) -> Result<()> {
+        let Some(mut index) = self.index.try_lock() else { return Ok(()) };
+        let is_short = self.context.room.is_short();
+        let state = self.state();
+        let is_due = self.fold_is_due(&state) || (is_short && !state.captures.stale.is_empty());
+        drop(state);
+        let folded = if is_due { self.fold(&mut index) } else { Ok(()) };
+        if index.is_busy() {
+            self.change_index(&mut index, Index::maintain)?;
+        }
+        folded
+    }
+
+    /// Checks about `bytes` more of the index. Returns true at the end of a pass.
+    pub fn scrub_captures(&self, bytes: u64) -> Result<bool> {
+        self.change_index(&mut self.index.lock(), |index| index.scrub(bytes))
+    }
+
+    fn change_index<T: Send>(
+        &self,
+        index: &mut Index,
+        change: impl Fn(&mut Index) -> cellsync_index::Result<T> + Sync,
+    ) -> Result<T> {
+        let outcome = self.context.room.insist(|| Ok(self.context.compute(|| change(index))?));
+        let state = &mut *self.state();
+        state.show_index(index);
+        self.publish(state);
+        outcome
+    }
+
+    /// Brings the index up to date with the book, in one commit.
+    fn fold(&self, index: &mut Index) -> Result<()> {
+        let mut state = self.state();
+        state.drop_ended();
+        let State { book, captures, .. } = &*state;
+        let (old_note, note) = (Note::at(book, captures.folded), Note::at(book, book.last()));
+        let (stale, missing) = (captures.stale.clone(), captures.missing.len());
+        let mut numbers: Vec<_> =
+            captures.missing.iter().copied().filter(|&n| book.is_live(n)).collect();
+        numbers.sort_unstable();
+        numbers.dedup();
+        numbers.extend(book.live_after(captures.folded));
+        drop(state);
+
+        let outcome = self.context.compute(|| self.commit(index, &stale, &numbers, &note));
+        // Removing needs no room, and is what frees some.
+        let has_removed = outcome.is_ok()
+            || (!stale.is_empty()
+                && self.context.compute(|| self.commit(index, &stale, &[], &old_note)).is_ok());
+        let state = &mut *self.state();
+        let captures = &mut state.captures;
+        if has_removed {
+            captures.stale.drain(..stale.len());
+        }
+        if outcome.is_ok() {
+            captures.folded = note.folded;
+            captures.tail.retain(|fresh| fresh.number > note.folded);
+            captures.missing.drain(..missing);
+        }
+        state.show_index(index);
+        state.captures.is_behind = outcome.is_err() && state.has_backlog();
+        self.publish(state);
+        self.context.upkeep_is_due.notify_one();
+        outcome
+    }
+
+    fn commit(&self, index: &mut Index, stale: &[Key], numbers: &[u64], note: &Note) -> Result<()> {
+        let mut change = index.begin();
+        for &key in stale {
+            change.remove(0, key)?;
+        }
+        let least = (CHUNK_BYTES / size_of::<f32>() / self.context.space.width()).max(1);
+        for chunk in numbers.chunks((numbers.len() / 128).clamp(least, least * MAX_CHUNK_GROWTH)) {
+            let originals: Vec<_> =
+                self.originals(chunk)?.into_iter().map(|fresh| fresh.original).collect();
+            change.upsert_originals(&originals, &|id| self.point_of(id, note.folded))?;
+        }
+        let mut bytes = Vec::new();
+        sealed::seal(note, 0, &mut bytes);
+        change.commit(&bytes)?;
+        Ok(())
+    }
+
+    /// Reads and projects captures. One that can't be read stops being live.
+    fn originals(&self, numbers: &[u64]) -> Result<Vec<Fresh>> {
+        let mut originals = Vec::with_capacity(numbers.len());
+        for (&number, read) in numbers.iter().zip(self.read(numbers)?) {
+            match read.and_then(|read| self.project(&read.key, &read.payload, &read.vector).ok()) {
+                Some(original) => originals.push(Fresh { number, original }),
+                None => self.state().book.lose(number),
+            }
+        }
+        Ok(originals)
+    }
+
+    /// The point of a capture that is in the index.
+    fn point_of(&self, id: &str, folded: u64) -> Option<Vec<f32>> {
+        let (_, key) = split_capture_id(id)?;
+        let slot = self.state().book.newest(Key::of(id)).copied();
+        let slot = slot.filter(|slot| slot.is_live() && slot.number <= folded)?;
+        let read = self.read_one(slot.number).ok()??;
+        self.project(key, "", &read.vector).ok().map(|Original { point, .. }| point)
+    }
+}

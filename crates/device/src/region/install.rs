@@ -1,0 +1,225 @@
+//! Moving the replica forward, and retiring local writes in the same view.
+
+use std::collections::BTreeSet;
+
+use cellsync_codec::Key;
+use cellsync_protocol::{Manifest, Position, Route, Step};
+use cellsync_replica::{Download, Part, Replica};
+
+use super::{Records, Region, State};
+use crate::book::Staged;
+use crate::{Error, Result};
+
+/// The most steps of upkeep that a poll waits for while damage is dropped.
+const MAX_REPAIR_STEPS: usize = 16;
+
+/// Where a region stands, for a poll.
+#[derive(Clone, Debug)]
+pub struct Standing {
+    pub manifest: Option<Manifest>,
+    pub is_damaged: bool,
+    pub receipts_through: u64,
+    /// The last confirmed write's number and name.
+    pub confirmed: (u64, Option<Position>),
+    /// A step that was begun and not finished.
+    pub pending: Option<Step>,
+}
+
+impl Records {
+    /// Hides whichever of these keys the replica has.
+    pub(super) fn hide(&mut self, keys: impl Iterator<Item = Key>) {
+        let present: Vec<_> = keys.filter(|&key| self.view.snapshot.contains(key)).collect();
+        if !present.is_empty() {
+            self.view.snapshot = self.view.snapshot.without(present.iter().copied());
+            self.hidden.extend(present);
+        }
+    }
+}
+
+fn opened(replica: &mut Option<Replica>) -> Result<&mut Replica> {
+    replica.as_mut().ok_or_else(|| Error::Invalid("the region is not this device's".into()))
+}
+
+impl Region {
+    /// Gives the region a replica, if it has none.
+    pub fn join(&self) -> Result<()> {
+        let mut replica = self.replica.lock();
+        if replica.is_none() {
+            let (context, dir) = (&self.context, self.context.folder.replica(&self.name));
+            *replica = Some(Replica::open(context.host.disk.clone(), &dir, context.space.clone())?);
+            self.show_replica(replica.as_ref());
+        }
+        Ok(())
+    }
+
+    /// Stops searching a region that is no longer the device's. Its unconfirmed captures stay.
+    pub fn leave(&self) -> Result<()> {
+        let mut replica = self.replica.lock();
+        let mut state = self.state();
+        state.book.evict(u64::MAX, 0);
+        state.records = None;
+        self.publish(&mut state);
+        drop(state);
+        self.save_ledger()?;
+        *replica = None;
+        Ok(self.context.host.disk.remove_dir_all(&self.context.folder.replica(&self.name))?)
+    }
+
+    /// Whether [`Region::leave`] would change anything.
+    pub fn has_remains(&self) -> bool {
+        let State { book, records, .. } = &*self.state();
+        records.is_some() || book.evictable(u64::MAX) > 0
+    }
+
+    /// Where the region stands, once any damage that a search has met is dropped.
+    pub fn standing(&self) -> Result<Standing> {
+        let mut replica = self.replica.lock();
+        let replica = opened(&mut replica)?;
+        let mut view = replica.view();
+        for _ in 0..MAX_REPAIR_STEPS {
+            if view.snapshot.is_damaged() {
+                self.change_replica(replica, Replica::maintain)?;
+                view = replica.view();
+            }
+        }
+        let book = &self.state().book;
+        Ok(Standing {
+            is_damaged: view.manifest.is_some() && !view.complete,
+            manifest: view.manifest,
+            receipts_through: book.ledger().receipts_through,
+            confirmed: (
+                book.ledger().confirmed,
+                book.last_confirmed().and_then(|slot| book.name(slot)),
+            ),
+            pending: replica.pending().cloned(),
+        })
+    }
+
+    pub fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
+        self.replica.lock().as_mut().ok_or(cellsync_replica::Error::Gone)?.begin(step)
+    }
+
+    pub fn abandon(&self) {
+        self.replica.lock().as_mut().map(Replica::abandon);
+    }
+
+    /// Installs a part of `step`. The last brings its receipts, if `has_receipts`, so that no search
+    /// and no crash sees the version without them.
+    pub fn install(
+        &self,
+        step: &Step,
+        part: Part,
+        has_receipts: bool,
+    ) -> Result<cellsync_replica::Result<()>> {
+        let mut replica = self.replica.lock();
+        let replica = opened(&mut replica)?;
+        let from = replica.view().manifest.map(|manifest| manifest.held());
+        let retires = part.is_last() && has_receipts;
+        // Only another copy of this device can add an id that a covered capture has.
+        let has_twin = self.state().book.has_twin(part.receipts());
+        if retires {
+            let receipts = part.receipts().to_vec();
+            let staged =
+                Staged { from, through: step.target.version, receipts, restart: step.restored };
+            self.state().book.edit_ledger().staged = Some(staged);
+            self.save_ledger()?;
+        }
+        let outcome = self.context.compute(|| replica.install(part));
+        let retires = retires && outcome.is_ok();
+        self.show_records(
+            replica,
+            has_twin || step.route == Route::Compare || step.restored,
+            retires,
+        );
+        self.context.upkeep_is_due.notify_one();
+        if retires && (from.is_none() || step.restored) {
+            // Here the replica's manifest alone can't tell whether the install happened.
+            self.save_ledger()?;
+            self.settle_adds()?;
+        }
+        Ok(outcome)
+    }
+
+    /// Takes a poll's word that the device is at the head with all its receipts. So those of the
+    /// writes up to `confirmed` that are still live are held.
+    pub fn settle(&self, version: u64, confirmed: u64, keep_captures: u64) {
+        let state = &mut *self.state();
+        let (live, is_behind) = (state.book.live(), state.book.ledger().receipts_through < version);
+        if is_behind {
+            state.book.edit_ledger().receipts_through = version;
+        }
+        state.book.evict(confirmed, keep_captures);
+        if is_behind || state.book.live() != live {
+            self.publish(state);
+        }
+    }
+
+    /// Shows a replica that has just been opened.
+    pub(super) fn show_replica(&self, replica: Option<&Replica>) {
+        if let Some(replica) = replica {
+            self.show_records(replica, true, false);
+        }
+    }
+
+    /// Shows the replica after its records have changed, with the staged receipts if `retires`.
+    /// Unless `compares_all`, no covered capture has come to share an id with a record.
+    fn show_records(&self, replica: &Replica, compares_all: bool, retires: bool) {
+        let view = replica.view();
+        let state = self.state();
+        let (book, last) = (&state.book, state.book.last());
+        let since = if compares_all { 0 } else { book.ledger().covered };
+        let slots = book.after(if view.snapshot.count() == 0 { last } else { since });
+        let mut keys: Vec<_> = slots.iter().map(|slot| slot.key).collect();
+        keys.extend(book.refusals().map(|(slot, ..)| slot.key));
+        keys.extend(state.records.iter().flat_map(|records| &records.hidden));
+        drop(state);
+        // The lookups are the slow part, so adds go on meanwhile. In order, they read less.
+        keys.sort_unstable();
+        keys.retain(|&key| view.snapshot.contains(key));
+
+        let state = &mut *self.state();
+        if retires {
+            let revived = state.book.apply_staged();
+            let folded = state.captures.folded;
+            state.captures.is_behind |= !revived.is_empty();
+            state.captures.missing.extend(revived.into_iter().filter(|&number| number <= folded));
+        }
+        keys.extend(state.book.after(last).iter().map(|slot| slot.key));
+        let mut records = Records { view, hidden: BTreeSet::new(), is_busy: replica.is_busy() };
+        records.hide(keys.into_iter().filter(|&key| state.book.overrides(key)));
+        state.records = Some(records);
+        self.publish(state);
+    }
+
+    pub(super) fn tend_replica(&self) -> Result<()> {
+        let Some(mut replica) = self.replica.try_lock() else { return Ok(()) };
+        match replica.as_mut().filter(|replica| replica.is_busy()) {
+            Some(replica) => self.change_replica(replica, Replica::maintain),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks about `bytes` more of the replica. Returns true at the end of a pass.
+    pub fn scrub_replica(&self, bytes: u64) -> Result<bool> {
+        let scrub =
+            |replica: &mut Replica| self.change_replica(replica, |replica| replica.scrub(bytes));
+        self.replica.lock().as_mut().map_or(Ok(true), scrub)
+    }
+
+    /// Runs upkeep that adds no record, and shows the result.
+    fn change_replica<T: Send>(
+        &self,
+        replica: &mut Replica,
+        change: impl Fn(&mut Replica) -> cellsync_replica::Result<T> + Sync,
+    ) -> Result<T> {
+        let outcome = self.context.room.insist(|| Ok(self.context.compute(|| change(replica))?));
+        let (mut view, is_busy) = (replica.view(), replica.is_busy());
+        let state = &mut *self.state();
+        if let Some(records) = &mut state.records {
+            view.snapshot = view.snapshot.without(records.hidden.iter().copied());
+            (records.view, records.is_busy) = (view, is_busy);
+        }
+        self.publish(state);
+        outcome
+    }
+}

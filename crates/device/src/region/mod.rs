@@ -1,0 +1,207 @@
+//! All that a device has of one region: the log of its own writes, an index of its live captures
+//! that is derived from that log, and a replica of the cloud's records.
+//!
+//! Each has its own lock, which is held through disk work. They meet in [`State`], whose lock never
+//! is, so an add waits for neither a download nor upkeep. Take `state` last.
+
+mod fold;
+mod install;
+mod open;
+mod trim;
+mod write;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use cellsync_codec::Key;
+use cellsync_index::{Index, Snapshot};
+use cellsync_replica::Replica;
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+
+pub use install::Standing;
+pub use open::verify;
+pub use write::{Holding, Write};
+
+use crate::Result;
+use crate::book::{Book, Skip};
+use crate::context::Context;
+use crate::log::{Log, Original, Segment};
+use crate::sealed::Twins;
+use crate::view::{Fresh, RegionView};
+
+#[derive(Debug)]
+pub struct Region {
+    pub name: Arc<str>,
+    context: Arc<Context>,
+    log: Log,
+    /// Held to write while a segment is replaced, so that no read falls between two files.
+    files: RwLock<()>,
+    writes: Mutex<write::Writes>,
+    synced: Condvar,
+    chores: Mutex<trim::Chores>,
+    ledger: Mutex<Twins>,
+    index: Mutex<Index>,
+    replica: Mutex<Option<Replica>>,
+    state: Mutex<State>,
+}
+
+/// All that a [`RegionView`] is made from.
+#[derive(Debug)]
+pub struct State {
+    pub book: Book,
+    /// How many records the latest download leads to.
+    pub target_count: Option<u64>,
+    segments: Vec<Segment>,
+    /// The serials of segments that are waiting for compaction.
+    to_compact: VecDeque<u32>,
+    captures: Captures,
+    records: Option<Records>,
+}
+
+/// How the live captures are searched.
+#[derive(Debug)]
+struct Captures {
+    /// The index, without `stale`.
+    snapshot: Snapshot,
+    /// The index has taken in the writes up to this one.
+    folded: u64,
+    /// The live captures above `folded`, except those of a large add that has yet to return.
+    tail: Vec<Arc<Fresh>>,
+    /// Keys to remove from the index.
+    stale: Vec<Key>,
+    /// Live captures up to `folded` that the index lacks.
+    missing: Vec<u64>,
+    /// Whether captures that should be searchable by now are waiting for a fold.
+    is_behind: bool,
+    is_busy: bool,
+}
+
+/// How the replica is searched.
+#[derive(Debug)]
+struct Records {
+    /// Its snapshot is without `hidden`.
+    view: cellsync_replica::View,
+    /// The replica's keys that a local write overrides.
+    hidden: BTreeSet<Key>,
+    is_busy: bool,
+}
+
+impl State {
+    /// Stops searching the captures that the book says have ended.
+    fn drop_ended(&mut self) {
+        let State { book, captures, .. } = self;
+        let ended = book.take_ended();
+        if !ended.is_empty() {
+            captures.tail.retain(|fresh| book.is_live(fresh.number));
+            captures.snapshot = captures.snapshot.without(ended.iter().copied());
+            captures.stale.extend(ended);
+        }
+    }
+
+    fn segment_of(&self, number: u64) -> Option<&Segment> {
+        self.segments[..self.segments.partition_point(|segment| segment.first <= number)].last()
+    }
+}
+
+impl Region {
+    /// Locks the state. Don't touch the disk meanwhile.
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    /// Shows `state` to searches.
+    fn publish(&self, state: &mut State) {
+        state.drop_ended();
+        let State { book, captures, records, .. } = state;
+        let view = records.as_ref().map(|records| &records.view);
+        let through = book.ledger().receipts_through;
+        // Without its receipts, a version may have deleted captures that are still searched.
+        let manifest =
+            view.and_then(|view| view.manifest.as_ref()).filter(|m| m.version <= through);
+        let is_whole =
+            view.is_none_or(|view| view.complete && manifest.is_some_and(|m| m.version == through));
+        self.context.board.publish(RegionView {
+            name: self.name.clone(),
+            records: view.map(|view| view.snapshot.clone()),
+            captures: captures.snapshot.clone(),
+            tail: captures.tail.clone(),
+            version: manifest.map(|manifest| (manifest.version, manifest.epoch)),
+            complete: is_whole && captures.missing.is_empty() && !captures.is_behind,
+        });
+        if self.fold_is_due(state) {
+            self.context.upkeep_is_due.notify_one();
+        }
+    }
+
+    /// Makes the ledger durable, if it has changed.
+    pub fn save_ledger(&self) -> Result<()> {
+        let mut twins = self.ledger.lock();
+        let mut state = self.state();
+        if twins.agree() && !state.book.is_unsaved() {
+            return Ok(());
+        }
+        let ledger = state.book.ledger_to_save();
+        drop(state);
+        self.context.room.insist(|| twins.save(&ledger))
+    }
+
+    /// Reads writes by rising number. One that is no longer kept comes back as `None`. So does one
+    /// that is damaged, which is reported and left out of uploads from then on.
+    pub fn read(&self, numbers: &[u64]) -> Result<Vec<Option<Original>>> {
+        let _files = self.files.read();
+        let state = self.state();
+        let locate = |&number| Some((*state.segment_of(number)?, state.book.slot(number)?.place));
+        let places: Vec<_> = numbers.iter().map(locate).collect();
+        drop(state);
+
+        let mut originals = Vec::with_capacity(numbers.len());
+        for run in places.chunk_by(|a, b| a.map(|a| a.0) == b.map(|b| b.0)) {
+            match run[0] {
+                Some((segment, _)) => {
+                    let places: Vec<_> = run.iter().flatten().map(|(_, place)| *place).collect();
+                    originals.extend(self.log.read(&segment, &places)?);
+                }
+                None => originals.extend(run.iter().map(|_| None)),
+            }
+        }
+        for ((&number, place), original) in numbers.iter().zip(&places).zip(&originals) {
+            if place.is_some() && original.is_none() {
+                self.note_damaged(number);
+            }
+        }
+        Ok(originals)
+    }
+
+    /// Reads one write.
+    pub fn read_one(&self, number: u64) -> Result<Option<Original>> {
+        Ok(self.read(&[number])?.pop().flatten())
+    }
+
+    fn note_damaged(&self, number: u64) {
+        let book = &mut self.state().book;
+        if !matches!(book.ledger().skipped.get(&number), Some(Skip::Damaged)) {
+            let is_confirmed = number <= book.ledger().confirmed && !self.context.is_plain;
+            let outlook = if is_confirmed { "the cloud has it" } else { "it had no other copy" };
+            book.edit_ledger().skipped.insert(number, Skip::Damaged);
+            book.report_damage(format!(
+                "write {number} in the capture log of region {} is damaged; {outlook}",
+                self.name
+            ));
+        }
+    }
+
+    /// Whether [`Region::maintain`] has work left.
+    pub fn is_busy(&self) -> bool {
+        let state = self.state();
+        self.fold_is_due(&state)
+            || state.captures.is_busy
+            || state.records.as_ref().is_some_and(|records| records.is_busy)
+            || self.log_has_chores(&state)
+    }
+
+    /// One short step of each kind of upkeep. One kind's failure doesn't stop the others.
+    pub fn maintain(&self) -> Result<()> {
+        let outcomes = [self.tend_captures(), self.tend_log(), self.tend_replica()];
+        outcomes.into_iter().collect()
+    }
+}

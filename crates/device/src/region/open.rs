@@ -1,0 +1,146 @@
+//! Putting a region together from its files, whatever a crash has left of them.
+
+use std::sync::Arc;
+
+use cellsync_codec::Space;
+use cellsync_host::Host;
+use cellsync_index::Index;
+use cellsync_protocol::{Manifest, StreamId};
+use cellsync_replica::Replica;
+use parking_lot::{Condvar, Mutex};
+
+use super::{Captures, Region, State, fold, trim::Chores, write::Writes};
+use crate::book::{Book, Ledger};
+use crate::context::{Context, Folder, REPLICA};
+use crate::log::{Appender, Contents, Log, Stream};
+use crate::sealed::{Stored, Twins, if_found};
+use crate::{Error, Result};
+
+/// Reads a log and its ledger, changing nothing. Damage is described in the contents.
+fn load(log: &Log, thorough: bool) -> Result<(Book, Contents, Twins)> {
+    let (twins, stored) = Twins::open::<Ledger>(log.disk.clone(), &log.dir, "ledger")?;
+    let durable = if let Stored::Intact(ledger) = &stored { ledger.written() } else { 0 };
+    let mut slots = Vec::new();
+    let mut contents = log.load(durable, thorough, |line| slots.push(line.into()))?;
+    let ledger = match stored {
+        Stored::Intact(ledger) => ledger,
+        _ if slots.is_empty() => Ledger::default(),
+        _ => {
+            contents.damage.push(format!("the ledger of region {} is lost", log.region));
+            let mut ledger = Ledger::default();
+            ledger.offered = true;
+            ledger
+        }
+    };
+    let (book, missing) = Book::new(slots, &contents, ledger);
+    if missing > 0 {
+        let region = &log.region;
+        contents
+            .damage
+            .push(format!("the capture log of region {region} has lost {missing} writes"));
+    }
+    Ok((book, contents, twins))
+}
+
+fn log_of(host: &Host, folder: &Folder, device: &str, region: &str) -> Log {
+    let dir = folder.logs().join(region);
+    Log { disk: host.disk.clone(), dir, device: device.into(), region: region.into() }
+}
+
+fn index_names(host: &Host, folder: &Folder, region: &str) -> Result<Vec<String>> {
+    Ok(if_found(host.disk.list(&folder.indexes(region)))?.unwrap_or_default())
+}
+
+/// Reads all of a region's files without changing them, and describes each fault.
+pub fn verify(
+    host: &Host,
+    folder: &Folder,
+    space: &Space,
+    device: &str,
+    region: &str,
+) -> Result<Vec<String>> {
+    let (_, Contents { mut damage, .. }, twins) =
+        load(&log_of(host, folder, device, region), true)?;
+    damage.extend(twins.damage());
+    for name in index_names(host, folder, region)? {
+        let (disk, dir) = (host.disk.clone(), folder.indexes(region).join(&name));
+        let faults = match &*name {
+            REPLICA => Replica::verify(disk, &dir, space.clone())?,
+            _ => Index::verify(disk, &dir, space.clone())?,
+        };
+        damage.extend(faults.iter().map(|fault| format!("index/{region}/{name}: {fault}")));
+    }
+    Ok(damage)
+}
+
+/// Brings the book's receipts level with the manifest that the replica turns out to hold.
+fn recover_receipts(book: &mut Book, held: Option<Manifest>) {
+    let version = held.as_ref().map(|manifest| manifest.version);
+    if let Some(staged) = &book.ledger().staged {
+        if held.map(|manifest| manifest.held()) == staged.from && version < Some(staged.through) {
+            book.edit_ledger().staged = None;
+        }
+        book.apply_staged();
+    }
+    if let Some(version) = version.filter(|&version| version > book.ledger().receipts_through)
+        && !book.expects_receipts()
+    {
+        book.edit_ledger().receipts_through = version;
+    }
+    book.take_ended();
+}
+
+impl Region {
+    /// Opens a region, or creates it, and shows it to searches.
+    pub fn open(context: Arc<Context>, name: &str, is_assigned: bool) -> Result<Region> {
+        let Context { host, folder, space, .. } = &*context;
+        let log = log_of(host, folder, &context.device, name);
+        host.disk.create_dir_all(&log.dir)?;
+        let (mut book, contents, twins) = load(&log, false)?;
+        let stream = Stream { id: StreamId(host.random()), base: book.last() };
+        let appender = Appender::new(stream, context.room.insist(|| log.secure(&contents))?);
+        contents.damage.into_iter().for_each(|damage| book.report_damage(damage));
+
+        let has_replica = index_names(host, folder, name)?.iter().any(|name| name == REPLICA);
+        let open_replica =
+            || Ok(Replica::open(host.disk.clone(), &folder.replica(name), space.clone())?);
+        let replica = (has_replica || (is_assigned && !context.is_plain))
+            .then(|| context.room.insist(|| context.compute(open_replica)))
+            .transpose()?;
+        recover_receipts(&mut book, replica.as_ref().and_then(|replica| replica.view().manifest));
+
+        let (index, folded) = fold::open_index(&context, name, &book)?;
+        let captures = Captures {
+            snapshot: index.snapshot(),
+            folded,
+            tail: Vec::new(),
+            stale: Vec::new(),
+            missing: Vec::new(),
+            is_behind: false,
+            is_busy: index.is_busy(),
+        };
+        let (segments, to_compact) = (contents.segments, Default::default());
+        let state =
+            State { book, target_count: None, segments, to_compact, captures, records: None };
+        let region = Region {
+            name: log.region.clone(),
+            log,
+            files: Default::default(),
+            writes: Mutex::new(Writes::new(appender)),
+            synced: Condvar::new(),
+            chores: Mutex::new(Chores::new()),
+            ledger: Mutex::new(twins),
+            index: Mutex::new(index),
+            replica: Mutex::new(replica),
+            state: Mutex::new(state),
+            context,
+        };
+        match region.save_ledger() {
+            Ok(()) | Err(Error::DiskFull) => {}
+            Err(error) => return Err(error),
+        }
+        region.show_replica(region.replica.lock().as_ref());
+        region.recover_captures()?;
+        Ok(region)
+    }
+}

@@ -1,0 +1,183 @@
+//! Upkeep of the capture log: summaries, expiry, compaction and scrubbing.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tokio::time::Instant;
+
+use super::{Region, State};
+use crate::Result;
+use crate::book::Slot;
+use crate::log::Segment;
+
+/// What the log's upkeep remembers between steps.
+#[derive(Debug)]
+pub(super) struct Chores {
+    ticked: Instant,
+    /// The last write that this pass has checked.
+    scrubbed: u64,
+    /// While the disk is short: the last write and the last confirmed one, as of the last search
+    /// for something to free.
+    pressure: Option<(u64, u64)>,
+}
+
+impl Chores {
+    pub fn new() -> Chores {
+        Chores { ticked: Instant::now(), scrubbed: 0, pressure: None }
+    }
+}
+
+impl State {
+    /// The numbers that a segment can hold.
+    fn span(&self, position: usize) -> Range<u64> {
+        let next = self.segments.get(position + 1);
+        self.segments[position].first..next.map_or(u64::MAX, |next| next.first)
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.size).sum()
+    }
+
+    /// The serials of the segments that compaction would halve, or shrink at all if `is_short`.
+    fn wasteful_segments(&self, is_short: bool) -> VecDeque<u32> {
+        let is_wasteful = |&(position, segment): &(usize, &Segment)| {
+            let slots = self.book.within(self.span(position));
+            let kept: u64 = slots.iter().map(|slot| slot.place.bytes()).sum();
+            let is_closed = position + 1 < self.segments.len();
+            (is_short && kept < segment.size) || (is_closed && kept <= segment.size / 2)
+        };
+        self.segments
+            .iter()
+            .enumerate()
+            .filter(is_wasteful)
+            .map(|(_, segment)| segment.serial)
+            .collect()
+    }
+
+    fn unsummarized(&self) -> Option<usize> {
+        self.segments.split_last()?.1.iter().position(|segment| !segment.has_summary)
+    }
+}
+
+impl Region {
+    fn newest_is_full(&self, state: &State) -> bool {
+        state
+            .segments
+            .last()
+            .is_some_and(|newest| newest.size >= self.context.tuning.segment_bytes.max(1))
+    }
+
+    pub(super) fn log_has_chores(&self, state: &State) -> bool {
+        self.newest_is_full(state) || state.unsummarized().is_some() || !state.to_compact.is_empty()
+    }
+
+    pub(super) fn tend_log(&self) -> Result<()> {
+        let mut chores = self.chores.lock();
+        self.expire(&mut chores);
+        // The ledger must say that writes are forgotten before the log stops holding them.
+        self.save_ledger()?;
+        let serial = self.state().to_compact.pop_front();
+        if let Some(serial) = serial {
+            self.context.room.insist(|| self.compact(serial))?;
+        }
+        self.summarize()
+    }
+
+    /// Leaves the files so that the next open is quick and knows all that this one did.
+    pub fn wind_up(&self) -> Result<()> {
+        let _chores = self.chores.lock();
+        self.save_ledger()?;
+        self.summarize()
+    }
+
+    fn expire(&self, chores: &mut Chores) {
+        let context = &self.context;
+        let running = std::mem::replace(&mut chores.ticked, Instant::now()).elapsed();
+        let (calendar_ms, is_short) = (context.host.clock.unix_ms(), context.room.is_short());
+        let state = &mut *self.state();
+        let has_aged = state.book.tick(calendar_ms, running, context.tuning.retention);
+        if context.is_plain {
+            state.book.expire_all();
+        }
+        // Each pass reads the whole book, so it waits until it is likely to free a fair share.
+        let worthwhile = if is_short {
+            0
+        } else {
+            (state.log_bytes() / 8).max(context.tuning.segment_bytes / 2)
+        };
+        let pressure = is_short.then(|| (state.book.last(), state.book.ledger().confirmed));
+        let is_pressed = std::mem::replace(&mut chores.pressure, pressure) != pressure;
+        if has_aged || is_pressed || state.book.loose_bytes() > worthwhile {
+            state.book.forget(is_short, state.records.is_some());
+            state.to_compact = state.wasteful_segments(is_short);
+        }
+    }
+
+    fn summarize(&self) -> Result<()> {
+        if self.newest_is_full(&self.state()) {
+            self.close_segment()?;
+        }
+        loop {
+            let state = self.state();
+            let Some(position) = state.unsummarized() else { return Ok(()) };
+            let (segment, slots) =
+                (state.segments[position], state.book.within(state.span(position)));
+            let mut streams: Vec<_> =
+                slots.iter().filter_map(|slot| state.book.stream_of(slot)).collect();
+            streams.dedup();
+            let lines = slots.iter().map(Slot::line).collect();
+            drop(state);
+            self.log.summarize(&segment, streams, lines)?;
+            self.state().segments[position].has_summary = true;
+        }
+    }
+
+    /// Rewrites a segment with only the writes that are still kept, or removes it.
+    fn compact(&self, serial: u32) -> Result<()> {
+        if self.state().segments.last().is_some_and(|newest| newest.serial == serial) {
+            self.close_segment()?;
+        }
+        let state = self.state();
+        let closed = &state.segments[..state.segments.len().saturating_sub(1)];
+        let Some(position) = closed.iter().position(|segment| segment.serial == serial) else {
+            return Ok(());
+        };
+        let (segment, span) = (state.segments[position], state.span(position));
+        let places: Vec<_> =
+            state.book.within(span.clone()).iter().map(|slot| slot.place).collect();
+        drop(state);
+        if places.is_empty() {
+            self.log.remove(&segment)?;
+            self.state().segments.remove(position);
+            return Ok(());
+        }
+        let places = self.log.draft(&segment, &places)?;
+        let _files = self.files.write();
+        self.state().segments[position].has_summary = false;
+        self.log.adopt_draft(&segment)?;
+        let mut state = self.state();
+        state.book.relocate(span, &places);
+        state.segments[position].size = places.iter().map(|place| place.bytes()).sum();
+        Ok(())
+    }
+
+    /// Checks about `bytes` more of the log. Returns true at the end of a pass.
+    pub fn scrub_log(&self, bytes: u64) -> Result<bool> {
+        let mut chores = self.chores.lock();
+        let state = self.state();
+        let slots = state.book.after(chores.scrubbed);
+        let count =
+            slots.first().map_or(0, |first| (bytes / first.place.bytes().max(1024)) as usize + 1);
+        let numbers: Vec<_> = slots.iter().take(count).map(|slot| slot.number).collect();
+        let segment = numbers.first().and_then(|&number| state.segment_of(number)).copied();
+        let is_done = count >= slots.len();
+        drop(state);
+        self.read(&numbers)?;
+        segment.inspect(|segment| self.log.release_cache(segment));
+        chores.scrubbed = numbers.last().copied().filter(|_| !is_done).unwrap_or(0);
+        if is_done {
+            self.ledger.lock().distrust();
+        }
+        Ok(is_done)
+    }
+}

@@ -1,0 +1,247 @@
+//! Adds and deletes: one append and one sync each, which concurrent calls share.
+
+use std::collections::{HashSet, VecDeque};
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use cellsync_codec::Key;
+use cellsync_index::Original;
+use cellsync_protocol::capture_id;
+use parking_lot::MutexGuard;
+
+use super::Region;
+use crate::book::Fate;
+use crate::log::{Appender, Change, Line};
+use crate::view::Fresh;
+use crate::{Error, Result};
+
+/// A code lies closer than this to its vector, as a share of that vector's squared length.
+const CODE_TOLERANCE: f32 = 0.01;
+
+/// A checked add, or with no vector a delete.
+#[derive(Clone, Copy, Debug)]
+pub struct Write<'a> {
+    /// Its position in the caller's list.
+    pub index: usize,
+    pub hash: Key,
+    pub key: &'a str,
+    pub payload: &'a str,
+    pub vector: &'a [f32],
+}
+
+impl<'a> Write<'a> {
+    pub fn change(&self) -> Change<'a> {
+        Change { key: self.key, payload: self.payload, vector: bytemuck::cast_slice(self.vector) }
+    }
+
+    /// The error for adding this over other content.
+    pub fn conflict(&self, device: &str) -> Error {
+        Error::Conflict { index: self.index, id: capture_id(device, self.key) }
+    }
+}
+
+/// What the device holds under an add's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    Nothing,
+    Same,
+    Other,
+}
+
+/// The end of the log, and the calls that are waiting there for a sync.
+#[derive(Debug)]
+pub(super) struct Writes {
+    appender: Appender,
+    unsynced: VecDeque<Call>,
+    unsynced_keys: HashSet<Key>,
+    is_syncing: bool,
+}
+
+#[derive(Debug)]
+struct Call {
+    lines: Vec<Line>,
+    /// Its adds, unless they are too many for the tail.
+    originals: Vec<Original>,
+    outcome: Arc<OnceLock<std::result::Result<(), Arc<io::Error>>>>,
+}
+
+impl Writes {
+    pub fn new(appender: Appender) -> Writes {
+        Writes {
+            appender,
+            unsynced: VecDeque::new(),
+            unsynced_keys: HashSet::new(),
+            is_syncing: false,
+        }
+    }
+}
+
+impl Region {
+    /// Makes writes with distinct keys durable: all of them, or none. Many adds at once are
+    /// searchable only after [`Region::settle_adds`].
+    pub fn write(&self, batch: &[Write<'_>]) -> Result<()> {
+        let tuning = &self.context.tuning;
+        let mut writes = self.writes.lock();
+        // Whether a key is free isn't known until the calls that use it have been synced.
+        while batch.iter().any(|write| writes.unsynced_keys.contains(&write.hash))
+            || (!writes.unsynced.is_empty() && !writes.appender.has_room(tuning.segment_bytes))
+        {
+            self.sync_log(&mut writes);
+        }
+        let batch = self.without_repeats(batch)?;
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let adds = batch.iter().filter(|write| !write.vector.is_empty());
+        let bytes: usize =
+            adds.clone().map(|add| size_of_val(add.vector) + add.payload.len()).sum();
+        if bytes > 0 {
+            // Half as much again, for the log's framing and the index.
+            self.context.room.admit((bytes + bytes / 2) as u64)?;
+        }
+        let fresh = adds.filter(|_| batch.len() <= tuning.max_tail_records);
+        let originals = fresh
+            .map(|add| self.project(add.key, add.payload, add.vector))
+            .collect::<Result<_>>()?;
+        if !writes.appender.has_room(tuning.segment_bytes) {
+            self.start_segment(&mut writes)?;
+        }
+        let changes: Vec<_> = batch.iter().map(Write::change).collect();
+        let lines = writes.appender.append(&self.log, &changes)?;
+        let outcome = Arc::new(OnceLock::new());
+        writes.unsynced_keys.extend(lines.iter().map(|line| line.key));
+        writes.unsynced.push_back(Call { lines, originals, outcome: outcome.clone() });
+        loop {
+            match outcome.get() {
+                None => self.sync_log(&mut writes),
+                Some(Ok(())) => return Ok(()),
+                Some(Err(error)) => return Err(io::Error::new(error.kind(), error.clone()).into()),
+            }
+        }
+    }
+
+    /// Leaves out retried adds, and deletes that a plain index can tell are of nothing.
+    fn without_repeats<'a>(&self, batch: &[Write<'a>]) -> Result<Vec<Write<'a>>> {
+        let mut needed = Vec::with_capacity(batch.len());
+        for write in batch {
+            let is_needed = if write.vector.is_empty() {
+                !self.context.is_plain || self.has_capture(write.hash)
+            } else {
+                match self.holding(write)? {
+                    Holding::Other => return Err(write.conflict(&self.context.device)),
+                    holding => holding == Holding::Nothing,
+                }
+            };
+            needed.extend(is_needed.then_some(*write));
+        }
+        Ok(needed)
+    }
+
+    /// Whether the device holds a capture with this key.
+    pub fn has_capture(&self, key: Key) -> bool {
+        self.state().book.capture(key).is_some()
+    }
+
+    /// Compares an add with the capture that has its key.
+    pub fn holding(&self, add: &Write<'_>) -> Result<Holding> {
+        let state = self.state();
+        let ledger = state.book.ledger();
+        let (confirmed, forgot_shared) = (ledger.confirmed, ledger.forgot_shared);
+        let (slot, has_replica) = (state.book.newest(add.hash).copied(), state.records.is_some());
+        drop(state);
+        let only_code_is_left = match slot {
+            Some(slot) if slot.is_live() || (slot.fate == Fate::Shared && has_replica) => {
+                match self.read_one(slot.number)? {
+                    Some(held) if held.as_change() == add.change() => return Ok(Holding::Same),
+                    Some(_) => return Ok(Holding::Other),
+                    None => slot.number <= confirmed && !self.context.is_plain,
+                }
+            }
+            Some(_) => false,
+            None => forgot_shared,
+        };
+        if only_code_is_left { self.holding_by_code(add) } else { Ok(Holding::Nothing) }
+    }
+
+    fn holding_by_code(&self, add: &Write<'_>) -> Result<Holding> {
+        let Original { id, point, .. } = self.project(add.key, add.payload, add.vector)?;
+        let view = self.context.board.load();
+        let mut snapshots =
+            view.region(&self.name).into_iter().flat_map(|region| region.snapshots());
+        let Some((record, anchors)) = snapshots.find_map(|s| Some((s.get(&id)?, s.anchors())))
+        else {
+            return Ok(Holding::Nothing);
+        };
+        let mut held = vec![0.0; point.len()];
+        let is_alike =
+            record.payload == add.payload && anchors.decode(record.code, &mut held).is_ok();
+        let error: f32 = held.iter().zip(&point).map(|(a, b)| (a - b) * (a - b)).sum();
+        let is_near = error <= CODE_TOLERANCE * point.iter().map(|x| x * x).sum::<f32>();
+        Ok(if is_alike && is_near { Holding::Same } else { Holding::Other })
+    }
+
+    pub(super) fn project(&self, key: &str, payload: &str, vector: &[f32]) -> Result<Original> {
+        let mut point = vec![0.0; self.context.space.width()];
+        self.context.space.project(vector, &mut point)?;
+        Ok(Original { id: capture_id(&self.context.device, key), payload: payload.into(), point })
+    }
+
+    /// Syncs every call appended so far, or waits for the sync that is under way.
+    fn sync_log(&self, writes: &mut MutexGuard<'_, Writes>) {
+        if writes.is_syncing {
+            return self.synced.wait(writes);
+        }
+        let (covered, (file, end)) = (writes.unsynced.len(), writes.appender.begin_sync());
+        writes.is_syncing = true;
+        let outcome = MutexGuard::unlocked(writes, || file.sync().map_err(Arc::new));
+        writes.is_syncing = false;
+        writes.appender.end_sync(outcome.is_ok().then_some(end));
+
+        let Writes { appender, unsynced, unsynced_keys, .. } = &mut **writes;
+        let decided = if outcome.is_ok() { covered } else { unsynced.len() };
+        let mut calls: Vec<_> = unsynced.drain(..decided).collect();
+        for line in calls.iter().flat_map(|call| &call.lines) {
+            unsynced_keys.remove(&line.key);
+        }
+        unsynced_keys.shrink_to(self.context.tuning.max_tail_records);
+        if outcome.is_ok() {
+            self.take_in(appender, &mut calls);
+        }
+        calls.iter().for_each(|call| _ = call.outcome.set(outcome.clone()));
+        self.synced.notify_all();
+    }
+
+    /// Shows calls that have become durable to searches and uploads.
+    fn take_in(&self, appender: &Appender, calls: &mut [Call]) {
+        let state = &mut *self.state();
+        for Call { lines, originals, .. } in calls {
+            lines.iter().for_each(|&line| state.book.push(appender.stream(), line));
+            let adds = lines.iter().filter(|line| !line.is_delete).zip(originals.drain(..));
+            let fresh = adds.map(|(line, original)| Fresh { number: line.number, original });
+            state.captures.tail.extend(fresh.map(Arc::new));
+            if let Some(records) = &mut state.records {
+                records.hide(lines.iter().map(|line| line.key));
+            }
+            if let (Some(segment), Some(line)) = (state.segments.last_mut(), lines.last()) {
+                segment.size = line.place.end();
+            }
+        }
+        self.publish(state);
+        self.context.upload_is_due.notify_one();
+    }
+
+    fn start_segment(&self, writes: &mut Writes) -> Result<()> {
+        let serial = self.state().segments.last().map_or(1, |segment| segment.serial + 1);
+        let segment = writes.appender.start_segment(&self.log, serial)?;
+        self.state().segments.push(segment);
+        self.context.upkeep_is_due.notify_one();
+        Ok(())
+    }
+
+    /// Closes the newest segment, so that it can be summarized or compacted.
+    pub(super) fn close_segment(&self) -> Result<()> {
+        let mut writes = self.writes.lock();
+        // Calls that are in flight close it themselves once it is full.
+        if writes.unsynced.is_empty() { self.start_segment(&mut writes) } else { Ok(()) }
+    }
+}

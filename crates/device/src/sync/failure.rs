@@ -1,0 +1,131 @@
+//! Why an exchange with the cloud failed, and how long to wait before the next.
+
+use std::io;
+use std::time::Duration;
+
+use cellsync_host::Host;
+use cellsync_protocol::WireError;
+use http::StatusCode;
+use tokio::time::sleep;
+
+use crate::Error;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(40);
+/// Short, since a link that returns should be used at once, and a dead one costs the cloud nothing.
+const LONGEST_LINK_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+/// The outcome of one attempt.
+pub type Attempt<T> = Result<T, Failure>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("the cloud can't be reached: {0}")]
+    Cut(io::Error),
+    #[error("the cloud didn't answer in time")]
+    Stalled,
+    #[error("the reply is not the cloud's, or is unusable: {0}")]
+    Unusable(#[from] WireError),
+    #[error("the reply was {status}{}", message.as_ref().map_or(String::new(), |m| format!(": {m}")))]
+    Status { status: StatusCode, message: Option<String>, retry_after: Option<Duration> },
+    #[error("the cloud no longer keeps this download")]
+    Gone,
+    #[error("the downloaded changes don't lead to the cloud's manifest")]
+    Mismatch,
+    /// Trying again is unlikely to help.
+    #[error(transparent)]
+    Lasting(Error),
+    /// The fault is on the device.
+    #[error(transparent)]
+    Local(#[from] Error),
+}
+
+impl Failure {
+    /// `message` is there only if the cloud itself has answered.
+    pub fn of_status(
+        status: StatusCode,
+        message: Option<String>,
+        retry_after: Option<Duration>,
+    ) -> Failure {
+        match (status, message) {
+            (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, Some(message)) => {
+                Failure::Lasting(Error::Unauthorized(message))
+            }
+            (StatusCode::GONE | StatusCode::RANGE_NOT_SATISFIABLE, _) => Failure::Gone,
+            (status, message) => Failure::Status { status, message, retry_after },
+        }
+    }
+
+    /// Whether this is a cut of a link that had carried `bytes`, and so is likely to be back soon.
+    pub fn is_after_progress(&self, bytes: u64) -> bool {
+        matches!(self, Failure::Cut(_)) && bytes > 0
+    }
+
+    pub fn retry_after(&self) -> Option<Duration> {
+        if let Failure::Status { retry_after, .. } = self { *retry_after } else { None }
+    }
+}
+
+impl From<cellsync_replica::Error> for Failure {
+    fn from(error: cellsync_replica::Error) -> Failure {
+        use cellsync_replica::Error::*;
+        match error {
+            Source(error) => {
+                error.downcast().map_or_else(|e| Failure::Cut(io::Error::other(e)), |f| *f)
+            }
+            Gone => Failure::Gone,
+            Wire(error) => error.into(),
+            Mismatch => Failure::Mismatch,
+            Index(error) => Failure::Local(error.into()),
+        }
+    }
+}
+
+/// Between a half and one and a half times `mean`, so that a fleet doesn't move in step.
+pub fn jitter(host: &Host, mean: Duration) -> Duration {
+    mean.mul_f64(0.5 + f64::from(u16::from_le_bytes(host.random())) / 65536.0)
+}
+
+/// Pauses that grow while attempts keep failing.
+#[derive(Debug, Default)]
+pub struct Backoff {
+    failures: u32,
+    /// How many failures there have been that a retry is unlikely to help.
+    lasting: usize,
+}
+
+impl Backoff {
+    /// Starts the pauses again from the shortest.
+    pub fn relax(&mut self) {
+        self.failures = 0;
+    }
+
+    pub async fn pause(&mut self, host: &Host, failure: &Failure) {
+        let longest = match failure {
+            Failure::Cut(_) | Failure::Stalled => LONGEST_LINK_PAUSE,
+            _ => LONGEST_PAUSE,
+        };
+        let pause = (FIRST_PAUSE * (1 << self.failures.min(10))).min(longest);
+        self.failures = self.failures.saturating_add(1);
+        sleep(jitter(host, pause)).await;
+    }
+
+    /// Pauses, unless each of `urls` and one more have given a failure that would last.
+    pub async fn pause_or_give_up(
+        &mut self,
+        host: &Host,
+        failure: Failure,
+        urls: usize,
+    ) -> Result<(), Error> {
+        match failure {
+            Failure::Lasting(error) | Failure::Local(error) if self.lasting >= urls => {
+                return Err(error);
+            }
+            Failure::Lasting(_) | Failure::Local(_) => self.lasting += 1,
+            // A URL that is down has no opinion.
+            _ => {}
+        }
+        self.pause(host, &failure).await;
+        Ok(())
+    }
+}

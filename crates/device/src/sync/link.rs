@@ -1,0 +1,252 @@
+//! Requests to the cloud: where they go, when they have failed, and how.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellsync_protocol::{Message, Token, WireError, open, routes};
+use futures::StreamExt;
+use http::{HeaderValue, Method, StatusCode, header};
+use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+use url::{Host, Url};
+
+use super::failure::{Attempt, Failure};
+use super::transport::{Body, Transport};
+use crate::{Error, Options, Result};
+
+/// A reply has stalled unless this much of it arrives in each stall timeout.
+const LEAST_PROGRESS_BYTES: usize = 256;
+/// The longest reply that isn't a download.
+const MAX_REPLY_BYTES: usize = 64 << 10;
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
+/// Once every URL has stalled, the timeout grows up to this factor, in case the link is just slow.
+const MAX_PATIENCE: u32 = 4;
+
+/// The way to the cloud.
+#[derive(Debug)]
+pub struct Link {
+    transport: Arc<dyn Transport>,
+    /// Without a closing slash.
+    urls: Vec<String>,
+    /// How often the device has moved on to the next URL.
+    rotations: AtomicUsize,
+    bearer: HeaderValue,
+    stall_timeout: Duration,
+    /// Stalls since the last whole reply.
+    stalls: AtomicU32,
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+    /// Wakes whoever watches those counts.
+    pub moved: Notify,
+}
+
+/// What to ask the cloud.
+pub struct Request {
+    pub path: String,
+    /// With none it is a `GET`.
+    pub body: Option<Vec<u8>>,
+    /// The offset of the first byte wanted, asked for by `Range`.
+    pub skip: u64,
+    /// How long the body may take to send.
+    pub sending_time: Duration,
+}
+
+impl Request {
+    pub fn post(path: String, body: Vec<u8>) -> Request {
+        Request { path, body: Some(body), skip: 0, sending_time: Duration::ZERO }
+    }
+}
+
+/// Checks a cloud's URL, and returns it without a closing slash.
+pub fn base_url(text: &str, allow_http: bool) -> Result<String> {
+    let invalid = |why: &str| Error::Invalid(format!("the cloud's URL {text:?} {why}"));
+    let url =
+        Url::parse(text.trim()).map_err(|error| invalid(&format!("is malformed: {error}")))?;
+    let is_loopback = match url.host() {
+        Some(Host::Domain(name)) => name == "localhost",
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        None => false,
+    };
+    match url.scheme() {
+        _ if url.query().is_some() || url.fragment().is_some() || !url.username().is_empty() => {
+            Err(invalid("may have only a host, a port and a path"))
+        }
+        "http" if !is_loopback && !allow_http => {
+            Err(invalid("would show the token to the network: use https://, or allow plain HTTP"))
+        }
+        "http" | "https" => Ok(url.as_str().trim_end_matches('/').to_owned()),
+        _ => Err(invalid("must start with https://")),
+    }
+}
+
+impl Link {
+    pub fn new(
+        transport: Arc<dyn Transport>,
+        urls: Vec<String>,
+        first: usize,
+        token: &Token,
+        options: &Options,
+    ) -> Link {
+        let mut bearer =
+            HeaderValue::try_from(format!("Bearer {}", token.expose())).expect("a token is base64");
+        bearer.set_sensitive(true);
+        Link {
+            transport,
+            urls,
+            rotations: first.into(),
+            bearer,
+            stall_timeout: options.tuning.stall_timeout,
+            stalls: 0.into(),
+            sent_bytes: 0.into(),
+            received_bytes: 0.into(),
+            moved: Notify::new(),
+        }
+    }
+
+    pub fn url_count(&self) -> usize {
+        self.urls.len()
+    }
+
+    /// Sends the next request to another URL.
+    pub fn rotate(&self) {
+        self.rotations.fetch_add(1, Relaxed);
+    }
+
+    /// Sends a request whose reply is one short message that echoes a nonce.
+    pub async fn ask<M: Message + DeserializeOwned>(
+        &self,
+        request: Request,
+        is_fresh: impl Fn(&M) -> bool,
+    ) -> Attempt<M> {
+        let mut bytes = Vec::new();
+        self.download(request, |chunk| {
+            bytes.extend_from_slice(chunk);
+            if bytes.len() > MAX_REPLY_BYTES {
+                Err(WireError::Malformed("it is too long").into())
+            } else {
+                Ok(())
+            }
+        })
+        .await?;
+        let stale = WireError::Malformed("it doesn't answer this request");
+        let reply =
+            open(&bytes).and_then(|reply| if is_fresh(&reply) { Ok(reply) } else { Err(stale) });
+        Ok(reply.inspect_err(|_| self.rotate())?)
+    }
+
+    /// Sends a request, and passes its reply to `sink` as it arrives.
+    pub async fn download(
+        &self,
+        request: Request,
+        sink: impl FnMut(&[u8]) -> Attempt<()>,
+    ) -> Attempt<()> {
+        let rotations = self.rotations.load(Relaxed);
+        let outcome = self.exchange(&self.urls[rotations % self.urls.len()], request, sink).await;
+        match &outcome {
+            Ok(()) => self.stalls.store(0, Relaxed),
+            Err(Failure::Local(_) | Failure::Gone) => {}
+            Err(failure) => {
+                self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
+                // The upload and the download may both fail there, and must not move on twice.
+                _ = self.rotations.compare_exchange(rotations, rotations + 1, Relaxed, Relaxed);
+            }
+        }
+        outcome
+    }
+
+    async fn exchange(
+        &self,
+        url: &str,
+        request: Request,
+        mut sink: impl FnMut(&[u8]) -> Attempt<()>,
+    ) -> Attempt<()> {
+        let Request { path, body, skip, sending_time } = request;
+        let mut request = http::Request::builder()
+            .method(if body.is_some() { Method::POST } else { Method::GET })
+            .uri(format!("{url}{path}"))
+            .header(header::AUTHORIZATION, &self.bearer);
+        if skip > 0 {
+            request = request.header(header::RANGE, format!("bytes={skip}-"));
+        }
+        let body = Bytes::from(body.unwrap_or_default());
+        let sent = body.len() as u64;
+        let request = request.body(body).map_err(io::Error::other).map_err(Failure::Cut)?;
+
+        let rounds = self.stalls.load(Relaxed) / (2 * self.urls.len() as u32);
+        let patience = self.stall_timeout * (1 + rounds).min(MAX_PATIENCE);
+        let reply =
+            timeout_at(Instant::now() + patience + sending_time, self.transport.send(request))
+                .await;
+        self.count(&self.sent_bytes, sent);
+        let (head, body) = reply.map_err(|_| Failure::Stalled)?.map_err(Failure::Cut)?.into_parts();
+        let mut body = Paced { body, patience, deadline: Instant::now() + patience, progress: 0 };
+        let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
+        if !head.status.is_success() {
+            let seconds = text(header::RETRY_AFTER).and_then(|seconds| seconds.trim().parse().ok());
+            let retry_after =
+                seconds.map(|seconds| Duration::from_secs(seconds).min(MAX_RETRY_AFTER));
+            return Err(Failure::of_status(head.status, body.error_message().await, retry_after));
+        }
+        if text(header::CONTENT_TYPE) != Some(routes::CONTENT_TYPE) {
+            return Err(WireError::Foreign.into());
+        }
+        // A proxy may ignore the range, and send everything.
+        let start = match head.status {
+            StatusCode::PARTIAL_CONTENT => text(header::CONTENT_RANGE)
+                .and_then(|range| range.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()),
+            _ => Some(0),
+        };
+        let unwanted = start.and_then(|start: u64| skip.checked_sub(start));
+        let mut unwanted = unwanted.ok_or(WireError::Malformed("it is not the range asked for"))?;
+        while let Some(chunk) = body.next().await? {
+            let skipped = unwanted.min(chunk.len() as u64);
+            unwanted -= skipped;
+            sink(&chunk[skipped as usize..])?;
+            self.count(&self.received_bytes, chunk.len() as u64);
+        }
+        Ok(())
+    }
+
+    fn count(&self, counter: &AtomicU64, bytes: u64) {
+        counter.fetch_add(bytes, Relaxed);
+        self.moved.notify_waiters();
+    }
+}
+
+/// A body that fails if it stops or only trickles.
+struct Paced {
+    body: Body,
+    patience: Duration,
+    deadline: Instant,
+    /// Bytes since the deadline was set.
+    progress: usize,
+}
+
+impl Paced {
+    async fn next(&mut self) -> Attempt<Option<Bytes>> {
+        if self.progress >= LEAST_PROGRESS_BYTES {
+            (self.deadline, self.progress) = (Instant::now() + self.patience, 0);
+        }
+        let chunk =
+            timeout_at(self.deadline, self.body.next()).await.map_err(|_| Failure::Stalled)?;
+        let chunk = chunk.transpose().map_err(Failure::Cut)?;
+        self.progress += chunk.as_ref().map_or(0, Bytes::len);
+        Ok(chunk)
+    }
+
+    /// The message of an error reply, if it is one of the cloud's.
+    async fn error_message(&mut self) -> Option<String> {
+        let mut bytes = Vec::new();
+        while let Some(chunk) = self.next().await.ok()?.filter(|_| bytes.len() < MAX_REPLY_BYTES) {
+            bytes.extend_from_slice(&chunk);
+        }
+        let json: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
+        Some(json.pointer("/error/message")?.as_str()?.to_owned())
+    }
+}

@@ -27,8 +27,7 @@ pub struct Edition {
     pub record_bytes: u64,
     /// The most records that a cell had when the epoch began, and has now.
     pub largest_cell: (u32, u32),
-    /// Bits that each value of a new code gets beyond the usual, as this region has needed them.
-    pub extra_bits: u8,
+    pub codes: CodeQuality,
     /// The size of all packs that were ever published.
     pub odometer: u64,
     /// Packs lead to the newest version from this one and all later.
@@ -45,6 +44,19 @@ pub struct Edition {
     pub rewritten_unix_ms: u64,
     /// The last version that removed a record, if the store may still hold its bytes.
     pub unerased: Option<u64>,
+}
+
+/// How well a region's codes serve it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CodeQuality {
+    /// The share of the true top ten that they miss, when that was last measured.
+    pub loss: Option<f32>,
+    /// [`Edition::next_serial`] at that time.
+    pub measured_at: u64,
+    /// Bits that each value gets beyond the usual.
+    pub extra_bits: u8,
+    /// The loss before the last of those bits, for as long as the loss is still too high.
+    pub corrected_loss: Option<f32>,
 }
 
 impl State for Edition {

@@ -28,6 +28,8 @@ pub(crate) struct Published {
     pub slot: u64,
     /// Its cells have grown so far past their size that it needs a new epoch.
     pub outgrown: bool,
+    /// The recall that it loses to its codes, once it is large enough to be measured.
+    pub code_loss: Option<f32>,
 }
 
 /// An edition, as the tip of the chain.
@@ -179,6 +181,7 @@ impl Publication {
         Published {
             manifest: edition.manifest.clone(),
             slot: edition.slot,
+            code_loss: edition.codes.loss,
             outgrown: u64::from(now) > most.max(2 * u64::from(at_first)),
         }
     }

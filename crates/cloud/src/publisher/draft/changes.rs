@@ -13,7 +13,7 @@ use crate::history::{Change, Commit};
 use crate::publisher::edition::{Coded, IdHash, Original, Place};
 use crate::publisher::import::{Parts, Staged};
 use crate::publisher::outline::{Router, project};
-use crate::publisher::storage::{Entry, RunWriter, Spill, Tree, decode, encode};
+use crate::publisher::storage::{Entry, Piece, RunWriter, Spill, Tree, decode, encode};
 
 /// About the largest record, for sizing batches of them.
 const LARGE_RECORD_BYTES: usize = 4096;
@@ -66,7 +66,7 @@ impl Draft {
             self.encode(arrivals.spill.finish()).await?;
         }
         self.edition.slot = commits.last().map_or(self.edition.slot, |commit| commit.slot);
-        Ok(())
+        if self.version > self.edition.manifest.version { self.audit().await } else { Ok(()) }
     }
 
     /// Staged parts are runs already, so they become the originals as they lie.
@@ -94,17 +94,23 @@ impl Draft {
         self.edition.trees.originals.push(&mut self.writer, run).await?;
         self.writer.flush().await?;
 
+        let arrivals = self.route_all(Some(run).into(), true).await?;
+        self.encode(arrivals).await
+    }
+
+    /// Groups a tree of originals by cell. If they are `written` now, devices get receipts for that.
+    pub(super) async fn route_all(&mut self, originals: Tree, written: bool) -> Result<Vec<Piece>> {
         let blobs = self.blobs.clone();
-        let mut scan = Tree::from(Some(run)).scan(0, blobs.shared.tuning.batch_bytes / 2);
+        let mut scan = originals.scan(0, blobs.shared.tuning.batch_bytes / 2);
         let (mut arrivals, mut next) = (self.arrivals().await?, scan.next(&blobs).await?);
         while let Some(originals) = next {
-            for (_, original) in &originals {
+            for (_, original) in originals.iter().filter(|_| written) {
                 self.postings.touched(decode::<Original>(original)?.id, self.version);
             }
             let routed = blobs.shared.offload(move || arrivals.add(&originals));
             (arrivals, next) = tokio::try_join!(biased; routed, scan.next(&blobs))?;
         }
-        self.encode(arrivals.spill.finish()).await
+        Ok(arrivals.spill.finish())
     }
 
     async fn arrivals(&self) -> Result<Arrivals> {

@@ -134,7 +134,7 @@ impl Draft {
 
     async fn encode_groups(&self, mut groups: Vec<Group>) -> Result<Vec<Group>> {
         let anchors = self.outline.anchors.clone();
-        let (first_free, extra_bits) = (self.edition.next_anchor, self.edition.extra_bits);
+        let (first_free, extra_bits) = (self.edition.next_anchor, self.edition.codes.extra_bits);
         let work = move || {
             let due = groups.par_iter_mut().with_max_len(1).filter(|group| group.encoded.is_none());
             due.try_for_each(|group| group.encode(&anchors, first_free, extra_bits))?;

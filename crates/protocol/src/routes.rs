@@ -8,6 +8,10 @@ use crate::Digest;
 /// resumed download has no header, so nothing else would tell it from a login page.
 pub const CONTENT_TYPE: &str = "application/x-cellsync";
 
+/// A header of a [`fetch`], with a random value that its reply repeats. A resource's bytes don't
+/// say what was asked for, so an earlier reply could otherwise pass for this one.
+pub const NONCE_HEADER: &str = "cellsync-nonce";
+
 /// `POST` a [`crate::Poll`] here.
 pub fn poll(region: &str) -> String {
     format!("/sync/v1/regions/{region}/poll")

@@ -8,7 +8,7 @@ use cellsync_protocol::{Receipt, Receipts, Resource, Route, Step, open};
 
 use crate::compare::Plan;
 use crate::staging::Staging;
-use crate::{Result, Source};
+use crate::{Error, Result, Source};
 
 /// A first download is committed this many batches at a time, so that it is searchable as it comes
 /// and never lies on the disk twice.
@@ -70,6 +70,15 @@ impl Part {
 impl Download {
     /// Downloads until there is something to install. It can be cancelled and called again.
     pub async fn next(&mut self, source: &dyn Source) -> Result<Part> {
+        let outcome = self.next_part(source).await;
+        if let Err(Error::Wire(_)) = outcome {
+            // A whole envelope that makes no sense would be found here again at every try.
+            self.staging.clear()?;
+        }
+        outcome
+    }
+
+    async fn next_part(&mut self, source: &dyn Source) -> Result<Part> {
         let (content, is_last) = match self.step.route {
             Route::Stay => (Content::Nothing, true),
             Route::Pack { digest, .. } => {

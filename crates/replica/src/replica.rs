@@ -129,7 +129,9 @@ impl Replica {
                 let _ = part.staging.clear();
                 Ok(())
             }
-            Err(Error::Mismatch | Error::Index(cellsync_index::Error::Invalid(_))) => {
+            Err(
+                Error::Mismatch | Error::Wire(_) | Error::Index(cellsync_index::Error::Invalid(_)),
+            ) => {
                 // Comparing needs no starting point, so it mends whatever kept a pack from fitting.
                 let is_pack = matches!(part.step.route, Route::Pack { .. });
                 let retry = is_pack && part.from == self.version();

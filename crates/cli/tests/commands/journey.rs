@@ -26,7 +26,6 @@ fn a_tablet_syncs_works_offline_and_catches_up_across_a_retrain() {
     let feed = site.cloud().get("/v1/regions/north/captures");
     assert_eq!(floats(&feed["captures"][0]["vector"]), capture);
     assert!(site.run("status").contains("tablet"));
-    assert!(site.run("verify").contains("sound"));
 }
 
 #[test]

@@ -8,6 +8,9 @@ use super::storage::{Extent, Tree};
 use crate::history::Given;
 use crate::log::State;
 
+/// How long a pack counts towards a region's rate of change.
+const FADE_MS: f64 = 6.0 * 3_600_000.0;
+
 /// One entry of a region's chain of publications. Most add a version; some only take in held
 /// captures' receipts, or tidy up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +33,10 @@ pub struct Edition {
     pub codes: CodeQuality,
     /// The size of all packs that were ever published.
     pub odometer: u64,
+    /// Whether this version passed a milestone of the odometer, or began an epoch.
+    pub is_milestone: bool,
+    /// The packs' sizes, each faded by its age over [`FADE_MS`] as of the manifest's time.
+    pub recent_pack_bytes: f64,
     /// Packs lead to the newest version from this one and all later.
     pub bridged_from: u64,
     /// No step leads to a version below this any more.
@@ -57,6 +64,26 @@ pub struct CodeQuality {
     pub extra_bits: u8,
     /// The loss before the last of those bits, for as long as the loss is still too high.
     pub corrected_loss: Option<f32>,
+}
+
+impl Edition {
+    /// [`Edition::recent_pack_bytes`] as of a later time.
+    pub fn faded_pack_bytes(&self, unix_ms: u64) -> f64 {
+        let age_ms = unix_ms.saturating_sub(self.manifest.unix_ms);
+        self.recent_pack_bytes * (-(age_ms as f64) / FADE_MS).exp()
+    }
+
+    /// How fast a device has lately had to download to keep up.
+    pub fn pack_bytes_per_s(&self, unix_ms: u64) -> f64 {
+        self.faded_pack_bytes(unix_ms) / (FADE_MS / 1000.0)
+    }
+
+    /// From now on, devices below `version` compare cells.
+    pub fn forget_packs_before(&mut self, version: u64) {
+        self.bridged_from = self.bridged_from.max(version);
+        self.trees.packs.trim(version.into());
+        self.epoch_ends.retain(|&(end, _)| end >= version);
+    }
 }
 
 impl State for Edition {
@@ -134,6 +161,8 @@ pub struct Link {
     pub target: Manifest,
     /// [`Edition::odometer`] before and after.
     pub odometer: (u64, u64),
+    /// Whether the earlier version was a milestone.
+    pub is_shared: bool,
     /// Whether the target is the first version of an epoch.
     pub regroups: bool,
 }

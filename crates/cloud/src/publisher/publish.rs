@@ -30,6 +30,8 @@ pub(crate) struct Published {
     pub outgrown: bool,
     /// The recall that it loses to its codes, once it is large enough to be measured.
     pub code_loss: Option<f32>,
+    /// How fast its devices have had to download to keep up, over the last six hours or so.
+    pub download_bytes_per_s: f64,
 }
 
 /// An edition, as the tip of the chain.
@@ -93,9 +95,13 @@ impl Publication {
         let mut rest = commits.as_slice();
         while !rest.is_empty() {
             let commits = rest.split_off(..self.one_editions_worth(rest)).expect("it is within");
-            let turns =
-                if commits.iter().any(is_whole) { &shared.large_jobs } else { &shared.small_jobs };
-            let _turn = turns.acquire().await;
+            let is_large = match &commits[0].changes[..] {
+                [(_, Change::Import { parts })] => parts.len() > 1,
+                [(_, Change::Epoch(_))] => edition.record_bytes > shared.tuning.batch_bytes as u64,
+                _ => false,
+            };
+            let _turn =
+                if is_large { &shared.large_jobs } else { &shared.small_jobs }.acquire().await;
             let mut draft =
                 Draft::new(&self.blobs, &edition, commits[commits.len() - 1].version).await?;
             draft.apply(commits, &self.parts).await?;
@@ -182,6 +188,8 @@ impl Publication {
             manifest: edition.manifest.clone(),
             slot: edition.slot,
             code_loss: edition.codes.loss,
+            download_bytes_per_s: edition
+                .pack_bytes_per_s(self.blobs.shared.context.host.clock.unix_ms()),
             outgrown: u64::from(now) > most.max(2 * u64::from(at_first)),
         }
     }

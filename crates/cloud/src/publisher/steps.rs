@@ -1,9 +1,8 @@
 //! Deciding what a device does next.
 //!
 //! A region's packs are merged on demand. So that devices share the large ones, a step ends where
-//! the region's *odometer*, the size of all its packs so far, passes a round number.
-
-use std::ops::Range;
+//! the region's *odometer*, the size of all its packs so far, passes a round number, or
+//! *milestone*. Only a device's first step, up to the next milestone, is its own.
 
 use bytes::Bytes;
 use cellsync_protocol::{Digest, Held, Manifest, Next, Pack, Poll, Route, Step, open, seal};
@@ -14,8 +13,6 @@ use super::storage::decode;
 use super::{Publication, ledger};
 use crate::{Error, Result, stored};
 
-/// How many milestones a whole step passes. Up to the first, a device's pack is its own.
-const MILESTONES: u64 = 16;
 /// How much of the list of links one step looks ahead.
 const LINK_BYTES: usize = 1 << 20;
 
@@ -60,7 +57,13 @@ impl Publication {
                 (newest.clone(), Route::Stay)
             }
             Some(held) if !restored && held.version >= edition.bridged_from => {
-                self.bridge(edition, held.version).await?
+                match self.bridge(edition, held.version).await {
+                    Err(error @ Error::Damaged(_)) => {
+                        tracing::error!(region = self.name, %error, "a device must do without packs");
+                        (newest.clone(), Route::Compare)
+                    }
+                    step => step?,
+                }
             }
             _ => (newest.clone(), Route::Compare),
         };
@@ -123,9 +126,19 @@ impl Publication {
             return hops[..reached].iter().rposition(|hop| hop.1.regroups).unwrap_or(0) + 1;
         }
         let in_epoch = hops.iter().take_while(|hop| !hop.1.regroups).count();
-        let odometers: Vec<_> =
-            hops[..in_epoch].iter().map(|hop| hop.1.odometer.0..hop.1.odometer.1).collect();
-        aligned_len(&odometers, tuning.step_bytes)
+        let (end, milestone) = (hops[in_epoch - 1].1.odometer.1, tuning.milestone_bytes());
+        if end - start <= 2 * milestone {
+            return in_epoch;
+        }
+        // The end of an epoch stays where it is, but the head moves on.
+        let last_shared = if in_epoch < hops.len() { end } else { end / milestone * milestone };
+        let stride = if hops[0].1.is_shared { tuning.step_bytes } else { milestone };
+        let goal = if hops[0].1.is_shared && last_shared - start <= stride {
+            last_shared
+        } else {
+            (start + 1).next_multiple_of(stride)
+        };
+        hops[..in_epoch].partition_point(|hop| hop.1.odometer.0 < goal)
     }
 
     /// Stores the pack that takes `hops` at once, unless that has been done.
@@ -191,24 +204,6 @@ impl Publication {
     pub(super) fn pack_path(&self, digest: Digest) -> Path {
         self.packs_folder().join(digest.to_string())
     }
-}
-
-/// How many of the packs that span these `odometers` make the next step. There is one at least.
-fn aligned_len(odometers: &[Range<u64>], step_bytes: u64) -> usize {
-    let milestone = step_bytes.div_ceil(MILESTONES);
-    let (start, end) = (odometers[0].start, odometers[odometers.len() - 1].end);
-    if end - start <= 2 * milestone {
-        return odometers.len();
-    }
-    // A version that is this close behind a milestone is taken to be the one that passed it.
-    let is_shared = start % milestone <= milestone / 4;
-    let goal = if is_shared {
-        (start + 1).next_multiple_of(step_bytes)
-    } else {
-        start.next_multiple_of(milestone)
-    };
-    let goal = goal.min(end / milestone * milestone);
-    odometers.partition_point(|span| span.start < goal).max(1)
 }
 
 fn merge(packs: &[Bytes]) -> Result<Bytes> {

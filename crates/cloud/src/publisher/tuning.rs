@@ -63,6 +63,11 @@ impl Default for PublishTuning {
 }
 
 impl PublishTuning {
+    /// The most that a device downloads before it reaches a version that others stop at too.
+    pub(super) fn milestone_bytes(&self) -> u64 {
+        self.step_bytes.div_ceil(16)
+    }
+
     /// Thresholds so low that a hundred short records and a few minutes cross them all.
     pub fn tiny() -> Self {
         PublishTuning {

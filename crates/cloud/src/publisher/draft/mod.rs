@@ -206,23 +206,20 @@ impl Draft {
             None => edition.forget_packs_before(to),
         }
         edits.digests.insert(to.into(), Some(encode(&target.digest())));
+        let (after, milestone) = (edition.odometer, self.blobs.shared.tuning.milestone_bytes());
+        let is_milestone = regroups || before / milestone < after / milestone;
+        let is_shared = std::mem::replace(&mut edition.is_milestone, is_milestone);
+        edition.recent_pack_bytes =
+            edition.faded_pack_bytes(target.unix_ms) + (after - before) as f64;
         edition.manifest = target.clone();
         let link = Link {
             edition: edition.number - 1,
             target,
-            odometer: (before, edition.odometer),
+            odometer: (before, after),
+            is_shared,
             regroups,
         };
         edits.links.insert(from.into(), Some(encode(&link)));
         Ok(())
-    }
-}
-
-impl Edition {
-    /// From now on, devices below `version` compare cells.
-    pub fn forget_packs_before(&mut self, version: u64) {
-        self.bridged_from = self.bridged_from.max(version);
-        self.trees.packs.trim(version.into());
-        self.epoch_ends.retain(|&(end, _)| end >= version);
     }
 }

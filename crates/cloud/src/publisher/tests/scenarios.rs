@@ -1,0 +1,330 @@
+//! Particular situations, and what they cost.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::{ObjectMeta, ObjectStoreExt};
+
+use super::*;
+
+/// Default thresholds, but for a region of thousands of short records.
+fn small() -> PublishTuning {
+    PublishTuning {
+        block_bytes: 2048,
+        step_bytes: 1 << 20,
+        cell_records: 100,
+        group_records: 50,
+        ..Default::default()
+    }
+}
+
+/// A world whose region has `count` imported records, and a tablet that is in step with it.
+async fn started(tuning: PublishTuning, count: u32) -> (World, Publisher, Tablet) {
+    let mut world = World::new(1, tuning);
+    let (node, records) = (world.node(), world.records(0..count));
+    world.import(&node, records).await;
+    world.publish(&node).await;
+    let mut tablet = Tablet::new("ada");
+    tablet.sync(&world, &node).await;
+    (world, node, tablet)
+}
+
+impl World {
+    async fn stored(&self) -> Vec<ObjectMeta> {
+        self.objects.list(None).try_collect().await.unwrap()
+    }
+
+    async fn stored_bytes(&self) -> u64 {
+        self.stored().await.iter().map(|object| object.size).sum()
+    }
+
+    async fn stores(&self, text: &str) -> bool {
+        for object in self.stored().await {
+            let bytes = self.objects.get(&object.location).await.unwrap().bytes().await.unwrap();
+            if bytes.windows(text.len()).any(|window| window == text.as_bytes()) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Replaces the record `old` by `new`, and publishes that.
+    async fn churn(&mut self, node: &Publisher, old: u32, new: u32) {
+        let new = self.record(new.to_string());
+        self.log([Change::Delete(old.to_string()), Change::Upsert(new)]);
+        self.publish(node).await;
+    }
+
+    /// Lets `days` pass, with a collection on each.
+    async fn age(&self, node: &Publisher, days: u32) {
+        for _ in 0..days {
+            tokio::time::advance(Duration::from_secs(86_400)).await;
+            node.region(REGION).collect().await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_node_publishes_one_record_with_two_small_objects() {
+    let (mut world, _, _) = started(small(), 5000).await;
+    let (objects, bytes, cold) =
+        (world.stored().await.len(), world.stored_bytes().await, world.node());
+    world.churn(&cold, 0, 5000).await;
+    assert_eq!(world.stored().await.len(), objects + 2);
+    assert!(world.stored_bytes().await - bytes < bytes / 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn days_of_small_changes_and_an_epoch_take_a_few_shared_steps() {
+    let (mut world, node, mut first) =
+        started(PublishTuning { step_bytes: 256 << 10, ..small() }, 3000).await;
+    let mut second = Tablet::new("bo");
+    for number in 0..1000 {
+        world.churn(&node, number, 3000 + number).await;
+        if number == 10 {
+            second.sync(&world, &node).await;
+        } else if number == 600 {
+            world.retrain(&node).await;
+        }
+    }
+    let routes = [first.sync(&world, &node).await, second.sync(&world, &node).await];
+    assert!(routes.iter().all(|routes| (3..=5).contains(&routes.len())), "{routes:?}");
+    assert!(!routes[0].contains(&Route::Compare));
+    assert!(routes[0].ends_with(&routes[1][1..]), "only a first step is a tablet's own");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_missed_epochs_jumps_to_the_newest() {
+    let (mut world, node, mut tablet) = started(small(), 2000).await;
+    for week in 0..4 {
+        for number in week * 30..(week + 1) * 30 {
+            world.churn(&node, number, 2000 + number % 50).await;
+        }
+        world.retrain(&node).await;
+    }
+    world.publish(&node).await;
+    // To the end of its own epoch, and from there to the start of the newest.
+    assert!(matches!(
+        tablet.sync(&world, &node).await[..],
+        [Route::Pack { .. }, Route::Pack { .. }]
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_history_is_left_only_after_a_restore() {
+    let (mut world, node, mut early) = started(small(), 50).await;
+    let mut backup = World::new(2, small());
+    *backup.model.lock() = world.model.lock().clone();
+    for object in world.stored().await {
+        let bytes = world.objects.get(&object.location).await.unwrap().bytes().await.unwrap();
+        backup.objects.put(&object.location, bytes.into()).await.unwrap();
+    }
+    let mut late = Tablet::new("bo");
+    world.log([Change::Delete("1".into()), logged("bo", 1, 1, true)]);
+    world.churn(&node, 2, 50).await;
+    late.sync(&world, &node).await;
+    let wiped = Poll { receipts_through: late.receipts_through, ..Poll::default() };
+
+    // First the tablet is ahead of the backup, and then its version is used again.
+    let node = backup.node();
+    assert_eq!(node.region(REGION).next("bo", &wiped, backup.head()).await.unwrap(), Next::Forked);
+    for number in 10..13 {
+        assert_eq!(late.next(&backup, &node).await, Next::Forked);
+        backup.churn(&node, number, 100 + number).await;
+    }
+    backup.log([Change::Restore]);
+    assert_eq!(late.next(&backup, &node).await, Next::Wait);
+    backup.publish(&node).await;
+
+    let is_restored = |next| matches!(next, Next::Step(Step { restored: true, .. }));
+    assert!(is_restored(node.region(REGION).next("bo", &wiped, backup.head()).await.unwrap()));
+    assert!(is_restored(late.next(&backup, &node).await));
+    assert!(!is_restored(early.next(&backup, &node).await));
+    assert_eq!(late.sync(&backup, &node).await, [Route::Compare]);
+    early.sync(&backup, &node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_node_never_says_in_step_or_forked() {
+    let (mut world, stale, mut tablet) = started(small(), 50).await;
+    let other = world.node();
+    world.log([Change::Delete("0".into())]);
+    assert_eq!(tablet.next(&world, &stale).await, Next::Wait);
+    let old_head = world.head() - 1;
+    world.publish(&other).await;
+    tablet.sync(&world, &other).await;
+    assert_eq!(
+        stale.region(REGION).next("ada", &tablet.poll(), old_head).await.unwrap(),
+        Next::InStep
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_is_repaired_at_the_tablets_own_version_while_that_is_kept() {
+    let (mut world, node, tablet) = started(small(), 50).await;
+    let (held, poll) = (world.head(), Poll { damaged: true, ..tablet.poll() });
+    world.churn(&node, 0, 50).await;
+    for (days, version) in [(0, held), (2, world.head())] {
+        world.age(&node, days).await;
+        let Ok(Next::Step(step)) = node.region(REGION).next("ada", &poll, world.head()).await
+        else {
+            panic!()
+        };
+        assert_eq!((step.route, step.target.version), (Route::Compare, version));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_alone_need_no_download_of_the_region() {
+    let (world, node, mut tablet) = started(small(), 50).await;
+    world.log([logged("ada", 1, 5, false)]);
+    node.region(REGION).publish(&world.model, u64::MAX).await.unwrap();
+    assert_eq!(tablet.next(&world, &node).await, Next::InStep);
+    world.log([Change::Delete("ada/held".into())]);
+    world.publish(&node).await;
+    tablet.sync(&world, &node).await;
+    assert_eq!(tablet.receipts.len(), 2);
+    (tablet.receipts, tablet.receipts_through) = (Vec::new(), 0);
+    assert_eq!(tablet.sync(&world, &node).await, [Route::Stay]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_record_is_erased_within_the_stated_time() {
+    let (mut world, node, mut tablet) = started(small(), 500).await;
+    let secret = Given { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
+    world.log([Change::Upsert(secret)]);
+    world.publish(&node).await;
+    tablet.sync(&world, &node).await;
+    world.log([Change::Delete("secret".into())]);
+    world.publish(&node).await;
+    assert!(world.stores("top secret").await);
+    world.age(&node, 46).await;
+    assert!(!world.stores("top secret").await);
+    assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
+    assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_the_store_nor_the_anchors_grow_in_a_year() {
+    let (mut world, node, mut tablet) = started(small(), 1000).await;
+    let mut quarters = [(0, 0); 4];
+    for week in 0..52 {
+        for day in 0..7 {
+            let first = (week * 7 + day) * 10;
+            let changes = (first..first + 10).map(|old| Change::Delete(old.to_string()));
+            let fresh = world.records(first + 1000..first + 1010).into_iter().map(Change::Upsert);
+            world.log([logged("ada", 1, u64::from(first) + 1, false)]);
+            world.log(changes.chain(fresh));
+            world.publish(&node).await;
+            world.age(&node, 1).await;
+        }
+        world.retrain(&node).await;
+        world.publish(&node).await;
+        node.collect_epochs().await.unwrap();
+        assert!(!tablet.sync(&world, &node).await.contains(&Route::Compare));
+        let (bytes, anchors) = &mut quarters[week as usize / 13];
+        *bytes += world.stored_bytes().await;
+        *anchors += tablet.replica.view().snapshot.anchors().iter().count();
+    }
+    let [_, second, _, fourth] = quarters;
+    assert!(fourth.0 * 10 <= second.0 * 11 && fourth.1 * 10 <= second.1 * 12, "{quarters:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_that_are_never_imported_are_collected() {
+    let (mut world, node, _) = started(small(), 50).await;
+    let record = Given { payload: "\"abandoned\"".into(), ..world.record("x".into()) };
+    let region = node.region(REGION);
+    let part = region.stage(part_of(&[record])).await.unwrap();
+    world.age(&node, 1).await;
+    assert!(region.is_staged(part).await.unwrap());
+    world.age(&node, 4).await;
+    assert!(!world.stores("abandoned").await && !region.is_staged(part).await.unwrap());
+    assert!(matches!(region.check_import(&[part], true).await, Err(Error::Invalid(_))));
+
+    // A node that was paused for those days may still log it, which must not stop the region.
+    world.log([Change::Import { parts: vec![part] }]);
+    assert_eq!(world.publish(&node).await.count, 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_import_is_refused_by_name() {
+    let (mut world, node, _) = started(small(), 50).await;
+    let (region, good) = (node.region(REGION), world.record("new".into()));
+    let bad = [
+        Given { vector: vec![1.0; DIM + 1], ..good.clone() },
+        Given { vector: vec![f32::NAN; DIM], ..good.clone() },
+        Given { payload: "{".into(), ..good.clone() },
+    ];
+    for record in bad {
+        let refusal = region.stage(part_of(&[record])).await;
+        assert!(matches!(refusal, Err(Error::Invalid(message)) if message.contains("\"new\"")));
+    }
+    let whole = part_of(std::slice::from_ref(&good));
+    for len in 0..whole.len() {
+        assert!(matches!(region.stage(whole.slice(..len)).await, Err(Error::Invalid(_))));
+    }
+
+    let parts = [region.stage(whole.clone()).await.unwrap(), region.stage(whole).await.unwrap()];
+    let refusal = region.check_import(&parts, true).await;
+    assert!(matches!(refusal, Err(Error::Invalid(message)) if message.contains("\"new\" twice")));
+    let parts = [region.stage(part_of(&world.records(49..52))).await.unwrap()];
+    let refusal = region.check_import(&parts, false).await;
+    assert!(matches!(refusal, Err(Error::Conflict(message)) if message.contains("\"49\"")));
+    assert_eq!(region.check_import(&parts, true).await.unwrap(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_names_what_is_not_there_is_refused() {
+    let (world, node, _) = started(small(), 50).await;
+    let version = world.head();
+    let pick = |cell, span| cellsync_protocol::Pick { cell, positions: vec![span] };
+    let wrong = [
+        Resource::Anchors { version, ids: vec![u32::MAX] },
+        Resource::Members { version, cells: vec![0, 0] },
+        Resource::Members { version, cells: vec![u16::MAX] },
+        Resource::Records { version, picks: vec![pick(0, 0..51)] },
+        Resource::Records { version, picks: vec![pick(0, 0..u32::MAX)] },
+    ];
+    for resource in wrong {
+        assert!(matches!(
+            node.region(REGION).resource("ada", &resource).await,
+            Err(Error::Invalid(_))
+        ));
+    }
+    for resource in [Resource::Table { version: 99 }, Resource::Receipts { after: 0, through: 99 }]
+    {
+        assert!(matches!(
+            node.region(REGION).resource("ada", &resource).await,
+            Err(Error::Gone(_))
+        ));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_finds_a_flipped_bit_in_any_blob() {
+    let (mut world, node, _) = started(PublishTuning::tiny(), 300).await;
+    world.churn(&node, 0, 300).await;
+    // After a rewrite, the blobs have no dead bytes.
+    world.age(&node, 2).await;
+    let blobs = world.stored().await.into_iter().map(|object| object.location);
+    let blobs: Vec<_> = blobs
+        .filter(|path| path.as_ref().contains("/blobs/") && !path.as_ref().ends_with("part"))
+        .collect();
+    assert!(blobs.len() > 3);
+    for path in blobs {
+        let whole = world.objects.get(&path).await.unwrap().bytes().await.unwrap();
+        let mut flipped = whole.to_vec();
+        flipped[world.rng.random_range(5..whole.len())] ^= 1;
+        world.objects.put(&path, flipped.into()).await.unwrap();
+        assert_ne!(world.node().region(REGION).verify().await.unwrap(), [""; 0], "{path}");
+        world.objects.put(&path, whole.into()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn too_few_records_train_nothing() {
+    let (world, node, _) = started(small(), 50).await;
+    assert!(matches!(world.retrain(&node).await, Training::TooFew { records: 50, .. }));
+    assert!(node.newest_epoch().await.unwrap().is_none());
+}

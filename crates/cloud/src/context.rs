@@ -8,8 +8,11 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::metrics::Metrics;
 use crate::store::Store;
 use crate::{Error, Result, Tuning};
+
+pub(crate) const DAY_MS: u64 = 24 * 3600 * 1000;
 
 /// A node's surroundings, and the owner of its tasks.
 #[derive(Debug)]
@@ -19,6 +22,7 @@ pub(crate) struct Context {
     pub host: Host,
     pub store: Store,
     pub tuning: Tuning,
+    pub metrics: Arc<Metrics>,
     /// When the node started, by the runtime's clock and by the calendar.
     started: (Instant, u64),
     killed: CancellationToken,
@@ -26,15 +30,21 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(name: &str, host: Host, objects: Arc<dyn ObjectStore>, tuning: Tuning) -> Arc<Self> {
-        let store = Store::new(objects, tuning.store_timeout);
+        let metrics = Arc::new(Metrics::new());
+        let store = Store::new(objects, tuning.store_timeout, metrics.clone());
         let (started, killed) = ((Instant::now(), host.clock.unix_ms()), Default::default());
-        Arc::new(Context { name: name.into(), host, store, tuning, started, killed })
+        Arc::new(Context { name: name.into(), host, store, tuning, metrics, started, killed })
     }
 
     /// The calendar, less any jump ahead since the node started. Such a jump must erase nothing.
     pub fn steady_unix_ms(&self) -> u64 {
         let (instant, unix_ms) = self.started;
         self.host.clock.unix_ms().min(unix_ms + instant.elapsed().as_millis() as u64)
+    }
+
+    /// Days since 1970.
+    pub fn today(&self) -> u32 {
+        (self.host.clock.unix_ms() / DAY_MS) as u32
     }
 
     /// What was logged before this time has passed its retention.

@@ -108,7 +108,7 @@ impl Cloud {
             }
             Ok(())
         };
-        let at_once = PARALLEL_REGIONS * self.cluster.members().len();
+        let at_once = PARALLEL_REGIONS * self.cluster.nodes_up();
         stream::iter(regions.to_vec()).map(publish).buffer_unordered(at_once).try_collect().await
     }
 }

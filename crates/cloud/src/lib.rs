@@ -1,7 +1,7 @@
 //! A cloud node. It holds only caches: the truth is in an object store.
-#![allow(unused_variables, dead_code, unused_imports)]
 
 pub mod api;
+mod backup;
 mod budget;
 mod cloud;
 mod cluster;
@@ -13,10 +13,12 @@ mod health;
 mod history;
 mod http;
 mod log;
+mod metrics;
 mod node;
 mod probe;
 mod publisher;
 mod region;
+mod repair;
 mod serve;
 mod served;
 mod status;
@@ -29,5 +31,5 @@ pub use api::{Client, ClientError};
 pub use error::{Error, Result};
 pub use node::{Node, NodeParts, Peers};
 pub use publisher::{ImportPart, PublishTuning};
-pub use serve::{Config, Tls, serve};
+pub use serve::{Config, StoreAt, Tls, serve};
 pub use tuning::Tuning;

@@ -81,7 +81,7 @@ impl Node {
     /// Hands this node's regions to the others. Drop [`Node::background`] first.
     pub async fn leave(&self) -> Result<()> {
         self.cloud.cluster.leave().await?;
-        if self.cloud.cluster.members().iter().filter(|(_, alive)| *alive).count() > 1 {
+        if self.cloud.cluster.nodes_up() > 1 {
             tokio::time::sleep(2 * self.cloud.context.tuning.heartbeat_interval).await;
         }
         self.cloud.health.save().await

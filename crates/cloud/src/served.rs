@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use cellsync_protocol::Digest;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -17,6 +20,8 @@ type Flight = Shared<BoxFuture<'static, Result<Published>>>;
 
 pub(crate) struct Served {
     context: Arc<Context>,
+    /// Has a note for each staged part of an import, named by the digest of what was sent.
+    part_notes: Path,
     pub replay: Replay,
     pub publication: Arc<Publication>,
     /// The publishing that is under way. Callers wait for it together, and may give up.
@@ -33,6 +38,7 @@ impl Served {
         let replay = Replay { region, collection: vectors.collection.clone() };
         Served {
             context,
+            part_notes: Path::from_iter(["regions", name, "parts"]),
             replay,
             publication: vectors.publisher.region(name),
             flight: Mutex::default(),
@@ -52,6 +58,10 @@ impl Served {
 
     /// Publishes `version`, which the log has reached. The work goes on if the caller gives up.
     pub async fn publish(self: &Arc<Self>, version: u64) -> Result<Published> {
+        let known = self.publication.published(0).await?;
+        if known.manifest.version >= version {
+            return Ok(known);
+        }
         loop {
             let (flight, own) = self.join_or_start(version);
             let published = flight.await?;
@@ -64,6 +74,39 @@ impl Served {
     /// Takes in the whole log, even the part that makes no version, so that it can be collected.
     pub async fn publish_all(self: &Arc<Self>) -> Result<Published> {
         self.publish(u64::MAX).await
+    }
+
+    /// Checks and stores one part of an import, and returns its name.
+    pub async fn stage(&self, body: Bytes) -> Result<Digest> {
+        let sent = body.clone();
+        let digest = self.context.host.offload(move || Digest::of(&sent)).await;
+        let part = self.publication.stage(body).await?;
+        self.context.store.put_value(&self.part_note(digest), &part).await?;
+        Ok(part)
+    }
+
+    /// The name of a part with this digest, if an earlier attempt at an import left one.
+    pub async fn staged(&self, digest: Digest) -> Result<Option<Digest>> {
+        self.noted_part(&self.part_note(digest)).await
+    }
+
+    /// Removes the notes of parts that have expired.
+    pub async fn collect_part_notes(&self) -> Result<()> {
+        for note in self.context.store.list(&self.part_notes).await? {
+            if self.noted_part(&note.location).await?.is_none() {
+                self.context.store.delete(&note.location).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn noted_part(&self, note: &Path) -> Result<Option<Digest>> {
+        let Some(part) = self.context.store.get_value(note).await? else { return Ok(None) };
+        Ok(self.publication.is_staged(part).await?.then_some(part))
+    }
+
+    fn part_note(&self, digest: Digest) -> Path {
+        self.part_notes.clone().join(digest.to_string())
     }
 
     fn join_or_start(self: &Arc<Self>, version: u64) -> (Flight, bool) {

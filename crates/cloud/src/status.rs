@@ -5,16 +5,22 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Result;
-use crate::api::{Condition, DeviceStatus, NodeStatus, RegionStatus, Status};
+use crate::api::{CaptureMode, Condition, DeviceStatus, NodeStatus, RegionStatus, Status};
 use crate::cloud::Cloud;
+use crate::context::DAY_MS;
 use crate::control::{Control, Device};
 use crate::health::{Report, Reports};
 
 const PARALLEL_REGIONS: usize = 32;
-const DAY_MS: u64 = 24 * 3600 * 1000;
 /// Tablets are often offline for three days.
 const SILENT_AFTER_MS: u64 = 4 * DAY_MS;
 const LOW_SPACE_BYTES: u64 = 256 << 20;
+/// What a link of 200 kbps carries in a minute.
+const LINK_BYTES_PER_MINUTE: u64 = 1_500_000;
+/// A shared capture's download, besides about a byte for each dimension.
+const CAPTURE_OVERHEAD_BYTES: u64 = 100;
+/// A day's shared captures may cost each tablet this much link time before there is a warning.
+const SHARING_MINUTES: u64 = 60;
 
 impl Cloud {
     pub async fn status(&self, control: &Control) -> Result<Status> {
@@ -40,7 +46,10 @@ impl Cloud {
             control.devices.iter().map(|(name, d)| device_status(name, d, &reports, now_ms));
         let nodes = self.node_status(control);
         let down = nodes.iter().filter(|node| !node.up);
-        let warnings = down.map(|node| format!("The node {} is down.", node.url)).collect();
+        let down = down.map(|node| format!("The node {} is down.", node.url));
+        let dim = control.settings.dim.unwrap_or(0) as u64;
+        let warnings =
+            down.chain(regions.iter().filter_map(|region| outruns(region, dim))).collect();
         let collection = control.settings.clone();
         Ok(Status { collection, epoch, nodes, regions, devices: devices.collect(), warnings })
     }
@@ -78,9 +87,22 @@ impl Cloud {
             count: manifest.count,
             captures: state.mode,
             confirmed_captures: state.captures,
+            shared_per_day: state.shared.peak(self.context.today()),
             devices,
         })
     }
+}
+
+/// The warning for a region that shares captures faster than its tablets are likely to fetch them.
+fn outruns(region: &RegionStatus, dim: u64) -> Option<String> {
+    let RegionStatus { name, shared_per_day, .. } = region;
+    let minutes = shared_per_day * (dim + CAPTURE_OVERHEAD_BYTES) / LINK_BYTES_PER_MINUTE;
+    (region.captures == CaptureMode::Share && minutes >= SHARING_MINUTES).then(|| {
+        format!(
+            "The region {name} shares {shared_per_day} captures a day, which each of its tablets \
+             needs about {minutes} minutes at 200 kbps to download. Consider holding them."
+        )
+    })
 }
 
 fn device_status(name: &str, device: &Device, reports: &Reports, now_ms: u64) -> DeviceStatus {

@@ -5,24 +5,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout};
 
+use crate::metrics::Metrics;
 use crate::{Error, Result, stored};
+
+/// The objects that S3 lists in one call.
+const LIST_PAGE: usize = 1000;
 
 /// Where the truth is. It is cheap to clone.
 #[derive(Clone, Debug)]
 pub(crate) struct Store {
     objects: Arc<dyn ObjectStore>,
     timeout: Duration,
+    metrics: Arc<Metrics>,
 }
 
 impl Store {
-    pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration) -> Store {
-        Store { objects, timeout }
+    pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
+        Store { objects, timeout, metrics }
     }
 
     /// A whole object, if it exists.
@@ -42,7 +48,7 @@ impl Store {
 
     /// Writes an object, replacing any that has its name.
     pub async fn put(&self, path: &Path, bytes: impl Into<PutPayload>) -> Result<()> {
-        self.call(self.objects.put(path, bytes.into())).await.map(drop)
+        self.call("put", self.objects.put(path, self.counted(bytes))).await.map(drop)
     }
 
     /// Writes a value with a format version and a checksum.
@@ -53,8 +59,8 @@ impl Store {
     /// Creates an object, and says whether the name was free. Only `true` is certain: a request
     /// that was repeated finds its own write, and one that failed may yet land.
     pub async fn create(&self, path: &Path, bytes: impl Into<PutPayload>) -> Result<bool> {
-        self.call(async {
-            match self.objects.put_opts(path, bytes.into(), PutMode::Create.into()).await {
+        self.call("create", async {
+            match self.objects.put_opts(path, self.counted(bytes), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 outcome => outcome.map(|_| true),
             }
@@ -64,18 +70,23 @@ impl Store {
 
     /// Removes an object. A missing one is no error.
     pub async fn delete(&self, path: &Path) -> Result<()> {
-        self.call(async { found(self.objects.delete(path).await) }).await.map(drop)
+        self.call("delete", async { found(self.objects.delete(path).await) }).await.map(drop)
     }
 
     /// The objects under a folder, sorted by name.
     pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
-        let mut listing = self.objects.list(Some(folder));
-        let mut objects = Vec::new();
-        while let Some(object) = self.call(listing.try_next()).await? {
-            objects.push(object);
+        let (mut listing, mut objects) = (self.objects.list(Some(folder)).fuse(), Vec::new());
+        while !listing.is_done() {
+            let page = listing.by_ref().take(LIST_PAGE).try_collect::<Vec<_>>();
+            objects.extend(self.call("list", page).await?);
         }
         objects.sort_by(|a, b| a.location.cmp(&b.location));
         Ok(objects)
+    }
+
+    /// Whether a folder has no object.
+    pub async fn is_empty(&self, folder: &Path) -> Result<bool> {
+        Ok(self.call("list", self.objects.list(Some(folder)).try_next()).await?.is_none())
     }
 
     /// The numbers that [`numbered`] objects under a folder have, rising.
@@ -86,14 +97,31 @@ impl Store {
 
     async fn read(&self, path: &Path, options: GetOptions) -> Result<Option<Bytes>> {
         let read = async { self.objects.get_opts(path, options).await?.bytes().await };
-        self.call(async { found(read.await) }).await
+        let bytes = self.call("get", async { found(read.await) }).await?;
+        self.metrics.store_read_bytes.inc_by(bytes.as_ref().map_or(0, Bytes::len) as u64);
+        Ok(bytes)
     }
 
-    async fn call<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+    fn counted(&self, bytes: impl Into<PutPayload>) -> PutPayload {
+        let bytes = bytes.into();
+        self.metrics.store_written_bytes.inc_by(bytes.content_length() as u64);
+        bytes
+    }
+
+    async fn call<T>(
+        &self,
+        kind: &str,
+        call: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
         let late = |_| {
             Error::Unavailable(format!("the object store gave no answer in {:?}", self.timeout))
         };
-        Ok(tokio::time::timeout(self.timeout, call).await.map_err(late)??)
+        let started = Instant::now();
+        let outcome = timeout(self.timeout, call).await.map_err(late).and_then(|done| Ok(done?));
+        let timings = self.metrics.store_call_seconds.get_or_create_owned(&[("kind", kind.into())]);
+        timings.observe(started.elapsed().as_secs_f64());
+        self.metrics.store_failures.inc_by(outcome.is_err().into());
+        outcome
     }
 }
 

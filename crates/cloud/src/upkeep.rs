@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use tokio::time::sleep;
 
 use crate::Result;
@@ -24,12 +24,12 @@ impl Cloud {
         let (heartbeat, publish) = (tuning.heartbeat_interval, tuning.publish_interval);
         tokio::join!(
             biased;
-            every(heartbeat, "send a heartbeat", || self.cluster.beat()),
-            every(heartbeat, "ping", || async { Ok(self.cluster.ping_suspects().await) }),
-            every(tuning.health_interval, "save devices' health", || self.health.save()),
-            every(publish, "publish", || self.publish_own()),
-            every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),
-            every(tuning.collect_interval, "collect", || self.collect_own()),
+            self.every(heartbeat, "send a heartbeat", || self.cluster.beat()),
+            self.every(heartbeat, "ping", || self.cluster.ping_suspects().map(Ok)),
+            self.every(tuning.health_interval, "save devices' health", || self.health.save()),
+            self.every(publish, "publish", || self.publish_own()),
+            self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),
+            self.every(tuning.collect_interval, "collect", || self.collect_own()),
         );
     }
 
@@ -76,7 +76,8 @@ impl Cloud {
         self.for_own_regions(control, "collect", |region| async move {
             let served = self.served(control, &region)?;
             served.log().collect(served.publish_all().await?.slot).await?;
-            served.publication.collect().await
+            served.publication.collect().await?;
+            served.collect_part_notes().await
         })
         .await;
         if self.cluster.writer(CLOUD_WIDE).is_none() {
@@ -104,14 +105,12 @@ impl Cloud {
         };
         let attempts = stream::iter(regions).map(|region| {
             let outcome = work(region.clone());
-            async move {
-                outcome
-                    .await
-                    .inspect_err(|error| tracing::warn!(region, %error, "couldn't {duty}"))
-                    .ok()
-            }
+            outcome.inspect_err(move |error| {
+                self.context.metrics.upkeep_failures.inc();
+                tracing::warn!(region, %error, "couldn't {duty}");
+            })
         });
-        let outcomes: Vec<Option<T>> = attempts.buffer_unordered(PARALLEL_REGIONS).collect().await;
+        let outcomes: Vec<Result<T>> = attempts.buffer_unordered(PARALLEL_REGIONS).collect().await;
         outcomes.into_iter().flatten().collect()
     }
 
@@ -124,13 +123,17 @@ impl Cloud {
         }
         rested
     }
-}
 
-async fn every<F: Future<Output = Result<()>>>(pause: Duration, duty: &str, work: impl Fn() -> F) {
-    loop {
-        sleep(pause).await;
-        if let Err(error) = work().await {
-            tracing::warn!(%error, "couldn't {duty}");
+    async fn every<F>(&self, pause: Duration, duty: &str, work: impl Fn() -> F)
+    where
+        F: Future<Output = Result<()>>,
+    {
+        loop {
+            sleep(pause).await;
+            if let Err(error) = work().await {
+                self.context.metrics.upkeep_failures.inc();
+                tracing::warn!(%error, "couldn't {duty}");
+            }
         }
     }
 }

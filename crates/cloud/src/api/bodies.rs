@@ -107,7 +107,7 @@ pub struct Captures {
 /// A part of an import that the cloud has checked and stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Staged {
-    /// Its digest.
+    /// Its name.
     pub part: String,
 }
 
@@ -115,7 +115,7 @@ pub struct Staged {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Import {
-    /// Their digests, in order.
+    /// Their names, in order.
     pub parts: Vec<String>,
     /// Whether they may replace records that the region has.
     #[serde(default)]

@@ -20,6 +20,11 @@ use super::*;
 use crate::serve::http_client;
 
 const RETRIES: usize = 7;
+/// How long a node may take over a request before the next is tried.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Requests that work through whole regions, and take as long as they take.
+const UNHURRIED: [&str; 7] =
+    ["import", "bundle", "export", "search", "retrain", "restore", "verify"];
 
 /// Talks to any node of a cloud, and is cheap to clone.
 ///
@@ -81,9 +86,10 @@ impl Client {
             _ => Err(ClientError::Setup(format!("{text:?} is not an http:// or https:// URL"))),
         };
         let urls = urls.split(',').map(parse).collect::<Result<_>>()?;
-        let http = http_client(ca_pem).map_err(|error| {
-            ClientError::Setup(format!("cannot use the certificate authority: {error}"))
-        })?;
+        let http =
+            http_client(ca_pem).and_then(reqwest::ClientBuilder::build).map_err(|error| {
+                ClientError::Setup(format!("cannot use the certificate authority: {error}"))
+            })?;
         Ok(Client { http, urls, turn: Arc::default(), key })
     }
 
@@ -141,11 +147,16 @@ impl Client {
         self.post(&region_path(region, "/search"), request).await
     }
 
-    /// Sends one finished [`ImportPart`](crate::ImportPart), and returns its name. Several may be
-    /// sent at once.
+    /// Sends one finished [`ImportPart`](crate::ImportPart), unless the cloud has it from an
+    /// earlier attempt, and returns its name. Several may be sent at once.
     pub async fn stage(&self, region: &str, part: Vec<u8>) -> Result<String> {
-        let path = region_path(region, "/parts");
-        let staged: Staged = decode(self.send(Method::POST, &path, part.into()).await?).await?;
+        let parts = region_path(region, "/parts");
+        let staged: Staged = match self.get(&format!("{parts}/{}", Digest::of(&part))).await {
+            Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {
+                decode(self.send(Method::POST, &parts, part.into()).await?).await?
+            }
+            outcome => outcome?,
+        };
         Ok(staged.part)
     }
 
@@ -244,7 +255,8 @@ impl Client {
             let url = format!("{}/v1/{path}", base.as_str().trim_end_matches('/'));
             let request = self.http.request(method.clone(), url).bearer_auth(self.key.expose());
             let request = request.header(IDEMPOTENCY_KEY, &request_id).body(body.clone());
-            check(request.send().await?).await
+            let unhurried = UNHURRIED.iter().any(|name| path.ends_with(name));
+            check(if unhurried { request } else { request.timeout(PATIENCE) }.send().await?).await
         };
         let backoff = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50));
         attempt

@@ -53,6 +53,8 @@ pub struct RegionStatus {
     pub captures: CaptureMode,
     /// The adds that it has ever confirmed.
     pub confirmed_captures: u64,
+    /// The captures that joined it today or yesterday (UTC), whichever is more.
+    pub shared_per_day: u64,
     /// The devices that search it.
     pub devices: usize,
 }

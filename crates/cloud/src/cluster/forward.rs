@@ -23,10 +23,14 @@ impl Cluster {
         while let Some(peer) = self.writer(region) {
             tokio::select! {
                 biased;
-                answer = self.send(&peer, request.clone()) => if answer.is_some() { return answer },
+                answer = self.send(&peer, request.clone()) => if answer.is_some() {
+                    self.context.metrics.forwards.inc();
+                    return answer;
+                },
                 () = self.until_lost(&peer) => {}
             }
             if !std::mem::replace(&mut peer.pulse.lock().suspect, true) {
+                self.context.metrics.failovers.inc();
                 tracing::warn!(node = peer.card.url, "a node doesn't answer; its regions move on");
             }
         }

@@ -109,6 +109,11 @@ impl Cluster {
         runs
     }
 
+    /// How many nodes beat, this one included.
+    pub fn nodes_up(&self) -> usize {
+        self.members().iter().filter(|(_, alive)| *alive).count()
+    }
+
     /// Says that this node is alive, and sees who else is.
     pub async fn beat(&self) -> Result<()> {
         let beat = async {

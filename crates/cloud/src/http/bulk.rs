@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -20,6 +21,7 @@ use super::regions::existing;
 use super::relay::{admit, ticket};
 use super::{Answer, RegionName, Shared, refuse};
 use crate::api::{Import, Imported, Record, Staged};
+use crate::control::Control;
 use crate::history::Given;
 use crate::served::Served;
 use crate::{Error, ImportPart};
@@ -29,6 +31,18 @@ const MAX_PARTS: usize = 1 << 16;
 
 fn part_digest(name: &str) -> Answer<Digest> {
     name.parse().map_err(|_| ApiError::invalid("a part's name is 32 hexadecimal digits"))
+}
+
+pub(super) async fn staged(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    path: Result<Path<(String, String)>, PathRejection>,
+) -> Answer<Json<Staged>> {
+    let digest = part_digest(&path?.1)?;
+    let part = cloud.served(access.control(), &region)?.staged(digest).await?;
+    let part = part.ok_or_else(|| ApiError::not_found("no part with that digest is staged"))?;
+    Ok(Json(Staged { part: part.to_string() }))
 }
 
 pub(super) async fn stage(
@@ -45,11 +59,11 @@ pub(super) async fn stage(
     let mut control = access.control().clone();
     if control.collection().is_none() {
         let draft = cloud.draft(&control, Some(ImportPart::dim(&body)?)).expect("it has a dim");
-        draft.space().map_err(ApiError::invalid)?;
-        let fix = |control: &crate::control::Control| Ok(control.fix(&draft)?.map(|fix| vec![fix]));
+        ImportPart::check(&body, &draft.space().map_err(ApiError::invalid)?)?;
+        let fix = |control: &Control| Ok(control.fix(&draft)?.map(|fix| vec![fix]));
         control = cloud.control.update(fix).await?.state.clone();
     }
-    let digest = cloud.served(&control, &region)?.publication.stage(body).await?;
+    let digest = cloud.served(&control, &region)?.stage(body).await?;
     Ok(Json(Staged { part: digest.to_string() }).into_response())
 }
 

@@ -7,6 +7,7 @@ mod bulk;
 mod devices;
 mod keys;
 mod operate;
+mod page;
 mod regions;
 mod relay;
 mod sync;
@@ -15,7 +16,7 @@ mod upload;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{FromRequestParts, RawPathParams, Request, State};
+use axum::extract::{FromRequestParts, MatchedPath, RawPathParams, Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
@@ -23,6 +24,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, delete, get, post, put};
 use cellsync_protocol::check_name;
 use cellsync_server::{ApiError, Json, discard, with_json_errors};
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::api::Role;
@@ -51,10 +53,14 @@ pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
 
     let routes = [
         ("/healthz", get(|| async { Json(serde_json::json!({"status": "ok"})) })),
+        ("/fleet", get(page::fleet)),
+        ("/metrics", here(read, get(operate::metrics))),
         ("/v1/status", here(read, get(operate::status))),
         ("/v1/collection", here(read, get(operate::collection))),
         ("/v1/collection", here(admin, put(operate::put_collection))),
         ("/v1/retrain", here(admin, post(operate::retrain))),
+        ("/v1/restore", here(admin, post(operate::restore))),
+        ("/v1/verify", here(admin, get(operate::verify))),
         ("/v1/regions/{region}", at_writer(read, get(regions::info))),
         ("/v1/regions/{region}", at_writer(admin, put(regions::put))),
         ("/v1/regions/{region}/changes", once(post(regions::change))),
@@ -62,6 +68,7 @@ pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
         ("/v1/regions/{region}/records/{*id}", at_writer(read, get(regions::record))),
         ("/v1/regions/{region}/search", at_writer(read, post(regions::search))),
         ("/v1/regions/{region}/parts", here(admin, post(bulk::stage))),
+        ("/v1/regions/{region}/parts/{digest}", here(admin, get(bulk::staged))),
         ("/v1/regions/{region}/import", once(post(bulk::import))),
         ("/v1/regions/{region}/bundle", here(read, get(bulk::bundle))),
         ("/v1/regions/{region}/export", here(read, get(bulk::export))),
@@ -87,9 +94,16 @@ async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
         let error = ApiError::new(StatusCode::MISDIRECTED_REQUEST, "misdirected", "wrong node");
         return refuse(request, error).await;
     }
+    let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
+    let started = Instant::now();
     let Some(mut response) = cloud.context.until_killed(next.run(request)).await else {
         return ApiError::from(stopped()).into_response();
     };
+    let (metrics, seconds) = (&cloud.context.metrics, started.elapsed().as_secs_f64());
+    let status = response.status();
+    tracing::debug!(route, status = status.as_u16(), seconds, "answered");
+    metrics.request_seconds.get_or_create(&[("route", route.clone())]).observe(seconds);
+    metrics.requests.get_or_create(&[("route", route), ("status", status.as_str().into())]).inc();
     if let Some(key) = peer_key {
         response.headers_mut().insert(PEER_KEY, key);
     }

@@ -2,12 +2,13 @@
 
 use axum::Extension;
 use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cellsync_server::Json;
 
 use super::auth::Access;
 use super::{Answer, Shared};
-use crate::api::{CollectionSettings, Retrained};
+use crate::api::{CollectionSettings, Restore, Restored, Retrained, Verified};
 use crate::control::Control;
 
 pub(super) async fn status(
@@ -36,4 +37,23 @@ pub(super) async fn retrain(
 ) -> Answer<Json<Retrained>> {
     let node = cloud.clone();
     Ok(Json(cloud.context.detach(async move { node.retrain(access.control()).await }).await??))
+}
+
+pub(super) async fn restore(
+    State(cloud): Shared,
+    Json(restore): Json<Restore>,
+) -> Answer<Json<Restored>> {
+    let node = cloud.clone();
+    Ok(Json(cloud.context.detach(async move { node.restore(restore).await }).await??))
+}
+
+pub(super) async fn verify(State(cloud): Shared) -> Answer<Json<Verified>> {
+    Ok(Json(cloud.verify().await?))
+}
+
+pub(super) async fn metrics(State(cloud): Shared) -> impl IntoResponse {
+    let metrics = &cloud.context.metrics;
+    metrics.write_buffer_bytes.set(cloud.budget.held_bytes() as i64);
+    metrics.nodes_up.set(cloud.cluster.nodes_up() as i64);
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], metrics.text())
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::store::{Store, numbered};
 use crate::{Result, stored};
 
-pub(super) struct Floor {
+pub(crate) struct Floor {
     store: Store,
     folder: Path,
     known: Mutex<Option<Raise>>,
@@ -23,8 +23,9 @@ struct Raise {
 }
 
 impl Floor {
-    pub fn new(store: Store, folder: Path) -> Floor {
-        Floor { store, folder, known: Mutex::default() }
+    /// The floor of the log in `folder`.
+    pub fn new(store: Store, folder: &Path) -> Floor {
+        Floor { store, folder: folder.clone().join("floors"), known: Mutex::default() }
     }
 
     /// The floor as of some moment during this call.

@@ -17,6 +17,7 @@ mod floor;
 mod slot;
 #[cfg(test)]
 mod tests;
+mod verify;
 
 use std::sync::Arc;
 
@@ -30,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::{Error, Result, stored};
 pub(crate) use coalesce::Coalesced;
-use floor::Floor;
+pub(crate) use floor::Floor;
 use slot::Slots;
 pub(crate) use slot::{Body, Piece, Slot};
 
@@ -82,7 +83,7 @@ impl<S: State> Log<S> {
     pub fn new(context: Arc<Context>, folder: Path) -> Log<S> {
         Log {
             slots: Slots::new(context.store.clone(), folder.clone().join("slots")),
-            floor: Floor::new(context.store.clone(), folder.clone().join("floors")),
+            floor: Floor::new(context.store.clone(), &folder),
             context,
             folder,
             tip: Mutex::default(),
@@ -124,6 +125,7 @@ impl<S: State> Log<S> {
             return Err(Error::Unavailable("the store has lost the end of a log".into()));
         }
         if !won {
+            self.context.metrics.lost_races.inc();
             return Ok(None);
         }
         let mut next = tip.clone();

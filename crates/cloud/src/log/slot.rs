@@ -169,12 +169,17 @@ impl<E: DeserializeOwned> Slots<E> {
         pieces.iter().map(cut).collect::<Result<_>>().map(Some)
     }
 
+    /// The numbers of those that are stored, rising.
+    pub async fn list(&self) -> Result<Vec<u64>> {
+        self.store.list_numbers(&self.folder).await
+    }
+
     pub async fn delete(&self, number: u64) -> Result<()> {
         self.store.delete(&numbered(&self.folder, number)).await
     }
 
     pub async fn delete_before(&self, floor: u64) -> Result<()> {
-        let mut numbers = self.store.list_numbers(&self.folder).await?;
+        let mut numbers = self.list().await?;
         numbers.retain(|&number| number < floor);
         self.newest.lock().retain(|&number, _| number >= floor);
         let deletes = stream::iter(numbers).map(|number| self.delete(number));

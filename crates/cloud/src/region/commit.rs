@@ -115,8 +115,10 @@ impl Region {
                 if fresh {
                     return Ok((head, versions));
                 }
-            } else if let Some(head) = self.log.append(&head, entry, body).await? {
-                return Ok((head, versions));
+            } else if let Some(next) = self.log.append(&head, entry, body).await? {
+                self.context.metrics.commits.inc();
+                self.context.metrics.captures.inc_by(next.state.captures - head.state.captures);
+                return Ok((next, versions));
             }
         }
         Err(self.log.contended())
@@ -127,6 +129,7 @@ impl Region {
         let mut entry = Entry {
             version: state.version,
             captures: state.captures,
+            day: self.context.today(),
             recent_requests: self.context.tuning.recent_requests,
             ops: Vec::new(),
         };

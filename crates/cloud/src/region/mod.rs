@@ -54,6 +54,15 @@ impl Region {
         self.log.refresh().await
     }
 
+    /// Reads the whole log and its archives from the store, and counts its slots.
+    pub async fn verify(&self) -> Result<u64> {
+        let (head, slots) = self.log.verify(|entry| entry.pieces(true)).await?;
+        for device in head.state.devices.keys() {
+            self.read_archive(head.clone(), device).await?;
+        }
+        Ok(slots)
+    }
+
     /// The newest head that this node has seen, which may be stale.
     pub async fn seen(&self) -> Result<Head> {
         match self.log.seen() {

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use super::state::{Entry, Op, Run};
 use super::{Batch, Region};
 use crate::history::{Change, Commit, Given, History};
-use crate::log::{Piece, Slot};
+use crate::log::Slot;
 use crate::{Error, Result, stored};
 
 /// Slots that are read at once.
@@ -45,7 +45,7 @@ impl History for Replay {
             let mut slots = self.region.log.read(next, head.slot.min(next + WINDOW - 1)).await?;
             slots.retain(|slot| {
                 let fits = bytes < MAX_BODY_BYTES;
-                bytes += joining(&slot.entry).iter().map(|piece| piece.len).sum::<u64>();
+                bytes += slot.entry.pieces(false).iter().map(|piece| piece.len).sum::<u64>();
                 fits
             });
             next += slots.len() as u64;
@@ -57,7 +57,7 @@ impl History for Replay {
 
 impl Replay {
     async fn commit(&self, slot: Arc<Slot<Entry>>) -> Result<Commit> {
-        let bodies = self.region.log.pieces(&slot, &joining(&slot.entry)).await?;
+        let bodies = self.region.log.pieces(&slot, &slot.entry.pieces(false)).await?;
         if bodies.is_empty() {
             return decode(&slot, &bodies, &self.collection);
         }
@@ -66,19 +66,9 @@ impl Replay {
     }
 }
 
-/// The pieces of an entry whose records join the region.
-fn joining(entry: &Entry) -> Vec<Piece> {
-    let pieces = |op: &Op| match op {
-        Op::Upload { shared: true, runs, .. } => runs.iter().map(|run| run.frames).collect(),
-        Op::Change { body, .. } => vec![*body],
-        _ => Vec::new(),
-    };
-    entry.ops.iter().flat_map(pieces).collect()
-}
-
 fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) -> Result<Commit> {
     let mut bodies = bodies.iter();
-    let mut body = || bodies.next().expect("there is one for each joining piece");
+    let mut body = || bodies.next().expect("there is one for each piece that was asked for");
     let mut commit = Commit { slot: slot.number, changes: Vec::new(), version: slot.entry.version };
     for op in &slot.entry.ops {
         let mut changes = Vec::new();

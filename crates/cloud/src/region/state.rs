@@ -19,6 +19,8 @@ pub(crate) struct Entry {
     pub version: u64,
     /// The adds that the region had confirmed before it.
     pub captures: u64,
+    /// Days since 1970, by its writer's calendar.
+    pub day: u32,
     /// How many request ids the state keeps from here on.
     pub recent_requests: usize,
     pub ops: Vec<Op>,
@@ -99,6 +101,18 @@ impl Entry {
         uploads.flatten()
     }
 
+    /// The pieces of its body, in order, with or without those of held captures.
+    pub fn pieces(&self, with_held: bool) -> Vec<Piece> {
+        let pieces = |op: &Op| match op {
+            Op::Upload { shared, runs, .. } if *shared || with_held => {
+                runs.iter().map(|run| run.frames).collect()
+            }
+            Op::Change { body, .. } => vec![*body],
+            _ => Vec::new(),
+        };
+        self.ops.iter().flat_map(pieces).collect()
+    }
+
     /// The adds that the region had confirmed after it.
     pub fn captures_after(&self) -> u64 {
         self.captures + self.runs().map(|(_, run)| run.adds()).sum::<u64>()
@@ -114,6 +128,8 @@ pub(crate) struct RegionState {
     pub keep_captures: u64,
     /// The adds ever confirmed.
     pub captures: u64,
+    /// The captures shared lately, for the status.
+    pub shared: DailyCounts,
     /// The version of the back office's last upsert or import.
     pub last_upsert: u64,
     pub devices: OrdMap<String, Marks>,
@@ -132,6 +148,30 @@ pub(crate) struct Marks {
     pub archive_slot: u64,
 }
 
+/// Counts for the last day that had a commit, and for the day before it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DailyCounts {
+    day: u32,
+    counts: [u64; 2],
+}
+
+impl DailyCounts {
+    /// The higher of the counts for `today` and the day before.
+    pub fn peak(mut self, today: u32) -> u64 {
+        self.turn_to(today);
+        self.counts[0].max(self.counts[1])
+    }
+
+    fn turn_to(&mut self, day: u32) {
+        self.counts = match day.wrapping_sub(self.day) {
+            0 => self.counts,
+            1 => [0, self.counts[0]],
+            _ => [0, 0],
+        };
+        self.day = day;
+    }
+}
+
 /// A back-office write that took effect.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Answered {
@@ -148,6 +188,7 @@ impl Default for RegionState {
             mode: CaptureMode::default(),
             keep_captures: DEFAULT_KEEP_CAPTURES,
             captures: 0,
+            shared: DailyCounts::default(),
             last_upsert: 0,
             devices: OrdMap::new(),
             requests: Vector::new(),
@@ -161,12 +202,13 @@ impl RegionState {
     pub fn apply_op(&mut self, slot: u64, op: &Op) {
         self.version = op.version_after(self.version);
         match op {
-            Op::Upload { device, runs, .. } => {
+            Op::Upload { device, shared, runs } => {
                 let recent = &mut self.devices.entry(device.clone()).or_default().recent;
                 for run in runs {
                     recent.retain(|&(stream, _)| stream != run.stream);
                     recent.push((run.stream, run.last));
                     self.captures += run.adds();
+                    self.shared.counts[0] += if *shared { run.adds() } else { 0 };
                 }
             }
             Op::Change { request, .. } | Op::Import { request, .. } => {
@@ -203,6 +245,7 @@ impl State for RegionState {
     type Entry = Entry;
 
     fn apply(&mut self, slot: u64, entry: &Entry) {
+        self.shared.turn_to(entry.day);
         for op in &entry.ops {
             self.apply_op(slot, op);
         }

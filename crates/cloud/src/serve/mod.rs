@@ -1,18 +1,32 @@
 //! A node as a process: a real store, real sockets and TLS.
 
+mod offline;
+mod sockets;
 mod stores;
+mod tls;
 
-use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::{Request, Response};
-use bytes::Bytes;
+use axum_server::Handle;
 use cellsync_host::Host;
 use cellsync_server::Key;
+use url::Url;
 
-use crate::{Error, Node, NodeParts, Peers, Result, Tuning};
+use crate::metrics::Metrics;
+use crate::store::Store;
+use crate::{Error, Node, NodeParts, Result, Tuning};
+pub use offline::StoreAt;
+use sockets::HttpPeers;
+pub(crate) use sockets::http_client;
+use tls::Identity;
+
+/// How long a shutdown waits for the store to hear of it.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(3);
+/// How long requests under way then get to finish. An upload on a slow link takes about 8 s.
+const GRACE: Duration = Duration::from_secs(15);
 
 /// How a node runs.
 #[derive(Clone, Debug)]
@@ -67,59 +81,77 @@ pub async fn serve(
     ready: impl FnOnce(&str),
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> Result<()> {
-    let host = Host::real();
-    let store = stores::open(&config.store, config.instance_credentials)?;
-    let unusable = |error| Error::Invalid(format!("cannot listen on {}: {error}", config.listen));
-    let listener = std::net::TcpListener::bind(&config.listen).map_err(unusable)?;
+    let Config { store, instance_credentials, listen, advertise, cache, admin_key, tls, tuning } =
+        config;
+    let store = stores::open(&store, instance_credentials)?;
+    let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
+    let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;
-    let url = config.advertise.unwrap_or_else(|| format!("http://{address}"));
-    let peers = Arc::new(HttpPeers(http_client(None).map_err(Error::invalid)?));
-    let Config { cache, admin_key, tuning, .. } = config;
-    let node =
-        Node::start(NodeParts { store, host, cache, url: url.clone(), admin_key, peers, tuning })
-            .await?;
-    listener.set_nonblocking(true)?;
-    let listener = tokio::net::TcpListener::from_std(listener)?;
-    ready(&url);
-    let leaving = node.clone();
-    let stop = async move {
-        tokio::select! {
-            biased;
-            () = shutdown => {}
-            () = leaving.background() => {}
-        }
-        if let Err(error) = leaving.leave().await {
-            tracing::warn!(%error, "couldn't tell the other nodes of this shutdown");
+    let tls = match tls {
+        Tls::Auto if address.ip().is_loopback() => Tls::Off,
+        tls => tls,
+    };
+    let url = own_url(advertise, address, !matches!(tls, Tls::Off))?;
+
+    let private = async |mut names: Vec<String>| {
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        names.extend([host, "localhost", "127.0.0.1", "::1"].map(String::from));
+        let store = Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::new()));
+        let identity = Identity::private(&store, names).await?;
+        std::fs::create_dir_all(&cache)?;
+        std::fs::write(cache.join("ca.pem"), identity.ca_pem.as_deref().unwrap_or_default())?;
+        Ok::<_, Error>(identity)
+    };
+    let identity = match tls {
+        Tls::Off => None,
+        Tls::Auto => Some(private(Vec::new()).await?),
+        Tls::Private { names } => Some(private(names).await?),
+        Tls::Files { cert, key, ca } => {
+            Some(Identity::from_files(&cert, &key, ca.as_deref()).await?)
         }
     };
-    cellsync_server::serve(listener, node.router(), stop).await?;
+    let ca_pem = identity.as_ref().and_then(|identity| identity.ca_pem.as_deref());
+    let peers = Arc::new(HttpPeers::new(ca_pem).map_err(Error::invalid)?);
+
+    let (host, url) = (Host::real(), url.as_str().trim_end_matches('/').to_owned());
+    let parts = NodeParts { store, host, cache, url: url.clone(), admin_key, peers, tuning };
+    let node = Node::start(parts).await?;
+    tracing::info!(url, "serving");
+    ready(&url);
+
+    let handle = Handle::new();
+    let tls = identity.map(|identity| identity.server);
+    let serving = sockets::serve(listener, tls, node.router(), handle.clone());
+    let stopping = async {
+        // As a task of its own, so that a rush of connections can't delay its heartbeats.
+        let background = tokio::spawn(node.background());
+        shutdown.await;
+        background.abort();
+        _ = background.await;
+        if !matches!(tokio::time::timeout(LEAVE_PATIENCE, node.leave()).await, Ok(Ok(()))) {
+            tracing::warn!("couldn't tell the other nodes of this shutdown");
+        }
+        handle.graceful_shutdown(Some(GRACE));
+        Ok(())
+    };
+    let served = tokio::try_join!(serving, stopping);
     node.kill();
-    Ok(())
+    served.map(drop).map_err(unusable)
 }
 
-struct HttpPeers(reqwest::Client);
-
-#[async_trait::async_trait]
-impl Peers for HttpPeers {
-    async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
-        let (parts, body) = request.into_parts();
-        let request = self.0.request(parts.method, format!("{url}{}", parts.uri));
-        let answer =
-            request.headers(parts.headers).body(body).send().await.map_err(io::Error::other)?;
-        let (status, headers) = (answer.status(), answer.headers().clone());
-        let mut response = Response::new(answer.bytes().await.map_err(io::Error::other)?);
-        (*response.status_mut(), *response.headers_mut()) = (status, headers);
-        Ok(response)
-    }
-}
-
-/// A client that follows no redirect, so that a key goes only where it was meant to.
-pub(crate) fn http_client(ca_pem: Option<&[u8]>) -> reqwest::Result<reqwest::Client> {
-    let builder = reqwest::Client::builder()
-        .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(Duration::from_secs(5));
-    match ca_pem {
-        Some(pem) => builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?).build(),
-        None => builder.build(),
+fn own_url(advertise: Option<String>, address: SocketAddr, secure: bool) -> Result<Url> {
+    let scheme = if secure { "https" } else { "http" };
+    let text = advertise.unwrap_or_else(|| match address.ip().is_unspecified() {
+        true => {
+            let machine = rustix::system::uname();
+            format!("{scheme}://{}:{}", machine.nodename().to_string_lossy(), address.port())
+        }
+        false => format!("{scheme}://{address}"),
+    });
+    match Url::parse(&text) {
+        Ok(url) if url.scheme() == scheme && url.path() == "/" => Ok(url),
+        _ => Err(Error::Invalid(format!(
+            "the node's URL is {text}, but must be {scheme}://HOST:PORT"
+        ))),
     }
 }

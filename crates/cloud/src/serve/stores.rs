@@ -1,5 +1,6 @@
 //! Opening the store that an operator names.
 
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,7 +36,10 @@ pub(super) fn open(location: &str, instance_credentials: bool) -> Result<Arc<dyn
 type Opened = std::result::Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
 
 fn folder(path: &std::path::Path) -> Opened {
-    cellsync_host::Host::real().disk.create_dir_all(path)?;
+    if !path.exists() {
+        cellsync_host::Host::real().disk.create_dir_all(path)?;
+        std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o700))?;
+    }
     // By default it doesn't sync, and a power cut would lose confirmed writes.
     Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
 }

@@ -1,0 +1,63 @@
+//! What a node counts, in Prometheus's format.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+type Labels<const N: usize> = [(&'static str, String); N];
+type Timings = Family<Labels<1>, Histogram, fn() -> Histogram>;
+
+fn timings() -> Timings {
+    Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 16)))
+}
+
+macro_rules! metrics {
+    ($($name:ident: $kind:ty = $new:expr, $help:literal;)*) => {
+        /// A node's metrics. No label names a region or a device, so their number is bounded.
+        #[derive(Debug)]
+        pub(crate) struct Metrics {
+            $(#[doc = $help] pub $name: $kind,)*
+            registry: Registry,
+        }
+
+        impl Metrics {
+            pub fn new() -> Metrics {
+                let mut registry = Registry::with_prefix("cellsync");
+                $(
+                    let $name: $kind = $new;
+                    registry.register(stringify!($name), $help, $name.clone());
+                )*
+                Metrics { $($name,)* registry }
+            }
+        }
+    };
+}
+
+metrics! {
+    requests: Family<Labels<2>, Counter> = Family::default(), "Requests, by route and status";
+    request_seconds: Timings = timings(), "Time until a request's answer began, by route";
+    store_call_seconds: Timings = timings(), "Calls of the object store, by kind";
+    store_failures: Counter = Counter::default(), "Calls of the object store that failed";
+    store_written_bytes: Counter = Counter::default(), "Bytes sent to the object store";
+    store_read_bytes: Counter = Counter::default(), "Bytes read from the object store";
+    commits: Counter = Counter::default(), "Slots of region logs that this node wrote";
+    captures: Counter = Counter::default(), "Adds that this node logged";
+    lost_races: Counter = Counter::default(), "Slots that another node wrote first";
+    forwards: Counter = Counter::default(), "Requests that a region's writer answered for this node";
+    failovers: Counter = Counter::default(), "Times that this node gave up on another";
+    upkeep_failures: Counter = Counter::default(), "Background duties that failed";
+    write_buffer_bytes: Gauge = Gauge::default(), "Memory held by writes under way";
+    nodes_up: Gauge = Gauge::default(), "Nodes whose heartbeat this one sees, itself included";
+}
+
+impl Metrics {
+    /// The page that Prometheus reads.
+    pub fn text(&self) -> String {
+        let mut text = String::new();
+        encode(&mut text, &self.registry).expect("writing to memory can't fail");
+        text
+    }
+}

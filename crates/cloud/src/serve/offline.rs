@@ -1,0 +1,61 @@
+//! Work on a store that needs no running node.
+
+use std::sync::Arc;
+
+use cellsync_host::Host;
+use cellsync_server::Key;
+
+use super::sockets::HttpPeers;
+use super::stores;
+use crate::api::{Restore, Restored, Verified};
+use crate::cloud::Cloud;
+use crate::context::Context;
+use crate::{Error, Result, Tuning, backup};
+
+/// Where a store is, as in [`Config`](super::Config).
+#[derive(Clone, Copy, Debug)]
+pub struct StoreAt<'a> {
+    /// A folder, or `s3://BUCKET/PREFIX`.
+    pub location: &'a str,
+    /// Lets the S3 client ask the machine's instance metadata service for keys.
+    pub instance_credentials: bool,
+}
+
+impl StoreAt<'_> {
+    /// Copies the store, which may be in use, to an empty one.
+    /// `progress` is told the size of each object.
+    pub async fn back_up(self, to: StoreAt<'_>, progress: &(dyn Fn(u64) + Sync)) -> Result<()> {
+        let from = self.context().await?;
+        let to = stores::open(to.location, to.instance_credentials)?;
+        backup::copy(&from, &Context::new("backup", Host::real(), to, Tuning::default()), progress)
+            .await
+    }
+
+    /// Does what [`Client::restore`](crate::Client::restore) does, before any node has started.
+    pub async fn restore(self, restore: Restore) -> Result<Restored> {
+        self.as_lone_node(async |cloud| cloud.restore(restore).await).await
+    }
+
+    /// Does what [`Client::verify`](crate::Client::verify) does. It changes nothing.
+    pub async fn verify(self) -> Result<Verified> {
+        self.as_lone_node(async |cloud| cloud.verify().await).await
+    }
+
+    async fn as_lone_node<T>(self, work: impl AsyncFnOnce(&Cloud) -> Result<T>) -> Result<T> {
+        let (context, cache) = (self.context().await?, tempfile::tempdir()?);
+        let peers = Arc::new(HttpPeers::new(None).map_err(Error::invalid)?);
+        let key = Key::generate(&context.host);
+        work(&Cloud::new(context, cache.path().into(), &key, peers)).await
+    }
+
+    async fn context(self) -> Result<Arc<Context>> {
+        let absent = || Error::NotFound(format!("there is no cellsync store at {}", self.location));
+        // Opening a folder would create it.
+        if !self.location.contains("://") && !std::path::Path::new(self.location).is_dir() {
+            return Err(absent());
+        }
+        let store = stores::open(self.location, self.instance_credentials)?;
+        let context = Context::new("command", Host::real(), store, Tuning::default());
+        if context.store.is_empty(&"control".into()).await? { Err(absent()) } else { Ok(context) }
+    }
+}

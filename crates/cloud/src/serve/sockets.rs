@@ -1,0 +1,100 @@
+//! A node's sockets, set up for thousands of slow links that vanish without a word.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{Request, Response};
+use axum_server::Handle;
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use bytes::Bytes;
+use hyper_util::rt::TokioTimer;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
+
+use crate::Peers;
+
+/// Room for a fleet that reconnects at once. The kernel may cap it.
+const BACKLOG: i32 = 8192;
+/// How long a connection may be idle, or leave what was sent unacknowledged. It is longer than
+/// HTTP clients keep an idle connection, so that they don't send on one that is being closed.
+const SILENCE: Duration = Duration::from_secs(120);
+/// The most that a connection buffers. The default is 400 KB.
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// Listens on `HOST:PORT`.
+pub(super) fn bind(listen: &str) -> io::Result<TcpListener> {
+    // The usual soft limit of 1,024 files is a tenth of a node's connections.
+    let files = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
+        tracing::warn!(%error, limit = files.current, "couldn't raise the limit on open files");
+    }
+    let address = listen.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(SILENCE))?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Serves `router` until `handle` says to stop.
+pub(super) async fn serve(
+    listener: TcpListener,
+    tls: Option<RustlsConfig>,
+    router: Router,
+    handle: Handle<SocketAddr>,
+) -> io::Result<()> {
+    let server = axum_server::from_tcp(listener)?.first_request_timeout(SILENCE);
+    let mut server = server.handle(handle).acceptor(NoDelayAcceptor::new());
+    let mut http1 = server.http_builder().http1();
+    http1.timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(BUFFER_BYTES);
+    http1.http2().timer(TokioTimer::new()).keep_alive_interval(SILENCE);
+    let service = router.into_make_service();
+    match tls {
+        Some(tls) => {
+            server.map(|plain| RustlsAcceptor::new(tls).acceptor(plain)).serve(service).await
+        }
+        None => server.serve(service).await,
+    }
+}
+
+/// Starts a client that follows no redirect, so that a key goes only where it was meant to.
+pub(crate) fn http_client(ca_pem: Option<&[u8]>) -> reqwest::Result<reqwest::ClientBuilder> {
+    let builder = reqwest::Client::builder()
+        .redirect(reqwest::redirect::Policy::none())
+        .connect_timeout(Duration::from_secs(5))
+        // Large bodies on one HTTP/2 connection would hold up each other, and the pings.
+        .http1_only();
+    Ok(match ca_pem {
+        Some(pem) => builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?),
+        None => builder,
+    })
+}
+
+/// The other nodes, over HTTP.
+pub(super) struct HttpPeers(reqwest::Client);
+
+impl HttpPeers {
+    pub fn new(ca_pem: Option<&[u8]>) -> reqwest::Result<HttpPeers> {
+        http_client(ca_pem)?.no_proxy().build().map(HttpPeers)
+    }
+}
+
+#[async_trait::async_trait]
+impl Peers for HttpPeers {
+    async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
+        let (parts, body) = request.into_parts();
+        let request = self.0.request(parts.method, format!("{url}{}", parts.uri));
+        let sent = request.headers(parts.headers).body(body).send();
+        let answer = sent.await.map_err(io::Error::other)?;
+        let (status, headers) = (answer.status(), answer.headers().clone());
+        let mut response = Response::new(answer.bytes().await.map_err(io::Error::other)?);
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
+    }
+}

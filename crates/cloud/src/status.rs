@@ -73,9 +73,11 @@ impl Cloud {
         devices: usize,
     ) -> Result<RegionStatus> {
         let state = &self.region(&name).head().await?.state;
-        let manifest = match control.collection() {
+        let (manifest, code_loss) = match control.collection() {
             Some(_) => {
-                self.served(control, &name)?.publication.published(state.version).await?.manifest
+                let served = self.served(control, &name)?;
+                let published = served.publication.published(state.version).await?;
+                (published.manifest, published.code_loss)
             }
             None => Default::default(),
         };
@@ -85,6 +87,7 @@ impl Cloud {
             published: manifest.version,
             epoch: manifest.epoch,
             count: manifest.count,
+            code_loss,
             captures: state.mode,
             confirmed_captures: state.captures,
             shared_per_day: state.shared.peak(self.context.today()),

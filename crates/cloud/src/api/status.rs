@@ -37,7 +37,7 @@ pub struct NodeStatus {
 }
 
 /// One region.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RegionStatus {
     /// Its name.
     pub name: String,
@@ -49,6 +49,8 @@ pub struct RegionStatus {
     pub epoch: u32,
     /// That version's records.
     pub count: u64,
+    /// The recall that its codes lose against the originals, when that was last measured.
+    pub code_loss: Option<f32>,
     /// What it does with captures.
     pub captures: CaptureMode,
     /// The adds that it has ever confirmed.

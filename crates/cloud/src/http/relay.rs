@@ -6,11 +6,11 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, TRANSFER_ENCODING};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
-use cellsync_protocol::Digest;
+use cellsync_protocol::{Digest, routes};
 use cellsync_server::{ApiError, MAX_BODY_BYTES, read_body};
 
 use super::auth::{Access, Need};
@@ -69,9 +69,11 @@ pub(super) async fn forward(
     let mut request = Request::new(body());
     *request.method_mut() = parts.method.clone();
     *request.uri_mut() = parts.uri.path_and_query()?.clone().into();
-    for name in [AUTHORIZATION, IDEMPOTENCY_KEY.parse().ok()?, SINCE_SLOT.parse().ok()?] {
-        if let Some(value) = parts.headers.get(&name) {
-            request.headers_mut().insert(name, value.clone());
+    for name in [AUTHORIZATION.as_str(), IDEMPOTENCY_KEY, SINCE_SLOT, routes::NONCE_HEADER] {
+        if let Some(value) = parts.headers.get(name) {
+            request
+                .headers_mut()
+                .insert(HeaderName::from_bytes(name.as_bytes()).ok()?, value.clone());
         }
     }
     let mut answer = cloud.cluster.forward(region, &request).await?;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum_extra::TypedHeader;
 use axum_extra::headers::{
@@ -86,6 +86,7 @@ pub(super) async fn fetch(
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
     query: Result<Query<Offset>, QueryRejection>,
+    asked: HeaderMap,
     body: Bytes,
 ) -> Answer<Response> {
     let (offset, resource) = (query?.offset, open(&body).map_err(ApiError::invalid)?);
@@ -93,14 +94,16 @@ pub(super) async fn fetch(
     if offset > bytes.len() {
         return Err(ApiError::gone("the offset is past the end of the download"));
     }
-    Ok(reply(bytes.slice(offset..)))
+    let nonce =
+        asked.get(routes::NONCE_HEADER).map(|nonce| [(routes::NONCE_HEADER, nonce.clone())]);
+    Ok((nonce, reply(bytes.slice(offset..))).into_response())
 }
 
 pub(super) async fn pack(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     path: Result<Path<(String, String)>, PathRejection>,
-    asked: axum::http::HeaderMap,
+    asked: HeaderMap,
 ) -> Answer<Response> {
     let Path((region, digest)) = path?;
     let digest: Digest = digest.parse().map_err(|_| ApiError::invalid("that is no pack's name"))?;

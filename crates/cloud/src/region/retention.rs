@@ -18,7 +18,12 @@ impl Region {
                 self.write(Write::Pad).await?;
             }
         }
+        let floor = self.log.floor().await?;
         self.log.collect(keep_from).await?;
-        self.collect_archives(&head.state).await
+        // Only then, because a backup that is under way notices a collection by its floor.
+        if self.log.floor().await? > floor {
+            self.collect_archives(&head.state).await?;
+        }
+        Ok(())
     }
 }

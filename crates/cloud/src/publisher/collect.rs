@@ -38,7 +38,7 @@ impl Publication {
     }
 
     fn has_lasted(&self, since_unix_ms: u64, span: Duration) -> bool {
-        let now = self.blobs.shared.context.host.clock.unix_ms();
+        let now = self.blobs.shared.context.steady_unix_ms();
         u128::from(now.saturating_sub(since_unix_ms)) >= span.as_millis()
     }
 
@@ -96,7 +96,7 @@ impl Publication {
             Err(Error::Damaged(_)) => BTreeMap::new(),
             seen => seen?.unwrap_or_default(),
         };
-        let now = context.host.clock.unix_ms();
+        let now = context.steady_unix_ms();
         let stored = context.store.list(&self.packs_folder()).await?;
         let stored = stored.iter().filter_map(|pack| pack.location.filename()?.parse().ok());
         let (old, young): (BTreeMap<_, _>, BTreeMap<_, _>) = stored
@@ -153,7 +153,7 @@ impl Publication {
         if erases {
             // The pack that inserted a record holds its code until that pack expires too.
             edition.unerased = edition.unerased.filter(|&version| version > edition.bridged_from);
-            edition.rewritten_unix_ms = shared.context.host.clock.unix_ms();
+            edition.rewritten_unix_ms = shared.context.steady_unix_ms();
             draft.rewrite().await?;
         }
         // If another node has published meanwhile, the next collection tries again.

@@ -81,16 +81,17 @@ async fn days_of_small_changes_and_an_epoch_take_a_few_shared_steps() {
     let mut second = Tablet::new("bo");
     for number in 0..1000 {
         world.churn(&node, number, 3000 + number).await;
-        if number == 10 {
-            second.sync(&world, &node).await;
-        } else if number == 600 {
-            world.retrain(&node).await;
+        match number {
+            5 => drop(first.sync(&world, &node).await),
+            10 => drop(second.sync(&world, &node).await),
+            600 => drop(world.retrain(&node).await),
+            _ => {}
         }
     }
     let routes = [first.sync(&world, &node).await, second.sync(&world, &node).await];
     assert!(routes.iter().all(|routes| (3..=5).contains(&routes.len())), "{routes:?}");
     assert!(!routes[0].contains(&Route::Compare));
-    assert!(routes[0].ends_with(&routes[1][1..]), "only a first step is a tablet's own");
+    assert_eq!(routes[0][1..], routes[1][1..], "only a first step is a tablet's own");
 }
 
 #[tokio::test(start_paused = true)]

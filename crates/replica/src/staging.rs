@@ -40,11 +40,12 @@ impl Staging {
             };
             let resumed = file.size()? > 0;
             match complete(&*file, source, resource).await {
-                Err(Error::Wire(error)) => {
+                Err(error @ (Error::Wire(_) | Error::Gone)) => {
                     self.disk.remove_file(&path)?;
-                    // The fault may lie in what was here before, so the source gets a fresh try.
+                    // The fault may lie in what was here before, such as a length that reaches past
+                    // the end, so the source gets a fresh try.
                     if !resumed {
-                        return Err(error.into());
+                        return Err(error);
                     }
                 }
                 outcome => return outcome,

@@ -34,6 +34,7 @@ pub(crate) struct Tablet {
     pub scarred: bool,
     token: String,
     disk: Arc<MemoryDisk>,
+    has_opened: bool,
     backup: Option<Backup>,
     calendar: Arc<Calendar>,
     offline: Arc<AtomicBool>,
@@ -64,6 +65,7 @@ impl Tablet {
             scarred: false,
             token,
             disk: MemoryDisk::new(world.fate.seed()),
+            has_opened: false,
             backup: None,
             calendar: Calendar::new(&world.fate),
             offline: Arc::default(),
@@ -84,9 +86,11 @@ impl Tablet {
         if self.running.is_none() {
             let faults = self.disk.counters().faults;
             match self.start() {
-                Ok(running) => self.running = Some(running),
+                Ok(running) => (self.running, self.has_opened) = (Some(running), true),
                 Err(error) => {
-                    let is_excused = self.disk.counters().faults > faults;
+                    // A folder that was never set up has nothing to search or to send.
+                    let has_no_room = error.kind() == ErrorKind::DiskFull && !self.has_opened;
+                    let is_excused = has_no_room || self.disk.counters().faults > faults;
                     ensure!(is_excused, "{} doesn't open: {error}", self.name);
                 }
             }
@@ -163,7 +167,7 @@ impl Tablet {
         {
             process.pause(fate.millis(500..20_000));
         }
-        if !self.scarred && !self.bruised && fate.chance(0.03) {
+        if self.has_opened && !self.scarred && !self.bruised && fate.chance(0.03) {
             let taken = self.world.model(self.regions[0]).now();
             let (disk, acknowledged) = (self.disk.copy(fate.seed()), self.acknowledged.clone());
             self.backup = Some(Backup { disk, taken, acknowledged });
@@ -205,6 +209,7 @@ impl Tablet {
             model.forgot(&self.name, Batch::FIRST, Saved::No);
             (self.disk, self.backup) = (MemoryDisk::new(fate.seed()), None);
             self.acknowledged.clear();
+            self.has_opened = false;
         } else if fate.strikes(Fault::IndexLost, 0.05) {
             self.disk.remove_dir_all(Path::new(INDEX_FOLDER))?;
         } else if fate.wills(Fault::IndexBitFlipped, 0.2)

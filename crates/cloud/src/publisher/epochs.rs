@@ -124,6 +124,11 @@ impl Publisher {
         Ok(())
     }
 
+    /// Reads every kept epoch back. The first fault is an [`Error::Damaged`].
+    pub async fn verify_epochs(&self) -> Result<()> {
+        self.shared.epochs.verify(|epoch| vec![epoch.centres]).await.map(drop)
+    }
+
     async fn stocks(&self, regions: &[String]) -> Result<Vec<Stock>> {
         let stock = |region: &String| {
             let (publication, region) = (self.region(region), region.clone());

@@ -140,7 +140,7 @@ impl Parts {
 
     /// All of `parts`, unless one is unknown or has expired.
     pub async fn load(&self, edition: &Edition, parts: &[Digest]) -> Result<Option<Vec<Staged>>> {
-        if parts.iter().any(|&part| Parts::staged_at(part) < edition.parts_from) {
+        if !edition.accepts(parts) {
             return Ok(None);
         }
         let store = &self.blobs.shared.context.store;
@@ -148,6 +148,12 @@ impl Parts {
         let reads: Vec<_> = parts.iter().map(read).collect();
         let staged: Vec<_> = stream::iter(reads).buffered(PARALLEL_READS).try_collect().await?;
         Ok(staged.into_iter().collect())
+    }
+}
+
+impl Edition {
+    fn accepts(&self, parts: &[Digest]) -> bool {
+        parts.iter().all(|&part| Parts::staged_at(part) >= self.parts_from)
     }
 }
 
@@ -180,6 +186,11 @@ impl Publication {
     pub async fn is_staged(&self, part: Digest) -> Result<bool> {
         let is_young = Parts::staged_at(part).max(1) >= self.chain.floor().await?;
         Ok(is_young && self.parts.load(&*self.refresh().await?, &[part]).await?.is_some())
+    }
+
+    /// Whether none of `parts` has expired. Then no import of them so far can have been skipped.
+    pub async fn accepts(&self, parts: &[Digest]) -> Result<bool> {
+        Ok(self.refresh().await?.accepts(parts))
     }
 
     /// Checks that `parts` can be imported, and counts their records. No id may occur twice, nor

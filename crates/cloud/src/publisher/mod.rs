@@ -71,7 +71,7 @@ struct Shared {
     space: Space,
     /// For scratch files and searchable copies.
     dir: PathBuf,
-    cache: Cache,
+    cache: Arc<Cache>,
     epochs: Log<Option<Epoch>>,
     /// The one searched last comes first.
     copies: Mutex<Vec<Arc<search::Copy>>>,
@@ -107,7 +107,7 @@ impl Publisher {
         let shared = Shared {
             space: collection.space().map_err(Error::invalid)?,
             dir,
-            cache: Cache::new(tuning.cache_bytes),
+            cache: Arc::new(Cache::new(tuning.cache_bytes)),
             epochs: Log::new(context.clone(), Path::from("epochs")),
             copies: Mutex::default(),
             large_jobs: Semaphore::new(1),

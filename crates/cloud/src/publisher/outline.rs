@@ -25,7 +25,7 @@ pub struct Outline {
 
 impl Outline {
     pub async fn load(blobs: &Blobs, edition: &Edition) -> Result<Outline> {
-        let (trees, cache) = (&edition.trees, &blobs.shared.cache);
+        let (trees, cache) = (&edition.trees, &blobs.cache);
         let table = async {
             if let Some(table) = cache.get(&(&trees.table, edition.cell_count(&blobs.shared.space)))
             {
@@ -57,7 +57,7 @@ impl Outline {
 
     /// Caches it as `edition`'s.
     pub fn remember(&self, blobs: &Blobs, edition: &Edition) {
-        let (trees, cache) = (&edition.trees, &blobs.shared.cache);
+        let (trees, cache) = (&edition.trees, &blobs.cache);
         let table_bytes = size_of_val(self.table.as_slice());
         cache.insert(&(&trees.table, self.table.len()), self.table.clone(), table_bytes);
         let anchor_bytes = trees.anchors.runs().iter().map(|run| run.bytes + 64 * run.entries);
@@ -66,7 +66,7 @@ impl Outline {
 
     /// Drops a superseded edition's outline from the cache.
     pub fn forget(blobs: &Blobs, edition: &Edition) {
-        let (trees, cache) = (&edition.trees, &blobs.shared.cache);
+        let (trees, cache) = (&edition.trees, &blobs.cache);
         cache.remove::<Arc<Vec<CellState>>>(&(
             &trees.table,
             edition.cell_count(&blobs.shared.space),
@@ -90,13 +90,13 @@ impl Router {
         let Some(extent) = edition.centroids else { return Ok(Router(None)) };
         let shared = &blobs.shared;
         // Named by content, so that all regions on one epoch share a copy.
-        if let Some(router) = shared.cache.get(&extent.checksum) {
+        if let Some(router) = blobs.cache.get(&extent.checksum) {
             return Ok(router);
         }
         let (width, bytes) = (shared.space.width(), blobs.read_one(extent).await?);
         let centroids = shared.offload(move || Centroids::new(width, floats(&bytes))).await;
         let router = Router(Some(Arc::new(centroids)));
-        shared.cache.insert(&extent.checksum, router.clone(), extent.len as usize * 3 / 2);
+        blobs.cache.insert(&extent.checksum, router.clone(), extent.len as usize * 3 / 2);
         Ok(router)
     }
 

@@ -68,7 +68,7 @@ impl Publication {
         }
         let link = newest.trees.links.get(&self.blobs, version.into()).await?;
         let link: Link = decode(&link.ok_or_else(|| not_kept(version))?)?;
-        let (cache, name) = (&self.blobs.shared.cache, (&self.name, link.target.digest()));
+        let (cache, name) = (&self.blobs.cache, (&self.name, link.target.digest()));
         if link.edition == 0 {
             return Ok(Edition::default());
         } else if let Some(edition) = cache.get::<Arc<Edition>>(&name) {

@@ -8,7 +8,7 @@ use cellsync_protocol::{Pack, content_digest, open};
 use super::Publication;
 use super::edition::{Coded, Edition, IdHash, Original, Place};
 use super::outline::{Outline, Router};
-use super::storage::{Tree, decode};
+use super::storage::{Blobs, Tree, decode, encode};
 use crate::{Error, Result};
 
 /// An order-independent summary of a set of records, to compare trees without holding them.
@@ -17,93 +17,96 @@ struct Tally(CellSum);
 
 impl Tally {
     fn add(&mut self, id: IdHash, detail: impl serde::Serialize) {
-        self.0.add(xxhash_rust::xxh3::xxh3_64(&super::storage::encode(&(id, detail))));
+        self.0.add(xxhash_rust::xxh3::xxh3_64(&encode(&(id, detail))));
     }
 }
 
 impl Publication {
     /// Reads all that is published, and lists what is wrong with it.
     pub async fn verify(&self) -> Result<Vec<String>> {
-        self.refresh().await?;
-        let faults =
-            match self.reading(0, |edition| async move { self.check(&edition).await }).await {
-                Err(Error::Damaged(fault)) => vec![fault],
-                faults => faults?.into_iter().map(String::from).collect(),
-            };
+        let check = async {
+            self.chain.verify(|_| Vec::new()).await?;
+            self.refresh().await?;
+            let blobs = &self.blobs.unremembered();
+            self.reading(0, |edition| async move { check(blobs, &edition).await }).await
+        };
+        let faults = match check.await {
+            Err(Error::Damaged(fault)) => vec![fault],
+            faults => faults?.into_iter().map(String::from).collect(),
+        };
         Ok(faults.iter().map(|fault| format!("region {}: {fault}", self.name)).collect())
     }
+}
 
-    async fn check(&self, edition: &Edition) -> Result<Vec<&'static str>> {
-        let (trees, Outline { table, anchors }) =
-            (&edition.trees, Outline::load(&self.blobs, edition).await?);
-        Router::load(&self.blobs, edition).await?;
-        let [mut placed, mut catalogued, mut described, mut given] = <[Tally; 4]>::default();
-        let (mut sums, mut uses) =
-            (BTreeMap::<usize, CellSum>::new(), BTreeMap::<AnchorId, i64>::new());
-        let (mut codes_parse, mut packs_parse, mut stored_uses) = (true, true, BTreeMap::new());
+async fn check(blobs: &Blobs, edition: &Edition) -> Result<Vec<&'static str>> {
+    let (trees, Outline { table, anchors }) =
+        (&edition.trees, Outline::load(blobs, edition).await?);
+    Router::load(blobs, edition).await?;
+    let [mut placed, mut catalogued, mut described, mut given] = <[Tally; 4]>::default();
+    let (mut sums, mut uses) =
+        (BTreeMap::<usize, CellSum>::new(), BTreeMap::<AnchorId, i64>::new());
+    let (mut codes_parse, mut packs_parse, mut stored_uses) = (true, true, BTreeMap::new());
 
-        self.visit(&trees.cells, |key, coded| {
-            let ((cell, id), Coded { serial, record }) = (IdHash::split(key), decode(coded)?);
-            sums.entry(cell.into()).or_default().add(record.digest());
-            codes_parse &= anchors.check(record.code).is_ok();
-            anchors.needed_by(record.code).for_each(|anchor| *uses.entry(anchor).or_default() += 1);
-            placed.add(id, Place { cell, serial });
-            described.add(id, (serial, record.id, record.payload));
-            Ok(())
-        })
-        .await?;
-        self.visit(&trees.catalog, |id, place| {
-            decode::<Place>(place).map(|place| catalogued.add(IdHash(id), place))
-        })
-        .await?;
-        self.visit(&trees.originals, |serial, original| {
-            let Original { id, payload, .. } = decode(original)?;
-            given.add(IdHash::of(id), (serial as u64, id, payload));
-            Ok(())
-        })
-        .await?;
-        self.visit(&trees.anchor_uses, |id, uses| {
-            stored_uses.insert(id as AnchorId, decode::<i64>(uses)?);
-            Ok(())
-        })
-        .await?;
-        self.visit(&trees.packs, |from, pack| {
-            packs_parse &= open::<Pack>(pack).is_ok_and(|pack| u128::from(pack.from) == from);
-            Ok(())
-        })
-        .await?;
-        let old_catalogs = edition.epoch_ends.iter().map(|end| &end.1);
-        for tree in
-            old_catalogs.chain([&trees.digests, &trees.links, &trees.ledger]).collect::<Vec<_>>()
-        {
-            self.visit(tree, |_, _| Ok(())).await?;
-        }
-
-        let filled =
-            table.iter().map(|state| state.sum).enumerate().filter(|(_, sum)| sum.count > 0);
-        let content = content_digest(table.iter().copied(), anchors.digest());
-        let checks = [
-            (content == edition.manifest.content, "its table and anchors are not its manifest's"),
-            (filled.eq(sums), "its cells don't add up to its table"),
-            (codes_parse, "a code can't be decoded"),
-            (placed == catalogued, "its catalog disagrees with its cells"),
-            (described == given, "its originals disagree with its cells"),
-            (uses == stored_uses, "its anchors' uses are miscounted"),
-            (anchors.iter().map(|(id, _)| id).eq(uses.into_keys()), "it keeps an unused anchor"),
-            (packs_parse, "a pack can't be read"),
-        ];
-        Ok(checks.into_iter().filter(|(holds, _)| !holds).map(|(_, fault)| fault).collect())
-    }
-
-    async fn visit(
-        &self,
-        tree: &Tree,
-        mut see: impl FnMut(u128, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        let mut scan = tree.scan(0, self.blobs.shared.tuning.blob_bytes);
-        while let Some(entries) = scan.next(&self.blobs).await? {
-            entries.iter().try_for_each(|(key, value)| see(*key, value))?;
-        }
+    visit(blobs, &trees.cells, |key, coded| {
+        let ((cell, id), Coded { serial, record }) = (IdHash::split(key), decode(coded)?);
+        sums.entry(cell.into()).or_default().add(record.digest());
+        codes_parse &= anchors.check(record.code).is_ok();
+        anchors.needed_by(record.code).for_each(|anchor| *uses.entry(anchor).or_default() += 1);
+        placed.add(id, Place { cell, serial });
+        described.add(id, (serial, record.id, record.payload));
         Ok(())
+    })
+    .await?;
+    visit(blobs, &trees.catalog, |id, place| {
+        decode::<Place>(place).map(|place| catalogued.add(IdHash(id), place))
+    })
+    .await?;
+    visit(blobs, &trees.originals, |serial, original| {
+        let Original { id, payload, .. } = decode(original)?;
+        given.add(IdHash::of(id), (serial as u64, id, payload));
+        Ok(())
+    })
+    .await?;
+    visit(blobs, &trees.anchor_uses, |id, uses| {
+        stored_uses.insert(id as AnchorId, decode::<i64>(uses)?);
+        Ok(())
+    })
+    .await?;
+    visit(blobs, &trees.packs, |from, pack| {
+        packs_parse &= open::<Pack>(pack).is_ok_and(|pack| u128::from(pack.from) == from);
+        Ok(())
+    })
+    .await?;
+    let old_catalogs = edition.epoch_ends.iter().map(|end| &end.1);
+    for tree in
+        old_catalogs.chain([&trees.digests, &trees.links, &trees.ledger]).collect::<Vec<_>>()
+    {
+        visit(blobs, tree, |_, _| Ok(())).await?;
     }
+
+    let filled = table.iter().map(|state| state.sum).enumerate().filter(|(_, sum)| sum.count > 0);
+    let content = content_digest(table.iter().copied(), anchors.digest());
+    let checks = [
+        (content == edition.manifest.content, "its table and anchors are not its manifest's"),
+        (filled.eq(sums), "its cells don't add up to its table"),
+        (codes_parse, "a code can't be decoded"),
+        (placed == catalogued, "its catalog disagrees with its cells"),
+        (described == given, "its originals disagree with its cells"),
+        (uses == stored_uses, "its anchors' uses are miscounted"),
+        (anchors.iter().map(|(id, _)| id).eq(uses.into_keys()), "it keeps an unused anchor"),
+        (packs_parse, "a pack can't be read"),
+    ];
+    Ok(checks.into_iter().filter(|(holds, _)| !holds).map(|(_, fault)| fault).collect())
+}
+
+async fn visit(
+    blobs: &Blobs,
+    tree: &Tree,
+    mut see: impl FnMut(u128, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let mut scan = tree.scan(0, blobs.shared.tuning.blob_bytes);
+    while let Some(entries) = scan.next(blobs).await? {
+        entries.iter().try_for_each(|(key, value)| see(*key, value))?;
+    }
+    Ok(())
 }

@@ -10,6 +10,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Cache;
 use crate::publisher::Shared;
 use crate::{Error, Result, stored};
 
@@ -71,12 +72,18 @@ impl Extent {
 #[derive(Clone)]
 pub struct Blobs {
     pub shared: Arc<Shared>,
+    pub cache: Arc<Cache>,
     folder: Path,
 }
 
 impl Blobs {
     pub fn new(shared: Arc<Shared>, folder: Path) -> Blobs {
-        Blobs { shared, folder }
+        Blobs { cache: shared.cache.clone(), shared, folder }
+    }
+
+    /// The same blobs, with nothing in memory that could hide what the store has lost.
+    pub fn unremembered(&self) -> Blobs {
+        Blobs { cache: Arc::new(Cache::new(self.shared.tuning.batch_bytes)), ..self.clone() }
     }
 
     pub fn path(&self, blob: BlobId) -> Path {
@@ -96,7 +103,7 @@ impl Blobs {
 
     /// Extents, in the order given. If `keep`, they are cached for the next reader.
     pub async fn read(&self, extents: &[Extent], keep: bool) -> Result<Vec<Bytes>> {
-        let cache = &self.shared.cache;
+        let cache = &self.cache;
         let mut found = vec![Bytes::new(); extents.len()];
         let mut missing = Vec::new();
         for (place, extent) in extents.iter().enumerate() {
@@ -186,7 +193,7 @@ impl BlobWriter {
         self.written_bytes += bytes.len();
         if let BlobId::Edition { .. } = self.id {
             if self.written_bytes <= REMEMBERED_BYTES {
-                self.blobs.shared.cache.insert(&extent, Bytes::copy_from_slice(bytes), bytes.len());
+                self.blobs.cache.insert(&extent, Bytes::copy_from_slice(bytes), bytes.len());
             }
             if self.open.len() >= self.blobs.shared.tuning.blob_bytes {
                 self.close();

@@ -35,11 +35,11 @@ pub struct Block {
 
 impl Run {
     pub async fn blocks(&self, blobs: &Blobs) -> Result<Arc<[Block]>> {
-        if let Some(blocks) = blobs.shared.cache.get(&self.index) {
+        if let Some(blocks) = blobs.cache.get(&self.index) {
             return Ok(blocks);
         }
         let blocks: Arc<[Block]> = decode(&blobs.read_one(self.index).await?)?;
-        blobs.shared.cache.insert(&self.index, blocks.clone(), size_of_val(&*blocks));
+        blobs.cache.insert(&self.index, blocks.clone(), size_of_val(&*blocks));
         Ok(blocks)
     }
 }

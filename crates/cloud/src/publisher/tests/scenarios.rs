@@ -318,7 +318,7 @@ async fn verify_finds_a_flipped_bit_in_any_blob() {
         let mut flipped = whole.to_vec();
         flipped[world.rng.random_range(5..whole.len())] ^= 1;
         world.objects.put(&path, flipped.into()).await.unwrap();
-        assert_ne!(world.node().region(REGION).verify().await.unwrap(), [""; 0], "{path}");
+        assert_ne!(node.region(REGION).verify().await.unwrap(), [""; 0], "{path}");
         world.objects.put(&path, whole.into()).await.unwrap();
     }
 }

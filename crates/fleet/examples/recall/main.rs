@@ -1,0 +1,100 @@
+//! Recall, speed and size on every kind of data, through a real cloud and tablet on default
+//! settings. It prints the table in `docs/recall.md`, and fails if a row breaks the promise.
+
+mod judge;
+mod sets;
+mod trial;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+
+use sets::{DataSet, SYNTHETIC, Size};
+use trial::Route;
+
+const PROMISED_RECALL: f64 = 0.95;
+
+/// Measures recall@10 on every kind of data
+#[derive(Parser)]
+struct Args {
+    /// Only the sets whose names contain one of these
+    names: Vec<String>,
+    /// Records in a set
+    #[arg(long, default_value_t = 200_000)]
+    rows: u64,
+    /// Queries for each set
+    #[arg(long, default_value_t = 1000)]
+    queries: u64,
+    /// A folder of real embeddings to add, from tools/make_real_embeddings.py
+    #[arg(long, value_name = "DIR")]
+    real: Vec<PathBuf>,
+    /// How the records reach the tablet
+    #[arg(long, value_enum, default_value_t = Route::Sync)]
+    route: Route,
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let size = Size { rows: args.rows, queries: args.queries };
+    println!("| Data | Records | Recall | Settled | p50, µs | p99, µs | Sent, B | Disk, B |");
+    println!("| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |");
+    let mut misses = Vec::new();
+    let mut measure = |name: &str, make: &dyn Fn() -> Result<DataSet>| -> Result<()> {
+        if !args.names.is_empty() && !args.names.iter().any(|part| name.contains(part)) {
+            return Ok(());
+        }
+        let set = make()?;
+        let trial::Outcome { first, settled, sent_bytes, disk_bytes } =
+            trial::run(&set, args.route)?;
+        let rows = set.rows() as u64;
+        println!(
+            "| {name} | {rows} | {:.3} | {:.3} | {} | {} | {} | {} |",
+            first.recall,
+            settled.recall,
+            settled.p50.as_micros(),
+            settled.p99.as_micros(),
+            sent_bytes / rows,
+            disk_bytes / rows,
+        );
+        if first.recall.min(settled.recall) < PROMISED_RECALL {
+            misses.push(name.to_owned());
+        }
+        Ok(())
+    };
+    for folder in &args.real {
+        let name = folder.file_name().unwrap_or_default().display();
+        measure(&format!("{name} (real)"), &|| size.of_files(folder))?;
+        measure(&format!("{name}, far queries"), &|| {
+            Ok(size.of_files(folder)?.with_far_queries())
+        })?;
+    }
+    for (name, make) in SYNTHETIC {
+        measure(name, &|| Ok(make(size)))?;
+    }
+    ensure!(misses.is_empty(), "recall is below {PROMISED_RECALL} on: {}", misses.join("; "));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_promise_holds(route: Route) {
+        for (name, make) in SYNTHETIC {
+            let outcome = trial::run(&make(Size { rows: 3000, queries: 100 }), route).unwrap();
+            let recalls = [outcome.first.recall, outcome.settled.recall];
+            assert!(recalls.iter().all(|&recall| recall >= PROMISED_RECALL), "{name}: {recalls:?}");
+        }
+    }
+
+    #[test]
+    fn synced_records_of_every_kind_are_found() {
+        assert_promise_holds(Route::Sync);
+    }
+
+    #[test]
+    fn captures_of_every_kind_are_found() {
+        assert_promise_holds(Route::Capture);
+    }
+}

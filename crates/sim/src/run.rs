@@ -171,13 +171,16 @@ impl Run {
                     let is_behind = status.versions[region] != version;
                     let lacks = cloud.keys().find(|id| !is_behind && !tags.contains_key(*id));
                     ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
-                    let fed = self.office.whole_feed(region).await?;
+                    let fed = match self.world.forgetful {
+                        true => None,
+                        false => Some(self.office.whole_feed(region).await?),
+                    };
                     for (id, tag) in
                         tags.iter().filter(|&(id, tag)| !is_behind && cloud.get(id) != Some(tag))
                     {
                         let is_held =
                             id.starts_with(&tablet.name) && !self.world.model(region).shares;
-                        let is_sent = self.world.forgetful || fed.contains(tag);
+                        let is_sent = fed.as_ref().is_none_or(|fed| fed.contains(tag));
                         ensure!(
                             is_held && is_sent,
                             "{} has {id}, which the cloud lacks",

@@ -1,0 +1,114 @@
+//! All that a node parses: polls, uploads, resource names, import parts, cursors, filters and JSON.
+#![no_main]
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::{Request, Response};
+use bytes::Bytes;
+use cellsync_cloud::{ImportPart, Node, NodeParts, Peers, Tuning};
+use cellsync_fuzz::{DIM, Edit, edited, resealed, runtime, vector};
+use cellsync_host::{Host, MemoryDisk};
+use cellsync_protocol::*;
+use serde_json::{Value, json};
+use tower::ServiceExt;
+
+const KEY: &str = "the-admin-key-of-a-fuzz-run";
+
+struct Alone;
+
+#[async_trait::async_trait]
+impl Peers for Alone {
+    async fn send(&self, _: &str, _: Request<Bytes>) -> std::io::Result<Response<Bytes>> {
+        unreachable!("there is one node")
+    }
+}
+
+async fn call(node: &Node, key: &str, method: &str, path: &str, body: Vec<u8>) -> Bytes {
+    let request = Request::builder()
+        .method(method)
+        .uri(path)
+        .header("authorization", format!("Bearer {key}"));
+    let Ok(request) = request.body(Body::from(body)) else { return Bytes::new() };
+    let (head, body) = node.router().oneshot(request).await.unwrap().into_parts();
+    let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+    assert!(!head.status.is_server_error(), "bad input is the client's fault: {path}: {body:?}");
+    body
+}
+
+async fn run(target: u8, edits: &[Edit]) {
+    let node = Node::start(NodeParts {
+        store: Arc::new(object_store::memory::InMemory::new()),
+        host: Host::simulated(MemoryDisk::new(0), 0),
+        cache: "/cache".into(),
+        url: "https://node".into(),
+        admin_key: KEY.parse().unwrap(),
+        peers: Arc::new(Alone),
+        tuning: Tuning::tiny(),
+    });
+    let node = node.await.unwrap();
+    let edits_of = |number: u8| if number == target % 9 { edits } else { &[] };
+    let admin = async |method, path: &str, body| {
+        call(&node, KEY, method, &format!("/v1/{path}"), body).await
+    };
+    let text = |number, value: Value| edited(value.to_string().as_bytes(), edits_of(number));
+
+    admin("PUT", "collection", json!({"dim": DIM}).to_string().into()).await;
+    let enrolment = json!({"devices": [{"name": "t", "regions": ["r"]}]});
+    let tokens: Value =
+        serde_json::from_slice(&admin("POST", "devices", enrolment.to_string().into()).await)
+            .unwrap();
+    let token = tokens["tokens"][0].as_str().unwrap();
+    let upsert = json!([{"id": "a", "vector": vector(1), "payload": {"n": [1, "x"]}}]);
+    admin("POST", "regions/r/changes", text(0, json!({"upsert": upsert, "delete": ["b"]}))).await;
+
+    let mut part = ImportPart::new();
+    part.push("c", "{}", &vector(2));
+    let part = edited(&part.finish(), edits_of(1));
+    let name = Digest::of(&part).to_string();
+    admin("POST", "regions/r/parts", part).await;
+    admin("POST", "regions/r/import", text(2, json!({"parts": [name]}))).await;
+
+    let first = Position { stream: StreamId([1; 12]), seq: 1 };
+    let writes = [Action::Add { payload: "1".into() }, Action::Delete]
+        .map(|action| Write { key: "k".into(), action });
+    let frame = Frame {
+        first,
+        after: None,
+        writes: writes.into(),
+        vectors: PackedVectors::pack(&vector(3), Dtype::F32),
+    };
+    let head = seal(&UploadHead { nonce: [0; 8], streams: vec![first.stream] });
+    let upload = [resealed(&head, edits_of(3)), resealed(&seal(&frame), edits_of(4))].concat();
+    call(&node, token, "POST", &routes::upload("r"), upload).await;
+
+    let filter = json!({"n": {"gte": 1}, "m": ["x", 2, null]});
+    admin(
+        "POST",
+        "regions/r/search",
+        text(5, json!({"vector": vector(4), "k": 3, "filter": filter})),
+    )
+    .await;
+    let poll = Poll {
+        holds: Some(Manifest::default().held()),
+        confirmed: Some(first),
+        ..Default::default()
+    };
+    call(&node, token, "POST", &routes::poll("r"), resealed(&seal(&poll), edits_of(6))).await;
+    let picks = vec![Pick { cell: 0, positions: vec![0..1, 1..2] }];
+    let resource = resealed(&seal(&Resource::Records { version: 2, picks }), edits_of(7));
+    call(&node, token, "POST", &routes::fetch("r", 0), resource).await;
+
+    let page: Value =
+        serde_json::from_slice(&admin("GET", "regions/r/captures", Vec::new()).await).unwrap();
+    let cursor = edited(page["next"].as_str().unwrap_or_default().as_bytes(), edits_of(8));
+    admin(
+        "GET",
+        &format!("regions/r/captures?after={}", String::from_utf8_lossy(&cursor)),
+        Vec::new(),
+    )
+    .await;
+    node.kill();
+}
+
+libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| runtime().block_on(run(input.0, &input.1)));

@@ -68,6 +68,8 @@ faults! {
     StoreOutcomeUnknown: "a store write takes effect and reports a timeout",
     StoreWriteLate: "a store write reports a timeout and takes effect later",
     StoreCreateRetried: "a create takes effect and reports that the object exists",
+    Reassigned: "a tablet is reassigned with writes pending",
+    TokenReplaced: "a tablet's token is replaced with writes pending",
     Retrained: "a retrain runs among the writes",
     Collected: "garbage collection deletes an object among the writes",
     CloudRestored: "the store goes back to a backup",

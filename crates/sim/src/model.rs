@@ -34,6 +34,8 @@ pub(crate) enum Saved {
     Yes,
     /// The call failed, or damage came later.
     Maybe,
+    /// A held capture that it may have stopped searching, though only once the cloud has it.
+    Released,
     /// The disk has gone back to before it.
     No,
 }
@@ -54,6 +56,7 @@ struct Outcome {
 impl Outcome {
     fn saved_on(&self, viewer: Option<&str>) -> Saved {
         match &self.author {
+            Some((author, Saved::Released)) if viewer == Some(author) => Saved::Maybe,
             Some((author, saved)) if viewer == Some(author) => *saved,
             _ => Saved::No,
         }
@@ -71,6 +74,7 @@ type Write = (Batch, Option<Tag>);
 #[derive(Debug, Default)]
 pub(crate) struct Model {
     pub shares: bool,
+    pub keep_captures: usize,
     outcomes: Vec<Outcome>,
     writes: BTreeMap<String, Vec<Write>>,
     /// In the order in which clients learned of it.
@@ -80,8 +84,8 @@ pub(crate) struct Model {
 }
 
 impl Model {
-    pub fn new(shares: bool) -> Model {
-        Model { shares, ..Model::default() }
+    pub fn new(shares: bool, keep_captures: usize) -> Model {
+        Model { shares, keep_captures, ..Model::default() }
     }
 
     /// Records that the back office is about to send `writes`.
@@ -97,6 +101,16 @@ impl Model {
     pub fn tablet_writes(&mut self, tablet: &str, id: &str, tag: Option<Tag>, saved: Saved) {
         let batch = self.open(Some((tablet.to_owned(), saved)), tag.is_some() && !self.shares);
         self.writes.entry(id.to_owned()).or_default().push((batch, tag));
+        self.release(tablet, self.keep_captures);
+    }
+
+    /// Lets a tablet stop searching its held captures, all but the `newest`.
+    pub fn release(&mut self, tablet: &str, newest: usize) {
+        let held = self.outcomes.iter_mut().filter(|outcome| outcome.held);
+        let own = held.flat_map(|outcome| &mut outcome.author).filter(|own| own.0 == tablet);
+        for (_, saved) in own.rev().skip(newest).filter(|own| own.1 == Saved::Yes) {
+            *saved = Saved::Released;
+        }
     }
 
     fn open(&mut self, author: Option<(String, Saved)>, held: bool) -> Batch {
@@ -313,7 +327,7 @@ impl Model {
                 else {
                     continue;
                 };
-                let is_owed = *confirmed || *saved == Saved::Yes;
+                let is_owed = *confirmed || matches!(saved, Saved::Yes | Saved::Released);
                 let is_lost = tag.is_some_and(|tag| is_owed && !self.fed.contains(&tag));
                 ensure!(!is_lost, "the capture {id} never reached the feed");
             }
@@ -353,7 +367,7 @@ mod tests {
 
     #[test]
     fn a_held_capture_shows_on_its_tablet_alone_until_its_delete() {
-        let mut model = Model::default();
+        let mut model = Model::new(false, 1);
         model.tablet_writes("t", "t/a", Some(1), Saved::Yes);
         let capture = hits(&[("t/a", 1)]);
         assert!(model.saw_all(Some("t"), 0, &hits(&[])).is_err());

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
 use cellsync::Found;
 use cellsync_cloud::ImportPart;
-use cellsync_cloud::api::{IDEMPOTENCY_KEY, RegionInfo, Staged, Verified, Written};
+use cellsync_cloud::api::{IDEMPOTENCY_KEY, RegionInfo, Staged, Tokens, Verified, Written};
 use http::{Request, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
@@ -34,7 +34,7 @@ pub(crate) enum Reply<T> {
 
 impl<T> Reply<T> {
     /// The answer, if faults allowed one. They never excuse a refusal, except for load.
-    fn or_none(self) -> Result<Option<T>> {
+    pub fn or_none(self) -> Result<Option<T>> {
         match self {
             Reply::Done(answer) => Ok(Some(answer)),
             Reply::Unknown(_) | Reply::Refused(StatusCode::TOO_MANY_REQUESTS, _) => Ok(None),
@@ -119,7 +119,8 @@ impl Office {
         self.call::<Value>("PUT", "collection", collection).await.sure()?;
         for region in REGIONS {
             let captures = if self.0.model(region).shares { "share" } else { "hold" };
-            let settings = json!({"captures": captures});
+            let settings =
+                json!({"captures": captures, "keep_captures": self.0.model(region).keep_captures});
             self.call::<Value>("PUT", &format!("regions/{region}"), settings).await.sure()?;
         }
         // Some regions start big enough for several cells and leaves.
@@ -127,10 +128,16 @@ impl Office {
         if records > 0 { self.import(REGIONS[0], records).await } else { Ok(()) }
     }
 
-    pub async fn enrol(&self, name: &str, regions: &[&str]) -> Result<String> {
-        let body = json!({"devices": [{"name": name, "regions": regions}]});
-        let answer: Value = self.call("POST", "devices", body).await.sure()?;
-        Ok(answer["tokens"][0].as_str().context("enrolment gave no token")?.to_owned())
+    /// A new token, unless faults kept it from arriving.
+    pub async fn enrol(
+        &self,
+        name: &str,
+        regions: &[&str],
+        replace: bool,
+    ) -> Result<Option<String>> {
+        let body = json!({"devices": [{"name": name, "regions": regions, "replace": replace}]});
+        let answer = self.call::<Tokens>("POST", "devices", body).await.or_none()?;
+        Ok(answer.and_then(|mut answer| answer.tokens.pop()))
     }
 
     /// Writes and reads until the run is over.

@@ -58,11 +58,8 @@ impl Run {
             self.office.follow(region, feed).await?;
         }
         for number in 0..world.fate.among(1..4) {
-            let (name, home) = (format!("t{number}"), world.any_region());
-            let others =
-                REGIONS.into_iter().filter(|&other| other != home && world.fate.chance(0.3));
-            let regions: Vec<_> = [home].into_iter().chain(others).collect();
-            let token = self.office.enrol(&name, &regions).await?;
+            let (name, regions) = (format!("t{number}"), world.any_assignment());
+            let token = self.office.enrol(&name, &regions, false).await?.context("enrolling")?;
             self.tablets.push(Tablet::new(&world, name, regions, token));
         }
         Ok(())
@@ -99,6 +96,7 @@ impl Run {
         self.cluster.heal().await?;
         self.tablets.iter_mut().for_each(Tablet::heal);
         sleep(SETTLING).await;
+        try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {
             for tablet in &mut self.tablets {
@@ -129,7 +127,10 @@ impl Run {
 
         for tablet in &mut self.tablets {
             let engine = running(tablet)?;
-            ensure!(tablet.sync(&engine, SYNC_TIME).await??.complete, "a sync left holes");
+            let status = tablet.sync(&engine, SYNC_TIME).await??;
+            ensure!(status.complete, "a sync left holes");
+            ensure!(status.regions == tablet.regions, "{} has other regions", tablet.name);
+            ensure!(status.versions.len() == status.regions.len(), "it kept a region that it left");
             let contents = tablet.look(&engine)?;
             let recall = tablet.recall(&engine, &contents)?;
             ensure!(recall >= PROMISED_RECALL, "{} has a recall of {recall}", tablet.name);
@@ -140,6 +141,7 @@ impl Run {
     /// The model describes the history that was lost, so here tablets are held to the cloud.
     async fn restore(&mut self) -> Result<()> {
         self.cluster.heal().await?;
+        try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         let mut issued = 0;
         for tablet in &mut self.tablets {
             let engine = running(tablet)?;
@@ -147,7 +149,8 @@ impl Run {
             let outcome = engine.sync(SyncOptions::within(SYNC_TIME)).await;
             ensure!(matches!(outcome, Ok(_) | Err(cellsync::Error::Forked(_))), "{outcome:?}");
             let (after, is) = tablet.contents(&engine)?;
-            for (&region, tags) in &before {
+            for &region in &tablet.regions {
+                let tags = &before[region];
                 ensure!(is.versions[region] >= was.versions[region], "{} went back", tablet.name);
                 let is_changed =
                     is.versions[region] == was.versions[region] && after[region] != *tags;
@@ -165,7 +168,8 @@ impl Run {
                     continue;
                 }
                 let (contents, status) = tablet.contents(&engine)?;
-                for (&region, tags) in &contents {
+                for &region in &tablet.regions {
+                    let tags = &contents[region];
                     let (version, cloud) = self.office.search(region).await?.sure()?;
                     ensure!(status.versions[region] > issued, "a restore reused a version");
                     let is_behind = status.versions[region] != version;

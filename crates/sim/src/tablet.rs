@@ -14,7 +14,7 @@ use crate::fate::{Calendar, Fault};
 use crate::model::{Batch, Saved};
 use crate::network::TabletLink;
 use crate::process::Process;
-use crate::world::World;
+use crate::world::{REGIONS, World};
 
 const FOLDER: &str = "/tablet";
 const LOG_FOLDER: &str = "/tablet/captures";
@@ -24,15 +24,18 @@ const RESERVE_BYTES: u64 = 16 << 10;
 pub(crate) struct Tablet {
     pub world: Arc<World>,
     pub name: String,
-    /// It writes to the first.
+    /// What the back office last asked for. It writes to the first.
     pub regions: Vec<&'static str>,
+    /// Its token or its regions have changed, or may yet by a request that got no answer.
+    pub is_reenrolled: bool,
+    pub is_reassigned: bool,
     /// The highest version of each region that any answer has shown.
     pub acknowledged: BTreeMap<String, u64>,
     /// An index may have damage that no check has reached yet, so a search may miss a record.
     pub bruised: bool,
     /// The capture log has been damaged.
     pub scarred: bool,
-    token: String,
+    pub token: String,
     disk: Arc<MemoryDisk>,
     has_opened: bool,
     backup: Option<Backup>,
@@ -45,7 +48,8 @@ pub(crate) struct Tablet {
 
 struct Backup {
     disk: Arc<MemoryDisk>,
-    taken: Batch,
+    /// In each of the regions.
+    taken: [Batch; REGIONS.len()],
     acknowledged: BTreeMap<String, u64>,
 }
 
@@ -60,6 +64,8 @@ impl Tablet {
             world: world.clone(),
             name,
             regions,
+            is_reenrolled: false,
+            is_reassigned: false,
             acknowledged: BTreeMap::new(),
             bruised: false,
             scarred: false,
@@ -168,7 +174,7 @@ impl Tablet {
             process.pause(fate.millis(500..20_000));
         }
         if self.has_opened && !self.scarred && !self.bruised && fate.chance(0.03) {
-            let taken = self.world.model(self.regions[0]).now();
+            let taken = REGIONS.map(|region| self.world.model(region).now());
             let (disk, acknowledged) = (self.disk.copy(fate.seed()), self.acknowledged.clone());
             self.backup = Some(Backup { disk, taken, acknowledged });
         }
@@ -200,13 +206,17 @@ impl Tablet {
         if fate.chance(0.3) {
             self.disk.lose_power();
         }
-        let mut model = world.model(self.regions[0]);
+        let forget = |name: &str, since: [Batch; REGIONS.len()], left| {
+            for (region, since) in REGIONS.into_iter().zip(since) {
+                world.model(region).forgot(name, since, left);
+            }
+        };
         let is_log = |path: &str| path.starts_with(LOG_FOLDER);
         if let Some(backup) = self.backup.take_if(|_| fate.strikes(Fault::TabletDiskOld, 0.1)) {
-            model.forgot(&self.name, backup.taken, Saved::No);
+            forget(&self.name, backup.taken, Saved::No);
             (self.disk, self.acknowledged) = (backup.disk, backup.acknowledged);
         } else if fate.strikes(Fault::TabletDiskEmpty, 0.02) {
-            model.forgot(&self.name, Batch::FIRST, Saved::No);
+            forget(&self.name, [Batch::FIRST; _], Saved::No);
             (self.disk, self.backup) = (MemoryDisk::new(fate.seed()), None);
             self.acknowledged.clear();
             self.has_opened = false;
@@ -222,7 +232,7 @@ impl Tablet {
             && world.flip_bit(&self.disk, is_log)?
         {
             fate.count(Fault::LogBitFlipped);
-            model.forgot(&self.name, Batch::FIRST, Saved::Maybe);
+            forget(&self.name, [Batch::FIRST; _], Saved::Maybe);
             (self.scarred, self.backup) = (true, None);
         }
         Ok(())

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::{Capture, Engine, ErrorKind, Search, Status, SyncOptions};
+use serde_json::{Value, json};
 
 use crate::fate::Fault;
-use crate::model::{Saved, Tag};
+use crate::model::{Model, Saved, Tag};
+use crate::office::Office;
 use crate::tablet::Tablet;
-use crate::world::{EVERYTHING, tag_in};
+use crate::world::{EVERYTHING, REGIONS, tag_in};
 
 /// By region and id.
 pub(crate) type Contents = BTreeMap<&'static str, BTreeMap<String, Tag>>;
@@ -28,6 +30,10 @@ impl Tablet {
                 8 | 9 => drop(self.sync(&engine, fate.millis(50..5000)).await?),
                 10 => drop(engine.maintain()),
                 11 => drop(self.scrub(&engine)),
+                12 => {
+                    self.reenrol(&engine).await?;
+                    continue;
+                }
                 _ => {}
             }
             self.look(&engine)?;
@@ -35,23 +41,61 @@ impl Tablet {
         Ok(())
     }
 
+    /// Has the back office give the tablet other regions, or another token.
+    async fn reenrol(&mut self, engine: &Engine) -> Result<()> {
+        let (office, fate) = (Office(self.world.clone()), self.world.fate.clone());
+        let fault = if fate.wills(Fault::Reassigned, 0.1) {
+            (self.regions, self.is_reassigned) = (self.world.any_assignment(), true);
+            let (path, body) = (format!("devices/{}", self.name), json!({"regions": self.regions}));
+            office.call::<Value>("PUT", &path, body).await.or_none()?;
+            Fault::Reassigned
+        } else if fate.wills(Fault::TokenReplaced, 0.1) {
+            self.replace_token().await?;
+            Fault::TokenReplaced
+        } else {
+            return Ok(());
+        };
+        self.is_reenrolled = true;
+        if engine.status().pending > 0 {
+            fate.count(fault);
+        }
+        Ok(())
+    }
+
+    async fn replace_token(&mut self) -> Result<()> {
+        if let Some(token) =
+            Office(self.world.clone()).enrol(&self.name, &self.regions, true).await?
+        {
+            self.token = token;
+            self.stop();
+        }
+        Ok(())
+    }
+
+    /// Ends any doubt about the tablet's token and regions. It needs a healthy cloud.
+    pub async fn settle_enrolment(&mut self) -> Result<()> {
+        if self.is_reenrolled { self.replace_token().await } else { Ok(()) }
+    }
+
     /// The tablet's own ids that it can write to in a known order.
-    fn own_ids(&self, is_wanted: impl Fn(&str, Option<Tag>) -> bool) -> Vec<String> {
-        let prefix = format!("{}/", self.name);
-        let model = self.world.model(self.regions[0]);
-        let own =
-            model.writable(Some(&self.name)).into_iter().filter(|(id, _)| id.starts_with(&prefix));
-        let own: Vec<(String, Option<Tag>)> = own.map(|(id, tag)| (id.to_owned(), tag)).collect();
-        drop(model);
-        own.into_iter().filter(|(id, tag)| is_wanted(id, *tag)).map(|(id, _)| id).collect()
+    fn own_ids(
+        &self,
+        home: &str,
+        is_wanted: impl Fn(&Model, &str, Option<Tag>) -> bool,
+    ) -> Vec<String> {
+        let (model, prefix) = (self.world.model(home), format!("{}/", self.name));
+        let ids = model.writable(Some(&self.name)).into_iter();
+        let wanted = ids.filter(|&(id, tag)| id.starts_with(&prefix) && is_wanted(&model, id, tag));
+        wanted.map(|(id, _)| id.to_owned()).collect()
     }
 
     fn add(&self, engine: &Engine) -> Result<()> {
         let (world, fate) = (&self.world, &self.world.fate);
-        let is_own_delete = |id: &str, tag: Option<Tag>| {
-            tag.is_none() && world.model(self.regions[0]).is_last_writer(&self.name, id)
+        let home = &engine.status().regions[0];
+        let is_own_delete = |model: &Model, id: &str, tag: Option<Tag>| {
+            tag.is_none() && model.is_last_writer(&self.name, id)
         };
-        let mut reused = fate.pick(self.own_ids(is_own_delete)).filter(|_| fate.chance(0.3));
+        let mut reused = fate.pick(self.own_ids(home, is_own_delete)).filter(|_| fate.chance(0.3));
         let count = if fate.chance(0.1) { fate.among(4..14) } else { fate.among(1..3) };
         let record = |_| {
             let tag = world.new_tag();
@@ -81,17 +125,23 @@ impl Tablet {
         }
         let writes: Vec<_> =
             records.iter().map(|(id, tag, ..)| (id.as_str(), Some(*tag))).collect();
-        self.wrote(&writes, outcome.map(drop))
+        self.wrote(home, &writes, outcome.map(drop))
     }
 
     fn delete(&self, engine: &Engine) -> Result<()> {
-        let Some(id) = self.world.fate.pick(self.own_ids(|_, tag| tag.is_some())) else {
+        let home = &engine.status().regions[0];
+        let Some(id) = self.world.fate.pick(self.own_ids(home, |_, _, tag| tag.is_some())) else {
             return Ok(());
         };
-        self.wrote(&[(&id, None)], engine.delete(&[&id]))
+        self.wrote(home, &[(&id, None)], engine.delete(&[&id]))
     }
 
-    fn wrote(&self, writes: &[(&str, Option<Tag>)], outcome: cellsync::Result<()>) -> Result<()> {
+    fn wrote(
+        &self,
+        home: &str,
+        writes: &[(&str, Option<Tag>)],
+        outcome: cellsync::Result<()>,
+    ) -> Result<()> {
         self.world.fate.note(format_args!("{} writes {writes:?}: {outcome:?}", self.name));
         let saved = match outcome {
             Ok(()) => Saved::Yes,
@@ -99,7 +149,7 @@ impl Tablet {
             Err(error) => return Err(error).context("a good write was refused"),
         };
         for &(id, tag) in writes {
-            self.world.model(self.regions[0]).tablet_writes(&self.name, id, tag, saved);
+            self.world.model(home).tablet_writes(&self.name, id, tag, saved);
         }
         Ok(())
     }
@@ -110,15 +160,16 @@ impl Tablet {
         engine: &Engine,
         time: Duration,
     ) -> Result<cellsync::Result<Status>> {
-        let sent: Vec<_> =
-            self.regions.iter().map(|region| self.world.model(region).sent()).collect();
+        let sent = REGIONS.map(|region| (region, self.world.model(region).sent()));
         let outcome = engine.sync(SyncOptions::within(time)).await;
         let summary = outcome.as_ref().map(|status| &status.versions);
         self.world.fate.note(format_args!("{} syncs: {summary:?}", self.name));
         match &outcome {
             Ok(status) => {
                 ensure!(status.pending == 0, "a sync left {} writes pending", status.pending);
-                for (&region, sent) in self.regions.iter().zip(sent) {
+                for (region, sent) in
+                    sent.into_iter().filter(|sent| status.regions.iter().any(|r| r == sent.0))
+                {
                     let version =
                         status.versions.get(region).context("a sync left a region out")?;
                     self.world.model(region).covers(sent, *version).context("a sync")?;
@@ -153,7 +204,7 @@ impl Tablet {
         ensure!(!is_short, "a search found {} of {} records", found.hits.len(), status.count);
         let tags =
             |&region: &&'static str| Ok((region, self.world.tags_of(&query, &found.hits, region)?));
-        Ok((self.regions.iter().map(tags).collect::<Result<_>>()?, status))
+        Ok((REGIONS.iter().map(tags).collect::<Result<_>>()?, status))
     }
 
     /// Searches for everything, and checks that against the model.
@@ -166,6 +217,10 @@ impl Tablet {
         ));
         for (&region, seen) in &contents {
             let mut model = self.world.model(region);
+            // It may have left any region and come back since the last look.
+            if self.is_reassigned {
+                model.release(name, 0);
+            }
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
             let version = versions.get(region).copied();
             ensure!(
@@ -181,9 +236,9 @@ impl Tablet {
                 _ => model.saw_some(name, *acknowledged, seen).and(model.saw_own(name, seen)),
             }
             .with_context(|| format!("{name}'s search of {region}"))?;
-        }
-        if *pending == 0 {
-            self.world.model(self.regions[0]).drained(name);
+            if *pending == 0 {
+                model.drained(name);
+            }
         }
         Ok(contents)
     }

@@ -36,7 +36,8 @@ pub(crate) struct World {
 impl World {
     pub fn new(seed: u64) -> Arc<World> {
         let fate = Fate::new(seed);
-        let models = REGIONS.map(|region| (region, Model::new(fate.chance(0.5))));
+        let keep_captures = if fate.chance(0.2) { 6 } else { 200_000 };
+        let models = REGIONS.map(|region| (region, Model::new(fate.chance(0.5), keep_captures)));
         Arc::new(World {
             network: Network::new(&fate),
             urls: (0..fate.among(1..4)).map(|node| format!("https://n{node}")).collect(),
@@ -59,6 +60,13 @@ impl World {
     pub fn any_region(&self) -> &'static str {
         // One is far busier than the other.
         REGIONS[usize::from(self.fate.chance(0.25))]
+    }
+
+    /// Regions for a tablet.
+    pub fn any_assignment(&self) -> Vec<&'static str> {
+        let home = self.any_region();
+        let others = REGIONS.into_iter().filter(|&other| other != home && self.fate.chance(0.3));
+        [home].into_iter().chain(others).collect()
     }
 
     /// Tells clients and faults to stop.

@@ -125,9 +125,8 @@ impl Fleet<'_> {
             let (name, url) = spec.split_once('=').context("--remote-tablet takes NAME=URL")?;
             let key =
                 std::env::var("CELLSYNC_LOCAL_KEY").context("CELLSYNC_LOCAL_KEY isn't set")?;
-            let mut tablet =
-                Tablet::new(name, &self.regions[0].office.recorder, resolve(url)?, &key);
-            tablet.client.silence_is_outage = true;
+            let tablet =
+                Tablet::remote(name, &self.regions[0].office.recorder, resolve(url)?, &key);
             tablet.sync()?;
             self.remote.push(tablet);
         }

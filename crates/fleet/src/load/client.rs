@@ -27,7 +27,7 @@ use crate::traffic::capture;
 
 // These are a tablet's own habits.
 const FRAME_WRITES: usize = 8;
-const UPLOAD_WRITES: usize = 256;
+const UPLOAD_WRITES: usize = 144;
 const POLL_EVERY: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -25,7 +25,7 @@ use crate::history::{
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const FEED_PAGE: usize = 1000;
+const FEED_PAGE: usize = 10_000;
 
 /// A region's history, while it is being made.
 pub struct Recorder {

@@ -16,25 +16,40 @@ use crate::link::{Link, Quality};
 
 /// The longest that a sync, or the maintenance after it, may take on a perfect link.
 const SYNC_LIMIT: Duration = Duration::from_secs(900);
+/// A machine that loses power closes no connection, so a call to it must time out soon.
+const REMOTE_SYNC_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Tablet {
     pub name: String,
     pub client: Client,
+    sync_limit: Duration,
 }
 
 impl Tablet {
-    /// Enters a tablet that listens at `address` in its region's history.
-    pub fn new(name: &str, region: &Arc<Recorder>, address: SocketAddr, key: &str) -> Tablet {
-        let party = region.enter_tablet(name);
-        let timeout = SYNC_LIMIT + Duration::from_secs(30);
-        Tablet {
-            name: name.into(),
-            client: Client::new(party, region.clone(), vec![address], key, timeout),
-        }
+    /// A tablet that something else runs. It is taken to be down whenever it doesn't answer.
+    pub fn remote(name: &str, region: &Arc<Recorder>, address: SocketAddr, key: &str) -> Tablet {
+        let mut tablet = Tablet::new(name, region, address, key, REMOTE_SYNC_LIMIT);
+        tablet.client.silence_is_outage = true;
+        tablet
+    }
+
+    fn new(
+        name: &str,
+        region: &Arc<Recorder>,
+        address: SocketAddr,
+        key: &str,
+        sync_limit: Duration,
+    ) -> Tablet {
+        let (party, timeout) = (region.enter_tablet(name), sync_limit + Duration::from_secs(2));
+        let client = Client::new(party, region.clone(), vec![address], key, timeout);
+        Tablet { name: name.into(), client, sync_limit }
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.client.sync(SYNC_LIMIT).map(drop).with_context(|| format!("{} can't sync", self.name))
+        let attempt = || self.client.sync(self.sync_limit);
+        let synced =
+            if self.client.silence_is_outage { self.client.patiently(attempt) } else { attempt() };
+        synced.map(drop).with_context(|| format!("{} can't sync", self.name))
     }
 
     /// Waits until its background maintenance has nothing left to do.
@@ -79,7 +94,7 @@ impl StandIn {
             command.env("CELLSYNC_TOKEN", token).env("CELLSYNC_LOCAL_KEY", &key);
         })?;
         server.start()?;
-        let tablet = Tablet::new(&name, region, server.address, &key);
+        let tablet = Tablet::new(&name, region, server.address, &key, SYNC_LIMIT);
         Ok(StandIn { tablet, server, link, folder })
     }
 

@@ -1,0 +1,60 @@
+//! Whole runs of real processes, each judged by the history checker.
+//!
+//! If one of these fails, fix cellsync: don't change the workload or the seed.
+
+use std::fs;
+use std::process::{Command, Output};
+
+fn run(arguments: &str, folder: &tempfile::TempDir) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cellsync"));
+    command.args(arguments.split_whitespace()).current_dir(folder).env("TMPDIR", folder.path());
+    command.output().unwrap()
+}
+
+/// Gives what it printed.
+#[track_caller]
+fn succeed(arguments: &str, folder: &tempfile::TempDir) -> String {
+    let output = run(arguments, folder);
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|s| String::from_utf8(s).unwrap());
+    assert!(output.status.success(), "{stderr}{stdout}");
+    stdout
+}
+
+fn promises_held(stdout: &str) -> usize {
+    stdout.lines().filter(|line| line.ends_with(" held")).count()
+}
+
+#[test]
+fn the_demo_keeps_every_promise_and_leaves_only_its_page() {
+    let folder = tempfile::tempdir().unwrap();
+    let stdout = succeed("demo --html page.html", &folder);
+    assert_eq!(promises_held(&stdout), 10, "{stdout}");
+    assert!(stdout.lines().last().unwrap().starts_with("search p99: "), "{stdout}");
+    let page = fs::read_to_string(folder.path().join("page.html")).unwrap();
+    assert!(page.contains("Every promise held") && page.contains("<svg"));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+}
+
+#[test]
+fn every_promise_holds_while_nodes_and_tablets_fail() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "--seed 1 --seconds 25 --fault-every-s 1 --retrain-every-s 6 --vectors 4000";
+    let stdout = succeed(&format!("fleet faults {flags}"), &folder);
+    assert_eq!(promises_held(&stdout), 10, "{stdout}");
+}
+
+#[test]
+fn light_clients_lose_nothing_and_saved_results_can_be_joined() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "--clients 60 --captures 300 --dim 32 --kbps 2000 --nodes 2 --mode mixed";
+    let stdout = succeed(&format!("fleet load {flags} --json load.json"), &folder);
+    assert_eq!(succeed("fleet report load.json", &folder), stdout);
+    assert!(succeed("fleet report load.json load.json", &folder).contains("Clients 120,"));
+
+    let saved = fs::read_to_string(folder.path().join("load.json")).unwrap();
+    fs::write(folder.path().join("bad.json"), saved.replace(r#""broken":0"#, r#""broken":1"#))
+        .unwrap();
+    let output = run("fleet report load.json bad.json", &folder);
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("promises were broken"));
+}

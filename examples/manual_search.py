@@ -93,7 +93,7 @@ def main(folder: Path) -> None:
 
     # The cloud has stopped. The tablet opens, searches and adds all the same.
     with cellsync.Device.open(folder / "tablet", cloud=url, token=token, model=MODEL) as tablet:
-        ask(tablet, embed, "How do I leave a loop early?")
+        ask(tablet, embed, "When is unused memory given back?")
         tablet.add([embed(NOTE)], payloads=[{"topic": "note", "text": NOTE}])
         ask(tablet, embed, "What if the door is frozen shut?")
         print(f"\nOffline, {tablet.status().pending} note waits to be sent.")

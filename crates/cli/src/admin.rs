@@ -1,7 +1,7 @@
 //! The commands that are one request to the cloud.
 
-use anyhow::{Result, bail, ensure};
-use cellsync_cloud::api::{self, Enrolment, Retrained, Role};
+use anyhow::{Result, bail};
+use cellsync_cloud::api::{Enrolment, Retrained, Role};
 
 use crate::connect::Connection;
 use crate::console::{note, print, table, waiting};
@@ -77,39 +77,6 @@ impl Retrain {
                 "the new centroids fit region {canary} {factor:.2} times worse, and were dropped"
             ),
         }
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Verify {
-    #[command(flatten)]
-    cloud: Connection,
-}
-
-impl Verify {
-    pub async fn run(self) -> Result<()> {
-        let found = waiting("verifying", self.cloud.client()?.verify()).await?;
-        found.faults.iter().try_for_each(print)?;
-        ensure!(found.faults.is_empty(), "the store has {} faults", found.faults.len());
-        print(format_args!("sound: {} regions, {} log slots", found.regions, found.slots))
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Restore {
-    /// Make every version higher than this too; needed only if a node's clock was wrong
-    #[arg(long, value_name = "VERSION", default_value_t = 0)]
-    above: u64,
-    #[command(flatten)]
-    cloud: Connection,
-}
-
-impl Restore {
-    pub async fn run(self) -> Result<()> {
-        let request = api::Restore { above: self.above };
-        let restored = waiting("restoring", self.cloud.client()?.restore(request)).await?;
-        let rows = restored.versions.into_iter().map(|(name, version)| [name, version.to_string()]);
-        print(table(["REGION", "VERSION"], rows))
     }
 }
 

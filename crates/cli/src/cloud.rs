@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::console::print;
 use crate::process::{ADMIN_KEY, given_or_saved_key, termination};
+use crate::recovery::StoreAccess;
 
 #[derive(clap::Args)]
 #[command(after_help = "The node prints its URL once it answers. The admin key is \
@@ -28,9 +29,8 @@ pub struct Args {
     /// The URL at which the other nodes reach this one [default: from --listen]
     #[arg(long, value_name = "URL")]
     advertise: Option<String>,
-    /// Let the S3 client ask the machine's instance metadata service for keys
-    #[arg(long)]
-    instance_credentials: bool,
+    #[command(flatten)]
+    access: StoreAccess,
     /// How long the feed keeps captures, and the store keeps deleted records [default: 30]
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..))]
     retention_days: Option<u16>,
@@ -106,7 +106,7 @@ impl Args {
             admin_key: given_or_saved_key(ADMIN_KEY, &self.cache.join("admin.key"))?,
             tuning: self.tuning(),
             store: self.store,
-            instance_credentials: self.instance_credentials,
+            instance_credentials: self.access.instance_credentials,
             listen: self.listen,
             advertise: self.advertise,
             cache: self.cache,

@@ -9,6 +9,7 @@ use cellsync::{Device, Hit, MAX_K, Metric, Options, SyncOptions};
 use cellsync_cloud::Client;
 use cellsync_cloud::api::{CollectionSettings, Enrolment};
 use cellsync_codec::Space;
+use cellsync_fleet::disk_bytes;
 use cellsync_host::Host;
 use cellsync_server::Key;
 use rayon::prelude::*;
@@ -114,7 +115,7 @@ impl Args {
                 recall: self.recall(&space, &queries, &answers, status.count)?,
                 p50_us: percentile_us(50),
                 p99_us: percentile_us(99),
-                disk_bytes: disk_bytes(&folder)?,
+                disk_bytes: disk_bytes(&folder),
                 download_bytes: status.received_bytes,
             })
         })
@@ -195,13 +196,6 @@ fn download(device: &Device) -> Result<cellsync::Status> {
         status = device.status()?;
     }
     Ok(status)
-}
-
-fn disk_bytes(path: &Path) -> std::io::Result<u64> {
-    if !path.is_dir() {
-        return Ok(path.metadata()?.len());
-    }
-    path.read_dir()?.map(|entry| disk_bytes(&entry?.path())).sum()
 }
 
 impl Report {

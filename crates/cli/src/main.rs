@@ -11,6 +11,7 @@ mod eval;
 mod import;
 mod input;
 mod process;
+mod recovery;
 mod status;
 
 use std::process::ExitCode;
@@ -51,10 +52,12 @@ enum Command {
     Bundle(download::Args),
     /// Write a region's records as JSON Lines, as they were given
     Export(download::Args),
-    /// Read and check everything in the store
-    Verify(admin::Verify),
+    /// Read and check everything in a store, or in a tablet's folder
+    Verify(recovery::Verify),
+    /// Copy a store, which may be in use, to an empty one
+    Backup(recovery::Backup),
     /// Make devices follow the store, after a backup of it was put back
-    Restore(admin::Restore),
+    Restore(recovery::Restore),
     /// List, create and revoke the cloud's keys
     Keys(admin::Keys),
     /// Run the shift-change benchmark on stand-in tablets
@@ -79,6 +82,7 @@ impl Command {
             Command::Bundle(args) => run(args.bundle()),
             Command::Export(args) => run(args.export()),
             Command::Verify(args) => run(args.run()),
+            Command::Backup(args) => run(args.run()),
             Command::Restore(args) => run(args.run()),
             Command::Keys(args) => run(args.run()),
         }

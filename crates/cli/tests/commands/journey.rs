@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Site, floats, npy, vectors};
+use crate::harness::{Server, Site, fails, floats, npy, vectors};
 
 #[test]
 fn a_tablet_syncs_works_offline_and_catches_up_across_a_retrain() {
@@ -58,11 +58,63 @@ fn a_bundle_seeds_a_tablet_with_no_network() {
     assert_eq!(field.tablet("t", &token, "--seed stick").nearest(&rows[5])["id"], "5");
     field.write("cut", &bundle[..bundle.len() / 2]);
     let mut seeding = field.command("device --dir u --listen 127.0.0.1:0 --seed cut");
-    crate::harness::fails(seeding.env("CELLSYNC_TOKEN", &token), &["bundle"]);
+    fails(seeding.env("CELLSYNC_TOKEN", &token), &["bundle"]);
 
     let status = field.tablet("t", &token, &format!("--cloud {}", site.cloud().url)).sync();
     assert_eq!(status["count"], 2999);
     assert!(status["received_bytes"].as_u64().unwrap() < bundle.len() as u64 / 10);
+}
+
+#[test]
+fn a_tablet_refills_a_cloud_that_was_restored_from_a_backup() {
+    let (site, rows) = (Site::with_cloud(), vectors(101, 1));
+    site.write("rows.npy", npy(&rows[..100]));
+    site.run("import --region north rows.npy");
+    let token = site.run("enroll tablet --region north");
+    site.run("backup --store cellsync-store saved");
+    site.refuses("backup --store cellsync-store saved", &["empty"]);
+    let field = Site::offline();
+    let tablet = field.tablet("t", &token, &format!("--cloud {}", site.cloud().url));
+    tablet.call("POST /v1/add", json!({"records": [{"vector": rows[100], "key": "late"}]}));
+    let lost = tablet.sync()["versions"]["north"].as_u64();
+    drop(tablet);
+
+    site.run("restore --store saved");
+    let cloud =
+        Server::start(&mut site.command("cloud --store saved --cache c --listen 127.0.0.1:0"));
+    let status = field.tablet("t", &token, &format!("--cloud {}", cloud.url)).sync();
+    assert!(status["versions"]["north"].as_u64() > lost);
+    assert_eq!(floats(&cloud.get("/v1/regions/north/records/tablet%2Flate")["vector"]), rows[100]);
+}
+
+#[test]
+fn verify_finds_damage_in_a_store_or_a_tablet() {
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(100, 1)));
+    site.run("import --region north rows.npy");
+    let tablet = site.tablet("t", &site.run("enroll tablet --region north"), "");
+    tablet.sync();
+    assert!(tablet.terminate().success());
+    assert!(site.run("verify").starts_with("sound"));
+
+    for (place, inside) in [("t", "t/index"), ("cellsync-store", "cellsync-store/regions")] {
+        assert!(site.run(&format!("verify {place}")).starts_with("sound"));
+        scramble(&site.path(inside));
+        let output = site.command(&format!("verify {place}")).output().unwrap();
+        assert!(!output.status.success() && !output.stdout.is_empty(), "{output:?}");
+    }
+    site.refuses("verify nowhere", &["nowhere"]);
+}
+
+fn scramble(path: &std::path::Path) {
+    match path.read_dir() {
+        Ok(entries) => entries.for_each(|entry| scramble(&entry.unwrap().path())),
+        Err(_) => {
+            let mut bytes = std::fs::read(path).unwrap();
+            bytes.iter_mut().skip(40).step_by(16).for_each(|byte| *byte ^= 1);
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
 }
 
 #[test]

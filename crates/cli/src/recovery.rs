@@ -1,0 +1,120 @@
+//! `cellsync verify`, `backup` and `restore`, which work with or without a running node.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use cellsync::Device;
+use cellsync_cloud::{StoreAt, api};
+use tokio::task::spawn_blocking;
+
+use crate::connect::Connection;
+use crate::console::{Progress, print, table, waiting};
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct StoreAccess {
+    /// Let the S3 client ask the machine's instance metadata service for keys
+    #[arg(long)]
+    pub instance_credentials: bool,
+}
+
+impl StoreAccess {
+    fn at(self, location: &str) -> StoreAt<'_> {
+        StoreAt { location, instance_credentials: self.instance_credentials }
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "It changes nothing. It prints each fault, and fails if there is any.")]
+pub struct Verify {
+    /// A store or a closed tablet's folder [default: the running cloud's store]
+    #[arg(value_name = "DIR_OR_URL", conflicts_with_all = ["store", "dir"])]
+    place: Option<String>,
+    /// A store, read directly
+    #[arg(long, value_name = "DIR_OR_URL", conflicts_with = "dir")]
+    store: Option<String>,
+    /// A closed tablet's folder
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    access: StoreAccess,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Verify {
+    pub async fn run(self) -> Result<()> {
+        let (faults, checked) = waiting("verifying", self.check()).await?;
+        faults.iter().try_for_each(print)?;
+        ensure!(faults.is_empty(), "faults were found: {}", faults.len());
+        print(format_args!("sound: {checked}"))
+    }
+
+    /// The faults, and what was checked.
+    async fn check(self) -> Result<(Vec<String>, String)> {
+        let (store, dir) = match self.place {
+            Some(place) if is_store(&place) => (Some(place), None),
+            Some(place) => (None, Some(place.into())),
+            None => (self.store, self.dir),
+        };
+        let found = match (store, dir) {
+            (_, Some(dir)) => {
+                let faults = spawn_blocking(|| Device::verify(dir)).await??;
+                return Ok((faults, "the tablet's captures and index".into()));
+            }
+            (Some(store), None) => self.access.at(&store).verify().await?,
+            (None, None) => self.cloud.client()?.verify().await?,
+        };
+        Ok((found.faults, format!("{} regions, {} log slots", found.regions, found.slots)))
+    }
+}
+
+fn is_store(place: &str) -> bool {
+    place.contains("://") || Path::new(place).join("control").is_dir()
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "To put a backup back, copy it the other way, then run `cellsync restore`.")]
+pub struct Backup {
+    /// The store to copy
+    #[arg(long, value_name = "DIR_OR_URL")]
+    store: String,
+    /// An empty folder or prefix
+    #[arg(value_name = "TO")]
+    to: String,
+    #[command(flatten)]
+    access: StoreAccess,
+}
+
+impl Backup {
+    pub async fn run(self) -> Result<()> {
+        let (from, to) = (self.access.at(&self.store), self.access.at(&self.to));
+        let progress = Progress::counting("copying", "bytes", None);
+        Ok(from.back_up(to, &|bytes| progress.advance(bytes)).await?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The store, if no node is running on it yet [default: the running cloud's]
+    #[arg(long, value_name = "DIR_OR_URL")]
+    store: Option<String>,
+    /// Make every version higher than this too; needed only if a node's clock was wrong
+    #[arg(long, value_name = "VERSION", default_value_t = 0)]
+    above: u64,
+    #[command(flatten)]
+    access: StoreAccess,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Restore {
+    pub async fn run(self) -> Result<()> {
+        let request = api::Restore { above: self.above };
+        let restored = match &self.store {
+            Some(store) => waiting("restoring", self.access.at(store).restore(request)).await?,
+            None => waiting("restoring", self.cloud.client()?.restore(request)).await?,
+        };
+        let rows = restored.versions.into_iter().map(|(name, version)| [name, version.to_string()]);
+        print(table(["REGION", "VERSION"], rows))
+    }
+}

@@ -95,7 +95,7 @@ def main(folder: Path) -> None:
     with cellsync.Device.open(folder / "tablet", cloud=url, token=token, model=MODEL) as tablet:
         ask(tablet, embed, "When is unused memory given back?")
         tablet.add([embed(NOTE)], payloads=[{"topic": "note", "text": NOTE}])
-        ask(tablet, embed, "What if the door is frozen shut?")
+        ask(tablet, embed, "How do I get the gate open in winter?")
         print(f"\nOffline, {tablet.status().pending} note waits to be sent.")
 
     with running_cloud(folder) as url:

@@ -34,7 +34,8 @@ and not 300.
 Doubling the weight of small balls took bursts of 30 from 0.981 to 0.991, and 4,000 tight clusters
 from 0.979 to 0.986, still under 315 bytes. Pairs were then overpaid, at 516 bytes for 0.997; they
 now take 455 for 0.994. Up to 128 dimensions every value gets one more bit, which took 64
-dimensions from 0.979 to 0.988 for 8 bytes.
+dimensions from 0.979 to 0.988 for 8 bytes. A region's first 256 records get up to two more: the
+simulator found one region of 62, in 6,500 seeds, whose few queries came to 0.945.
 
 ## Anchors
 

@@ -27,6 +27,9 @@ const MAX_PARTS: usize = 256;
 const MAX_CUTS: usize = 12;
 /// Up to this width a bit costs less than an id does, so every value gets one more.
 const NARROW: usize = 128;
+/// Fewer points than this are a region's first. They cost little, and each miss counts for much, so
+/// they get one more bit, and two if under half as many.
+const FEW: usize = 256;
 /// A settled code is too coarse once its error is this many times what a fresh one may have.
 const SLACK: f32 = 1.6;
 
@@ -135,7 +138,9 @@ impl Group {
                 points.extend_from_slice(&point);
             }
         }
-        let fineness = (1 << (extra_bits.min(16) + u8::from(width <= NARROW))) as f32;
+        let cheap_bits = [width <= NARROW, members.len() < FEW, members.len() < FEW / 2];
+        let fineness =
+            (1 << (extra_bits.min(16) + cheap_bits.map(u8::from).iter().sum::<u8>())) as f32;
         Group { width, points, members, fresh: fresh.len() / width, fineness }
     }
 

@@ -105,6 +105,14 @@ fn bursts_that_arrive_one_frame_at_a_time_are_mended_once_or_twice() {
 }
 
 #[test]
+fn a_region_of_a_few_dozen_is_all_but_exact() {
+    let (vectors, queries) = sample(&[0.0; 17], &[(5, 1.0), (52, 0.01)]);
+    let mut region = Region::new(17, Metric::Cosine);
+    vectors.chunks(2).for_each(|run| region.add(run));
+    assert!(region.recall(&queries) >= 0.995);
+}
+
+#[test]
 fn a_steady_group_needs_no_new_anchor_and_no_mending() {
     let (vectors, later) = sample(&[0.0; DIM], &[(2, 1.0), (500, 0.5)]);
     let mut region = Region::of(Metric::Cosine, &vectors);
@@ -225,7 +233,7 @@ fn readings_show_the_loss_that_held_out_queries_suffer() {
             .for_each(|(id, anchor)| coarse.anchors.insert(id, anchor).unwrap());
         codes.clone_from_slice(&encoded.codes);
     }
-    for (region, expected) in [(fine, 0.002..0.02), (coarse, 0.1..0.5)] {
+    for (region, expected) in [(fine, 0.002..0.02), (coarse, 0.05..0.09)] {
         let codes = Vec::from_iter(region.codes.iter().map(Vec::as_slice));
         let own = region.points[..100].concat();
         let groups = region.points.chunks(500).zip(codes.chunks(500));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cellsync_codec::{Key, Metric, Record, Space, encode_group};
 use cellsync_host::MemoryDisk;
-use cellsync_index::{Found, Index, MAX_K, Query, Snapshot, search};
+use cellsync_index::{Filter, Found, Index, MAX_K, Query, Snapshot, search};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
@@ -298,6 +298,23 @@ fn a_delta_on_every_topic_is_found_at_once_and_writes_little() {
 }
 
 #[test]
+fn deleting_half_keeps_recall_and_gives_back_the_work() {
+    let mut source = Source::new();
+    let mut vectors = source.topics(20_300);
+    let queries = vectors.split_off(20_000);
+    vectors.sort_by(|a, b| a[0].total_cmp(&b[0]));
+    for doomed in [|id| id % 2 == 0, |id| id < 10_000] as [fn(usize) -> bool; 2] {
+        let mut model = Model::of(Metric::Cosine, &vectors);
+        model.settle();
+        model.remove(doomed);
+        let aged = model.assert_recall(&queries);
+        let left: Vectors = model.points.keys().map(|&id| vectors[id].clone()).collect();
+        let fresh = Model::of(Metric::Cosine, &left).assert_recall(&queries);
+        assert!(2 * aged <= 3 * fresh, "{aged} against {fresh}");
+    }
+}
+
+#[test]
 fn changes_and_restarts_in_the_middle_of_upkeep_lose_no_row() {
     let vectors = Source::new().topics(9000);
     let mut model = Model::of(Metric::Cosine, &vectors[..6000]);
@@ -370,5 +387,66 @@ fn flipped_bits_give_no_wrong_record_and_are_mended() {
         let snapshot = model.index.snapshot();
         model.points.retain(|id, _| snapshot.get(&id.to_string()).is_some());
         model.assert_finds(model.points.keys().copied().step_by(3));
+    }
+}
+
+#[test]
+fn asking_for_everything_finds_every_live_record_in_the_leaves() {
+    let mut source = Source::new();
+    for round in 0..60 {
+        let dim = source.0.random_range(2..20);
+        let mut model = Model::new(dim, [Metric::Cosine, Metric::L2, Metric::Dot][round % 3]);
+        let centres = source.blob(1 + round % 7, dim);
+        for step in 0..8 {
+            let size = 1 << source.0.random_range(0..9);
+            model.add(&source.around(&centres, size, [0.0, 0.01, 1.0][step % 3]));
+            let one_in = source.0.random_range(2..6);
+            model.remove(|id| id % one_in == 1);
+            (0..step % 4).for_each(|_| model.index.maintain().unwrap());
+            let snapshot = model.index.snapshot();
+            let found = find(&[&snapshot], &model.project(&source.noise(dim)), MAX_K);
+            assert!(
+                ids(&found).iter().collect::<BTreeSet<_>>().into_iter().eq(model.points.keys())
+            );
+            assert_eq!(found.work.rescored as usize, model.points.len());
+        }
+    }
+}
+
+#[test]
+fn a_filter_applies_before_the_top_k_wherever_its_matches_lie() {
+    let mut source = Source::new();
+    let mut vectors = source.topics(40_060);
+    let queries = vectors.split_off(40_000);
+    let axis = queries[0].clone();
+    let along = |vector: &Vec<f32>| vector.iter().zip(&axis).map(|(a, b)| a * b).sum::<f32>();
+    vectors.sort_by(|a, b| along(a).total_cmp(&along(b)));
+    let mut model = Model::of(Metric::Cosine, &vectors);
+    model.settle();
+    let snapshot = model.index.snapshot();
+    type Matches = fn(&usize) -> bool;
+    let filters: [(_, Matches); 6] = [
+        (r#"{"half": 1}"#, |id| id % 2 == 1),
+        (r#"{"fiftieth": 7}"#, |id| id % 50 == 7),
+        (r#"{"n": {"lt": 13000}}"#, |&id| id < 13_000),
+        (r#"{"n": {"gte": 14000}, "half": 0}"#, |&id| id >= 14_000 && id % 2 == 0),
+        (r#"{"n": [3, 39999]}"#, |id| [3, 39_999].contains(id)),
+        (r#"{"n": -1}"#, |_| false),
+    ];
+    for (json, matches) in filters {
+        let filter: Filter = serde_json::from_str(json).unwrap();
+        let (mut right, mut all) = (0, 0);
+        for point in queries.iter().map(|query| model.project(query)) {
+            let mut exact: Vec<usize> = (0..40_000).filter(matches).collect();
+            exact
+                .sort_by_cached_key(|id| model.space.distance(&point, &model.points[id]).to_bits());
+            exact.truncate(10);
+            let found =
+                ids(&search(&[&snapshot], Query { point: &point, k: 10, filter: Some(&filter) }));
+            assert!(found.len() == exact.len() && found.iter().all(matches), "{json}");
+            right += found.iter().filter(|id| exact.contains(id)).count();
+            all += exact.len();
+        }
+        assert!(100 * right >= 96 * all, "{json}: {right} of {all}");
     }
 }

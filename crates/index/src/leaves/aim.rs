@@ -132,36 +132,37 @@ impl Aim {
         }
     }
 
-    /// The standard error of a code's distance, for each unit of its scale.
+    /// Prepares to scan a group's codes.
     #[inline]
-    pub fn error(&self, group: Seen<'_>) -> f32 {
-        SIGN_ERROR * self.arm(group)
-    }
-
-    /// Gives `sink` the bounds of a group's `blocks`. See [`Terms`] for `margin` and `limit`.
-    #[inline]
-    pub fn scan(
-        &mut self,
-        group: Seen<'_>,
-        blocks: &[u8],
-        margin: f32,
-        limit: f32,
-        sink: &mut impl Sink,
-    ) {
-        if blocks.is_empty() {
-            return;
-        }
-        let (isa, along) = (Isa::best(), self.along(group));
+    pub fn lens(&mut self, group: Seen<'_>) -> Lens<'_> {
+        let (along, error) = (self.along(group), SIGN_ERROR * self.arm(group));
         let table = match group.centre.floats() {
             None => &self.shared,
             Some(centre) => {
                 self.shifted.clear();
                 self.shifted.extend(self.point.iter().zip(centre).map(|(p, c)| p - along * c));
-                self.own.fill(isa, &self.shifted);
+                self.own.fill(Isa::best(), &self.shifted);
                 &self.own
             }
         };
-        let terms = Terms { offset: group.distance, weight: along, margin, limit };
-        signs::scan(isa, table, blocks, terms, sink);
+        Lens { table, distance: group.distance, along, error }
+    }
+}
+
+/// An [`Aim`], focused on one group.
+pub(crate) struct Lens<'a> {
+    table: &'a Table,
+    distance: f32,
+    along: f32,
+    /// The standard error of a code's distance, for each unit of its scale.
+    pub error: f32,
+}
+
+impl Lens<'_> {
+    /// [`signs::scan`], with bounds that lie `errors` standard errors under the estimates.
+    #[inline]
+    pub fn scan(&self, blocks: [&[u8]; 2], errors: f32, limit: f32, sink: &mut impl Sink) {
+        let (offset, weight, margin) = (self.distance, self.along, errors * self.error);
+        signs::scan(Isa::best(), self.table, blocks, Terms { offset, weight, margin, limit }, sink);
     }
 }

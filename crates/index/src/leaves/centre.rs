@@ -116,7 +116,7 @@ impl Encoder {
         encoder
     }
 
-    /// Writes the code of `point` to a block's `lane`. [`super::Aim::scan`] is the other half of
+    /// Writes the code of `point` to a block's `lane`. [`super::Lens::scan`] is the other half of
     /// this arithmetic.
     pub fn encode(&mut self, point: &[f32], block: &mut [u8], lane: usize) {
         let dot = |a: &[f32], b: &[f32]| dense::dot(Isa::best(), a, b);

@@ -56,11 +56,11 @@ impl Finder {
         self.route.start(branches, &self.aim);
         self.route.deepen(branches, &mut self.aim, depth);
         // Only a damaged branch ranks nothing, and then any leaf will do until it is mended.
-        let Some((first, others)) = self.route.ranked().split_first() else {
+        let Some(first) = self.route.get(0) else {
             return Homes::default();
         };
         let centre = &first.place.of(branches).centre;
-        let losses = others.iter().map(|other| {
+        let losses = (1..).map_while(|position| self.route.get(position)).map(|other| {
             let apart = squared_distance(centre, &other.place.of(branches).centre);
             let along = (first.distance + other.distance - apart) / 2.0;
             (other.distance + SKEW * (along / first.distance) * along, other.place)

@@ -25,8 +25,8 @@ use cellsync_codec::Space;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::aim::{Aim, Seen};
-pub(crate) use self::branch::Branch;
+pub(crate) use self::aim::{Aim, Lens, Seen};
+pub(crate) use self::branch::{Branch, Leaf};
 pub(crate) use self::points::Points;
 use self::regroup::Regroup;
 pub(crate) use self::route::{Depth, Route};
@@ -38,7 +38,7 @@ use crate::search::{Calibration, Part, Rule, Watch};
 use crate::shelf::{BlobId, Shelf};
 
 /// The version of the leaves' blobs. Those of any other are made again from the records.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 const STATE_BLOB: BlobId = BlobId { kind: STATE, number: 0 };
 

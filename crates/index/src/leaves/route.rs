@@ -5,11 +5,16 @@
 
 use std::sync::Arc;
 
-use cellsync_kernels::signs::LANES;
-use cellsync_kernels::{Isa, dense, prefetch};
+use cellsync_kernels::signs::{self, LANES};
+use cellsync_kernels::{Isa, prefetch};
 
 use super::aim::{Aim, Seen};
 use super::branch::{Branch, Leaf};
+use super::tree::BRANCH_LEAVES;
+use crate::search::Scored;
+
+/// How many centres are being fetched while one is measured.
+const CENTRES_AHEAD: usize = 8;
 
 /// A leaf's position, until the branches next change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,7 +30,7 @@ impl Place {
     }
 }
 
-/// A measured leaf, or a branch.
+/// A measured leaf.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Stop {
     /// [`Aim::rank`].
@@ -49,92 +54,102 @@ pub(crate) struct Depth {
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(crate) struct Route {
-    /// Branches yet to be opened, the nearest last.
-    closed: Vec<Stop>,
+    /// Each branch's distance, and its rank or infinity once it is opened.
+    distances: Vec<f32>,
+    closed: Vec<f32>,
     /// An estimate for each lane of the opened branches, or infinity once its leaf is measured.
     estimates: Vec<f32>,
     /// The first leaf of each block of `estimates`.
     blocks: Vec<Place>,
     estimated: usize,
     picked: Vec<u32>,
-    /// The measured leaves. The first `ranked` are in their final order.
-    stops: Vec<Stop>,
+    measured: Vec<Stop>,
+    /// Positions in `measured`, by rank. The first `ranked` are in their final order.
+    order: Vec<Scored>,
     ranked: usize,
+    asked: usize,
 }
 
 impl Route {
     /// Starts on a new point or tree, with no leaf ranked.
     pub fn start(&mut self, branches: &[Arc<Branch>], aim: &Aim) {
-        self.closed.clear();
-        self.estimates.clear();
+        for list in [&mut self.distances, &mut self.closed, &mut self.estimates] {
+            list.clear();
+        }
         self.blocks.clear();
-        self.stops.clear();
+        self.measured.clear();
+        self.order.clear();
         (self.estimated, self.ranked) = (0, 0);
         branches.iter().for_each(|branch| prefetch(&branch.centre.coordinates));
-        for (at, branch) in (0..).zip(branches) {
+        for branch in branches {
             let distance = aim.distance(&branch.centre);
-            let rank = aim.rank(Seen { centre: &branch.centre, distance });
-            self.closed.push(Stop { rank, distance, place: Place { branch: at, leaf: 0 } });
+            self.distances.push(distance);
+            self.closed.push(aim.rank(Seen { centre: &branch.centre, distance }).min(f32::MAX));
         }
-        self.closed.sort_unstable_by(|a, b| b.rank.total_cmp(&a.rank));
+        self.closed.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
     }
 
-    /// The leaves ranked so far, nearest first.
+    /// The leaf at a position, if that many have been ranked.
     #[inline]
-    pub fn ranked(&self) -> &[Stop] {
-        &self.stops[..self.ranked]
+    pub fn get(&self, position: usize) -> Option<Stop> {
+        self.order[..self.ranked].get(position).map(|scored| self.measured[scored.index()])
     }
 
-    /// Adds to [`Route::ranked`] until it has `depth.ranked` leaves, or all.
+    /// How many leaves were last asked for.
+    #[inline]
+    pub fn asked(&self) -> usize {
+        self.asked
+    }
+
+    /// Ranks more leaves, until there are `depth.ranked` or no more.
     pub fn deepen(&mut self, branches: &[Arc<Branch>], aim: &mut Aim, depth: Depth) {
         self.open(branches, aim, depth.estimated);
+        let known = self.measured.len();
         self.measure(branches, aim, depth.measured);
         // A point's own leaf is the nearest by distance, and must not wait behind narrower ones.
-        if self.ranked == 0 {
-            let best = self.stops.iter().map(|stop| stop.rank).fold(f32::INFINITY, f32::min);
-            if let Some(own) =
-                self.stops.iter_mut().min_by(|a, b| a.distance.total_cmp(&b.distance))
-            {
-                own.rank = best;
-            }
+        let best = self.measured.iter().map(|stop| stop.rank).fold(f32::INFINITY, f32::min);
+        if known == 0
+            && let Some(own) =
+                self.measured.iter_mut().min_by(|a, b| a.distance.total_cmp(&b.distance))
+        {
+            own.rank = best;
         }
-        let by_rank = |a: &Stop, b: &Stop| a.rank.total_cmp(&b.rank);
-        let unranked = &mut self.stops[self.ranked..];
-        let more = depth.ranked.saturating_sub(self.ranked).min(unranked.len());
-        if more < unranked.len() {
-            unranked.select_nth_unstable_by(more, by_rank);
-        }
-        unranked[..more].sort_unstable_by(by_rank);
-        self.ranked += more;
+        let fresh = self.measured.iter().enumerate().skip(known);
+        self.order.extend(fresh.map(|(at, stop)| Scored::new(stop.rank, at)));
+        self.order[self.ranked..].sort_unstable();
+        self.asked = depth.ranked;
+        self.ranked = depth.ranked.min(self.order.len());
     }
 
     fn open(&mut self, branches: &[Arc<Branch>], aim: &mut Aim, leaves: usize) {
-        while self.estimated < leaves
-            && let Some(Stop { distance, place, .. }) = self.closed.pop()
-        {
-            let branch = &branches[place.branch as usize];
-            let group = Seen { centre: &branch.centre, distance };
-            aim.scan(group, branch.codes(aim.metric()), 0.0, f32::INFINITY, &mut self.estimates);
-            let firsts = (0..branch.leaves.len() as u32).step_by(LANES);
-            self.blocks.extend(firsts.map(|leaf| Place { leaf, ..place }));
-            self.estimated += branch.leaves.len();
+        let metric = aim.metric();
+        while self.estimated < leaves {
+            let count = (leaves - self.estimated).div_ceil(BRANCH_LEAVES);
+            signs::smallest(Isa::best(), &self.closed, count, &mut self.picked);
+            if self.picked.is_empty() {
+                return;
+            }
+            for (turn, &at) in self.picked.iter().enumerate() {
+                let branch = &branches[at as usize];
+                let next =
+                    self.picked.get(turn + 1).map(|&next| branches[next as usize].codes(metric));
+                let group = Seen { centre: &branch.centre, distance: self.distances[at as usize] };
+                let blocks = [branch.codes(metric), next.unwrap_or_default()];
+                aim.lens(group).scan(blocks, 0.0, f32::INFINITY, &mut self.estimates);
+                let firsts = (0..branch.leaves.len() as u32).step_by(LANES);
+                self.blocks.extend(firsts.map(|leaf| Place { branch: at, leaf }));
+                self.estimated += branch.leaves.len();
+                self.closed[at as usize] = f32::INFINITY;
+            }
         }
     }
 
     fn measure(&mut self, branches: &[Arc<Branch>], aim: &Aim, leaves: usize) {
-        let (isa, known) = (Isa::best(), self.stops.len());
-        let wanted = leaves.min(self.estimated).saturating_sub(known);
-        if wanted == 0 {
+        let known = self.measured.len();
+        if leaves.min(self.estimated) <= known {
             return;
         }
-        self.picked.clear();
-        let bound = dense::smallest_bound(isa, &self.estimates, wanted).min(f32::MAX);
-        dense::positions_at_most(isa, &self.estimates, bound, &mut self.picked);
-        if self.picked.len() > wanted {
-            let estimate = |at: &u32| self.estimates[*at as usize];
-            self.picked.select_nth_unstable_by(wanted, |a, b| estimate(a).total_cmp(&estimate(b)));
-            self.picked.truncate(wanted);
-        }
+        signs::smallest(Isa::best(), &self.estimates, leaves - known, &mut self.picked);
         for at in self.picked.iter().map(|&at| at as usize) {
             self.estimates[at] = f32::INFINITY;
             let first = self.blocks[at / LANES];
@@ -142,16 +157,19 @@ impl Route {
             // A damaged block can make an unused lane look used.
             if let Some(leaf) = branches[place.branch as usize].leaves.get(place.leaf as usize) {
                 prefetch(std::slice::from_ref(&leaf.centre));
-                self.stops.push(Stop { rank: 0.0, distance: 0.0, place });
+                self.measured.push(Stop { rank: 0.0, distance: 0.0, place });
             }
         }
-        for stop in &self.stops[known..] {
-            prefetch(&stop.place.of(branches).centre.coordinates);
-        }
-        for stop in &mut self.stops[known..] {
-            let centre = &stop.place.of(branches).centre;
-            stop.distance = aim.distance(centre);
-            stop.rank = aim.rank(Seen { centre, distance: stop.distance });
+        let fresh = &mut self.measured[known..];
+        for at in 0..fresh.len() + CENTRES_AHEAD {
+            if let Some(later) = fresh.get(at) {
+                prefetch(&later.place.of(branches).centre.coordinates);
+            }
+            if let Some(stop) = at.checked_sub(CENTRES_AHEAD).map(|at| &mut fresh[at]) {
+                let centre = &stop.place.of(branches).centre;
+                stop.distance = aim.distance(centre);
+                stop.rank = aim.rank(Seen { centre, distance: stop.distance });
+            }
         }
     }
 }

@@ -6,6 +6,7 @@
 //! | 4 for each code | its row |
 //! | 4 | how many are first copies |
 
+use cellsync_kernels::prefetch;
 use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
 
 use super::centre::Encoder;
@@ -26,6 +27,12 @@ pub(crate) struct Sheet<'a> {
     firsts: &'a [u8; 4],
 }
 
+impl Default for Sheet<'_> {
+    fn default() -> Self {
+        Sheet { blocks: &[], rows: &[], firsts: &[0; 4] }
+    }
+}
+
 impl<'a> Sheet<'a> {
     /// Finds the parts of a blob from its length, without touching it.
     #[inline]
@@ -40,11 +47,16 @@ impl<'a> Sheet<'a> {
         (u32::from_le_bytes(*self.firsts) as usize).min(self.rows.len())
     }
 
-    /// The same, cut to the blocks that hold first copies.
-    pub fn first_copies(self, width: usize) -> Sheet<'a> {
-        let firsts = self.firsts();
-        let blocks = &self.blocks[..firsts.div_ceil(LANES) * block_bytes(width)];
-        Sheet { blocks, rows: &self.rows[..firsts], ..self }
+    /// The same, without the rows of second copies.
+    pub fn first_copies(self) -> Sheet<'a> {
+        Sheet { rows: &self.rows[..self.firsts()], ..self }
+    }
+
+    /// Starts loading the rows, or with `both` unset about those of the first copies.
+    #[inline]
+    pub fn prefetch_rows(&self, both: bool) {
+        prefetch(&self.rows[..if both { self.rows.len() } else { self.rows.len() * 3 / 5 }]);
+        prefetch(self.firsts);
     }
 
     pub fn entries(self) -> impl Iterator<Item = Entry> + Clone {

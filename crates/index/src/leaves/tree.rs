@@ -21,7 +21,7 @@ pub(super) const BRANCH: u8 = 33;
 pub(super) const SHEETS: [u8; 2] = [32, 65];
 
 /// How many leaves a branch is made with. It is divided at three times as many.
-const BRANCH_LEAVES: usize = 128;
+pub(super) const BRANCH_LEAVES: usize = 128;
 
 /// Totals over the sheets, kept so that nobody has to read them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

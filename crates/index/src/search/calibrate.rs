@@ -5,25 +5,30 @@
 
 use rayon::prelude::*;
 
-use super::rule::{Progress, Rule};
-use super::{Part, Searcher};
+use super::rescore::Best;
+use super::rule::{Brake, Progress, Rule, STILL_FINDING, scored_late};
+use super::{Part, Searcher, Task, Work};
 use crate::leaves::Points;
 use crate::records::Row;
 
 const K: usize = 10;
 
 /// The share of the top ten that the leaves scanned must hold. Codes and bounds lose a little more.
-const TARGET: f32 = 0.976;
+const TARGET: f32 = 0.975;
+
+/// The share of the top ten that may be lost by not scoring every candidate.
+const SCORING_LOSS: f32 = 0.002;
 
 /// The cap, over the least that would do if every query ran up to it. More lets the easy queries
 /// stop sooner, so it trades the median against p99.
-const SLACK: f32 = 1.3;
+const SLACK: f32 = 1.12;
 
 /// Stored rows can be far easier than any real query, so they can't talk the reach under this.
 const LEAST_REACH: f32 = 0.2;
 
-/// How widely one query's recall varies. A small sample aims higher by its standard error.
-const RECALL_DEVIATION: f32 = 0.06;
+/// A sample of `n` trials may lose only `1 - CAUTION / sqrt(n)` of what is allowed, which is about
+/// one standard error less.
+const CAUTION: f32 = 2.5;
 
 /// A calibration under way.
 #[derive(Debug)]
@@ -38,8 +43,9 @@ pub(crate) struct Calibration {
 #[derive(Debug)]
 struct Trial {
     progress: Vec<Progress>,
-    /// How many codes had been scanned before the leaf of each true neighbour.
-    found_at: Vec<u32>,
+    /// The true neighbours, and how many candidates were scored to be sure of them.
+    best: Vec<Best>,
+    scored: u32,
 }
 
 impl Calibration {
@@ -84,20 +90,24 @@ impl Calibration {
 
     fn choose(&self, part: Part<'_>) -> Rule {
         let samples = || self.trials.iter().filter(|trials| trials.len() >= 32);
-        let suffices = |reach: f32, cap: f32| {
-            samples().all(|trials| {
-                let target = TARGET + RECALL_DEVIATION / (trials.len() as f32).sqrt();
-                judge(trials, reach, cap).0 >= target
-            })
+        let target = |trials: &[Trial], share: f32| {
+            share + (1.0 - share) * CAUTION / (trials.len() as f32).sqrt()
         };
-        let rows = part.firsts.max(1) as f32;
-        let cap = SLACK * least(256.0, 4.0 * rows, |cap| suffices(f32::INFINITY, cap));
-        let reach = least(LEAST_REACH, 1e4, |reach| suffices(reach, cap));
-        let outcomes = || samples().map(|trials| judge(trials, reach, cap));
+        let meets = |share: f32, reach: f32, cap: f32, depth: f32| {
+            let limits = Limits { reach, cap, depth: depth as usize };
+            samples().all(|trials| limits.judge(trials).0 >= target(trials, share))
+        };
+        let (rows, any) = (part.firsts.max(1) as f32, f32::INFINITY);
+        let depth = least(32.0, rows.max(64.0), |depth| meets(1.0 - SCORING_LOSS, any, any, depth));
+        let cap = SLACK * least(256.0, 4.0 * rows, |cap| meets(TARGET, any, cap, depth));
+        let reach = least(LEAST_REACH, 1e4, |reach| meets(TARGET, reach, cap, depth));
+        let limits = Limits { reach, cap, depth: depth as usize };
+        let outcomes = || samples().map(|trials| limits.judge(trials));
         Rule {
             reach,
             cap: cap / rows,
-            capped: outcomes().map(|outcome| outcome.1).fold(0.0, f32::max),
+            depth: depth as u32,
+            forgone: outcomes().map(|outcome| outcome.1).fold(0.0, f32::max),
             recall: outcomes().map(|outcome| outcome.0).fold(1.0, f32::min),
         }
     }
@@ -112,40 +122,73 @@ fn least(mut low: f32, mut high: f32, suffices: impl Fn(f32) -> bool) -> f32 {
     high
 }
 
-/// The mean recall under a rule, and the share of trials that hit its cap.
-fn judge(trials: &[Trial], reach: f32, cap: f32) -> (f32, f32) {
-    let (mut recall, mut capped) = (0.0, 0.0);
-    for trial in trials {
-        let stop =
-            trial.progress.iter().find(|now| now.pressure(cap) > reach || now.is_capped(cap));
-        let end = stop.map_or(u32::MAX, |stop| stop.scanned);
-        recall += 1.0 - trial.found_at.iter().filter(|&&at| at >= end).count() as f32 / K as f32;
-        capped += f32::from(end as f32 >= cap);
+/// A [`Rule`] that is being tried.
+struct Limits {
+    reach: f32,
+    cap: f32,
+    depth: usize,
+}
+
+impl Limits {
+    /// The mean recall, and [`Rule::forgone`].
+    fn judge(&self, trials: &[Trial]) -> (f32, f32) {
+        let Limits { reach, cap, depth } = *self;
+        let (mut lost, mut forgone) = (0, 0.0);
+        for Trial { progress, best, scored } in trials {
+            let stop = progress.iter().find(|now| now.pressure(cap) > reach || now.is_capped(cap));
+            let end = stop.map_or(u32::MAX, |stop| stop.scanned);
+            lost += best
+                .iter()
+                .filter(|best| best.candidate.found_at >= end || best.position >= depth)
+                .count();
+            forgone +=
+                stop.filter(|stop| stop.pressure(cap) <= reach).map_or(0.0, |stop| stop.late);
+            if *scored as usize > depth {
+                forgone += scored_late(depth, best).min(STILL_FINDING);
+            }
+        }
+        (1.0 - lost as f32 / (K * trials.len()) as f32, forgone / trials.len() as f32)
     }
-    (recall / trials.len() as f32, capped / trials.len() as f32)
+}
+
+/// Lets a search go on far past any rule, and notes its progress.
+struct Recorder {
+    progress: Vec<Progress>,
+    /// Codes that are scanned in any case.
+    least: u32,
+    /// Codes scanned when something had last been found in the second half of them.
+    last_late: u32,
+}
+
+impl Brake for Recorder {
+    fn ends_scan(&mut self, _: u32, now: Progress) -> bool {
+        if self.progress.last().is_none_or(|last| now.scanned > last.scanned + last.scanned / 32) {
+            self.progress.push(now);
+        }
+        if now.late > 0.0 {
+            self.last_late = now.scanned;
+        }
+        // Nothing has turned up in the last seven eighths of a long scan.
+        now.scanned > self.least && now.scanned / 4 > self.last_late
+    }
+
+    fn ends_scoring(&mut self, _: usize, _: &[Best]) -> bool {
+        false
+    }
 }
 
 impl Trial {
     /// Searches for `point`, as if the row that it is `itself` weren't stored.
     fn run(part: Part<'_>, point: &[f32], itself: Option<Row>) -> Trial {
-        let mut progress: Vec<Progress> = Vec::new();
-        let mut last_find = 0;
         let least = (part.firsts as u32 / 16).max(1 << 15);
-        let enough = |_: &Part<'_>, now: Progress| {
-            if progress.last().is_none_or(|last| now.scanned > last.scanned + last.scanned / 32) {
-                progress.push(now);
-            }
-            if now.late > 0.0 {
-                last_find = now.scanned;
-            }
-            // Nothing has turned up in the last seven eighths of a long scan.
-            now.scanned > least && now.scanned / 4 > last_find
-        };
-        let found_at = Searcher::with(|searcher| {
+        let (mut recorder, mut work) =
+            (Recorder { progress: Vec::new(), least, last_late: 0 }, Work::default());
+        let best = Searcher::with(|searcher| {
+            let task = Task { parts: &[part], point, k: K, selections: None };
             let wanted = |_, row| Some(row) != itself && part.records.is_live(row);
-            searcher.scan(&[part], point, K, wanted, enough);
-            searcher.rescorer.best().iter().map(|best| best.found_at).collect()
+            searcher.scan(task, wanted, &mut recorder, &mut work);
+            searcher.rescorer.best().to_vec()
         });
-        Trial { progress, found_at }
+        Trial { progress: recorder.progress, best, scored: work.rescored }
     }
 }

@@ -16,11 +16,13 @@ use std::sync::Arc;
 use cellsync_codec::Record;
 
 pub(crate) use self::calibrate::Calibration;
+pub(crate) use self::pool::Scored;
 use self::pool::{Candidate, Pool};
-use self::rescore::Rescorer;
-use self::rule::Progress;
+use self::rescore::{Best, Rescorer};
+use self::rule::{Brake, Patient, Ruled};
 pub(crate) use self::rule::{Rule, Watch};
-use self::walk::{Near, Walk};
+use self::walk::{Intake, Near, Walk};
+use crate::filter::Selection;
 use crate::leaves::{Aim, Branch, Route};
 use crate::records::{Records, Row};
 use crate::{Filter, Snapshot};
@@ -82,38 +84,76 @@ pub(crate) struct Part<'a> {
     pub watch: &'a Watch,
 }
 
+impl Part<'_> {
+    /// How many standard errors a row's bound lies under its estimate. The more candidates one-bit
+    /// codes leave, the nearer to the kth the true neighbours are, and the likelier to be missed.
+    fn doubt(&self) -> f32 {
+        self.rule.map_or(3.0, |rule| (2.0 + (rule.depth as f32 / 32.0).ln() / 4.0).min(3.0))
+    }
+
+    /// How many leaves to rank before scanning any: a little over half of what the cap allows.
+    fn first_leaves(&self) -> usize {
+        let leaves: usize = self.branches.iter().map(|branch| branch.leaves.len()).sum();
+        let share = self.rule.map_or(1.0, |rule| 0.3 * rule.cap);
+        (2 + (share * leaves as f32) as usize).clamp(4, 128)
+    }
+}
+
+/// A filter with no more matches than this has them all scored, which takes about a millisecond.
+const FEW_MATCHES: usize = 12_000;
+
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
     let parts: Vec<Part<'a>> = parts.iter().map(|part| part.leaves.part(&part.records)).collect();
-    let k = query.k.min(MAX_K).min(parts.iter().map(|part| part.records.count()).sum());
+    let records = |part: u32| parts[part as usize].records;
+    let filter = query.filter.filter(|filter| !filter.is_empty());
+    let selections: Option<Vec<Selection>> =
+        filter.map(|filter| parts.iter().map(|part| filter.select(part.records)).collect());
+    let wanted: usize = match &selections {
+        None => parts.iter().map(|part| part.records.count()).sum(),
+        Some(selections) => selections.iter().map(Selection::at_most).sum(),
+    };
+    let k = query.k.min(MAX_K).min(wanted);
     if k == 0 {
         return Found::default();
     }
-    let (point, filter) = (query.point, query.filter.filter(|filter| !filter.is_empty()));
-    let records = |part: u32| parts[part as usize].records;
+    let task = Task { parts: &parts, point: query.point, k, selections: selections.as_deref() };
     let sound = |part, row| {
-        let record = records(part).checked(row)?;
-        filter.is_none_or(|filter| filter.matches(record.payload)).then_some(record)
+        records(part)
+            .checked(row)
+            .filter(|&record| filter.is_none_or(|filter| filter.accepts(record)))
     };
     Searcher::with(|searcher| {
-        let mut work = match filter {
-            None => searcher
-                .scan_by_rules(&parts, point, k, true, |part, row| records(part).is_live(row)),
-            Some(filter) => searcher.scan_filtered(&parts, point, k, filter),
-        };
-        let mut hits = searcher.hits(sound);
-        if hits.len() < if filter.is_some() { searcher.rescorer.best().len() } else { k } {
-            // Only damage or a rare false match leaves a search short. Speed is beside the point.
-            searcher.rescorer.start(&parts, point);
-            for part in 0..parts.len() as u32 {
-                let rows = (0..records(part).end()).filter(|&row| records(part).is_live(row));
-                let rows = rows.filter(|&row| sound(part, row).is_some());
-                searcher.score_all(&parts, part, rows, k, &mut work);
+        let mut work = Work::default();
+        match task.selections {
+            None => {
+                let mut brake = Ruled::new(&parts, k);
+                searcher.scan(task, |part, row| records(part).is_live(row), &mut brake, &mut work);
+                brake.finish(query.point);
             }
+            Some(_) if wanted <= FEW_MATCHES => searcher.score_all(task, |_, _| true, &mut work),
+            Some(_) => {
+                searcher.scan(task, |_, _| true, &mut Patient { parts: &parts, k }, &mut work)
+            }
+        }
+        let mut hits = searcher.hits(sound);
+        if hits.len() < k {
+            // Only damage or a rare false match leaves a search short. Speed is beside the point.
+            searcher.score_all(task, |part, row| sound(part, row).is_some(), &mut work);
             hits = searcher.hits(sound);
         }
         Found { hits, work }
     })
+}
+
+/// A query, made ready.
+#[derive(Clone, Copy)]
+struct Task<'a> {
+    parts: &'a [Part<'a>],
+    point: &'a [f32],
+    k: usize,
+    /// Under a filter, each part's live matches.
+    selections: Option<&'a [Selection]>,
 }
 
 /// A thread's scratch memory.
@@ -121,8 +161,8 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
 struct Searcher {
     aim: Aim,
     routes: Vec<Route>,
-    /// Each part's best rank and its number.
-    order: Vec<(f32, u32)>,
+    /// The parts, by the rank of their first leaves.
+    order: Vec<Scored>,
     near: Vec<Near>,
     pool: Pool,
     rescorer: Rescorer,
@@ -134,106 +174,62 @@ impl Searcher {
         SEARCHER.with_borrow_mut(work)
     }
 
-    /// [`Searcher::scan`], each part until its rule is met.
-    fn scan_by_rules(
-        &mut self,
-        parts: &[Part<'_>],
-        point: &[f32],
-        k: usize,
-        capped: bool,
-        wanted: impl Fn(u32, Row) -> bool,
-    ) -> Work {
-        let wider = (k as f32 / 10.0).max(1.0).sqrt();
-        let enough = |part: &Part<'_>, now: Progress| {
-            let Some(rule) = &part.rule else { return false };
-            // Dead rows take up room in the leaves, but find nothing.
-            let crowding = (part.firsts as f32 / part.records.count() as f32).sqrt();
-            let cap = rule.cap * part.firsts as f32 * wider * crowding;
-            let reached = now.pressure(cap) > rule.reach * crowding;
-            if !capped {
-                return reached;
-            }
-            let stop = reached || (now.is_capped(cap) && !part.watch.is_strained(rule));
-            if stop {
-                part.watch.note(rule, point, now.scanned as f32 >= cap);
-            }
-            stop
-        };
-        self.scan(parts, point, k, wanted, enough)
-    }
-
-    fn scan_filtered(
-        &mut self,
-        parts: &[Part<'_>],
-        point: &[f32],
-        k: usize,
-        filter: &Filter,
-    ) -> Work {
-        let selections: Vec<_> = parts.iter().map(|part| filter.select(part.records)).collect();
-        if selections.iter().map(|selection| selection.at_most()).sum::<usize>() > 8192 {
-            return self.scan_by_rules(parts, point, k, false, |part, row| {
-                selections[part as usize].contains(row)
-            });
-        }
-        let mut work = Work::default();
-        self.rescorer.start(parts, point);
-        for (part, selection) in (0..).zip(&selections) {
-            self.score_all(parts, part, selection.rows(), k, &mut work);
-        }
-        work
-    }
-
-    /// Leaves the top `k` `wanted` rows in the rescorer, scanning each part until it is `enough`.
+    /// Leaves the best `wanted` rows in the rescorer, of those that it meets before `brake` acts.
     fn scan(
         &mut self,
-        parts: &[Part<'_>],
-        point: &[f32],
-        k: usize,
+        task: Task<'_>,
         wanted: impl Fn(u32, Row) -> bool,
-        mut enough: impl FnMut(&Part<'_>, Progress) -> bool,
-    ) -> Work {
+        brake: &mut impl Brake,
+        work: &mut Work,
+    ) {
         let Searcher { aim, routes, order, near, pool, rescorer } = self;
+        let Task { parts, point, k, selections } = task;
         aim.at_query(point, parts[0].records.anchors().space().metric());
         routes.resize_with(parts.len().max(routes.len()), Route::default);
         order.clear();
-        for ((number, part), route) in (0..).zip(parts).zip(&mut *routes) {
+        for (number, (part, route)) in parts.iter().zip(&mut *routes).enumerate() {
             route.start(part.branches, aim);
-            route.deepen(part.branches, aim, walk::depth(walk::FIRST_LEAVES));
-            order.extend(route.ranked().first().map(|first| (first.rank, number)));
+            route.deepen(part.branches, aim, walk::depth(part.first_leaves()));
+            order.extend(route.get(0).map(|first| Scored::new(first.rank, number)));
         }
-        order.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        order.sort_unstable();
 
-        let mut work = Work::default();
+        let wanted = |candidate: &Candidate| wanted(candidate.part, candidate.row);
         pool.start(k);
-        for &(_, number) in &*order {
-            let (part, route) = (parts[number as usize], &mut routes[number as usize]);
-            let walk = Walk { part, number, aim, route, pool, near, best_rank: order[0].0 };
-            walk.run(|row| wanted(number, row), |now| enough(&part, now), &mut work);
+        for number in order.iter().map(|part| part.index()) {
+            let (part, route) = (parts[number], &mut routes[number]);
+            let selection = selections.map(|selections| &selections[number]);
+            let intake =
+                Intake { pool, near, part: number as u32, doubt: part.doubt(), scanned: 0 };
+            let best_rank = order[0].score();
+            Walk { part, selection, aim, route, intake, best_rank }.run(wanted, brake, work);
         }
+        let finalists = pool.finalists(wanted);
         rescorer.start(parts, point);
-        rescorer.score(parts, pool.finalists(|one| wanted(one.part, one.row)), k, &mut work);
-        work
+        rescorer.score(parts, finalists, k, |scored, best| brake.ends_scoring(scored, best), work);
     }
 
-    /// Offers the rescorer each of one part's `rows`.
-    fn score_all(
-        &mut self,
-        parts: &[Part<'_>],
-        part: u32,
-        rows: impl Iterator<Item = Row>,
-        k: usize,
-        work: &mut Work,
-    ) {
-        let mut rows =
-            rows.map(|row| Candidate { distance: f32::MIN, found_at: 0, part, row }).peekable();
-        while rows.peek().is_some() {
-            self.rescorer.score(parts, &rows.by_ref().take(1024).collect::<Vec<_>>(), k, work);
+    /// Leaves the best `wanted` rows in the rescorer, by scoring every live or selected one.
+    fn score_all(&mut self, task: Task<'_>, wanted: impl Fn(u32, Row) -> bool, work: &mut Work) {
+        let Task { parts, point, k, selections } = task;
+        self.rescorer.start(parts, point);
+        for (part, Part { records, .. }) in (0..).zip(parts) {
+            let rows: &mut dyn Iterator<Item = Row> = match selections {
+                Some(selections) => &mut selections[part as usize].rows(),
+                None => &mut (0..records.end()).filter(|&row| records.is_live(row)),
+            };
+            let candidate = |row| Candidate { bound: f32::MIN, error: 0.0, found_at: 0, part, row };
+            let mut candidates = rows.filter(|&row| wanted(part, row)).map(candidate).peekable();
+            while candidates.peek().is_some() {
+                let batch: Vec<Candidate> = candidates.by_ref().take(1024).collect();
+                self.rescorer.score(parts, &batch, k, |_, _| false, work);
+            }
         }
     }
 
     /// Those of the rescorer's best that have a `sound` record.
     fn hits<'a>(&self, sound: impl Fn(u32, Row) -> Option<Record<'a>>) -> Vec<Hit<'a>> {
-        let hit = |&Candidate { distance, part, row, .. }| {
+        let hit = |&Best { distance, candidate: Candidate { part, row, .. }, .. }| {
             Some(Hit { part: part as usize, distance, record: sound(part, row)? })
         };
         let mut hits = Vec::with_capacity(self.rescorer.best().len());

@@ -5,13 +5,43 @@ use std::hash::{BuildHasherDefault, Hasher};
 
 use crate::records::Row;
 
-/// Candidates are thinned out when there are this many, beyond those needed for `k`.
-const CROWD: usize = 4096;
+/// Candidates are thinned out when there are twice this many, beyond those needed for `k`.
+const CROWD: usize = 16_384;
 
-/// A row, and a distance that its one-bit code gave.
+/// A score and a position in some list, packed so that they sort quickly, by score.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Scored(i64);
+
+impl Scored {
+    #[inline]
+    pub fn new(score: f32, index: usize) -> Scored {
+        Scored(i64::from(flip(score.to_bits().cast_signed())) << 32 | i64::from(index as u32))
+    }
+
+    #[inline]
+    pub fn score(self) -> f32 {
+        f32::from_bits(flip((self.0 >> 32) as i32).cast_unsigned())
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
+/// Makes a float's bits order as integers do, and undoes that.
+#[inline]
+fn flip(bits: i32) -> i32 {
+    bits ^ (bits >> 31 & i32::MAX)
+}
+
+/// A row that a scan reported.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Candidate {
-    pub distance: f32,
+    /// The distance that it is unlikely to be under.
+    pub bound: f32,
+    /// The standard error of the estimate that the bound was made from.
+    pub error: f32,
     /// How many of its part's codes had been scanned before its leaf.
     pub found_at: u32,
     pub part: u32,
@@ -20,16 +50,8 @@ pub(super) struct Candidate {
 
 impl Candidate {
     #[inline]
-    pub fn key(&self) -> u64 {
+    fn key(&self) -> u64 {
         u64::from(self.part) << 32 | u64::from(self.row)
-    }
-}
-
-/// Sorts the `count` nearest to the front, the farthest of them last, and drops the rest.
-pub(super) fn keep_nearest(candidates: &mut Vec<Candidate>, count: usize) {
-    if candidates.len() >= count {
-        candidates.select_nth_unstable_by(count - 1, |a, b| a.distance.total_cmp(&b.distance));
-        candidates.truncate(count);
     }
 }
 
@@ -56,25 +78,34 @@ impl Hasher for Mixer {
 pub(super) struct Pool {
     /// How many leaders there are to be.
     room: usize,
-    /// The distinct, wanted rows with the best estimates.
-    leaders: Vec<Candidate>,
+    /// The best estimates of distinct, wanted rows, each with its [`Candidate::found_at`]. That is
+    /// 0 for the leaders of earlier parts.
+    leaders: Vec<Scored>,
     /// The estimate that a row must beat to lead. It is infinite until there are enough leaders.
     limit: f32,
     /// Every row whose bound was within the limit of its day, wanted or not, and maybe twice.
     candidates: Vec<Candidate>,
+    /// Positions in `candidates`, by estimate or by bound.
+    queue: Vec<Scored>,
     seen: HashSet<u64, BuildHasherDefault<Mixer>>,
+    finalists: Vec<Candidate>,
 }
 
 impl Pool {
     /// Starts a search for the top `k`.
     pub fn start(&mut self, k: usize) {
-        // Estimates that won were lucky, so the true kth lies well behind the kth estimate.
         self.room = k.max(10) * 2;
         self.limit = f32::INFINITY;
         self.leaders.clear();
         self.candidates.clear();
+        self.queue.clear();
         self.seen.clear();
         self.seen.shrink_to(64 * self.room);
+    }
+
+    /// Starts on another part.
+    pub fn next_part(&mut self) {
+        self.leaders.iter_mut().for_each(|leader| *leader = Scored::new(leader.score(), 0));
     }
 
     #[inline]
@@ -82,51 +113,69 @@ impl Pool {
         self.limit
     }
 
-    /// Takes a row whose bound is within the limit. `wanted` is asked only if it would lead.
+    /// Takes a row whose bound is within the limit.
     #[inline]
-    pub fn offer(&mut self, bound: Candidate, estimate: f32, wanted: impl FnOnce(Row) -> bool) {
+    pub fn offer(&mut self, candidate: Candidate, estimate: f32) {
         if estimate < self.limit {
-            if !wanted(bound.row) {
-                return;
-            }
-            if self.seen.insert(bound.key()) {
-                self.leaders.push(Candidate { distance: estimate, ..bound });
-            }
+            self.queue.push(Scored::new(estimate, self.candidates.len()));
         }
-        self.candidates.push(bound);
+        self.candidates.push(candidate);
     }
 
-    /// Tightens the limit after some offers.
-    pub fn settle(&mut self) {
-        let slack = if self.limit.is_finite() { 1 + self.room / 16 } else { 0 };
-        if self.leaders.len() >= self.room + slack {
-            keep_nearest(&mut self.leaders, self.room);
-            self.limit = self.leaders[self.room - 1].distance;
+    /// Lets the `wanted` rows of the latest offers compete to lead, which tightens the limit.
+    pub fn settle(&mut self, wanted: impl Fn(&Candidate) -> bool) {
+        while !self.queue.is_empty() {
+            // Of many, the best go first: most of the rest then needn't be looked up.
+            let rest = self.queue.len().saturating_sub(self.room + self.room / 2);
+            if rest > 0 {
+                self.queue.select_nth_unstable_by(rest, |a, b| b.cmp(a));
+            }
+            for offered in self.queue.drain(rest..) {
+                let candidate = &self.candidates[offered.index()];
+                if wanted(candidate) && self.seen.insert(candidate.key()) {
+                    self.leaders.push(Scored::new(offered.score(), candidate.found_at as usize));
+                }
+            }
+            let slack = if self.limit.is_finite() { 1 + self.room / 8 } else { 0 };
+            if self.leaders.len() >= self.room + slack {
+                self.limit = self.leaders.select_nth_unstable(self.room - 1).1.score();
+                self.leaders.truncate(self.room);
+                self.queue.retain(|offered| offered.score() < self.limit);
+            }
         }
-    }
-
-    /// Bounds the candidates' memory, dropping first those that `wanted` refuses.
-    pub fn thin(&mut self, wanted: impl Fn(&Candidate) -> bool) {
         let crowd = CROWD + 16 * self.room;
         if self.candidates.len() >= 2 * crowd {
-            self.candidates
-                .retain(|candidate| candidate.distance <= self.limit && wanted(candidate));
-            keep_nearest(&mut self.candidates, crowd);
+            self.candidates.retain(|candidate| candidate.bound <= self.limit && wanted(candidate));
+            self.candidates.sort_by(|a, b| a.bound.total_cmp(&b.bound));
+            self.candidates.truncate(crowd);
         }
     }
 
-    /// The share of the leaders that `part` gave once it had scanned `since` codes.
-    pub fn late(&self, part: u32, since: u32) -> f32 {
-        let late = self.leaders.iter().filter(|led| led.part == part && led.found_at >= since);
+    /// The share of the leaders that this part gave once it had scanned `since` codes.
+    pub fn late(&self, since: u32) -> f32 {
+        let late = self.leaders.iter().filter(|leader| leader.index() > since as usize);
         late.count() as f32 / self.leaders.len() as f32
     }
 
-    /// The distinct candidates that are still within the limit and `wanted`, lowest bound first.
+    /// The distinct, `wanted` candidates that are within the limit, lowest bound first.
     pub fn finalists(&mut self, wanted: impl Fn(&Candidate) -> bool) -> &[Candidate] {
-        let Pool { candidates, seen, limit, .. } = self;
+        let Pool { candidates, queue, seen, limit, finalists, .. } = self;
+        // Whether one is kept is a toss-up, so it is counted, not branched on.
+        queue.resize(candidates.len(), Scored(0));
+        let mut kept = 0;
+        for (at, candidate) in candidates.iter().enumerate() {
+            queue[kept] = Scored::new(candidate.bound, at);
+            kept += usize::from(candidate.bound <= *limit);
+        }
+        queue.truncate(kept);
         seen.clear();
-        candidates.retain(|one| one.distance <= *limit && seen.insert(one.key()) && wanted(one));
-        candidates.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
-        candidates
+        queue.retain(|scored| {
+            let candidate = &candidates[scored.index()];
+            seen.insert(candidate.key()) && wanted(candidate)
+        });
+        queue.sort_unstable();
+        finalists.clear();
+        finalists.extend(queue.iter().map(|scored| candidates[scored.index()]));
+        finalists
     }
 }

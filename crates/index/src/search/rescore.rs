@@ -6,17 +6,32 @@ use cellsync_kernels::prefetch;
 use super::pool::Candidate;
 use super::{Part, Work};
 
-/// How many candidates ahead each of the three dependent loads is started: where the code lies,
-/// the code, and its anchor.
-const LEADS: [usize; 3] = [24, 10, 3];
+/// How many candidates ahead each of three dependent loads is started: where a code lies, the
+/// code, and its anchor.
+const PLACES_AHEAD: usize = 24;
+const CODES_AHEAD: usize = 12;
+const ANCHORS_AHEAD: usize = 4;
+
+/// Scoring may be cut short only at a candidate whose bound is within this many of its standard
+/// errors of the kth distance. Near-duplicates, which one-bit codes can't order, are seldom so.
+const LONG_SHOT: f32 = 1.4;
+
+/// A candidate that has been scored.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Best {
+    pub distance: f32,
+    pub candidate: Candidate,
+    /// How many candidates were ahead of it.
+    pub position: usize,
+}
 
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(super) struct Rescorer {
     /// One for each part.
     scorers: Vec<Scorer>,
-    /// The best so far with their true distances, nearest first, and the earliest found of equals.
-    best: Vec<Candidate>,
+    /// The best so far, nearest first, and the earliest found of equals.
+    best: Vec<Best>,
 }
 
 impl Rescorer {
@@ -30,50 +45,57 @@ impl Rescorer {
         self.best.clear();
     }
 
-    pub fn best(&self) -> &[Candidate] {
+    pub fn best(&self) -> &[Best] {
         &self.best
     }
 
-    /// Merges `candidates`, lowest bound first, into the best `k`, until no more can get in.
+    /// Merges `candidates`, lowest bound first, into the best `k`, until no more can get in or
+    /// so many are `enough`.
     pub fn score(
         &mut self,
         parts: &[Part<'_>],
         candidates: &[Candidate],
         k: usize,
+        mut enough: impl FnMut(usize, &[Best]) -> bool,
         work: &mut Work,
     ) {
-        let records = |candidate: &Candidate| parts[candidate.part as usize].records;
-        let code =
-            |candidate: &Candidate| records(candidate).code(candidate.row).unwrap_or_default();
-        for step in 0..candidates.len() + LEADS[0] {
-            let [place, bytes, anchor, now] = [LEADS[0], LEADS[1], LEADS[2], 0]
-                .map(|lead| (step + lead).checked_sub(LEADS[0]).and_then(|at| candidates.get(at)));
-            let worst = self.best.get(k - 1).map_or(f32::INFINITY, |worst| worst.distance);
-            let hopeful = |candidate: &&Candidate| candidate.distance < worst;
-            if let Some(candidate) = place.filter(hopeful) {
-                records(candidate).prefetch_place(candidate.row);
+        let Rescorer { scorers, best } = self;
+        let mut codes: [&[u8]; 16] = [&[]; _];
+        for step in 0..candidates.len() + PLACES_AHEAD {
+            let worst = best.get(k - 1).map_or(f32::INFINITY, |worst| worst.distance);
+            let ahead = |lead: usize| {
+                let position = (step + lead).checked_sub(PLACES_AHEAD)?;
+                let candidate =
+                    candidates.get(position).filter(|candidate| candidate.bound < worst)?;
+                Some((position, candidate, parts[candidate.part as usize].records))
+            };
+            if let Some((_, candidate, records)) = ahead(PLACES_AHEAD) {
+                records.prefetch_place(candidate.row);
             }
-            if let Some(candidate) = bytes.filter(hopeful) {
-                prefetch(code(candidate));
+            if let Some((position, candidate, records)) = ahead(CODES_AHEAD) {
+                codes[position % 16] = records.code(candidate.row).unwrap_or_default();
+                prefetch(codes[position % 16]);
             }
-            if let Some(candidate) = anchor.filter(hopeful) {
-                self.scorers[candidate.part as usize]
-                    .prefetch(records(candidate).anchors(), code(candidate));
+            if let Some((position, candidate, records)) = ahead(ANCHORS_AHEAD) {
+                scorers[candidate.part as usize].prefetch(records.anchors(), codes[position % 16]);
             }
-            let Some(candidate) = now else { continue };
-            if !hopeful(&candidate) {
+            if step < PLACES_AHEAD {
+                continue;
+            }
+            let Some((position, &candidate, records)) = ahead(0) else { break };
+            let long_shot = candidate.bound + LONG_SHOT * candidate.error > worst;
+            if long_shot && position % 4 == 0 && enough(position, best) {
                 break;
             }
             work.rescored += 1;
-            let scorer = &mut self.scorers[candidate.part as usize];
-            let distance = scorer.distance(records(candidate).anchors(), code(candidate));
+            let distance =
+                scorers[candidate.part as usize].distance(records.anchors(), codes[position % 16]);
             if distance <= worst && distance.is_finite() {
-                let order = |other: &Candidate| {
-                    (other.distance, other.found_at) <= (distance, candidate.found_at)
+                let before = |other: &Best| {
+                    (other.distance, other.candidate.found_at) <= (distance, candidate.found_at)
                 };
-                self.best
-                    .insert(self.best.partition_point(order), Candidate { distance, ..*candidate });
-                self.best.truncate(k);
+                best.insert(best.partition_point(before), Best { distance, candidate, position });
+                best.truncate(k);
             }
         }
     }

@@ -1,33 +1,29 @@
 //! Scanning one part's leaves, nearest first, into the pool.
 
 use cellsync_kernels::prefetch;
-use cellsync_kernels::signs::{self, Factors, LANES, Sink, block_bytes};
+use cellsync_kernels::signs::{Factors, LANES, Sink, block_bytes, lanes};
 
 use super::pool::{Candidate, Pool};
-use super::rule::Progress;
+use super::rule::{Brake, Progress};
 use super::{Part, Work};
-use crate::leaves::{Aim, Depth, Route, Seen, Sheet};
+use crate::filter::Selection;
+use crate::leaves::{Aim, Depth, Leaf, Lens, Route, Seen, Sheet};
 use crate::records::Row;
 
 /// Leaves that every part gets, however far it is. Another part's narrower leaves always rank
 /// better, and must not hide a record that lies right at the query.
 const FEWEST_LEAVES: usize = 2;
 
-/// The leaves that are ranked before any is scanned. Most searches need no more.
-pub(super) const FIRST_LEAVES: usize = 40;
-
-/// How far ahead of the scan its blocks are fetched.
-const LEAD_BYTES: usize = 6000;
-
-/// How many standard errors a row's bound lies under its estimate.
-const DOUBT: f32 = 2.2;
-
 /// How many standard errors the estimates that win tend to be too low by.
 const LUCK: f32 = 0.8;
 
+/// After this many leaves, a filtered search reads only first copies. It may have to go through
+/// every leaf, and then second copies would double its work for nothing.
+const NEAR_LEAVES: usize = 1024;
+
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
-    Depth { ranked: leaves, measured: 16 + 2 * leaves, estimated: 2048 + leaves * 48 }
+    Depth { ranked: leaves, measured: 8 + 3 * leaves / 2, estimated: 2048 + 40 * leaves }
 }
 
 /// A code whose bound is within the limit.
@@ -38,140 +34,183 @@ pub(super) struct Near {
     scale: f32,
 }
 
-/// The blocks that will be scanned next, less those already being loaded.
-struct Ahead<'a> {
-    now: &'a [u8],
-    then: std::array::IntoIter<&'a [u8], 4>,
-}
-
-impl<'a> Ahead<'a> {
-    fn new(sheets: &[Sheet<'a>; 2], next: Option<[Sheet<'a>; 2]>) -> Ahead<'a> {
-        let [base, tail] = next.map_or([&[][..]; 2], |next| next.map(|sheet| sheet.blocks));
-        Ahead { now: &[], then: [sheets[0].blocks, sheets[1].blocks, base, tail].into_iter() }
-    }
-
-    /// The next block, or nothing at the end.
-    #[inline(always)]
-    fn next(&mut self, block_bytes: usize) -> &'a [u8] {
-        while self.now.is_empty() {
-            let Some(blocks) = self.then.next() else { return &[] };
-            self.now = blocks;
-        }
-        self.now.split_off(..block_bytes).unwrap_or_default()
-    }
-}
-
-struct Collector<'a, 'b> {
-    ahead: &'b mut Ahead<'a>,
-    block_bytes: usize,
+/// Notes the codes that are within the limit, and starts to load their rows.
+struct Collector<'a> {
     rows: &'a [[u8; 4]],
     first: usize,
-    near: &'b mut Vec<Near>,
+    near: &'a mut Vec<Near>,
 }
 
-impl Sink for Collector<'_, '_> {
-    #[inline(always)]
-    fn before_block(&mut self) {
-        signs::fetch_ahead(self.ahead.next(self.block_bytes));
-    }
-
+impl Sink for Collector<'_> {
     #[inline(always)]
     fn take(&mut self, bounds: [f32; LANES], within: u16, factors: &[u8]) {
         if within != 0 {
             prefetch(self.rows.get(self.first..=self.first).unwrap_or_default());
-            for lane in signs::lanes(within) {
-                let scale = Factors::read(factors, lane).scale;
-                self.near.push(Near { index: self.first + lane, bound: bounds[lane], scale });
-            }
+            self.near.extend(lanes(within).map(|lane| Near {
+                index: self.first + lane,
+                bound: bounds[lane],
+                scale: Factors::read(factors, lane).scale,
+            }));
         }
         self.first += LANES;
+    }
+}
+
+/// Takes one part's codes into the pool.
+pub(super) struct Intake<'a> {
+    pub pool: &'a mut Pool,
+    pub near: &'a mut Vec<Near>,
+    pub part: u32,
+    /// [`Part::doubt`].
+    pub doubt: f32,
+    /// Codes so far, or under a filter those that match.
+    pub scanned: u32,
+}
+
+impl Intake<'_> {
+    /// Scans `blocks[0]`, whose rows are `rows`, and offers the pool those that it should `keep`.
+    #[inline]
+    fn scan(
+        &mut self,
+        lens: &Lens<'_>,
+        blocks: [&[u8]; 2],
+        rows: &[[u8; 4]],
+        keep: impl Fn(Row) -> bool,
+    ) {
+        let Intake { pool, near, part, doubt, scanned } = self;
+        lens.scan(blocks, *doubt, pool.limit(), &mut Collector { rows, first: 0, near });
+        for Near { index, bound, scale } in near.drain(..) {
+            if let Some(row) = rows.get(index).map(|row| Row::from_le_bytes(*row))
+                && keep(row)
+            {
+                let error = scale * lens.error;
+                let candidate = Candidate { bound, error, found_at: *scanned, part: *part, row };
+                pool.offer(candidate, bound + (*doubt + LUCK) * error);
+            }
+        }
+    }
+
+    /// Takes a whole leaf, and returns how many codes that was.
+    fn take_all(
+        &mut self,
+        lens: &Lens<'_>,
+        [base, tail]: [Sheet<'_>; 2],
+        next: [Sheet<'_>; 2],
+    ) -> usize {
+        prefetch(next[1].blocks);
+        self.scan(lens, [base.blocks, next[0].blocks], base.rows, |_| true);
+        if !tail.rows.is_empty() {
+            self.scan(lens, [tail.blocks, &[]], tail.rows, |_| true);
+        }
+        let codes = base.rows.len() + tail.rows.len();
+        self.scanned += codes as u32;
+        codes
+    }
+}
+
+/// The blocks of a leaf that have a selected row.
+#[derive(Default)]
+struct Chosen<'a> {
+    blocks: Vec<(&'a [u8], &'a [[u8; 4]])>,
+    matches: u32,
+}
+
+impl<'a> Chosen<'a> {
+    /// Rows take a thirteenth of the bytes that codes do, so they are read first.
+    fn choose(&mut self, sheets: [Sheet<'a>; 2], width: usize, selection: &Selection) {
+        self.blocks.clear();
+        self.matches = 0;
+        for sheet in sheets {
+            for (block, rows) in
+                sheet.blocks.chunks(block_bytes(width)).zip(sheet.rows.chunks(LANES))
+            {
+                let matches =
+                    rows.iter().filter(|&&row| selection.contains(Row::from_le_bytes(row))).count();
+                if matches > 0 {
+                    prefetch(block);
+                    self.blocks.push((block, rows));
+                    self.matches += matches as u32;
+                }
+            }
+        }
     }
 }
 
 /// One part's share of a search.
 pub(super) struct Walk<'a> {
     pub part: Part<'a>,
-    pub number: u32,
+    pub selection: Option<&'a Selection>,
     pub aim: &'a mut Aim,
     /// Its first leaves are ranked already.
     pub route: &'a mut Route,
-    pub pool: &'a mut Pool,
-    pub near: &'a mut Vec<Near>,
+    pub intake: Intake<'a>,
     /// The best rank of any part's leaves.
     pub best_rank: f32,
 }
 
 impl Walk<'_> {
-    /// Scans until `enough` says so, which it is asked only once the pool has its leaders.
-    pub fn run(
-        self,
-        wanted: impl Fn(Row) -> bool,
-        mut enough: impl FnMut(Progress) -> bool,
-        work: &mut Work,
-    ) {
+    /// Scans until `brake` says so, which it is asked only once the pool has its leaders.
+    pub fn run(self, wanted: impl Fn(&Candidate) -> bool, brake: &mut impl Brake, work: &mut Work) {
         let Walk {
             part: Part { branches, records, .. },
-            number,
+            selection,
             aim,
             route,
-            pool,
-            near,
+            mut intake,
             best_rank,
         } = self;
         let width = records.anchors().space().width();
-        let block_bytes = block_bytes(width);
-        let lead = (LEAD_BYTES / block_bytes).max(1);
-        let (mut scanned, mut unit, mut asked) = (0, 0.0_f32, FIRST_LEAVES);
+        let (mut unit, mut chosen) = (0.0_f32, Chosen::default());
+        intake.pool.next_part();
         for visit in 0.. {
-            if visit + 1 == asked {
-                asked *= 2;
-                route.deepen(branches, aim, depth(asked));
+            if visit + 1 == route.asked() {
+                route.deepen(branches, aim, depth(2 * route.asked()));
             }
-            let Some(stop) = route.ranked().get(visit) else { break };
+            let Some(stop) = route.get(visit) else { break };
             let leaf = stop.place.of(branches);
             let group = Seen { centre: &leaf.centre, distance: stop.distance };
-            if pool.limit().is_finite() {
-                unit = aim.rank_unit(group, pool.limit()).max(0.9 * unit);
+            let (limit, scanned) = (intake.pool.limit(), intake.scanned);
+            if limit.is_finite() {
+                unit = aim.rank_unit(group, limit).max(0.9 * unit);
                 // Copies of the query leave nothing to gain, and no unit either.
                 let gap = if unit > 0.0 { (stop.rank - best_rank) / unit } else { f32::MAX };
-                let late = pool.late(number, scanned / 2);
-                if visit >= FEWEST_LEAVES && enough(Progress { scanned, gap, late }) {
+                let now = Progress { scanned, gap, late: intake.pool.late(scanned / 2) };
+                if visit >= FEWEST_LEAVES && brake.ends_scan(intake.part, now) {
                     break;
                 }
             }
 
-            let sheets = leaf.sheets(width);
-            let next =
-                route.ranked().get(visit + 1).map(|next| next.place.of(branches).sheets(width));
-            if let Some(later) = route.ranked().get(visit + 2) {
-                prefetch(std::slice::from_ref(later.place.of(branches)));
-            }
-            let mut ahead = Ahead::new(&sheets, next);
-            for _ in 0..lead {
-                let block = ahead.next(block_bytes);
-                if visit == 0 {
-                    signs::fetch_ahead(block);
+            let later = |ahead: usize| route.get(visit + ahead).map(|stop| stop.place.of(branches));
+            let sheets = |leaf: Option<_>| {
+                leaf.map_or_else(Default::default, |leaf| Leaf::sheets(leaf, width))
+            };
+            prefetch(later(3).map_or(&[][..], std::slice::from_ref));
+            match selection {
+                None => {
+                    let codes =
+                        intake.take_all(&aim.lens(group), sheets(Some(leaf)), sheets(later(1)));
+                    work.scanned += codes as u32;
+                }
+                Some(selection) => {
+                    sheets(later(2))
+                        .iter()
+                        .for_each(|sheet| sheet.prefetch_rows(visit < NEAR_LEAVES));
+                    let cut = |sheet| {
+                        if visit < NEAR_LEAVES { sheet } else { Sheet::first_copies(sheet) }
+                    };
+                    chosen.choose(sheets(Some(leaf)).map(cut), width, selection);
+                    if chosen.matches > 0 {
+                        let lens = aim.lens(group);
+                        for &(block, rows) in &chosen.blocks {
+                            intake.scan(&lens, [block, &[]], rows, |row| selection.contains(row));
+                            work.scanned += rows.len() as u32;
+                        }
+                        intake.scanned += chosen.matches;
+                    }
                 }
             }
-            let error = aim.error(group);
-            let margin = DOUBT * error;
-            let lift = margin + LUCK * error;
-            for Sheet { blocks, rows, .. } in sheets {
-                let mut sink = Collector { ahead: &mut ahead, block_bytes, rows, first: 0, near };
-                aim.scan(group, blocks, margin, pool.limit(), &mut sink);
-                for Near { index, bound, scale } in near.drain(..) {
-                    let Some(&row) = rows.get(index) else { continue };
-                    let row = Row::from_le_bytes(row);
-                    let candidate =
-                        Candidate { distance: bound, found_at: scanned, part: number, row };
-                    pool.offer(candidate, bound + scale * lift, &wanted);
-                }
-            }
-            pool.settle();
-            pool.thin(|candidate| candidate.part != number || wanted(candidate.row));
-            scanned += (sheets[0].rows.len() + sheets[1].rows.len()) as u32;
+            intake.pool.settle(&wanted);
             work.leaves += 1;
         }
-        work.scanned += scanned;
     }
 }

@@ -11,8 +11,10 @@
 //! A [`Table`] holds a query's product with every pattern of four signs, so one byte shuffle
 //! multiplies four coordinates of a whole block.
 
+mod ahead;
 #[cfg(target_arch = "aarch64")]
 mod neon;
+mod select;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -23,6 +25,7 @@ use std::array::from_fn;
 
 use half::bf16;
 
+pub use self::select::smallest;
 pub use self::table::Table;
 use crate::{Isa, Level};
 
@@ -102,23 +105,16 @@ pub struct Terms {
 
 /// Takes the results of a scan.
 pub trait Sink {
-    /// Called before each block is read, so that memory can be prefetched at the scan's pace.
-    fn before_block(&mut self) {}
-
     /// Takes the next block's bounds, with a bit set in `within` for each that is within the
     /// limit. [`Factors::read`] reads `factors`.
     fn take(&mut self, bounds: [f32; LANES], within: u16, factors: &[u8]);
 }
 
-/// Keeps every bound, with infinity for those past the limit.
+/// Keeps every bound, with infinity for unused lanes.
 impl Sink for Vec<f32> {
     #[inline(always)]
-    fn take(&mut self, bounds: [f32; LANES], within: u16, _: &[u8]) {
-        let start = self.len();
-        self.extend_from_slice(&bounds);
-        for lane in lanes(!within) {
-            self[start + lane] = f32::INFINITY;
-        }
+    fn take(&mut self, bounds: [f32; LANES], _: u16, _: &[u8]) {
+        self.extend(bounds.map(|bound| bound.min(f32::INFINITY)));
     }
 }
 
@@ -132,9 +128,17 @@ pub fn lanes(mut bits: u16) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Gives `sink` the bounds of each whole block of `blocks`, in order.
-pub fn scan(isa: Isa, table: &Table, blocks: &[u8], terms: Terms, sink: &mut impl Sink) {
-    let scan = Scan { table, blocks, terms, step: table.step, base: table.bias + terms.margin };
+/// Gives `sink` the bounds of each whole block of `blocks`, in order. Meanwhile it fetches `next`,
+/// the blocks that will be scanned after them.
+pub fn scan(
+    isa: Isa,
+    table: &Table,
+    [blocks, next]: [&[u8]; 2],
+    terms: Terms,
+    sink: &mut impl Sink,
+) {
+    let scan =
+        Scan { table, blocks, next, terms, step: table.step, base: table.bias + terms.margin };
     match isa.level() {
         Level::Scalar => scan.run(sink, |block| scalar_bounds(&scan, block)),
         // SAFETY: an `Isa` proves that this processor runs its level.
@@ -155,6 +159,7 @@ pub fn scan(isa: Isa, table: &Table, blocks: &[u8], terms: Terms, sink: &mut imp
 struct Scan<'a> {
     table: &'a Table,
     blocks: &'a [u8],
+    next: &'a [u8],
     terms: Terms,
     step: f32,
     base: f32,
@@ -172,8 +177,10 @@ impl Scan<'_> {
     /// that is within the limit.
     #[inline(always)]
     fn run(&self, sink: &mut impl Sink, bounds: impl Fn(Block<'_>) -> ([f32; LANES], u16)) {
-        for block in self.blocks.chunks_exact(block_bytes(self.table.width())) {
-            sink.before_block();
+        let blocks = self.blocks.chunks_exact(block_bytes(self.table.width()));
+        let steps = blocks.len();
+        for (step, block) in blocks.enumerate() {
+            ahead::fetch(self.next, step, steps);
             let (signs, factors) = block.split_last_chunk().expect("a block ends in its factors");
             let (bounds, within) = bounds(Block { signs: signs.as_chunks().0, factors });
             sink.take(bounds, within, factors);
@@ -197,23 +204,4 @@ fn scalar_bounds(scan: &Scan<'_>, block: Block<'_>) -> ([f32; LANES], u16) {
         (-scale).mul_add(product, weight.mul_add(add, offset))
     });
     (bounds, (0..LANES).map(|lane| u16::from(bounds[lane] <= limit) << lane).sum())
-}
-
-/// Starts loading blocks that a scan will reach shortly, into the second-level cache: it can have
-/// several times as many loads in flight as the first.
-#[inline(always)]
-pub fn fetch_ahead(blocks: &[u8]) {
-    for line in blocks.chunks(64).map(<[u8]>::as_ptr) {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch never faults, and every x86-64 processor has it.
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T1>(line.cast());
-        }
-        #[cfg(target_arch = "aarch64")]
-        // SAFETY: a prefetch never faults, and changes no register or memory.
-        unsafe {
-            std::arch::asm!("prfm pldl2strm, [{}]", in(reg) line, options(nostack, readonly, preserves_flags));
-        }
-    }
 }

@@ -13,7 +13,7 @@ fn vector(rng: &mut ChaCha8Rng, width: usize) -> Vec<f32> {
 fn scanned(isa: Isa, query: &[f32], blocks: &[u8], terms: Terms) -> Vec<f32> {
     let (mut table, mut bounds) = (Table::default(), Vec::new());
     table.fill(isa, query);
-    scan(isa, &table, blocks, terms, &mut bounds);
+    scan(isa, &table, [blocks, blocks], terms, &mut bounds);
     bounds
 }
 
@@ -85,5 +85,31 @@ fn a_copied_lane_scans_alike_and_unused_lanes_never_show() {
         expected[14] = scanned(isa, &query, &from, EVERYTHING)[3];
         assert!(expected[14].is_finite());
         assert_eq!(scanned(isa, &query, &to, EVERYTHING), expected);
+    }
+}
+
+#[test]
+fn the_smallest_values_are_picked_whatever_the_ties_and_gaps() {
+    let mut rng = ChaCha8Rng::seed_from_u64(4);
+    for round in 0..300 {
+        let (levels, unused) = ([1, 3, 1 << 20][round % 3], [0.0, 0.1, 0.95][round / 3 % 3]);
+        let length = LANES * rng.random_range(0..100);
+        let value = |_| match rng.random_bool(unused) {
+            true => f32::INFINITY,
+            false => (rng.random_range(-levels..levels) as f32).powi(3),
+        };
+        let values: Vec<f32> = (0..length).map(value).collect();
+        let mut sorted: Vec<f32> =
+            values.iter().copied().filter(|value| value.is_finite()).collect();
+        sorted.sort_by(f32::total_cmp);
+        let count = rng.random_range(1..300);
+        for &isa in Isa::supported() {
+            let mut positions = vec![7];
+            smallest(isa, &values, count, &mut positions);
+            let mut picked: Vec<f32> = positions.iter().map(|&at| values[at as usize]).collect();
+            picked.sort_by(f32::total_cmp);
+            assert!((count.min(sorted.len())..=count + count / 8).contains(&picked.len()));
+            assert_eq!(picked, sorted[..picked.len()]);
+        }
     }
 }

@@ -13,9 +13,9 @@ use tokio::sync::OwnedMutexGuard;
 use super::failure::{Attempt, Failure};
 use super::link::{Link, Request};
 use super::{Cloud, Lane};
+use crate::context::Context;
 use crate::engine::Activity;
 use crate::region::{Region, Standing};
-use crate::room::Room;
 use crate::{Engine, Error, Result};
 
 /// A pack lies on the disk while it is staged, and again as records and leaves.
@@ -70,7 +70,7 @@ impl Engine {
         turn: &mut Option<Turn>,
         region: &Arc<Region>,
     ) -> Attempt<Outcome> {
-        let source = Remote { link: &cloud.link, region: &region.name, room: &self.0.context.room };
+        let source = Remote { link: &cloud.link, region: &region.name, context: &self.0.context };
         if let Some((step, download)) = held(turn).work.remove(&region.name) {
             self.take_step(turn, region, step, Some(download), &source).await?;
             return Ok(Outcome::default());
@@ -268,7 +268,7 @@ fn held(turn: &mut Option<Turn>) -> &mut Lane<Downloads> {
 struct Remote<'a> {
     link: &'a Link,
     region: &'a str,
-    room: &'a Room,
+    context: &'a Context,
 }
 
 #[async_trait::async_trait]
@@ -282,16 +282,18 @@ impl Source for Remote<'_> {
         let request = match resource {
             Resource::Pack(digest) => Request {
                 path: routes::pack(self.region, *digest),
-                body: None,
                 skip: offset,
-                sending_time: Default::default(),
+                ..Request::default()
             },
-            _ => Request::post(routes::fetch(self.region, offset), seal(resource)),
+            _ => Request {
+                nonce: Some(hex::encode(self.context.host.random::<8>())),
+                ..Request::post(routes::fetch(self.region, offset), seal(resource))
+            },
         };
         // The replica's own errors must reach it as they are.
         let mut refusal = None;
         let read = self.link.download(request, |bytes| {
-            self.room.admit(bytes.len() as u64)?;
+            self.context.room.admit(bytes.len() as u64)?;
             sink(bytes).map_err(|error| {
                 refusal = Some(error);
                 Failure::Gone

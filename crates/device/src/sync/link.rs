@@ -27,6 +27,8 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
 /// Once every URL has stalled, the timeout grows up to this factor, in case the link is just slow.
 const MAX_PATIENCE: u32 = 4;
 
+const STALE: WireError = WireError::Malformed("it doesn't answer this request");
+
 /// The way to the cloud.
 #[derive(Debug)]
 pub struct Link {
@@ -46,6 +48,7 @@ pub struct Link {
 }
 
 /// What to ask the cloud.
+#[derive(Default)]
 pub struct Request {
     pub path: String,
     /// With none it is a `GET`.
@@ -54,11 +57,13 @@ pub struct Request {
     pub skip: u64,
     /// How long the body may take to send.
     pub sending_time: Duration,
+    /// For the reply to echo in a header, if its body doesn't show which request it answers.
+    pub nonce: Option<String>,
 }
 
 impl Request {
     pub fn post(path: String, body: Vec<u8>) -> Request {
-        Request { path, body: Some(body), skip: 0, sending_time: Duration::ZERO }
+        Request { path, body: Some(body), ..Request::default() }
     }
 }
 
@@ -134,9 +139,8 @@ impl Link {
             }
         })
         .await?;
-        let stale = WireError::Malformed("it doesn't answer this request");
         let reply =
-            open(&bytes).and_then(|reply| if is_fresh(&reply) { Ok(reply) } else { Err(stale) });
+            open(&bytes).and_then(|reply| if is_fresh(&reply) { Ok(reply) } else { Err(STALE) });
         Ok(reply.inspect_err(|_| self.rotate())?)
     }
 
@@ -166,13 +170,16 @@ impl Link {
         request: Request,
         mut sink: impl FnMut(&[u8]) -> Attempt<()>,
     ) -> Attempt<()> {
-        let Request { path, body, skip, sending_time } = request;
+        let Request { path, body, skip, sending_time, nonce } = request;
         let mut request = http::Request::builder()
             .method(if body.is_some() { Method::POST } else { Method::GET })
             .uri(format!("{url}{path}"))
             .header(header::AUTHORIZATION, &self.bearer);
         if skip > 0 {
             request = request.header(header::RANGE, format!("bytes={skip}-"));
+        }
+        if let Some(nonce) = &nonce {
+            request = request.header(routes::NONCE_HEADER, nonce);
         }
         let body = Bytes::from(body.unwrap_or_default());
         let sent = body.len() as u64;
@@ -186,19 +193,23 @@ impl Link {
         self.count(&self.sent_bytes, sent);
         let (head, body) = reply.map_err(|_| Failure::Stalled)?.map_err(Failure::Cut)?.into_parts();
         let mut body = Paced { body, patience, deadline: Instant::now() + patience, progress: 0 };
-        let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
+        let text = |name: &str| head.headers.get(name).and_then(|value| value.to_str().ok());
         if !head.status.is_success() {
-            let seconds = text(header::RETRY_AFTER).and_then(|seconds| seconds.trim().parse().ok());
+            let seconds =
+                text(header::RETRY_AFTER.as_str()).and_then(|seconds| seconds.trim().parse().ok());
             let retry_after =
                 seconds.map(|seconds| Duration::from_secs(seconds).min(MAX_RETRY_AFTER));
             return Err(Failure::of_status(head.status, body.error_message().await, retry_after));
         }
-        if text(header::CONTENT_TYPE) != Some(routes::CONTENT_TYPE) {
+        if text(header::CONTENT_TYPE.as_str()) != Some(routes::CONTENT_TYPE) {
             return Err(WireError::Foreign.into());
+        }
+        if nonce.is_some() && text(routes::NONCE_HEADER) != nonce.as_deref() {
+            return Err(STALE.into());
         }
         // A proxy may ignore the range, and send everything.
         let start = match head.status {
-            StatusCode::PARTIAL_CONTENT => text(header::CONTENT_RANGE)
+            StatusCode::PARTIAL_CONTENT => text(header::CONTENT_RANGE.as_str())
                 .and_then(|range| range.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()),
             _ => Some(0),
         };

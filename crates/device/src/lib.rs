@@ -14,6 +14,7 @@ mod requests;
 mod room;
 mod sealed;
 mod sync;
+mod twins;
 mod view;
 
 pub use answers::{Found, Hit, Progress, Record, Refused, Status};

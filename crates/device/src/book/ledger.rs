@@ -14,8 +14,10 @@ const MAX_DAMAGE_REPORTS: usize = 16;
 /// What the cloud has said about a region's local writes. If it is lost, the cloud says it again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    /// Whether any write may have reached the cloud.
+    /// Whether any write has been sent from this folder.
     pub offered: bool,
+    /// The version of a bundle that came before that, and so can have ended no capture.
+    pub seeded: Option<u64>,
     /// The cloud has logged the writes up to this one, except those skipped.
     pub confirmed: u64,
     /// Receipts have covered the writes up to this one.

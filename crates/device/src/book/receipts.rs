@@ -7,7 +7,7 @@ use super::{Book, Fate};
 impl Book {
     /// Whether the cloud may have anything to say about these writes.
     pub fn expects_receipts(&self) -> bool {
-        self.ledger.offered && !self.slots.is_empty()
+        !self.slots.is_empty()
     }
 
     /// Applies the staged receipts, now that their version is installed. Returns the captures that

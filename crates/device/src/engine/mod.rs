@@ -20,8 +20,9 @@ use crate::context::{Context, Folder};
 use crate::identity::Identity;
 use crate::region::{self, Region};
 use crate::room::Room;
-use crate::sealed::{Stored, Twins, if_found};
+use crate::sealed::if_found;
 use crate::sync::Cloud;
+use crate::twins::Twins;
 use crate::{Error, Found, Options, Record, Refused, Result, Search, Status, Transport};
 
 const IDENTITY: &str = "identity";
@@ -124,7 +125,6 @@ impl Engine {
         }
         let (_lock, folder) = (lock(&host, dir)?, Folder(dir.to_owned()));
         let (mut twins, stored) = Twins::open(host.disk.clone(), dir, IDENTITY)?;
-        let stored = if let Stored::Intact(stored) = stored { Some(stored) } else { None };
         let (space, identity) = resolve(stored.clone())?;
         let room = Room::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
         if !twins.agree() || stored.as_ref() != Some(&identity) {
@@ -171,10 +171,8 @@ impl Engine {
         let (_lock, folder) = (lock(host, dir)?, Folder(dir.to_owned()));
         let (twins, stored) = Twins::open::<Identity>(host.disk.clone(), dir, IDENTITY)?;
         let mut faults = Vec::from_iter(twins.damage());
-        let identity = match stored {
-            Stored::Intact(identity) => identity,
-            Stored::Damaged => return Ok(faults),
-            Stored::Absent => return Err(foreign()),
+        let Some(identity) = stored else {
+            return if faults.is_empty() { Err(foreign()) } else { Ok(faults) };
         };
         let space = space_of(&identity.collection)?;
         for name in logged_regions(host, &folder)? {

@@ -205,7 +205,7 @@ impl Log {
         sealed::write(
             &*self.disk,
             &self.path(segment, SUMMARY),
-            &Summary { size, streams, lines },
+            &sealed::seal(&Summary { size, streams, lines }),
         )?;
         self.release_cache(segment);
         Ok(())
@@ -271,7 +271,7 @@ impl Writer {
         let start = self.buffer.len();
         // Salted with its offset, an entry can't be mistaken for one inside another's vector.
         let offset = self.offset + start as u64;
-        sealed::seal(entry, offset, &mut self.buffer);
+        sealed::seal_onto(entry, offset, &mut self.buffer);
         Ok(Place::new(offset, self.buffer.len() - start))
     }
 

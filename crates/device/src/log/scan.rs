@@ -7,7 +7,7 @@ use cellsync_host::File;
 
 use super::{DRAFT, Entry, Line, Log, Place, SEGMENT, SUMMARY, Segment, Stream, Summary};
 use crate::Result;
-use crate::sealed::{self, ALIGN, Stored};
+use crate::sealed::{self, ALIGN};
 
 /// The unit in which a power loss drops unsynced bytes.
 const SECTOR_BYTES: usize = 512;
@@ -52,9 +52,10 @@ impl Log {
             let file = self.disk.open(&self.path(&segment, SEGMENT))?;
             segment.size = file.size()?;
             (contents.unproven, contents.ends_cleanly) = (0..0, false);
-            let summary = match sealed::read::<Summary>(&*self.disk, &self.path(&segment, SUMMARY))?
-            {
-                Stored::Intact(summary) if summary.size == segment.size && !thorough => {
+            let saved =
+                sealed::read(&*self.disk, &self.path(&segment, SUMMARY))?.unwrap_or_default();
+            let summary = match sealed::unseal::<Summary>(&saved, 0)? {
+                Some((summary, _)) if summary.size == segment.size && !thorough => {
                     segment.has_summary = true;
                     summary
                 }

@@ -19,6 +19,8 @@ const CHUNK_BYTES: usize = 3 << 20;
 const MAX_CHUNK_GROWTH: usize = 32;
 /// An open puts up to this many tails' worth of captures in the tail, rather than wait for a fold.
 const TAILS_AT_OPEN: usize = 8;
+/// The most that an open puts in the tail if the index can't take it.
+const MAX_TAIL_BYTES: usize = 32 << 20;
 
 /// What each commit of the index says about itself.
 #[derive(Default, Serialize, Deserialize)]
@@ -101,22 +103,30 @@ impl Region {
             || !captures.missing.is_empty()
     }
 
+    fn point_bytes(&self) -> usize {
+        size_of::<f32>() * self.context.space.width()
+    }
+
     /// Makes every live capture searchable after an open.
     pub(super) fn recover_captures(&self) -> Result<()> {
         let mut index = self.index.lock();
         let mut state = self.state();
         state.compare_index(index.snapshot());
-        let most = TAILS_AT_OPEN * self.context.tuning.max_tail_records;
-        let numbers: Vec<_> = state.book.live_after(state.captures.folded).take(most + 1).collect();
+        let State { book, captures, .. } = &*state;
+        let waiting: Vec<_> =
+            captures.missing.iter().copied().chain(book.live_after(captures.folded)).collect();
+        let fits_tail = captures.missing.is_empty()
+            && waiting.len() <= TAILS_AT_OPEN * self.context.tuning.max_tail_records;
         drop(state);
-        if numbers.len() <= most {
-            let fresh = self.originals(&numbers)?.into_iter().map(Arc::new);
-            self.state().captures.tail = fresh.collect();
-        }
-        // Searching what there is beats not opening. Answers say that they are incomplete.
-        let has_backlog = self.state().has_backlog();
-        if has_backlog && let Err(error) = self.fold(&mut index) {
-            tracing::warn!(%error, "the index of captures can't be rebuilt yet");
+        let failed =
+            |error: &_| tracing::warn!(%error, "the index of captures can't be rebuilt yet");
+        // Searching the newest beats not opening, and answers say that they are incomplete.
+        if fits_tail || self.fold(&mut index).inspect_err(failed).is_err() {
+            let newest = waiting.len().saturating_sub(MAX_TAIL_BYTES / self.point_bytes());
+            let tail = self.originals(&waiting[newest..])?.into_iter().map(Arc::new).collect();
+            let state = &mut *self.state();
+            state.captures.tail = tail;
+            state.captures.is_behind = state.has_backlog();
         }
         self.publish(&mut self.state());
         Ok(())
@@ -209,15 +219,13 @@ impl Region {
         for &key in stale {
             change.remove(0, key)?;
         }
-        let least = (CHUNK_BYTES / size_of::<f32>() / self.context.space.width()).max(1);
+        let least = (CHUNK_BYTES / self.point_bytes()).max(1);
         for chunk in numbers.chunks((numbers.len() / 128).clamp(least, least * MAX_CHUNK_GROWTH)) {
             let originals: Vec<_> =
                 self.originals(chunk)?.into_iter().map(|fresh| fresh.original).collect();
             change.upsert_originals(&originals, &|id| self.point_of(id, note.folded))?;
         }
-        let mut bytes = Vec::new();
-        sealed::seal(note, 0, &mut bytes);
-        change.commit(&bytes)?;
+        change.commit(&sealed::seal(note))?;
         Ok(())
     }
 

@@ -23,10 +23,10 @@ pub use open::verify;
 pub use write::{Holding, Write};
 
 use crate::Result;
-use crate::book::{Book, Skip};
+use crate::book::{Book, Ledger, Skip};
 use crate::context::Context;
 use crate::log::{Log, Original, Segment};
-use crate::sealed::Twins;
+use crate::twins::Twins;
 use crate::view::{Fresh, RegionView};
 
 #[derive(Debug)]
@@ -114,12 +114,12 @@ impl Region {
         state.drop_ended();
         let State { book, captures, records, .. } = state;
         let view = records.as_ref().map(|records| &records.view);
-        let through = book.ledger().receipts_through;
+        let Ledger { receipts_through: through, seeded, .. } = *book.ledger();
+        let manifest = view.and_then(|view| view.manifest.as_ref());
         // Without its receipts, a version may have deleted captures that are still searched.
-        let manifest =
-            view.and_then(|view| view.manifest.as_ref()).filter(|m| m.version <= through);
+        let manifest = manifest.filter(|m| m.version <= through || Some(m.version) == seeded);
         let is_whole =
-            view.is_none_or(|view| view.complete && manifest.is_some_and(|m| m.version == through));
+            view.is_none_or(|view| view.complete && manifest.is_some_and(|m| m.version >= through));
         self.context.board.publish(RegionView {
             name: self.name.clone(),
             records: view.map(|view| view.snapshot.clone()),

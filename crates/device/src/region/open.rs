@@ -13,17 +13,18 @@ use super::{Captures, Region, State, fold, trim::Chores, write::Writes};
 use crate::book::{Book, Ledger};
 use crate::context::{Context, Folder, REPLICA};
 use crate::log::{Appender, Contents, Log, Stream};
-use crate::sealed::{Stored, Twins, if_found};
+use crate::sealed::if_found;
+use crate::twins::Twins;
 use crate::{Error, Result};
 
 /// Reads a log and its ledger, changing nothing. Damage is described in the contents.
 fn load(log: &Log, thorough: bool) -> Result<(Book, Contents, Twins)> {
     let (twins, stored) = Twins::open::<Ledger>(log.disk.clone(), &log.dir, "ledger")?;
-    let durable = if let Stored::Intact(ledger) = &stored { ledger.written() } else { 0 };
+    let durable = stored.as_ref().map_or(0, Ledger::written);
     let mut slots = Vec::new();
     let mut contents = log.load(durable, thorough, |line| slots.push(line.into()))?;
     let ledger = match stored {
-        Stored::Intact(ledger) => ledger,
+        Some(ledger) => ledger,
         _ if slots.is_empty() => Ledger::default(),
         _ => {
             contents.damage.push(format!("the ledger of region {} is lost", log.region));

@@ -240,19 +240,26 @@ impl Engine {
             )));
         };
         let (step, standing) = (bundle.step(), region.standing()?);
-        let needs_receipts = region.state().book.expects_receipts();
+        let needs_receipts = {
+            let book = &region.state().book;
+            book.ledger().offered && book.expects_receipts()
+        };
         if standing
             .manifest
             .is_some_and(|held| needs_receipts || held.version >= step.target.version)
         {
             return Ok(());
         }
+        if !needs_receipts {
+            region.state().book.edit_ledger().seeded = Some(step.target.version);
+            region.save_ledger()?;
+        }
         let mut download = region.begin(step.clone())?;
         loop {
             self.0.context.room.admit(0)?;
             let part = download.next(bundle).await?;
             let is_last = part.is_last();
-            region.install(&step, part, !needs_receipts)??;
+            region.install(&step, part, false)??;
             if is_last {
                 return Ok(());
             }

@@ -1,0 +1,90 @@
+//! A small value that must survive both a crash and a flipped bit, on a disk that may be full.
+//!
+//! It lies in two files that are overwritten in turn, which takes no new space. Each file holds it
+//! twice, so that two copies are intact even while the other file is being written.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cellsync_host::Disk;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Result, sealed};
+
+const COPIES: usize = 4;
+
+#[derive(Debug)]
+pub struct Twins {
+    disk: Arc<dyn Disk>,
+    dir: PathBuf,
+    /// The file that is less to be trusted comes first, and is overwritten first.
+    paths: [PathBuf; 2],
+    serial: u64,
+    agree: bool,
+    was_damaged: bool,
+    names_are_durable: bool,
+}
+
+impl Twins {
+    /// Reads the newest intact copy, if there is one.
+    pub fn open<T: DeserializeOwned>(
+        disk: Arc<dyn Disk>,
+        dir: &Path,
+        name: &str,
+    ) -> Result<(Twins, Option<T>)> {
+        let mut paths = ["a", "b"].map(|twin| dir.join(format!("{name}.{twin}")));
+        let (mut copies, mut found) = (Vec::new(), 0);
+        for (twin, path) in paths.iter().enumerate() {
+            let Some(bytes) = sealed::read(&*disk, path)? else { continue };
+            for start in [0, bytes.len() / 2] {
+                let copy = sealed::unseal::<(u64, T)>(&bytes[start..], 0)?;
+                copies.extend(copy.map(|((serial, value), _)| (serial, twin, value)));
+                found += 1;
+            }
+        }
+        let serial = copies.iter().map(|copy| copy.0).max().unwrap_or(0);
+        let was_damaged = copies.len() < found;
+        copies.retain(|copy| copy.0 == serial);
+        if 2 * copies.iter().filter(|copy| copy.1 == 0).count() > copies.len() {
+            paths.reverse();
+        }
+        let (dir, agree) = (dir.to_owned(), copies.len() == COPIES);
+        let twins =
+            Twins { disk, dir, paths, serial, agree, was_damaged, names_are_durable: false };
+        Ok((twins, copies.pop().map(|copy| copy.2)))
+    }
+
+    /// Whether all copies hold the same value. If not, it may not be durable.
+    pub fn agree(&self) -> bool {
+        self.agree
+    }
+
+    /// Has all copies written again at the next chance, in case one has rotted.
+    pub fn distrust(&mut self) {
+        self.agree = false;
+    }
+
+    /// Describes damage that the open found.
+    pub fn damage(&self) -> Option<String> {
+        let name = self.paths[0].with_extension("");
+        self.was_damaged
+            .then(|| format!("a copy of {} is damaged or was cut short", name.display()))
+    }
+
+    /// Makes `value` durable.
+    pub fn save(&mut self, value: &impl Serialize) -> Result<()> {
+        self.serial += 1;
+        self.agree = false;
+        let bytes = sealed::seal(&(self.serial, value)).repeat(2);
+        for _ in 0..2 {
+            sealed::write(&*self.disk, &self.paths[0], &bytes)?.sync()?;
+            if !self.names_are_durable {
+                self.disk.sync_dir(&self.dir)?;
+            }
+            self.paths.reverse();
+        }
+        (self.agree, self.names_are_durable) = (true, true);
+        Ok(())
+    }
+}

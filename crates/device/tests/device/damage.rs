@@ -1,0 +1,196 @@
+//! Files that are cut, zeroed, flipped, lost or older than the rest.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cellsync::{Engine, Tuning};
+use cellsync_host::{Disk, MemoryDisk};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use crate::fixture::*;
+
+const INDEXES: &str = "/tablet/index";
+
+/// A killed device with the calls 0..3, 3..4 and 4..7 in one segment. Also returns that segment,
+/// and its size after each call.
+fn three_calls() -> (Arc<MemoryDisk>, PathBuf, [u64; 3]) {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+    let sizes = [0..3, 3..4, 4..7].map(|numbers| {
+        add(&engine, numbers).unwrap();
+        files(&disk, ".log")[0].1
+    });
+    let segment = files(&disk, ".log")[0].0.clone();
+    (disk, segment, sizes)
+}
+
+/// A device with captures in the index, the tail and many segments, and with some deleted.
+fn busy_device() -> Arc<MemoryDisk> {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    (0..12).try_for_each(|i| add(&engine, 5 * i..5 * i + 5).map(drop)).unwrap();
+    delete(&engine, 0..10).unwrap();
+    finish_upkeep(&engine).unwrap();
+    add(&engine, 60..62).unwrap();
+    engine.flush().unwrap();
+    disk
+}
+
+fn scrub(engine: &Engine) {
+    while !engine.scrub(1 << 20).unwrap() {}
+    finish_upkeep(engine).unwrap();
+}
+
+fn replace_folder(disk: &MemoryDisk, from: &MemoryDisk, folder: &str) {
+    disk.remove_dir_all(Path::new(folder)).unwrap();
+    for (path, size) in files(from, folder) {
+        disk.create_dir_all(path.parent().unwrap()).unwrap();
+        let bytes = from.open(&path).unwrap().map(0..size).unwrap();
+        disk.create(&path).unwrap().write_at(0, &bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_tail_that_is_cut_or_zeroed_at_any_byte_keeps_every_whole_call() {
+    let (original, segment, sizes) = three_calls();
+    for (end, zeros) in
+        (0..=sizes[2]).flat_map(|end| [(end, None), (end, Some(sizes[2])), (end, Some(4096))])
+    {
+        let disk = original.copy(1);
+        let file = disk.open(&segment).unwrap();
+        file.set_size(end).and_then(|()| file.set_size(zeros.unwrap_or(end))).unwrap();
+        let whole = [0, 3, 4, 7][sizes.iter().filter(|&&size| size <= end).count()];
+        let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+        assert_eq!(
+            (found(&engine), engine.status().last_error),
+            (set(0..whole), None),
+            "{end} {zeros:?}"
+        );
+
+        add(&engine, [9]).unwrap();
+        drop(engine);
+        let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+        assert_eq!(
+            (found(&engine), engine.status().last_error),
+            (set((0..whole).chain([9])), None)
+        );
+    }
+}
+
+#[test]
+fn any_flipped_bit_of_the_log_is_reported_and_costs_one_capture() {
+    let (original, segment, sizes) = three_calls();
+    for bit in 0..8 * sizes[2] {
+        let disk = original.copy(1);
+        disk.flip_bit(&segment, bit).unwrap();
+        assert_eq!(verify(&disk).len(), 1, "bit {bit}");
+        for _ in 0..2 {
+            let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+            assert_eq!(found(&engine).len(), 6, "bit {bit}");
+            assert!(engine.status().last_error.unwrap().contains("damaged"));
+        }
+    }
+}
+
+#[test]
+fn a_zeroed_sector_in_the_middle_is_damage_and_both_sides_stay() {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+    (0..20).try_for_each(|number| add(&engine, [number]).map(drop)).unwrap();
+    drop(engine);
+    disk.open(&files(&disk, ".log")[0].0).unwrap().write_at(512, &[0; 512]).unwrap();
+    let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+    let kept = found(&engine);
+    assert!(kept.is_superset(&set((0..4).chain(15..20))) && kept.len() < 20, "{kept:?}");
+    assert_eq!(engine.status().damage.len(), 1);
+}
+
+#[test]
+fn a_scrub_finds_damage_under_a_summary_and_the_capture_stays_searchable() {
+    let disk = busy_device();
+    disk.flip_bit(&files(&disk, ".log")[2].0, 300).unwrap();
+    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    assert_eq!((engine.status().damage.len(), engine.status().pending), (0, 72));
+    scrub(&engine);
+    assert_eq!((engine.status().damage.len(), engine.status().pending), (1, 71));
+    assert_eq!(found(&engine), set(10..62));
+}
+
+#[test]
+fn losing_any_one_file_but_a_segment_loses_nothing() {
+    let original = busy_device();
+    for (path, _) in
+        original.files().iter().filter(|(path, _)| path.extension() != Some("log".as_ref()))
+    {
+        let disk = original.copy(1);
+        disk.remove_file(path).unwrap();
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        scrub(&engine);
+        assert_eq!((found(&engine), engine.status().pending), (set(10..62), 72), "{path:?}");
+    }
+}
+
+#[test]
+fn a_lost_segment_is_reported() {
+    let disk = busy_device();
+    disk.remove_file(&files(&disk, ".log")[2].0).unwrap();
+    let status = open(&disk, &enrolled(tiny())).unwrap().status();
+    assert!(status.last_error.unwrap().contains(&format!("lost {} writes", 72 - status.pending)));
+}
+
+#[test]
+fn the_index_follows_the_log_whichever_of_them_is_old_or_gone() {
+    let old = busy_device();
+    let new = old.copy(1);
+    let engine = open(&new, &enrolled(tiny())).unwrap();
+    delete(&engine, 10..20).and_then(|()| add(&engine, 100..120)).unwrap();
+    finish_upkeep(&engine).unwrap();
+    drop(engine);
+    let current = set((20..62).chain(100..120));
+    // Another copy has given the same numbers to other writes.
+    let twin = old.copy(2);
+    add(&open(&twin, &enrolled(tiny())).unwrap(), 200..230).unwrap();
+
+    let cases = [
+        (&old, INDEXES, &current),
+        (&twin, INDEXES, &current),
+        (&MemoryDisk::new(1), INDEXES, &current),
+        (&old, "/tablet/captures", &set(10..62)),
+    ];
+    for (source, folder, expected) in cases {
+        let disk = new.copy(1);
+        replace_folder(&disk, source, folder);
+        assert_eq!(&found(&open(&disk, &enrolled(tiny())).unwrap()), expected);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: RngSeed::Fixed(1), failure_persistence: None, cases: 400, ..Default::default()
+    })]
+
+    #[test]
+    fn a_flipped_bit_outside_the_segments_is_mended(file: usize, bit: u64) {
+        let disk = busy_device();
+        let mut others = disk.files();
+        others.retain(|(path, size)| *size > 0 && path.extension() != Some("log".as_ref()));
+        let (path, size) = &others[file % others.len()];
+        disk.flip_bit(path, bit % (8 * size)).unwrap();
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        scrub(&engine);
+        prop_assert_eq!((found(&engine), engine.status().pending), (set(10..62), 72), "{:?}", path);
+    }
+
+    #[test]
+    fn any_bytes_in_any_of_the_captures_files_invent_nothing(file: usize, offset: u64, bytes: Vec<u8>) {
+        let disk = busy_device();
+        let files = files(&disk, "/captures/");
+        let (path, size) = &files[file % files.len()];
+        disk.open(path).unwrap().write_at(offset % (size + 1), &bytes).unwrap();
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        scrub(&engine);
+        let found = found(&engine);
+        prop_assert!(found.is_subset(&set(10..62)) && found.len() >= 49, "{:?}", found);
+    }
+}

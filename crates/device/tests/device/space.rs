@@ -1,0 +1,96 @@
+//! A disk that fills up, and files that must not grow for ever.
+
+use cellsync::{Capture, ErrorKind, Metric, Options, Tuning};
+use cellsync_host::MemoryDisk;
+
+use crate::fixture::*;
+
+fn wide() -> Options {
+    Options {
+        tuning: Tuning { segment_bytes: 64 << 10, ..tiny() },
+        ..Options::embedded(256, Metric::L2)
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_adds_until_a_delete_frees_space() {
+    for is_filled_by_another_app in [false, true] {
+        let disk = MemoryDisk::new(1);
+        let engine = open(&disk, &wide()).unwrap();
+        let mut count = 0;
+        while count < 900 && add(&engine, count..count + 10).is_ok() {
+            count += 10;
+            _ = finish_upkeep(&engine);
+            if count == 300 {
+                let room = if is_filled_by_another_app { 0 } else { 300 << 10 };
+                disk.set_capacity(Some(disk.used_bytes() + room));
+            }
+        }
+        assert_eq!(add(&engine, 1000..1010).unwrap_err().kind(), ErrorKind::DiskFull);
+        assert_eq!(found(&engine), set(0..count));
+        add(&engine, 0..10).expect("a retry needs no room");
+
+        drop(engine);
+        let engine = open(&disk, &wide()).unwrap();
+        delete(&engine, (0..count).filter(|n| n % 3 > 0)).unwrap();
+        finish_upkeep(&engine).unwrap();
+        add(&engine, 1000..1010).unwrap();
+        assert_eq!(found(&engine), set((0..count).step_by(3).chain(1000..1010)));
+    }
+}
+
+#[test]
+fn churn_around_one_old_capture_leaves_the_log_small() {
+    let disk = MemoryDisk::new(1);
+    let mut engine = open(&disk, &wide()).unwrap();
+    add(&engine, [0]).unwrap();
+    for round in 1..100 {
+        add(&engine, 20 * round..20 * round + 20).unwrap();
+        delete(&engine, 20 * round..20 * round + 20).unwrap();
+        finish_upkeep(&engine).unwrap();
+        if round % 30 == 0 {
+            drop(engine);
+            engine = open(&disk, &wide()).unwrap();
+        }
+    }
+    let log_bytes: u64 = files(&disk, "/captures/").iter().map(|(_, size)| size).sum();
+    assert!(log_bytes < 200 << 10, "{log_bytes} bytes, of 2 MB written");
+    assert_eq!(engine.get("local/0").unwrap().unwrap().vector, Some(vector_of(0, 256)));
+    drop(engine);
+    assert_eq!(verify(&disk), [""; 0]);
+}
+
+#[test]
+fn recall_holds_as_an_index_grows_onto_new_topics() {
+    const WIDE: usize = 48;
+    let engine = open(&MemoryDisk::new(1), &Options::embedded(WIDE, Metric::L2)).unwrap();
+    let near = |topic: u64, number: u64| -> Vec<f32> {
+        let (centre, noise) = (vector_of(topic << 32, WIDE), vector_of(number, WIDE));
+        centre.iter().zip(noise).map(|(centre, noise)| centre + 0.3 * noise).collect()
+    };
+    let mut all: Vec<(String, Vec<f32>)> = Vec::new();
+    for (stage, (size, per_call)) in
+        [(100, 1), (2_000, 40), (20_000, 1_000)].into_iter().enumerate()
+    {
+        let topic = |number: u64| 1 + 100 * stage as u64 + number % 20;
+        while all.len() < size {
+            let vectors: Vec<_> =
+                (all.len() as u64..).take(per_call).map(|n| near(topic(n), n)).collect();
+            let ids =
+                engine.add(&vectors.iter().map(|v| Capture::new(v)).collect::<Vec<_>>()).unwrap();
+            all.extend(ids.into_iter().zip(vectors));
+            engine.maintain().unwrap();
+        }
+        let mut right = 0;
+        for query in (1 << 30..).take(100).map(|number| near(topic(number), number)) {
+            let distance =
+                |v: &[f32]| v.iter().zip(&query).map(|(a, b)| (a - b) * (a - b)).sum::<f32>();
+            let mut exact: Vec<_> = all.iter().map(|(id, vector)| (distance(vector), id)).collect();
+            exact.select_nth_unstable_by(10, |a, b| a.0.total_cmp(&b.0));
+            let hits = engine.search(cellsync::Search::new(&query, 10)).unwrap().hits;
+            right +=
+                hits.iter().filter(|hit| exact[..10].iter().any(|(_, id)| **id == hit.id)).count();
+        }
+        assert!(right >= 950, "{right} of 1000 at {size} records");
+    }
+}

@@ -4,7 +4,7 @@
 //! the [model] says of each write whether an answer *must* hold it, *may* hold it or must not, and
 //! the checks complain only of what no ordering can explain.
 
-mod exact;
+pub mod exact;
 mod model;
 mod searches;
 mod storage;

@@ -1,0 +1,47 @@
+//! Vectors whose topics drift: week by week, more of them are about things that didn't exist.
+
+use std::ops::Range;
+
+use cellsync_fleet::data::{Clusters, Shape, Vectors};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const DIM: usize = 384;
+/// By this week, every new vector is about a new topic.
+const WEEKS_TO_TURN: u64 = 52;
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Record,
+    Capture,
+    Query,
+}
+
+/// The rows of one kind that a week brings. A row's number is also its record's id or key.
+pub fn rows(kind: Kind, week: u64, numbers: Range<u64>) -> impl Iterator<Item = u64> {
+    numbers.map(move |number| week << 34 | (kind as u64) << 32 | number)
+}
+
+pub struct Seasons {
+    old: Clusters,
+    new: Clusters,
+}
+
+impl Seasons {
+    pub fn new() -> Seasons {
+        let topics = |seed| Clusters::new(Shape::embeddings(DIM), seed);
+        Seasons { old: topics(1), new: topics(2) }
+    }
+}
+
+impl Vectors for Seasons {
+    fn dim(&self) -> usize {
+        DIM
+    }
+
+    fn fill(&self, row: u64, out: &mut [f32]) {
+        // Neighbouring rows turn together, which keeps bursts whole.
+        let turns_in =
+            xxh3_64(&(row / Shape::embeddings(DIM).burst_rows).to_le_bytes()) % WEEKS_TO_TURN;
+        if row >> 34 > turns_in { self.new.fill(row, out) } else { self.old.fill(row, out) }
+    }
+}

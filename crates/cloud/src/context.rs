@@ -12,8 +12,6 @@ use crate::metrics::Metrics;
 use crate::store::Store;
 use crate::{Error, Result, Tuning};
 
-pub(crate) const DAY_MS: u64 = 24 * 3600 * 1000;
-
 /// A node's surroundings, and the owner of its tasks.
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -40,11 +38,6 @@ impl Context {
     pub fn steady_unix_ms(&self) -> u64 {
         let (instant, unix_ms) = self.started;
         self.host.clock.unix_ms().min(unix_ms + instant.elapsed().as_millis() as u64)
-    }
-
-    /// Days since 1970.
-    pub fn today(&self) -> u32 {
-        (self.host.clock.unix_ms() / DAY_MS) as u32
     }
 
     /// What was logged before this time has passed its retention.

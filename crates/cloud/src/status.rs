@@ -5,22 +5,20 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Result;
-use crate::api::{CaptureMode, Condition, DeviceStatus, NodeStatus, RegionStatus, Status};
+use crate::api::{Condition, DeviceStatus, NodeStatus, RegionStatus, Status};
 use crate::cloud::Cloud;
-use crate::context::DAY_MS;
 use crate::control::{Control, Device};
 use crate::health::{Report, Reports};
 
 const PARALLEL_REGIONS: usize = 32;
+const DAY_MS: u64 = 24 * 3600 * 1000;
 /// Tablets are often offline for three days.
 const SILENT_AFTER_MS: u64 = 4 * DAY_MS;
 const LOW_SPACE_BYTES: u64 = 256 << 20;
-/// What a link of 200 kbps carries in a minute.
-const LINK_BYTES_PER_MINUTE: u64 = 1_500_000;
-/// A shared capture's download, besides about a byte for each dimension.
-const CAPTURE_OVERHEAD_BYTES: u64 = 100;
-/// A day's shared captures may cost each tablet this much link time before there is a warning.
-const SHARING_MINUTES: u64 = 60;
+/// A link of 200 kbps.
+const LINK_BYTES_PER_S: u64 = 25_000;
+/// A tablet whose link is up for this share of the day only just keeps up.
+const WARNING_PERCENT: u64 = 25;
 
 impl Cloud {
     pub async fn status(&self, control: &Control) -> Result<Status> {
@@ -47,9 +45,7 @@ impl Cloud {
         let nodes = self.node_status(control);
         let down = nodes.iter().filter(|node| !node.up);
         let down = down.map(|node| format!("The node {} is down.", node.url));
-        let dim = control.settings.dim.unwrap_or(0) as u64;
-        let warnings =
-            down.chain(regions.iter().filter_map(|region| outruns(region, dim))).collect();
+        let warnings = down.chain(regions.iter().filter_map(outruns)).collect();
         let collection = control.settings.clone();
         Ok(Status { collection, epoch, nodes, regions, devices: devices.collect(), warnings })
     }
@@ -73,11 +69,11 @@ impl Cloud {
         devices: usize,
     ) -> Result<RegionStatus> {
         let state = &self.region(&name).head().await?.state;
-        let (manifest, code_loss) = match control.collection() {
+        let (manifest, code_loss, download_bytes_per_s) = match control.collection() {
             Some(_) => {
                 let served = self.served(control, &name)?;
                 let published = served.publication.published(state.version).await?;
-                (published.manifest, published.code_loss)
+                (published.manifest, published.code_loss, published.download_bytes_per_s as u64)
             }
             None => Default::default(),
         };
@@ -90,20 +86,20 @@ impl Cloud {
             code_loss,
             captures: state.mode,
             confirmed_captures: state.captures,
-            shared_per_day: state.shared.peak(self.context.today()),
+            download_bytes_per_s,
             devices,
         })
     }
 }
 
-/// The warning for a region that shares captures faster than its tablets are likely to fetch them.
-fn outruns(region: &RegionStatus, dim: u64) -> Option<String> {
-    let RegionStatus { name, shared_per_day, .. } = region;
-    let minutes = shared_per_day * (dim + CAPTURE_OVERHEAD_BYTES) / LINK_BYTES_PER_MINUTE;
-    (region.captures == CaptureMode::Share && minutes >= SHARING_MINUTES).then(|| {
+/// The warning for a region that changes nearly as fast as its tablets can download.
+fn outruns(region: &RegionStatus) -> Option<String> {
+    let percent = 100 * region.download_bytes_per_s / LINK_BYTES_PER_S;
+    (percent >= WARNING_PERCENT).then(|| {
         format!(
-            "The region {name} shares {shared_per_day} captures a day, which each of its tablets \
-             needs about {minutes} minutes at 200 kbps to download. Consider holding them."
+            "Changes to the region {} take {percent}% of a 200 kbps link, so tablets that are \
+             online for less of the day fall behind. If it shares its captures, hold them.",
+            region.name
         )
     })
 }

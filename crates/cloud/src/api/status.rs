@@ -55,8 +55,8 @@ pub struct RegionStatus {
     pub captures: CaptureMode,
     /// The adds that it has ever confirmed.
     pub confirmed_captures: u64,
-    /// The captures that joined it today or yesterday (UTC), whichever is more.
-    pub shared_per_day: u64,
+    /// What each of its devices has had to download to keep up, over about six hours.
+    pub download_bytes_per_s: u64,
     /// The devices that search it.
     pub devices: usize,
 }

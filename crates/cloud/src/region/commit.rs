@@ -129,7 +129,6 @@ impl Region {
         let mut entry = Entry {
             version: state.version,
             captures: state.captures,
-            day: self.context.today(),
             recent_requests: self.context.tuning.recent_requests,
             ops: Vec::new(),
         };

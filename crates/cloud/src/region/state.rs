@@ -19,8 +19,6 @@ pub(crate) struct Entry {
     pub version: u64,
     /// The adds that the region had confirmed before it.
     pub captures: u64,
-    /// Days since 1970, by its writer's calendar.
-    pub day: u32,
     /// How many request ids the state keeps from here on.
     pub recent_requests: usize,
     pub ops: Vec<Op>,
@@ -128,8 +126,6 @@ pub(crate) struct RegionState {
     pub keep_captures: u64,
     /// The adds ever confirmed.
     pub captures: u64,
-    /// The captures shared lately, for the status.
-    pub shared: DailyCounts,
     /// The version of the back office's last upsert or import.
     pub last_upsert: u64,
     pub devices: OrdMap<String, Marks>,
@@ -148,30 +144,6 @@ pub(crate) struct Marks {
     pub archive_slot: u64,
 }
 
-/// Counts for the last day that had a commit, and for the day before it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct DailyCounts {
-    day: u32,
-    counts: [u64; 2],
-}
-
-impl DailyCounts {
-    /// The higher of the counts for `today` and the day before.
-    pub fn peak(mut self, today: u32) -> u64 {
-        self.turn_to(today);
-        self.counts[0].max(self.counts[1])
-    }
-
-    fn turn_to(&mut self, day: u32) {
-        self.counts = match day.wrapping_sub(self.day) {
-            0 => self.counts,
-            1 => [0, self.counts[0]],
-            _ => [0, 0],
-        };
-        self.day = day;
-    }
-}
-
 /// A back-office write that took effect.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Answered {
@@ -188,7 +160,6 @@ impl Default for RegionState {
             mode: CaptureMode::default(),
             keep_captures: DEFAULT_KEEP_CAPTURES,
             captures: 0,
-            shared: DailyCounts::default(),
             last_upsert: 0,
             devices: OrdMap::new(),
             requests: Vector::new(),
@@ -202,13 +173,12 @@ impl RegionState {
     pub fn apply_op(&mut self, slot: u64, op: &Op) {
         self.version = op.version_after(self.version);
         match op {
-            Op::Upload { device, shared, runs } => {
+            Op::Upload { device, runs, .. } => {
                 let recent = &mut self.devices.entry(device.clone()).or_default().recent;
                 for run in runs {
                     recent.retain(|&(stream, _)| stream != run.stream);
                     recent.push((run.stream, run.last));
                     self.captures += run.adds();
-                    self.shared.counts[0] += if *shared { run.adds() } else { 0 };
                 }
             }
             Op::Change { request, .. } | Op::Import { request, .. } => {
@@ -245,7 +215,6 @@ impl State for RegionState {
     type Entry = Entry;
 
     fn apply(&mut self, slot: u64, entry: &Entry) {
-        self.shared.turn_to(entry.day);
         for op in &entry.ops {
             self.apply_op(slot, op);
         }

@@ -64,34 +64,43 @@ impl Cloud {
         parts: Vec<Digest>,
         overwrite: bool,
     ) -> Result<Imported> {
+        let version = self.log_import(control, region, ticket, &parts, overwrite).await?;
+        let served = self.served(control, region)?;
+        let count = served.publish(version).await?.manifest.count;
+        // The log holds only the parts' names, so an import is confirmed by its publication.
+        if !served.publication.accepts(&parts).await? {
+            return Err(Error::Unavailable("the import's parts expired meanwhile".into()));
+        }
+        Ok(Imported { version, count })
+    }
+
+    async fn log_import(
+        &self,
+        control: &Control,
+        region: &str,
+        ticket: Ticket,
+        parts: &[Digest],
+        overwrite: bool,
+    ) -> Result<u64> {
         let (vectors, served) = (self.vectors(control)?, self.served(control, region)?);
         for _ in 0..IMPORT_CHECKS {
-            let (head, published) = served.catch_up().await?;
-            if let Some(version) = head.state.answer_to(ticket.request) {
-                return Ok(Imported { version, count: published.manifest.count });
-            }
-            if let Err(error) = served.publication.check_import(&parts, overwrite).await {
+            let (head, _) = served.catch_up().await?;
+            if let Err(error) = served.publication.check_import(parts, overwrite).await {
                 // What it collides with may be an earlier copy of this very request.
-                match served.log().head().await?.state.answer_to(ticket.request) {
-                    Some(_) => continue,
-                    None => return Err(error),
-                }
+                return served.log().head().await?.state.answer_to(ticket.request).ok_or(error);
             }
             let control = self.prepare(control, region, None).await?;
             let regions: Vec<String> = control.regions.iter().cloned().collect();
-            let epoch = vectors.publisher.epoch_for_import(&regions, region, &parts).await?;
+            let epoch = vectors.publisher.epoch_for_import(&regions, region, parts).await?;
             self.follow_epoch(region, epoch).await?;
 
             let checked_at = (!overwrite).then_some(head.state.version);
-            let write = Write::Import { ticket, parts: parts.clone(), checked_at };
+            let write = Write::Import { ticket, parts: parts.into(), checked_at };
             if let Some(version) = served.log().submit(write).await?.version {
-                return Ok(Imported {
-                    version,
-                    count: served.publish(version).await?.manifest.count,
-                });
+                return Ok(version);
             }
         }
-        Err(Error::Conflict(format!("{region} keeps changing while the import's ids are checked")))
+        Err(Error::Unavailable(format!("{region} keeps changing while the import is checked")))
     }
 
     /// Has each region's writer publish its head, on `epoch` if there is one.

@@ -58,6 +58,9 @@ impl Cloud {
         };
         let (control, slots) = (&tip.0.state, tip.1);
         (found.regions, found.slots) = (control.regions.len() as u64, slots);
+        if control.collection().is_some() {
+            noting_damage(self.vectors(control)?.publisher.verify_epochs().await, &mut found)?;
+        }
         for region in &control.regions {
             let slots = noting_damage(self.region(region).verify().await, &mut found)?;
             found.slots += slots.unwrap_or(0);

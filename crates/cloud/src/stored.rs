@@ -50,3 +50,25 @@ pub(crate) fn open<'a, T: Deserialize<'a>>(path: &Path, bytes: &'a [u8]) -> Resu
 pub(crate) fn damaged(path: &Path, fault: &str) -> Error {
     Error::Damaged(format!("the stored object {path} {fault}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_value_comes_back_whole_or_not_at_all(value: Vec<(u64, String)>, at: Index, flip in 1u8..) {
+            let (path, (bytes, digest)) = (Path::from("object"), seal(&value));
+            let read = |bytes: &[u8]| open::<Vec<(u64, String)>>(&path, bytes).ok();
+            prop_assert_eq!(read(&[&bytes[..], b"a body"].concat()), Some((value, digest)));
+
+            let (at, mut flipped) = (at.index(bytes.len()), bytes.to_vec());
+            flipped[at] ^= flip;
+            prop_assert_eq!(read(&flipped), None);
+            prop_assert_eq!(read(&bytes[..at]), None);
+        }
+    }
+}

@@ -55,9 +55,7 @@ impl Access {
         if !matches!(need, Need::Peer) {
             bearer(headers)?;
         }
-        let cut_off = |_| ApiError::unavailable("this node can't reach the object store");
-        let refresh = tokio::time::timeout(STORE_PATIENCE, cloud.control.refresh());
-        Access::check(cloud, refresh.await.map_err(cut_off)??, need, headers)
+        Access::check(cloud, promptly(cloud.control.refresh()).await?, need, headers)
     }
 
     /// Lets in a request that this node has no reason to refuse, without asking the store. That
@@ -106,6 +104,12 @@ pub(super) async fn guard(
         }
         Err(error) => refuse(request, error).await,
     }
+}
+
+/// Bounds a request's first read of the store.
+pub(super) async fn promptly<T>(read: impl Future<Output = crate::Result<T>>) -> Answer<T> {
+    let cut_off = |_| ApiError::unavailable("this node can't reach the object store");
+    Ok(tokio::time::timeout(STORE_PATIENCE, read).await.map_err(cut_off)??)
 }
 
 /// The hash of a request's key.

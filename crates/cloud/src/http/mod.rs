@@ -75,7 +75,7 @@ pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
         ("/v1/devices", here(admin, post(devices::enroll))),
         ("/v1/devices/{name}", here(admin, put(devices::reassign).delete(devices::revoke))),
         ("/v1/keys", here(admin, get(keys::list).post(keys::create))),
-        ("/v1/keys/{id}", here(admin, delete(keys::revoke))),
+        ("/v1/keys/{key_id}", here(admin, delete(keys::revoke))),
         ("/sync/v1/regions/{region}/poll", at_writer(Need::Token, post(sync::poll))),
         ("/sync/v1/regions/{region}/fetch", at_writer(Need::Token, post(sync::fetch))),
         ("/sync/v1/regions/{region}/packs/{digest}", here(Need::Token, get(sync::pack))),

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use cellsync_protocol::{Digest, routes};
 use cellsync_server::{ApiError, MAX_BODY_BYTES, read_body};
 
-use super::auth::{Access, Need};
+use super::auth::{Access, Need, promptly};
 use super::{Answer, RegionName, Shared, refuse};
 use crate::api::{IDEMPOTENCY_KEY, Role};
 use crate::budget::Share;
@@ -107,7 +107,7 @@ pub(super) async fn stamp(
         let headers = request.headers_mut();
         let stamp = async {
             Access::likely(&cloud, Need::Role(Role::Admin), headers).await?;
-            headers.insert(SINCE_SLOT, cloud.region(&region).head().await?.slot.into());
+            headers.insert(SINCE_SLOT, promptly(cloud.region(&region).head()).await?.slot.into());
             headers.insert(IDEMPOTENCY_KEY, idempotency_key(&cloud, headers));
             Ok(())
         };

@@ -54,3 +54,31 @@ impl<T: Clone> Coalesced<T> {
         outcome
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_share_only_a_read_that_began_after_them() {
+        let (coalesced, value, reads) =
+            (Coalesced::default(), AtomicU64::new(0), AtomicU64::new(0));
+        let read = || async {
+            reads.fetch_add(1, SeqCst);
+            let seen = value.load(SeqCst);
+            sleep(Duration::from_secs(2)).await;
+            seen
+        };
+        let latecomers = async {
+            sleep(Duration::from_secs(1)).await;
+            value.store(1, SeqCst);
+            join_all((0..50).map(|_| coalesced.run(read()))).await
+        };
+        let (first, later) = tokio::join!(coalesced.run(read()), latecomers);
+        assert_eq!((first, later), (0, vec![1; 50]));
+        assert_eq!(reads.load(SeqCst), 2);
+    }
+}

@@ -15,8 +15,6 @@ mod checkpoint;
 mod coalesce;
 mod floor;
 mod slot;
-#[cfg(test)]
-mod tests;
 mod verify;
 
 use std::sync::Arc;

@@ -60,6 +60,14 @@ impl Replay {
     /// Up to `limit` captures, from the oldest that is kept or after a cursor, and the next cursor.
     /// There are none only at the end.
     pub async fn feed(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
+        match self.page(after, limit).await {
+            // A collection overtook the read, so the oldest that is kept is now another.
+            Err(Error::Gone(_)) if after.is_none() => self.page(None, limit).await,
+            page => page,
+        }
+    }
+
+    async fn page(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
         let head = self.region.head().await?;
         let (mut cursor, mut from) = self.resume(&head, after).await?;
         let limit = limit.min(MAX_PAGE_VALUES / self.collection.dim) as u64;
@@ -93,7 +101,7 @@ impl Replay {
         if head.slot == 0 {
             return Ok((cursor, 1));
         }
-        let from = self.region.log.floor().await?.max(cursor.slot);
+        let from = self.region.log.floor().await?.max(cursor.slot).min(head.slot);
         let slot = self.slot(from).await?;
         let kept_from = slot.entry.captures;
         match after {

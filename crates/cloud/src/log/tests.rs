@@ -1,1 +1,0 @@
-//! The log under races, pauses and lost replies.

@@ -1,0 +1,145 @@
+//! Nodes that die, pause and lose touch, and stores that answer ambiguously.
+
+use cellsync_cloud::Tuning;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::rig::*;
+
+const SLOTS: &str = "regions/north/slots";
+
+/// Three nodes, with the writer of `north` first. That region has one record.
+async fn writer_first(cluster: &Cluster) -> [Member; 3] {
+    let mut nodes = [cluster.start().await, cluster.start().await, cluster.start().await];
+    nodes[0].upsert("north", &["first"]).await;
+    let commits = join_all(nodes.iter().map(|node| node.metric("cellsync_commits_total"))).await;
+    nodes.swap(0, commits.iter().position(|&commits| commits > 0.0).unwrap());
+    nodes
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_has_one_writer_whichever_node_is_asked() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    let tablet = Tablet::enroll(&nodes[0], "t", "north").await;
+    for (seq, node) in (1..).zip(&nodes) {
+        tablet.capture(node, seq).await;
+        node.upsert("north", &["a"]).await;
+    }
+    let commits = join_all(nodes.iter().map(|node| node.metric("cellsync_commits_total"))).await;
+    assert_eq!(commits, [7.0, 0.0, 0.0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_writers_regions_take_writes_again_within_five_simulated_seconds() {
+    for (killed, deaf, cut) in
+        [(true, false, false), (false, true, false), (false, false, true), (false, true, true)]
+    {
+        let cluster = Cluster::new(Tuning::default());
+        let [writer, one, other] = writer_first(&cluster).await;
+        let tablet = Tablet::enroll(&one, "t", "north").await;
+        writer.deaf.send_replace(deaf);
+        writer.link.cut.send_replace(cut);
+        if killed {
+            cluster.kill(&writer);
+        }
+        let started = Instant::now();
+        tokio::join!(one.upsert("north", &["a"]), tablet.capture(&other, 1));
+        assert!(started.elapsed() < seconds(5), "{deaf} {cut}: {:?}", started.elapsed());
+        one.ok("POST /v1/regions/north/changes", json!({"delete": ["a", "t/1"]})).await;
+
+        // The old writer now gets to the requests that it was sent.
+        writer.deaf.send_replace(false);
+        writer.link.cut.send_replace(false);
+        wait(10).await;
+        assert_eq!(other.region("north").await, (4, 1));
+        assert_eq!(other.captured("north").await, ["t/1"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_write_is_refused_once_its_id_is_forgotten() {
+    let [writer, other, _] = writer_first(&Cluster::new(Tuning::tiny())).await;
+    writer.deaf.send_replace(true);
+    other.upsert("north", &["a"]).await;
+    for _ in 0..40 {
+        other.ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await;
+    }
+    writer.deaf.send_replace(false);
+    wait(5).await;
+    assert_eq!(other.region("north").await, (42, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_from_the_store_says_so_and_gives_no_stale_answer() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start().await;
+    node.upsert("north", &["a"]).await;
+    node.link.cut.send_replace(true);
+    for line in ["GET /v1/regions/north", "POST /v1/regions/north/changes"] {
+        let started = Instant::now();
+        let answer = node.send_bytes(line, ()).await;
+        assert!(answer.status() == 503 && answer.headers().contains_key("retry-after"));
+        assert!(started.elapsed() <= seconds(5), "{line}: {:?}", started.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_on_a_copy_of_the_store_sends_nothing_to_the_original_cluster() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = writer_first(&cluster).await;
+    let link = Link { objects: cluster.backup().objects, ..Link::default() };
+    let copy = cluster.start_on(link).await.unwrap();
+    tokio::spawn(copy.node.background());
+    for region in ["north", "a", "b", "c", "d", "e"] {
+        copy.upsert(region, &["only in the copy"]).await;
+        wait(1).await;
+    }
+    assert_eq!(nodes[0].get("/v1/status").await["regions"].as_array().unwrap().len(), 1);
+    assert_eq!(nodes[0].region("north").await, (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_whose_answer_is_lost_or_misleading_is_read_back() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["first"]).await;
+    for (version, mishap) in [(2, Mishap::LostReply), (3, Mishap::Repeated)] {
+        *node.link.mishap.lock() = Some((SLOTS, mishap));
+        assert_eq!(node.upsert("north", &["a"]).await, version);
+        *node.link.mishap.lock() = Some(("control/slots", mishap));
+        Tablet::enroll(&node, &format!("t{version}"), "north").await;
+    }
+    assert_eq!(node.region("north").await, (3, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_writer_confirms_nothing_in_a_slot_that_was_collected() {
+    let cluster = Cluster::new(Tuning { store_timeout: seconds(3600), ..Tuning::tiny() });
+    let (paused, stale) = (cluster.start_idle().await, cluster.start_idle().await);
+    let other = cluster.start().await;
+    wait(5).await;
+    stale.upsert("north", &["first"]).await;
+    *paused.link.mishap.lock() = Some((SLOTS, Mishap::Pause(seconds(600))));
+    let write = paused.ask("POST /v1/regions/north/changes", upserts(&["late"]));
+    let (write, ()) = tokio::join!(write, async {
+        wait(1).await;
+        other.upsert("north", &["second"]).await;
+        other.upsert("north", &["third"]).await;
+    });
+    let second_slot = format!("{SLOTS}/{:016}", 2);
+    assert!(cluster.stored(SLOTS).await.contains_key(&second_slot), "the slot was created again");
+    assert_eq!(write.0, 503);
+
+    // Nor does a node that stopped at the slot before it take that one for the next.
+    for node in [stale, paused] {
+        assert_eq!(node.region("north").await, (3, 3));
+        assert_eq!(node.ask("GET /v1/regions/north/records/late", Value::Null).await.0, 404);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_ignores_create_if_absent_is_refused() {
+    let link = Link { ignores_conditions: true, ..Link::default() };
+    let error = Cluster::new(Tuning::default()).start_on(link).await.err().unwrap();
+    assert!(error.to_string().contains("create-if-absent"), "{error}");
+}

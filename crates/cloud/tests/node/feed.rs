@@ -1,0 +1,86 @@
+//! The captures feed.
+
+use cellsync_cloud::Tuning;
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+async fn page(node: &Member, after: &Value, limit: usize) -> (u16, Value) {
+    let after = after.as_str().map(|cursor| format!("&after={cursor}")).unwrap_or_default();
+    node.ask(&format!("GET /v1/regions/north/captures?limit={limit}{after}"), Value::Null).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_of_any_size_give_every_add_once_and_bit_for_bit() {
+    let node = Cluster::lone().await;
+    let (tablet, mut keys) = (Tablet::enroll(&node, "t", "north").await, Vec::new());
+    for round in 0..6 {
+        let frame = |n: u64| {
+            let key = |letter| format!("{letter}{n}");
+            keys.extend([key('a'), key('b'), key('c')]);
+            let writes = [add(&key('a')), delete(&key('a')), add(&key('b')), add(&key('c'))];
+            Tablet::frame((1, 4 * n + 1), None, &writes)
+        };
+        tablet.upload(&node, &[], &Vec::from_iter((3 * round..3 * round + 3).map(frame))).await;
+        // Long stretches of the log have no capture.
+        for _ in 0..round * 20 {
+            node.ok("POST /v1/regions/north/changes", json!({})).await;
+        }
+    }
+    for limit in [1, 2, 7, 10, 1000] {
+        let (mut after, mut all) = (Value::Null, Vec::new());
+        loop {
+            let page = page(&node, &after, limit).await.1;
+            let captures = page["captures"].as_array().unwrap();
+            assert_eq!(captures.len(), limit.min(keys.len() - all.len()));
+            if captures.is_empty() {
+                assert_eq!(page["next"], after);
+                break;
+            }
+            all.extend(captures.iter().cloned());
+            after = page["next"].clone();
+        }
+        for (capture, key) in all.iter().zip(&keys) {
+            assert_eq!(
+                (&capture["id"], &capture["payload"]["key"]),
+                (&json!(format!("t/{key}")), &json!(key))
+            );
+            assert_eq!(
+                serde_json::from_value::<Vec<f32>>(capture["vector"].clone()).unwrap(),
+                vector(key)
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_never_skips_captures_silently() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let start = page(&node, &Value::Null, 1).await.1["next"].take();
+    let backup = cluster.backup();
+    tablet.capture(&node, 1).await;
+    let end = page(&node, &start, 1).await.1["next"].take();
+
+    let restored = backup.start_idle().await;
+    tablet.capture(&restored, 2).await;
+    tablet.capture(&restored, 3).await;
+    assert_eq!(page(&restored, &end, 1).await.0, 410);
+
+    wait(300).await;
+    tablet.capture(&node, 2).await;
+    assert_eq!(page(&node, &start, 1).await.0, 410);
+    assert_eq!(ids(&page(&node, &end, 5).await.1["captures"]), ["t/2"]);
+    assert_eq!(node.captured("north").await, ["t/2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_limit_or_cursor_is_refused() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    for (after, limit) in [(Value::Null, 0), (Value::Null, 10_001), (json!("nonsense"), 1)] {
+        assert_eq!(page(&node, &after, limit).await.0, 400);
+    }
+}

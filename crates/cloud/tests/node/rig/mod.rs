@@ -1,0 +1,224 @@
+//! A cluster in memory, and ways to talk to it.
+
+mod store;
+mod tablet;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::{Request, Response, request};
+use bytes::Bytes;
+use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
+use cellsync_host::{Host, MemoryDisk};
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+pub use store::{Link, Mishap};
+pub use tablet::{Tablet, add, delete, vector};
+use tokio::sync::watch;
+use tower::ServiceExt;
+
+pub const KEY: &str = "the admin key";
+pub const DIM: usize = 4;
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub async fn wait(count: u64) {
+    tokio::time::sleep(seconds(count)).await;
+}
+
+/// Nodes on one store.
+pub struct Cluster {
+    pub objects: Arc<InMemory>,
+    tuning: Tuning,
+    network: Arc<Network>,
+    /// Seeds the next node.
+    started: Mutex<u64>,
+}
+
+#[derive(Default)]
+struct Network(Mutex<BTreeMap<String, Member>>);
+
+/// A running node.
+#[derive(Clone)]
+pub struct Member {
+    pub url: String,
+    pub node: Node,
+    pub link: Arc<Link>,
+    /// Requests from other nodes wait while it is true.
+    pub deaf: watch::Sender<bool>,
+    router: Router,
+    key: String,
+}
+
+#[async_trait::async_trait]
+impl Peers for Network {
+    async fn send(&self, url: &str, request: Request<Bytes>) -> std::io::Result<Response<Bytes>> {
+        let member =
+            self.0.lock().get(url).cloned().ok_or(std::io::ErrorKind::ConnectionRefused)?;
+        // A request that was sent arrives, even if its sender has given up.
+        let arrive = async move {
+            _ = member.deaf.subscribe().wait_for(|deaf| !deaf).await;
+            member.send(request.map(Body::from)).await
+        };
+        Ok(tokio::spawn(arrive).await?)
+    }
+}
+
+impl Cluster {
+    pub fn new(tuning: Tuning) -> Cluster {
+        Cluster { objects: Arc::default(), tuning, network: Arc::default(), started: Mutex::new(0) }
+    }
+
+    /// One node with the default tuning.
+    pub async fn lone() -> Member {
+        Cluster::new(Tuning::default()).start().await
+    }
+
+    /// A cluster on a copy of this one's store.
+    pub fn backup(&self) -> Cluster {
+        let started = Mutex::new(*self.started.lock() + 100);
+        Cluster {
+            objects: Arc::new(self.objects.fork()),
+            started,
+            ..Cluster::new(self.tuning.clone())
+        }
+    }
+
+    /// Starts a node that knows the others, and does its upkeep.
+    pub async fn start(&self) -> Member {
+        let member = self.start_idle().await;
+        tokio::spawn(member.node.background());
+        wait(1).await;
+        member
+    }
+
+    /// Starts a node with no upkeep. It soon counts as dead, and serves every request itself.
+    pub async fn start_idle(&self) -> Member {
+        let link = Link { objects: self.objects.clone(), ..Link::default() };
+        self.start_on(link).await.unwrap()
+    }
+
+    pub async fn start_on(&self, link: Link) -> cellsync_cloud::Result<Member> {
+        *self.started.lock() += 1;
+        let (seed, link) = (*self.started.lock(), Arc::new(link));
+        let url = format!("http://node-{seed}");
+        let parts = NodeParts {
+            store: link.clone(),
+            host: Host::simulated(MemoryDisk::new(seed), seed),
+            cache: "/cache".into(),
+            url: url.clone(),
+            admin_key: KEY.parse().unwrap(),
+            peers: self.network.clone(),
+            tuning: self.tuning.clone(),
+        };
+        let node = Node::start(parts).await?;
+        let (router, deaf) = (node.router(), watch::Sender::new(false));
+        let member = Member { url: url.clone(), node, link, deaf, router, key: KEY.into() };
+        self.network.0.lock().insert(url, member.clone());
+        Ok(member)
+    }
+
+    pub fn kill(&self, member: &Member) {
+        member.node.kill();
+        self.network.0.lock().remove(&member.url);
+    }
+
+    /// The stored objects under `folder`, by name.
+    pub async fn stored(&self, folder: &str) -> BTreeMap<String, Bytes> {
+        let listed: Vec<_> = self.objects.list(Some(&folder.into())).try_collect().await.unwrap();
+        let mut stored = BTreeMap::new();
+        for object in listed {
+            let bytes = self.objects.get(&object.location).await.unwrap().bytes().await.unwrap();
+            stored.insert(object.location.to_string(), bytes);
+        }
+        stored
+    }
+}
+
+impl Member {
+    /// The same node, asked with another key.
+    pub fn with_key(&self, key: &str) -> Member {
+        Member { key: key.into(), ..self.clone() }
+    }
+
+    /// Starts a request such as `GET /v1/status`, with the key.
+    pub fn request(&self, line: &str) -> request::Builder {
+        let (method, path) = line.split_once(' ').unwrap();
+        let key = format!("Bearer {}", self.key);
+        Request::builder().method(method).uri(path).header("authorization", key)
+    }
+
+    pub async fn send(&self, request: Request<Body>) -> Response<Bytes> {
+        let (parts, body) = self.router.clone().oneshot(request).await.unwrap().into_parts();
+        Response::from_parts(parts, to_bytes(body, usize::MAX).await.unwrap())
+    }
+
+    pub async fn send_bytes(&self, line: &str, body: impl Into<Body>) -> Response<Bytes> {
+        self.send(self.request(line).body(body.into()).unwrap()).await
+    }
+
+    /// The status and body of the answer.
+    pub async fn ask(&self, line: &str, body: Value) -> (u16, Value) {
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let answer = self.send_bytes(line, body).await;
+        (answer.status().as_u16(), serde_json::from_slice(answer.body()).unwrap())
+    }
+
+    /// The body of an answer that must be a success.
+    pub async fn ok(&self, line: &str, body: Value) -> Value {
+        let (status, answer) = self.ask(line, body).await;
+        assert_eq!(status, 200, "{line}: {answer}");
+        answer
+    }
+
+    pub async fn get(&self, path: &str) -> Value {
+        self.ok(&format!("GET {path}"), Value::Null).await
+    }
+
+    /// Upserts `ids`, and returns the version.
+    pub async fn upsert(&self, region: &str, ids: &[&str]) -> u64 {
+        let written = self.ok(&format!("POST /v1/regions/{region}/changes"), upserts(ids)).await;
+        written["version"].as_u64().unwrap()
+    }
+
+    pub async fn hold(&self, region: &str) {
+        self.ok(&format!("PUT /v1/regions/{region}"), json!({"captures": "hold"})).await;
+    }
+
+    /// A region's version and count.
+    pub async fn region(&self, region: &str) -> (u64, u64) {
+        let info = self.get(&format!("/v1/regions/{region}")).await;
+        (info["version"].as_u64().unwrap(), info["count"].as_u64().unwrap())
+    }
+
+    /// The ids in a region's feed.
+    pub async fn captured(&self, region: &str) -> Vec<String> {
+        let page = self.get(&format!("/v1/regions/{region}/captures?limit=10000")).await;
+        ids(&page["captures"])
+    }
+
+    /// The value of a metric, with its labels if it has any.
+    pub async fn metric(&self, name: &str) -> f64 {
+        let page = self.send_bytes("GET /metrics", ()).await.into_body();
+        let mut lines = str::from_utf8(&page).unwrap().lines();
+        lines.find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0.0)
+    }
+}
+
+pub fn upserts(ids: &[&str]) -> Value {
+    let record = |id: &&str| json!({"id": id, "vector": vector(id), "payload": {"of": id}});
+    json!({"upsert": ids.iter().map(record).collect::<Vec<_>>()})
+}
+
+/// The ids in a list of records or hits.
+pub fn ids(list: &Value) -> Vec<String> {
+    list.as_array().unwrap().iter().map(|item| item["id"].as_str().unwrap().into()).collect()
+}

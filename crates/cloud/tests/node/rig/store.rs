@@ -1,0 +1,112 @@
+//! One node's way to the shared store, which a test can break.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// What happens to one write.
+#[derive(Clone, Copy, Debug)]
+pub enum Mishap {
+    /// It sets out only after this long.
+    Pause(Duration),
+    /// It lands, and its answer is lost.
+    LostReply,
+    /// It lands, and is sent again, so the answer is that the name is taken.
+    Repeated,
+}
+
+#[derive(Debug, Default)]
+pub struct Link {
+    pub objects: Arc<InMemory>,
+    /// For the next write whose name has this text.
+    pub mishap: Mutex<Option<(&'static str, Mishap)>>,
+    /// Reads and writes wait while it is true.
+    pub cut: watch::Sender<bool>,
+    pub write_delay: Mutex<Duration>,
+    pub ignores_conditions: bool,
+}
+
+impl Link {
+    async fn connect(&self) {
+        _ = self.cut.subscribe().wait_for(|cut| !cut).await;
+    }
+}
+
+impl fmt::Display for Link {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a test's store")
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Link {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        bytes: PutPayload,
+        mut options: PutOptions,
+    ) -> Result<PutResult> {
+        self.connect().await;
+        let mishap = self.mishap.lock().take_if(|(text, _)| path.as_ref().contains(*text));
+        let delay = match mishap {
+            Some((_, Mishap::Pause(pause))) => pause,
+            _ => *self.write_delay.lock(),
+        };
+        tokio::time::sleep(delay).await;
+        if self.ignores_conditions {
+            options.mode = PutMode::Overwrite;
+        }
+        let done = self.objects.put_opts(path, bytes, options).await?;
+        match mishap {
+            Some((_, Mishap::LostReply)) => {
+                Err(Error::Generic { store: "test", source: "timed out".into() })
+            }
+            Some((_, Mishap::Repeated)) => {
+                Err(Error::AlreadyExists { path: path.to_string(), source: "412".into() })
+            }
+            _ => Ok(done),
+        }
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.connect().await;
+        self.objects.get_opts(path, options).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unreachable!("nodes list whole folders")
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("nodes make no multipart uploads")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("nodes copy no objects")
+    }
+}

@@ -1,0 +1,124 @@
+//! The store over time: collection, damage, and backups that are put back.
+
+use cellsync_cloud::Tuning;
+use cellsync_protocol::{Next, Poll};
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
+
+use crate::rig::*;
+use crate::sync::step;
+
+#[tokio::test(start_paused = true)]
+async fn deleted_records_and_old_captures_are_erased_from_the_whole_store() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    node.upsert("north", &["the kept one", "the deleted one"]).await;
+    node.region("north").await;
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
+    tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[add("the held one")])]).await;
+    let is_stored = async |text: &str| {
+        let has =
+            |bytes: &bytes::Bytes| bytes.windows(text.len()).any(|part| part == text.as_bytes());
+        cluster.stored("").await.values().any(has)
+    };
+    wait(100).await;
+    assert!(is_stored("the deleted one").await && is_stored("the held one").await);
+
+    wait(1800).await;
+    assert!(!is_stored("the deleted one").await && !is_stored("the held one").await);
+    let new = cluster.start_idle().await;
+    new.get("/v1/regions/north/records/the%20kept%20one").await;
+    assert_eq!(tablet.upload(&new, &[1], &[]).await.marks, [1]);
+    assert_eq!(new.get("/v1/verify").await["faults"], json!([]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_jumps_past_every_lost_version_even_from_the_same_backup_twice() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    let (tablet, mut poll) = (Tablet::enroll(&node, "t", "north").await, Poll::default());
+    // The region itself is lost too.
+    let backup = cluster.backup();
+    tablet.capture(&node, 1).await;
+    poll.confirmed = Some(Tablet::position((1, 1)));
+    step(&tablet, &node, &mut poll).await;
+
+    for round in 0..2 {
+        let restored = backup.backup();
+        let node = restored.start_idle().await;
+        node.upsert("north", &[&format!("reuses a version {round}")]).await;
+        let reply = tablet.poll(&node, &poll).await.unwrap();
+        assert_eq!((reply.next, reply.lost_writes), (Next::Forked, true));
+        assert_eq!(node.get("/v1/status").await["devices"][0]["condition"], "failing");
+
+        let held = poll.holds.unwrap().version;
+        let version =
+            node.ok("POST /v1/restore", Value::Null).await["versions"]["north"].as_u64().unwrap();
+        assert!(held < version && version < 1 << 53);
+        assert!(step(&tablet, &node, &mut poll).await.restored);
+        assert_eq!(node.upsert("north", &["later"]).await, version + 1);
+        step(&tablet, &node, &mut poll).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_notices_that_the_store_was_put_back_under_it() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    for id in ["a", "b", "c"] {
+        node.upsert("north", &[id]).await;
+    }
+    for name in cluster.stored("regions/north/slots").await.into_keys().skip(1) {
+        cluster.objects.delete(&name.into()).await.unwrap();
+    }
+    assert_eq!(node.upsert("north", &["d"]).await, 2);
+    assert_eq!(cluster.start_idle().await.region("north").await, (2, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_refuses_a_copy_whose_log_is_older_than_its_editions() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    node.upsert("north", &["b"]).await;
+    node.region("north").await;
+    let newest = cluster.stored("regions/north/slots").await.pop_last().unwrap().0;
+    cluster.objects.delete(&newest.into()).await.unwrap();
+    assert_eq!(cluster.start_idle().await.ask("POST /v1/restore", Value::Null).await.0, 409);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_names_any_log_object_that_is_damaged_or_missing() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start_idle().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    for stream in 1..=5 {
+        tablet.upload(&node, &[], &[Tablet::frame((stream, 1), None, &[add("a")])]).await;
+        node.upsert("north", &["b"]).await;
+    }
+    node.region("north").await;
+    let faults = async || node.get("/v1/verify").await["faults"].to_string();
+    assert_eq!(faults().await, "[]");
+
+    let mut stored = cluster.stored("regions/north").await;
+    let newest = |folder| stored.keys().rfind(|name| name.contains(folder)).unwrap().clone();
+    let (archive, tip) = (newest("/marks/"), newest("/slots/"));
+    stored.retain(|name, _| !name.contains("/marks/") || *name == archive);
+    for (name, bytes) in stored {
+        let path = name.as_str().into();
+        for at in [0, bytes.len() / 2, bytes.len() - 1] {
+            let mut damaged = bytes.to_vec();
+            damaged[at] ^= 1;
+            cluster.objects.put(&path, damaged.into()).await.unwrap();
+            assert!(faults().await.contains(&name), "{name} at {at}");
+        }
+        if !name.contains("checkpoints") && name != tip {
+            cluster.objects.delete(&path).await.unwrap();
+            assert!(faults().await.contains("regions/north"), "{name}");
+        }
+        cluster.objects.put(&path, bytes.into()).await.unwrap();
+    }
+}

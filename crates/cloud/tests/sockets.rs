@@ -1,0 +1,230 @@
+//! Nodes on real sockets and a real store: a folder, or the S3 bucket that `CELLSYNC_TEST_STORE`
+//! names, as `tools/ceph.sh` sets it.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use cellsync::{Capture, Device, Options};
+use cellsync_cloud::api::{Changes, Enrolment, Record, Restore, Role};
+use cellsync_cloud::{Client, Config, StoreAt, Tls, Tuning};
+use cellsync_host::Host;
+use cellsync_protocol::Digest;
+use cellsync_server::{Payload, Vector};
+use futures::future::join_all;
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, block_in_place};
+
+const KEY: &str = "secret";
+
+struct Site {
+    dir: TempDir,
+    store: String,
+}
+
+struct Running {
+    url: String,
+    stop: oneshot::Sender<()>,
+    stopped: JoinHandle<cellsync_cloud::Result<()>>,
+}
+
+fn fresh_name() -> String {
+    Digest(Host::real().random()).to_string()
+}
+
+impl Site {
+    fn new() -> Site {
+        let dir = tempfile::tempdir().unwrap();
+        let root = std::env::var("CELLSYNC_TEST_STORE").unwrap_or(dir.path().display().to_string());
+        Site { store: format!("{root}/{}", fresh_name()), dir }
+    }
+
+    fn at(&self) -> StoreAt<'_> {
+        StoreAt { location: &self.store, instance_credentials: false }
+    }
+
+    async fn start(&self, cache: &str, tls: Tls) -> Running {
+        let config = Config {
+            store: self.store.clone(),
+            instance_credentials: false,
+            listen: "127.0.0.1:0".into(),
+            advertise: None,
+            cache: self.dir.path().join(cache),
+            admin_key: KEY.parse().unwrap(),
+            tls,
+            tuning: Tuning { checkpoint_slots: 8, ..Tuning::default() },
+        };
+        let ((ready, url), (stop, stopping)) = (oneshot::channel(), oneshot::channel());
+        let ready = |url: &str| ready.send(url.to_owned()).unwrap();
+        let stopped =
+            tokio::spawn(cellsync_cloud::serve(config, ready, async { _ = stopping.await }));
+        let Ok(url) = url.await else { panic!("{:?}", stopped.await) };
+        Running { url, stop, stopped }
+    }
+}
+
+impl Running {
+    fn client(&self) -> Client {
+        Client::new(&self.url, KEY.parse().unwrap(), None).unwrap()
+    }
+
+    async fn stop(self) {
+        self.stop.send(()).unwrap();
+        self.stopped.await.unwrap().unwrap();
+    }
+}
+
+async fn upsert(client: &Client, region: &str, id: String) -> u64 {
+    let record = Record { id, vector: Vector(vec![1.0, 2.0]), payload: Payload::default() };
+    client.change(region, &Changes { upsert: vec![record], delete: Vec::new() }).await.unwrap()
+}
+
+fn enrolment(name: String) -> Enrolment {
+    Enrolment { name, regions: vec!["north".into()], replace: false }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_join_and_leave_under_load_give_each_write_its_own_version() {
+    let site = Site::new();
+    let mut nodes = join_all(["a", "b", "c"].map(|cache| site.start(cache, Tls::Auto))).await;
+    let urls: Vec<&str> = nodes.iter().map(|node| node.url.as_str()).collect();
+    let (urls, done) = (urls.join(","), &AtomicBool::new(false));
+    let write = async |region: &str| {
+        let (client, mut versions) =
+            (Client::new(&urls, KEY.parse().unwrap(), None).unwrap(), vec![]);
+        while !done.load(Relaxed) || versions.is_empty() {
+            versions.push(upsert(&client, region, fresh_name()).await);
+        }
+        versions
+    };
+    let churn = async {
+        for cache in ["a", "b"] {
+            nodes.remove(0).stop().await;
+            nodes.push(site.start(cache, Tls::Auto).await);
+        }
+        done.store(true, Relaxed);
+    };
+    let (written, ()) =
+        tokio::join!(join_all(["north", "north", "south", "south"].map(write)), churn);
+
+    for (region, versions) in ["north", "south"].into_iter().zip(written.chunks(2)) {
+        let mut versions = versions.concat();
+        versions.sort();
+        assert!(versions.windows(2).all(|pair| pair[0] < pair[1]));
+        assert_eq!(nodes[2].client().region(region).await.unwrap().count, versions.len() as u64);
+    }
+    assert_eq!(site.at().verify().await.unwrap().faults, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_taken_under_load_is_whole_and_a_device_refills_what_it_lacks() {
+    let (site, copy) = (Site::new(), Site::new());
+    let node = site.start("a", Tls::Auto).await;
+    let (client, done) = (node.client(), AtomicBool::new(false));
+    for n in 0..20 {
+        upsert(&client, "north", n.to_string()).await;
+    }
+    let token = client.enroll(vec![enrolment("t".into())]).await.unwrap().remove(0);
+    let load = async {
+        while !done.load(Relaxed) {
+            upsert(&client, "north", fresh_name()).await;
+            client.region("north").await.unwrap();
+        }
+    };
+    tokio::join!(load, async {
+        site.at().back_up(copy.at(), &|_| ()).await.unwrap();
+        done.store(true, Relaxed);
+    });
+    assert!(site.at().back_up(copy.at(), &|_| ()).await.is_err());
+    assert_eq!(copy.at().verify().await.unwrap().faults, [""; 0]);
+
+    let sync = |url: &str, captures: &[Capture]| {
+        let options = Options { auto_sync: false, ..Options::synced(url, &token) };
+        let device = Device::open(site.dir.path().join("tablet"), options).unwrap();
+        device.add(captures).unwrap();
+        device.sync(Duration::from_secs(120)).unwrap()
+    };
+    let capture = Capture { vector: &[3.0, 4.0], key: Some("after the backup"), payload: None };
+    let lost = block_in_place(|| sync(&node.url, &[capture])).versions["north"];
+    node.stop().await;
+
+    assert!(copy.at().restore(Restore::default()).await.unwrap().versions["north"] > lost);
+    let node = copy.start("a", Tls::Auto).await;
+    let status = block_in_place(|| sync(&node.url, &[]));
+    assert!(status.versions["north"] > lost && status.count > 20);
+    assert!(node.client().record("north", "t/after the backup").await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_share_one_authority_and_a_client_must_have_its_certificate() {
+    let site = Site::new();
+    let private = || Tls::Private { names: Vec::new() };
+    let nodes = join_all(["a", "b"].map(|cache| site.start(cache, private()))).await;
+    let ca = std::fs::read(site.dir.path().join("a/ca.pem")).unwrap();
+    let client = Client::new(&nodes[1].url, KEY.parse().unwrap(), Some(&ca)).unwrap();
+    let http = reqwest::Client::builder()
+        .tls_certs_only(reqwest::Certificate::from_pem(&ca))
+        .build()
+        .unwrap();
+    let metrics = || http.get(format!("{}/metrics", nodes[1].url)).bearer_auth(KEY).send();
+    // Sooner or later a region's writer is the other node.
+    for n in 0.. {
+        upsert(&client, &format!("r{n}"), fresh_name()).await;
+        if !metrics().await.unwrap().text().await.unwrap().contains("forwards_total 0") {
+            break;
+        }
+        assert!(n < 300, "the nodes never talked to each other");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert!(reqwest::get(format!("{}/healthz", nodes[0].url)).await.is_err());
+    assert!(
+        reqwest::get(format!("{}/healthz", nodes[0].url.replace("https", "http"))).await.is_err()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs chromium on the PATH"]
+async fn the_fleet_page_shows_forty_thousand_tablets_in_a_browser_and_text_stays_text() {
+    const MARKUP: &str = "<img src=x onerror=alert(1)><b id=injected>";
+    let site = Site::new();
+    let node = site.start("a", Tls::Auto).await;
+    let client = node.client();
+    upsert(&client, "north", fresh_name()).await;
+    let mut tokens = Vec::new();
+    for batch in 0..4 {
+        let names = (0..10_000).map(|n| enrolment(format!("tablet-{batch}{n:04}")));
+        tokens = client.enroll(names.collect()).await.unwrap();
+    }
+    let health =
+        cellsync_protocol::Health { last_error: Some(MARKUP.into()), ..Default::default() };
+    let poll = cellsync_protocol::seal(&cellsync_protocol::Poll { health, ..Default::default() });
+    let request =
+        reqwest::Client::new().post(node.url.clone() + &cellsync_protocol::routes::poll("north"));
+    request.bearer_auth(&tokens[7]).body(poll).send().await.unwrap().error_for_status().unwrap();
+
+    let browse = async |key: &str, query: &str| {
+        let output = tokio::process::Command::new("chromium")
+            .args([
+                "--headless",
+                "--disable-gpu",
+                "--no-first-run",
+                "--disable-background-networking",
+            ])
+            .args(["--disable-component-update", "--disable-sync", "--dump-dom"])
+            .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
+            .arg(format!("--user-data-dir={}", site.dir.path().join(fresh_name()).display()))
+            .arg(format!("{}/fleet?{query}", node.url.replace("//", &format!("//anyone:{key}@"))))
+            .output();
+        String::from_utf8(output.await.unwrap().stdout).unwrap()
+    };
+    let key = client.create_key(Role::ReadOnly).await.unwrap().key;
+    let page = browse(&key, "").await;
+    assert!(page.contains("39,999</b>Never seen") && page.contains("Page 1 of 400"), "{page}");
+    assert!(page.find("tablet-30007") < page.find("tablet-00000"), "the failing tablet is first");
+    assert!(page.contains("&lt;img src=x") && !page.contains("<img") && page.len() < 100_000);
+
+    let page = browse(&key, "name=%22%3E%3Cb+id%3Dinjected%3E").await;
+    assert!(page.contains("No tablet matches") && !page.contains("<b id=\"injected\""));
+    assert!(browse(&key, "name=tablet-21234").await.contains("<th scope=\"row\">tablet-21234"));
+    assert!(!browse("wrong", "").await.contains("tablet-"));
+}

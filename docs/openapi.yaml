@@ -1,0 +1,566 @@
+openapi: 3.1.0
+info:
+  title: cellsync cloud
+  version: "1"
+  description: |
+    The admin API. Any node takes any request, and every answer covers every write that was
+    confirmed before the request arrived. After a 4xx nothing has changed; after a 5xx the outcome
+    is unknown. 429 and 503 come with `Retry-After`.
+
+    Devices use a binary protocol under `/sync/v1`, which is not described here.
+servers:
+  - url: http://127.0.0.1:7700
+security:
+  - key: [admin]
+
+paths:
+  /healthz:
+    get:
+      summary: Answers once the node is ready
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+  /v1/collection:
+    put:
+      summary: Sets the collection's settings, which the first write or enrolment fixes
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Collection"}
+            example: {dim: 4, metric: cosine}
+      responses:
+        "200": {$ref: "#/components/responses/Collection"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: The collection's settings
+      security: [{key: [read_only]}]
+      responses:
+        "200": {$ref: "#/components/responses/Collection"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    put:
+      summary: Creates a region, or changes the settings that are given
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RegionSettings"}
+            example: {captures: hold}
+      responses:
+        "200":
+          description: Its settings now.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RegionSettings"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: A region's version, epoch and count
+      security: [{key: [read_only]}]
+      responses:
+        "200":
+          description: Held captures don't count, and make no version.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, epoch, count, captures, keep_captures]
+                properties:
+                  version: {type: integer}
+                  epoch: {type: integer}
+                  count: {type: integer}
+                  captures: {$ref: "#/components/schemas/CaptureMode"}
+                  keep_captures: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/changes:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Upserts and deletes records, all or none
+      description: No id may be in both lists. Of two upserts of one id, the later wins.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                upsert: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Record"}}
+                delete: {type: array, maxItems: 10000, items: {type: string}}
+            example:
+              upsert: [{id: pole-17, vector: [0.1, 0.7, 0.2, 0.4], payload: {kind: photo}}]
+              delete: [pole-9]
+      responses:
+        "200":
+          description: The changes are durable, and in every version from this one on.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version]
+                properties: {version: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/captures:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    get:
+      summary: Every confirmed add once, in order, deleted since or not
+      description: |
+        A cursor answers 410 if captures after it have passed their retention, or if the cloud was
+        put back to a backup from before it.
+      security: [{key: [read_only]}]
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: An earlier page's `next`.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: At the end, an empty list and the same cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [captures, next]
+                properties:
+                  captures: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/records/{id}:
+    parameters:
+      - {$ref: "#/components/parameters/region"}
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      summary: A record, as it was given
+      security: [{key: [read_only]}]
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/search:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Searches a region, as a device would
+      description: The first search of a region on a node builds a searchable copy in its cache.
+      security: [{key: [read_only]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [vector]
+              properties:
+                vector: {$ref: "#/components/schemas/Vector"}
+                k: {type: integer, minimum: 1, maximum: 1000, default: 10}
+                filter: {type: object, description: Top-level payload fields that must all match.}
+            example: {vector: [0.1, 0.7, 0.2, 0.4], k: 5, filter: {kind: [photo, note]}}
+      responses:
+        "200":
+          description: Best first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [hits, versions, complete, took_us]
+                properties:
+                  hits:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id, region, score, payload]
+                      properties:
+                        id: {type: string}
+                        region: {type: string}
+                        score: {type: number}
+                        payload: {}
+                  versions: {$ref: "#/components/schemas/Versions"}
+                  complete: {type: boolean}
+                  took_us: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/parts:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Checks and stores one part of an import, for about a day
+      requestBody:
+        description: At most 16 MiB, as `cellsync import` and `cellsync_cloud::ImportPart` write it.
+        content: {application/octet-stream: {}}
+      responses:
+        "200": {$ref: "#/components/responses/Part"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/parts/{digest}:
+    parameters:
+      - {$ref: "#/components/parameters/region"}
+      - name: digest
+        in: path
+        required: true
+        description: The first 16 bytes of the part's BLAKE3 hash, in hexadecimal.
+        schema: {type: string}
+    get:
+      summary: Finds a part that an interrupted import has stored
+      responses:
+        "200": {$ref: "#/components/responses/Part"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/import:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Makes stored parts one version of the region
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [parts]
+              properties:
+                parts: {type: array, minItems: 1, maxItems: 65536, items: {type: string}}
+                overwrite: {type: boolean, default: false, description: Without it a taken id is 409.}
+      responses:
+        "200":
+          description: Devices can sync the records.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, count]
+                properties: {version: {type: integer}, count: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/export:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    get:
+      summary: Every record of one version, as it was given
+      security: [{key: [read_only]}]
+      responses:
+        "200": {description: One record on each line., content: {application/jsonl: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/bundle:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    get:
+      summary: A file that seeds a device with the region
+      security: [{key: [read_only]}]
+      responses:
+        "200": {description: It holds no secret., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices:
+    post:
+      summary: Enrols devices or replaces their tokens, all or none
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [devices]
+              properties:
+                devices:
+                  type: array
+                  maxItems: 10000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [name]
+                    properties:
+                      name: {$ref: "#/components/schemas/Name"}
+                      regions: {$ref: "#/components/schemas/Regions"}
+                      replace: {type: boolean, default: false, description: Without it a taken name is 409.}
+            example: {devices: [{name: tablet-1, regions: [north]}]}
+      responses:
+        "200":
+          description: One token for each device, in order. The cloud keeps only their hashes.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tokens]
+                properties: {tokens: {type: array, items: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}]
+    put:
+      summary: Reassigns a device, which can still upload what it captured for earlier regions
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Assignment"}
+            example: {regions: [south, north]}
+      responses:
+        "200":
+          description: Its regions now.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Assignment"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Revokes a device's token, on every node at once
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/keys:
+    post:
+      summary: Makes a key
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [role]
+              properties: {role: {$ref: "#/components/schemas/Role"}}
+            example: {role: read_only}
+      responses:
+        "200":
+          description: The cloud keeps only its hash.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, key]
+                properties: {id: {type: string}, key: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: The keys that work
+      responses:
+        "200":
+          description: "`current` marks the one that asked."
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [keys]
+                properties:
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id, role, current]
+                      properties:
+                        id: {type: string}
+                        role: {$ref: "#/components/schemas/Role"}
+                        current: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/keys/{key_id}:
+    parameters: [{name: key_id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Revokes any key but the one that asks, on every node at once
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/retrain:
+    post:
+      summary: Trains a new epoch, and answers once every region has published it
+      responses:
+        "200":
+          description: Only `published` has changed anything.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [outcome]
+                properties:
+                  outcome: {enum: [published, too_few_records, worse]}
+                  epoch: {type: integer}
+                  records: {type: integer}
+                  needed: {type: integer}
+                  canary: {type: string}
+                  factor: {type: number}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restore:
+    post:
+      summary: Makes devices follow a store that was put back from a backup
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                above: {type: integer, description: "A version to pass, if a clock was wrong."}
+            example: {}
+      responses:
+        "200":
+          description: Each region's new version.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [versions]
+                properties: {versions: {$ref: "#/components/schemas/Versions"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/verify:
+    get:
+      summary: Reads and checks the whole store
+      responses:
+        "200":
+          description: A sound store has no faults.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [regions, slots, faults]
+                properties:
+                  regions: {type: integer}
+                  slots: {type: integer}
+                  faults: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      summary: Nodes, regions, epochs and devices
+      security: [{key: [read_only]}]
+      responses:
+        "200":
+          description: What a device told another node shows within a few seconds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      summary: This node's metrics, for Prometheus
+      security: [{key: [read_only]}]
+      responses:
+        "200": {description: OpenMetrics text., content: {application/openmetrics-text: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /fleet:
+    get:
+      summary: The fleet page
+      security: [{key: [read_only]}, {keyAsPassword: []}]
+      responses:
+        "200": {description: The status for people., content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    key: {type: http, scheme: bearer, description: An admin key may do all that a read-only key may.}
+    keyAsPassword: {type: http, scheme: basic, description: "Any name, with a key as the password."}
+  parameters:
+    region: {name: region, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: |
+        Random text. The same request with the same text gets the first one's answer and changes
+        nothing more. A region remembers its last 1,024 writes.
+      schema: {type: string}
+  responses:
+    Done:
+      description: Done.
+      content: {application/json: {schema: {type: object}}}
+    Collection:
+      description: The settings now.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}
+    Part:
+      description: The part's name.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [part]
+            properties: {part: {type: string}}
+    Error:
+      description: A failure, with its cause.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error]
+            properties:
+              error:
+                type: object
+                additionalProperties: false
+                required: [code, message]
+                properties: {code: {type: string}, message: {type: string}}
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9_-][A-Za-z0-9._-]{0,63}$"}
+    Regions:
+      description: What a device searches. It writes to the first.
+      type: array
+      maxItems: 64
+      items: {$ref: "#/components/schemas/Name"}
+    Vector: {type: array, minItems: 2, maxItems: 4096, items: {type: number, format: float}}
+    Versions: {type: object, additionalProperties: {type: integer}}
+    CaptureMode: {enum: [share, hold]}
+    Role: {enum: [admin, read_only]}
+    Assignment:
+      type: object
+      additionalProperties: false
+      required: [regions]
+      properties: {regions: {$ref: "#/components/schemas/Regions"}}
+    Collection:
+      type: object
+      additionalProperties: false
+      properties:
+        dim: {type: [integer, "null"], minimum: 2, maximum: 4096}
+        metric: {enum: [cosine, l2, dot], default: cosine}
+        model: {type: [string, "null"]}
+        dtype: {enum: [f32, f16], default: f32}
+    RegionSettings:
+      type: object
+      additionalProperties: false
+      properties:
+        captures: {$ref: "#/components/schemas/CaptureMode"}
+        keep_captures: {type: integer, minimum: 0, description: "200,000 at first."}
+    Record:
+      type: object
+      additionalProperties: false
+      required: [id, vector]
+      properties:
+        id: {type: string, description: 1 to 128 bytes.}
+        vector: {$ref: "#/components/schemas/Vector"}
+        payload: {description: "Any JSON of up to 4,096 bytes."}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [collection, epoch, nodes, regions, devices, warnings]
+      properties:
+        collection: {$ref: "#/components/schemas/Collection"}
+        epoch: {type: integer}
+        warnings: {type: array, items: {type: string}}
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              url: {type: string}
+              build: {type: string}
+              up: {type: boolean}
+              regions: {type: integer}
+        regions:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              version: {type: integer}
+              published: {type: integer}
+              epoch: {type: integer}
+              count: {type: integer}
+              code_loss: {type: [number, "null"]}
+              captures: {$ref: "#/components/schemas/CaptureMode"}
+              confirmed_captures: {type: integer}
+              download_bytes_per_s: {type: integer}
+              devices: {type: integer}
+        devices:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              regions: {$ref: "#/components/schemas/Regions"}
+              condition: {enum: [failing, short_of_space, silent, behind, never_seen, in_step, revoked]}
+              reason: {type: string}
+              versions: {$ref: "#/components/schemas/Versions"}
+              last_seen_unix_ms: {type: [integer, "null"]}
+              pending: {type: [integer, "null"]}
+              free_bytes: {type: [integer, "null"]}
+              build: {type: [string, "null"]}

@@ -36,6 +36,10 @@ pub trait Disk: Debug + Send + Sync {
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
     /// Bytes that can still be written under `dir`.
     fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
+    /// How many bytes of files this process can keep in memory.
+    fn cache_bytes(&self) -> u64 {
+        u64::MAX
+    }
     /// Claims a folder, or fails with [`io::ErrorKind::WouldBlock`] if another has.
     fn lock(&self, dir: &Path) -> io::Result<Lock>;
 }
@@ -61,6 +65,11 @@ pub trait File: Debug + Send + Sync {
     fn map(&self, range: Range<u64>) -> io::Result<Bytes>;
     /// Tells the page cache what will happen to a range. It may be ignored.
     fn advise(&self, range: Range<u64>, advice: Advice);
+    /// Counts the page at `offset` as recently used, and says whether it is in memory. Reads
+    /// through a mapping don't count.
+    fn touch(&self, _offset: u64) -> bool {
+        true
+    }
 }
 
 /// A hint to the page cache.
@@ -68,8 +77,8 @@ pub trait File: Debug + Send + Sync {
 pub enum Advice {
     /// Searches will read this: load and map it now, so that they take no page faults.
     Warm,
-    /// This won't be read soon: free its memory first.
+    /// Like `Warm`, in huge pages if there are any. It can take milliseconds for each.
+    Hot,
+    /// This won't be read again soon: free its memory, except where it has been mapped.
     Cold,
-    /// This was read in passing: free its memory, except where a mapping uses it.
-    Passed,
 }

@@ -5,6 +5,7 @@
 
 mod disk;
 mod memory;
+mod paging;
 mod real;
 mod simulated;
 
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 pub use disk::{Advice, Disk, File, Lock};
 pub use memory::{Counters, Fault, MemoryDisk};
+pub use paging::{Paging, fetch};
 pub use real::RealDisk;
 
 /// The calendar. It may jump either way, so no promise rests on it.

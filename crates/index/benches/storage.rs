@@ -94,7 +94,8 @@ fn fill(index: &mut Index, source: &Snapshot, payloads: bool) -> Result<()> {
         let record = source.get(&id).context("the source's ids must be row numbers")?;
         let hash = record.key().0;
         let (half, site, tag) = (hash & 1 == 1, (hash >> 8) % 100, (hash >> 24) % 10_000);
-        let json = || format!(r#"{{"half":{half},"site":{site},"tag":"t{tag}","time":{}}}"#, hash >> 34);
+        let json =
+            || format!(r#"{{"half":{half},"site":{site},"tag":"t{tag}","time":{}}}"#, hash >> 34);
         let payload = if payloads { json() } else { String::new() };
         change.insert(cell_of(record.key()), Record { payload: &payload, ..record })?;
     }
@@ -102,11 +103,8 @@ fn fill(index: &mut Index, source: &Snapshot, payloads: bool) -> Result<()> {
 }
 
 fn random_record<'a>(snapshot: &'a Snapshot, rng: &mut ChaCha8Rng) -> Record<'a> {
-    loop {
-        if let Some(record) = snapshot.get(&rng.random_range(0..1 << 21).to_string()) {
-            return record;
-        }
-    }
+    let mut ids = (0..100_000).map(|_| rng.random_range(0..1 << 21).to_string());
+    ids.find_map(|id| snapshot.get(&id)).expect("the index must be filled first")
 }
 
 /// Removes `count` records, and inserts them again.
@@ -163,7 +161,8 @@ fn time_filters(snapshot: &Snapshot, rng: &mut ChaCha8Rng) -> Result<()> {
         json!({"time": {"gte": from * all, "lt": (from + share) * all}})
     };
     let tag = |rng: &mut ChaCha8Rng| format!("t{}", rng.random_range(0..10_000));
-    let kinds: [(&str, &dyn Fn(&mut ChaCha8Rng) -> serde_json::Value); 8] = [
+    type Maker<'a> = &'a dyn Fn(&mut ChaCha8Rng) -> serde_json::Value;
+    let kinds: [(&str, Maker<'_>); 8] = [
         ("0.01%, a string", &|rng| json!({"tag": tag(rng)})),
         ("0.1%, a range", &|rng| times_from(rng, 0.001)),
         ("0.5%, two fields", &|rng| json!({"site": rng.random_range(0..100), "half": true})),
@@ -201,9 +200,14 @@ fn time_searches(index: &mut Index, commits: usize, rng: &mut ChaCha8Rng) -> Res
             times.push(timed(|| search(&[&snapshot], Query { point, k: 10, filter: None })));
             std::thread::sleep(Duration::from_millis(1));
         }
-        let read = (proc_number("thread-self/io", "read_bytes:")? - read_before) / times.len() as f64;
+        let read =
+            (proc_number("thread-self/io", "read_bytes:")? - read_before) / times.len() as f64;
         let huge = proc_number("self/smaps_rollup", "FilePmdMapped:")? / 1024.0;
-        println!("{name}: {}, {:.1} KB read each, {huge:.0} MB in huge pages", spread(times), read / 1e3);
+        println!(
+            "{name}: {}, {:.1} KB read each, {huge:.0} MB in huge pages",
+            spread(times),
+            read / 1e3
+        );
         Ok(())
     };
     run("idle", &|done| done < 3000)?;
@@ -214,7 +218,8 @@ fn time_searches(index: &mut Index, commits: usize, rng: &mut ChaCha8Rng) -> Res
             *current.lock().expect("no thread panics") = replace(index, CHANGES, rng)?;
             settle(index)?;
             *current.lock().expect("no thread panics") = index.snapshot();
-            Ok(std::thread::sleep(Duration::from_millis(200)))
+            std::thread::sleep(Duration::from_millis(200));
+            Ok(())
         };
         let outcome: Result<()> = (0..commits).try_for_each(|_| commit());
         is_done.store(true, Ordering::Relaxed);

@@ -19,3 +19,10 @@ pub enum Error {
     #[error("the index has format {0}, which this build can't read")]
     Format(u32),
 }
+
+impl Error {
+    /// Whether the remedy is to free space.
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Error::Io(error) if error.kind() == std::io::ErrorKind::StorageFull)
+    }
+}

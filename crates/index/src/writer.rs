@@ -1,6 +1,7 @@
 //! The single writer of an index folder.
 
-use std::io::ErrorKind;
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,9 +9,13 @@ use cellsync_codec::Space;
 use cellsync_host::Disk;
 
 use crate::leaves::Leaves;
-use crate::records::{self, Draft, Records};
-use crate::shelf::{Findings, Purpose, Shelf};
+use crate::records::{Draft, Records};
+use crate::shelf::{Findings, Purpose, Shelf, Waste};
 use crate::{Error, Result, Snapshot, Transaction};
+
+/// A chore that found the disk full is tried again with this much more room, or with ample room.
+const MORE_ROOM_BYTES: u64 = 16 << 10;
+const AMPLE_ROOM_BYTES: u64 = 128 << 20;
 
 /// An open index folder. The caller holds the folder's lock.
 ///
@@ -22,15 +27,18 @@ pub struct Index {
     last: Snapshot,
     /// How far the key table has been purged.
     purge_cursor: usize,
+    /// Chores that found the disk full wait for more room, or for a change. Each try leaves
+    /// garbage, and compacting that for ever would wear the flash out.
+    room_needed: BTreeMap<Chore, u64>,
 }
 
 /// A kind of upkeep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
     Audit,
     Warm,
     Compact,
-    Reclaim,
+    Purge,
     TendLeaves,
 }
 
@@ -46,9 +54,8 @@ impl Index {
         let leaves = Leaves::load(&space, &draft.records, &mut shelf)?;
         let last = Snapshot { records: draft.records, leaves, note: shelf.label().note.clone() };
         let damaged = shelf.missing();
-        let mut index = Index { shelf, last, purge_cursor: 0 };
-        index.act_on(&Findings { moved: Vec::new(), damaged })?;
-        index.shelf.keep_warm(records::is_searched);
+        let mut index = Index { shelf, last, purge_cursor: 0, room_needed: BTreeMap::new() };
+        index.act_on(&Findings::of_damage(damaged))?;
         Ok(index)
     }
 
@@ -59,6 +66,7 @@ impl Index {
 
     /// Starts a change. Dropping it without a commit undoes it.
     pub fn begin(&mut self) -> Transaction<'_> {
+        self.room_needed.clear();
         Transaction::new(&mut self.shelf, &mut self.last)
     }
 
@@ -70,13 +78,14 @@ impl Index {
     /// What is due, the most urgent first.
     fn chores(&self) -> impl Iterator<Item = Chore> + use<> {
         let Index { shelf, last: Snapshot { records, leaves, .. }, .. } = self;
+        let waste = shelf.waste(&records.dead_bytes());
         let chores = [
             (Chore::Audit, records.is_damaged()),
             (Chore::Warm, shelf.is_cold()),
-            (Chore::Compact, shelf.is_very_wasteful()),
+            (Chore::Compact, waste == Waste::Pressing),
             (Chore::TendLeaves, leaves.has_work(records)),
-            (Chore::Reclaim, records.is_wasteful(shelf)),
-            (Chore::Compact, shelf.is_wasteful()),
+            (Chore::Purge, records.needs_purge()),
+            (Chore::Compact, waste == Waste::Due),
         ];
         chores.into_iter().filter(|&(_, is_due)| is_due).map(|(chore, _)| chore)
     }
@@ -86,12 +95,17 @@ impl Index {
     pub fn maintain(&mut self) -> Result<()> {
         let mut outcome = Ok(());
         for chore in self.chores() {
+            let room = self.shelf.room()?;
+            if self.room_needed.get(&chore).is_some_and(|&needed| room < needed) {
+                outcome = Err(io::Error::from(ErrorKind::StorageFull).into());
+                continue;
+            }
             outcome = self.carry_out(chore);
             // A chore that the disk has no room for must not block one that would make room.
-            if !matches!(&outcome, Err(Error::Io(error)) if error.kind() == ErrorKind::StorageFull)
-            {
+            if !outcome.as_ref().is_err_and(Error::is_disk_full) {
                 break;
             }
+            self.room_needed.insert(chore, (room + MORE_ROOM_BYTES).min(AMPLE_ROOM_BYTES));
         }
         outcome
     }
@@ -103,12 +117,12 @@ impl Index {
             Chore::Audit => draft.audit(shelf)?,
             Chore::Warm => shelf.warm(),
             Chore::Compact => {
-                let findings = shelf.compact()?;
+                let findings = shelf.compact(&draft.records.dead_bytes())?;
                 change.act_on(&findings)?;
             }
-            Chore::Reclaim => {
+            Chore::Purge => {
                 shelf.set_purpose(Purpose::Shrinking);
-                draft.reclaim(&mut self.purge_cursor, shelf)?;
+                draft.purge(&mut self.purge_cursor, shelf)?;
             }
             Chore::TendLeaves => {
                 shelf.set_purpose(Purpose::Growing);
@@ -127,7 +141,7 @@ impl Index {
     }
 
     fn act_on(&mut self, findings: &Findings) -> Result<()> {
-        let mut change = self.begin();
+        let mut change = Transaction::new(&mut self.shelf, &mut self.last);
         change.act_on(findings)?;
         change.commit_upkeep()
     }
@@ -151,6 +165,7 @@ impl Transaction<'_> {
                 leaves.moved(id, bytes);
             }
         }
+        findings.to_repack.iter().try_for_each(|&id| draft.repack_page(id, shelf))?;
         let (of_leaves, of_records): (Vec<_>, Vec<_>) =
             findings.damaged.iter().partition(|id| id.is_of_leaves());
         if !of_records.is_empty() {

@@ -41,18 +41,13 @@ pub(crate) type Row = u32;
 mod kind {
     pub const PAGE: u8 = 0;
     pub const ANCHORS: u8 = 1;
-    pub const FRAGMENT: u8 = 16;
+    pub const FRAGMENT: u8 = 2;
     pub const KEYS: u8 = 17;
     pub const CELLS: u8 = 18;
     pub const LIVE: u8 = 19;
     pub const SUMS: u8 = 20;
     pub const BURIED: u8 = 21;
     pub const SEGMENT: u8 = 22;
-}
-
-/// Whether searches read the blobs of a kind.
-pub(crate) fn is_searched(kind: u8) -> bool {
-    matches!(kind, kind::PAGE | kind::ANCHORS | kind::FRAGMENT | kind::SEGMENT | 32..)
 }
 
 /// What the records keep in each commit's label.
@@ -98,6 +93,7 @@ impl Records {
                 head.metric, head.dim
             )));
         }
+        [kind::ANCHORS, kind::LIVE].into_iter().for_each(|kind| shelf.fetch(kind));
         let mut anchors = Anchors::new(space.clone());
         let mut is_intact = true;
         for (_, group) in shelf.blobs(kind::ANCHORS) {

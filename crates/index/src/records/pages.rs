@@ -61,6 +61,15 @@ impl Pages {
         (row < self.end).then(|| (&page[..], (row - first) as usize))
     }
 
+    /// The blobs that a block's rows lie in, with their lengths.
+    pub fn blobs(&self, block: u32) -> impl Iterator<Item = (BlobId, usize)> {
+        let full = self.full.get(block as usize);
+        let page = full.filter(|page| !page.is_empty()).map(|page| (kind::PAGE, block, page));
+        let fragments = self.fragments.iter().filter(move |_| full.is_none());
+        let all = page.into_iter().chain(fragments.map(|(row, page)| (kind::FRAGMENT, *row, page)));
+        all.map(|(kind, number, page)| (BlobId { kind, number }, page.len()))
+    }
+
     /// Reads a block's blobs, and compares them with their checksums.
     pub fn is_intact(&self, block: u32, shelf: &Shelf) -> bool {
         let is_intact = |kind, number| !shelf.is_damaged(BlobId { kind, number });

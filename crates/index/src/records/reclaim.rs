@@ -2,25 +2,27 @@
 
 use std::collections::BTreeSet;
 
-use super::pages::block_rows;
-use super::{Draft, Records, Row, is_set};
+use super::pages::{BLOCK_ROWS, block_rows};
+use super::{Draft, Records, Row, is_set, kind};
 use crate::Result;
-use crate::shelf::Shelf;
+use crate::shelf::{BlobId, Shelf};
 
-/// Pages may hold one dead record for this many live ones.
-const BURIED_RATIO: usize = 25;
-/// The same for the key table and the anchors, which are smaller.
-const DEAD_KEY_RATIO: usize = 4;
-/// Fewer dead records than this are not worth a commit, while the disk has room.
+/// The key table and the anchors may serve one dead record for this many live ones.
+const DEAD_RATIO: usize = 8;
+/// Fewer dead records than this are not worth a commit.
 const SLACK_RECORDS: usize = 16;
-const PAGES_PER_STEP: usize = 8;
 const KEY_CHUNKS_PER_STEP: usize = 32;
 
 impl Records {
-    fn should_repack(&self, shelf: &Shelf) -> bool {
-        let buried: usize = self.buried.iter().map(|&rows| usize::from(rows)).sum();
-        let allowed = self.count / BURIED_RATIO + SLACK_RECORDS;
-        buried > if shelf.is_short_of_space() { allowed / 8 } else { allowed }
+    /// The pages that hold dead records, and about how many bytes those take.
+    pub fn dead_bytes(&self) -> Vec<(BlobId, u64)> {
+        let mut dead = Vec::new();
+        for (block, &buried) in (0..).zip(self.buried.iter()).filter(|(_, buried)| **buried > 0) {
+            let stored = usize::from(buried) + self.count_among(block_rows(block, Row::MAX));
+            let share = |(id, len)| (id, (len * usize::from(buried) / stored) as u64);
+            dead.extend(self.pages.blobs(block).map(share));
+        }
+        dead
     }
 
     fn dead_rows(&self) -> usize {
@@ -28,7 +30,7 @@ impl Records {
     }
 
     fn should_sweep_anchors(&self) -> bool {
-        let allowed = self.count / DEAD_KEY_RATIO + SLACK_RECORDS;
+        let allowed = self.count / DEAD_RATIO + SLACK_RECORDS;
         self.anchors_swept_at.is_some_and(|then| self.dead_rows() > then + allowed)
     }
 
@@ -38,45 +40,21 @@ impl Records {
     }
 
     fn should_purge_keys(&self) -> bool {
-        self.keys.len() > self.count + self.count / DEAD_KEY_RATIO + SLACK_RECORDS
+        self.keys.len() > self.count + self.count / DEAD_RATIO + SLACK_RECORDS
     }
 
-    /// Whether [`Draft::reclaim`] has anything to do.
-    pub fn is_wasteful(&self, shelf: &Shelf) -> bool {
-        self.should_repack(shelf)
-            || self.should_purge_keys()
-            || self.should_sweep_anchors()
-            || self.stale_segment().is_some()
-    }
-
-    /// The blocks with nearly the highest share of dead records. They come in order, so that after
-    /// a mass removal the old volumes empty one by one, and need no compaction.
-    fn worst_blocks(&self) -> Vec<u32> {
-        let share = |(block, &buried): (u32, &u16)| {
-            let live = self.count_among(block_rows(block, Row::MAX));
-            f32::from(buried) / (usize::from(buried) + live).max(1) as f32
-        };
-        let shares: Vec<f32> = (0..).zip(self.buried.iter()).map(share).collect();
-        let least = 0.75 * shares.iter().copied().fold(0.0, f32::max);
-        (0..).zip(shares).filter(|&(_, share)| share >= least).map(|(block, _)| block).collect()
+    /// Whether [`Draft::purge`] has anything to do.
+    pub fn needs_purge(&self) -> bool {
+        self.should_purge_keys() || self.should_sweep_anchors() || self.stale_segment().is_some()
     }
 }
 
 impl Draft {
     /// One short step. `cursor` remembers how far the key table has been purged.
-    pub fn reclaim(&mut self, cursor: &mut usize, shelf: &mut Shelf) -> Result<()> {
-        // On a full disk each step must fit in the reserve.
-        let (pages, chunks) =
-            if shelf.is_short_of_space() { (1, 1) } else { (PAGES_PER_STEP, KEY_CHUNKS_PER_STEP) };
-        if self.records.should_repack(shelf) {
-            for block in self.records.worst_blocks().into_iter().take(pages) {
-                if !self.is_block_intact(block, shelf) {
-                    return self.audit(shelf);
-                }
-                self.repack(block, shelf)?;
-            }
-            Ok(())
-        } else if self.records.should_purge_keys() {
+    pub fn purge(&mut self, cursor: &mut usize, shelf: &mut Shelf) -> Result<()> {
+        if self.records.should_purge_keys() {
+            // On a full disk each step must fit in the reserve.
+            let chunks = if shelf.is_short_of_space() { 1 } else { KEY_CHUNKS_PER_STEP };
             let Records { keys, live, .. } = &mut self.records;
             let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), shelf)?;
             if is_intact { Ok(()) } else { self.audit(shelf) }
@@ -85,6 +63,16 @@ impl Draft {
         } else {
             self.sweep_anchors(shelf)
         }
+    }
+
+    /// Writes a page that [`Records::dead_bytes`] named again, without its dead records.
+    pub fn repack_page(&mut self, id: BlobId, shelf: &mut Shelf) -> Result<()> {
+        let block = if id.kind == kind::PAGE { id.number } else { id.number / BLOCK_ROWS };
+        if !self.is_block_intact(block, shelf) {
+            self.audit(shelf)?;
+        }
+        // The first of a block's fragments takes the others with it.
+        if self.records.buried[block as usize] > 0 { self.repack(block, shelf) } else { Ok(()) }
     }
 
     fn sweep_anchors(&mut self, shelf: &mut Shelf) -> Result<()> {

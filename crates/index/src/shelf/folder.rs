@@ -49,6 +49,10 @@ impl Folder {
         self.disk.sync_dir(&self.dir)
     }
 
+    pub fn cache_bytes(&self) -> u64 {
+        self.disk.cache_bytes()
+    }
+
     pub fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes(&self.dir)
     }

@@ -3,6 +3,7 @@
 //! Blobs are appended to *volumes*, and a *journal* says which lie where. A commit syncs the
 //! volumes, then the journal, and only then deletes volumes. `docs/index-format.md` has the rest.
 
+mod cache;
 mod folder;
 mod journal;
 mod reserve;
@@ -16,32 +17,37 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::Disk;
+use cellsync_host::{Disk, fetch};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
+use cache::Cache;
 use folder::Folder;
 use journal::{Commit, Condition, Journal};
 use reserve::Reserve;
-pub(crate) use upkeep::Findings;
+pub(crate) use upkeep::{Findings, Waste};
 use volumes::{ALIGNMENT, Stream, Volumes};
 
 /// The version of everything in an index's folder.
 const FORMAT: u32 = 1;
 /// No blob takes more of a checkpoint.
 const JOURNAL_BYTES_PER_BLOB: u64 = 32;
+/// Small commits write small blobs, and the next ones replace them.
+const BRIEF_BYTES: usize = 16 << 10;
+/// A blob this long is worth a request to read ahead, before it is read whole.
+const FETCH_BYTES: usize = 8 << 10;
 /// Room for a few removals, however small the index.
 const LEAST_RESERVE_BYTES: u64 = 16 << 10;
 
-/// A blob's name. Its kind says whose it is, and how long it is expected to live:
+/// A blob's name. Its kind says whose it is, and how it is used:
 ///
-/// | Kinds | Owner | Life |
+/// | Kinds | Owner | Use |
 /// | --- | --- | --- |
-/// | 0 to 15 | records | long |
-/// | 16 to 31 | records | brief |
-/// | 32 to 63 | leaves | long |
-/// | from 64 | leaves | brief |
+/// | 0 to 15 | records | read by every search |
+/// | 16 to 31 | records | tables |
+/// | 32 to 63 | leaves | long-lived |
+/// | from 64 | leaves | soon replaced |
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct BlobId {
     pub kind: u8,
@@ -53,16 +59,21 @@ impl BlobId {
         self.kind >= 32
     }
 
-    fn first_stream(self) -> Stream {
+    fn first_stream(self, len: usize) -> Stream {
         match self.kind {
-            16..32 | 64.. => Stream::Brief,
+            ..32 if len < BRIEF_BYTES => Stream::Brief,
+            64.. => Stream::Brief,
             _ => self.lasting_stream(),
         }
     }
 
     /// Where it goes once it has outlived its volume.
     fn lasting_stream(self) -> Stream {
-        if self.is_of_leaves() { Stream::Leaves } else { Stream::Records }
+        match self.kind {
+            ..16 => Stream::Records,
+            16..32 => Stream::Tables,
+            32.. => Stream::Leaves,
+        }
     }
 }
 
@@ -96,6 +107,9 @@ pub(crate) struct Blob {
 impl Blob {
     /// The bytes, if they match their checksum. It reads them all.
     pub fn checked(&self) -> Option<&Bytes> {
+        if self.bytes.len() >= FETCH_BYTES {
+            fetch(&self.bytes);
+        }
         (xxh3_64(&self.bytes) == self.checksum).then_some(&self.bytes)
     }
 
@@ -129,6 +143,7 @@ pub(crate) enum Purpose {
 /// The writer's view: the last commit, plus what was put and removed since.
 #[derive(Debug)]
 pub(crate) struct Shelf {
+    folder: Folder,
     volumes: Volumes,
     journal: Journal,
     condition_at_open: Condition,
@@ -140,7 +155,9 @@ pub(crate) struct Shelf {
     purpose: Purpose,
     /// Whether the journal may hold a commit that was rolled back.
     has_failed: bool,
-    progress: upkeep::Progress,
+    /// The last blob that this pass of the scrub has checked.
+    scrubbed: Option<BlobId>,
+    cache: Cache,
 }
 
 impl Shelf {
@@ -162,13 +179,15 @@ impl Shelf {
             volumes: Volumes::open(folder.clone(), places.values())?,
             journal,
             condition_at_open,
-            reserve: Reserve::open(folder)?,
+            reserve: Reserve::open(folder.clone())?,
+            folder,
             places,
             label,
             replaced: BTreeMap::new(),
             purpose: Purpose::default(),
             has_failed: false,
-            progress: upkeep::Progress::default(),
+            scrubbed: None,
+            cache: Cache::default(),
         })
     }
 
@@ -185,6 +204,7 @@ impl Shelf {
             }
         }
         shelf.tidy();
+        shelf.review_cache();
         Ok(shelf)
     }
 
@@ -209,6 +229,11 @@ impl Shelf {
 
     fn places_of(&self, kind: u8) -> impl Iterator<Item = (&BlobId, &Place)> {
         self.places.range(BlobId { kind, number: 0 }..=BlobId { kind, number: u32::MAX })
+    }
+
+    /// Starts loading every blob of a kind, so that reading them all waits for the disk once.
+    pub fn fetch(&self, kind: u8) {
+        self.blobs(kind).for_each(|(_, blob)| fetch(&blob.bytes));
     }
 
     /// A blob's mapped bytes, aligned to 64. They are not checked, and may hold flipped bits.
@@ -244,7 +269,7 @@ impl Shelf {
 
     /// [`Shelf::put`], with the checksum.
     pub fn put_blob(&mut self, id: BlobId, bytes: &[u8]) -> Result<Blob> {
-        self.store(id, id.first_stream(), bytes, xxh3_64(bytes))
+        self.store(id, id.first_stream(bytes.len()), bytes, xxh3_64(bytes))
     }
 
     fn store(&mut self, id: BlobId, stream: Stream, bytes: &[u8], checksum: u64) -> Result<Blob> {
@@ -313,9 +338,9 @@ impl Shelf {
         }
         self.has_failed = false;
         self.label = label;
-        let replaced = std::mem::take(&mut self.replaced);
-        self.note_commit(&replaced);
+        self.replaced.clear();
         self.tidy();
+        self.review_cache();
         Ok(())
     }
 
@@ -357,6 +382,11 @@ impl Shelf {
             + self.volumes.rewrite_bytes()
             + self.volumes.compaction_bytes()
             + 2 * checkpoint
+    }
+
+    /// The free bytes of the disk and the reserve.
+    pub fn room(&self) -> Result<u64> {
+        Ok(self.folder.free_bytes()? + self.reserve.size())
     }
 
     /// Whether the disk is so full that the reserve has been broken into.

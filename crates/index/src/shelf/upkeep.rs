@@ -12,10 +12,19 @@ use crate::Result;
 
 /// About the most that one step reads or writes.
 const STEP_BYTES: u64 = 4 << 20;
-/// Garbage may be one part in this many of the live bytes.
-const GARBAGE_RATIO: u64 = 25;
-/// Less garbage than this is not worth a commit, while the disk has room.
-const GARBAGE_SLACK_BYTES: u64 = 32 << 10;
+/// Replaced blobs and removed records may take one byte for this many live ones.
+const WASTE_RATIO: u64 = 40;
+/// Less waste than this is not worth a commit, while the disk has room.
+const WASTE_SLACK_BYTES: u64 = 32 << 10;
+
+/// How much space compaction could free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Waste {
+    Slight,
+    Due,
+    /// Compaction should go before work that makes more.
+    Pressing,
+}
 
 /// What a step of upkeep has to tell the blobs' owners.
 #[derive(Debug, Default)]
@@ -24,16 +33,14 @@ pub(crate) struct Findings {
     pub moved: Vec<BlobId>,
     /// Blobs that failed their checksums.
     pub damaged: Vec<BlobId>,
+    /// Blobs to write again without their dead bytes.
+    pub to_repack: Vec<BlobId>,
 }
 
-#[derive(Debug, Default)]
-pub(super) struct Progress {
-    /// The last blob that this pass of the scrub has checked.
-    scrubbed: Option<BlobId>,
-    /// The kinds that searches read.
-    is_searched: Option<fn(u8) -> bool>,
-    /// Blobs yet to be warmed, the most useful last.
-    cold: Vec<BlobId>,
+impl Findings {
+    pub fn of_damage(damaged: Vec<BlobId>) -> Findings {
+        Findings { moved: damaged.clone(), damaged, to_repack: Vec::new() }
+    }
 }
 
 /// Takes items until their lengths add up to `bytes`.
@@ -53,25 +60,34 @@ fn take_bytes<'a>(
 }
 
 impl Shelf {
-    /// Whether compaction is due.
-    pub fn is_wasteful(&self) -> bool {
-        let allowed = self.volumes.live_bytes() / GARBAGE_RATIO + GARBAGE_SLACK_BYTES;
-        self.volumes.garbage_bytes() > if self.is_short_of_space() { allowed / 8 } else { allowed }
-    }
-
-    /// Whether compaction should go before work that makes more garbage.
-    pub fn is_very_wasteful(&self) -> bool {
-        let is_far_over = self.volumes.garbage_bytes() > self.volumes.live_bytes() / 8;
-        self.is_wasteful() && (is_far_over || self.is_short_of_space())
+    /// How due compaction is, given the blobs that have `dead` bytes inside.
+    pub fn waste(&self, dead: &[(BlobId, u64)]) -> Waste {
+        let waste = self.volumes.garbage_bytes() + dead.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        let allowed = self.volumes.live_bytes() / WASTE_RATIO + WASTE_SLACK_BYTES;
+        match waste {
+            _ if waste > 4 * allowed || (waste > allowed / 8 && self.is_short_of_space()) => {
+                Waste::Pressing
+            }
+            _ if waste > allowed => Waste::Due,
+            _ => Waste::Slight,
+        }
     }
 
     /// Moves some blobs out of the most wasteful volume. The commit that empties it deletes it.
-    pub fn compact(&mut self) -> Result<Findings> {
-        let mut findings = Findings::default();
-        let Some(volume) = self.volumes.most_wasteful() else { return Ok(findings) };
+    /// Those with `dead` bytes inside are left for their owner to write again, smaller.
+    pub fn compact(&mut self, dead: &[(BlobId, u64)]) -> Result<Findings> {
+        let (mut findings, mut by_volume) = (Findings::default(), BTreeMap::new());
+        for (id, bytes) in dead {
+            *by_volume.entry(self.places[id].volume).or_default() += bytes;
+        }
+        let Some(volume) = self.volumes.most_wasteful(&by_volume) else { return Ok(findings) };
         self.volumes.seal(volume);
         let inside = self.places.iter().filter(|(_, place)| place.volume == volume);
         for (id, place) in take_bytes(inside, STEP_BYTES) {
+            if dead.iter().any(|&(with_dead, _)| with_dead == id) {
+                findings.to_repack.push(id);
+                continue;
+            }
             // A damaged blob keeps its old checksum, so it stays known as damaged.
             let bytes = self.volumes.read(&place)?;
             self.store(id, id.lasting_stream(), &bytes, place.checksum)?;
@@ -86,16 +102,16 @@ impl Shelf {
     /// Checks about `bytes` more of the blobs, and says whether that ended a pass. At the end of a
     /// pass it also checks the journal, and rewrites it if need be.
     pub fn scrub(&mut self, bytes: u64) -> Result<(Findings, bool)> {
-        let start = self.progress.scrubbed.map_or(Bound::Unbounded, Bound::Excluded);
+        let start = self.scrubbed.map_or(Bound::Unbounded, Bound::Excluded);
         let step = take_bytes(self.places.range((start, Bound::Unbounded)), bytes.max(1));
         let damaged = self.damaged_among(&step)?;
         let last = step.last().map(|&(id, _)| id);
-        self.progress.scrubbed = last.filter(|id| Some(id) != self.places.keys().next_back());
-        let is_done = self.progress.scrubbed.is_none();
+        self.scrubbed = last.filter(|id| Some(id) != self.places.keys().next_back());
+        let is_done = self.scrubbed.is_none();
         if is_done && !self.journal.is_intact()? {
             self.checkpoint(&self.label.clone())?;
         }
-        Ok((Findings { moved: damaged.clone(), damaged }, is_done))
+        Ok((Findings::of_damage(damaged), is_done))
     }
 
     fn damaged_among(&self, blobs: &[(BlobId, Place)]) -> Result<Vec<BlobId>> {
@@ -104,7 +120,7 @@ impl Shelf {
             if xxh3_64(&self.volumes.read(place)?) != place.checksum {
                 damaged.push(*id);
             }
-            self.volumes.advise(place, Advice::Passed);
+            self.volumes.advise(place, Advice::Cold);
         }
         Ok(damaged)
     }
@@ -124,36 +140,17 @@ impl Shelf {
         Ok(journal.into_iter().chain(blobs).collect())
     }
 
-    /// From now on, keeps the kinds that searches read mapped. Higher kinds go first.
-    pub fn keep_warm(&mut self, is_searched: fn(u8) -> bool) {
-        self.progress.is_searched = Some(is_searched);
-        self.progress.cold =
-            self.places.keys().filter(|id| is_searched(id.kind)).copied().collect();
+    pub(super) fn review_cache(&mut self) {
+        self.cache.review(&self.volumes, || self.folder.cache_bytes());
     }
 
+    /// Whether [`Shelf::warm`] has anything to do.
     pub fn is_cold(&self) -> bool {
-        !self.progress.cold.is_empty()
+        self.cache.is_cold()
     }
 
-    /// Maps some more of the blobs that searches read.
+    /// Loads and maps some more of what searches read.
     pub fn warm(&mut self) {
-        let mut warmed = 0;
-        while warmed < STEP_BYTES
-            && let Some(id) = self.progress.cold.pop()
-        {
-            if let Some(place) = self.places.get(&id) {
-                self.volumes.advise(place, Advice::Warm);
-                warmed += place.padded_len();
-            }
-        }
-    }
-
-    /// Maps a commit's new blobs before any search can reach them.
-    pub(super) fn note_commit(&mut self, replaced: &BTreeMap<BlobId, Option<Place>>) {
-        let Some(is_searched) = self.progress.is_searched else { return };
-        let new = replaced.keys().filter(|id| is_searched(id.kind));
-        for place in new.filter_map(|id| self.places.get(id)) {
-            self.volumes.advise(place, Advice::Warm);
-        }
+        self.cache.warm(&self.volumes);
     }
 }

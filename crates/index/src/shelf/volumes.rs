@@ -19,16 +19,19 @@ const MOST_LIMIT_BYTES: u64 = 16 << 20;
 /// Blobs that live about equally long share volumes, which then empty with little copying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stream {
+    /// The records' long-lived blobs that every search reads from.
     Records,
+    /// Their other long-lived ones, which can leave the page cache.
+    Tables,
     Leaves,
     Brief,
 }
 
 impl Stream {
-    const ALL: [Stream; 3] = [Stream::Records, Stream::Leaves, Stream::Brief];
+    const ALL: [Stream; 4] = [Stream::Records, Stream::Tables, Stream::Leaves, Stream::Brief];
 
     fn file_name(self, number: u32) -> String {
-        format!("{number:08}.{}", ["records", "leaves", "brief"][self as usize])
+        format!("{number:08}.{}", ["records", "tables", "leaves", "brief"][self as usize])
     }
 }
 
@@ -41,16 +44,20 @@ fn parse_file_name(name: &str) -> Option<(u32, Stream)> {
 struct Volume {
     file: Arc<dyn File>,
     stream: Stream,
-    /// Where the next blob would go.
-    end: u64,
+    size: u64,
     /// The padded length of the blobs in use.
     live_bytes: u64,
     is_synced: bool,
 }
 
 impl Volume {
+    /// Where the next blob would go.
+    fn end(&self) -> u64 {
+        self.size.next_multiple_of(ALIGNMENT)
+    }
+
     fn garbage_bytes(&self) -> u64 {
-        self.end.saturating_sub(ALIGNMENT + self.live_bytes)
+        self.end().saturating_sub(ALIGNMENT + self.live_bytes)
     }
 }
 
@@ -59,7 +66,7 @@ pub(super) struct Volumes {
     folder: Folder,
     all: BTreeMap<u32, Volume>,
     /// The volume that each stream appends to.
-    current: [Option<u32>; 3],
+    current: [Option<u32>; 4],
     next_number: u32,
     largest_blob: u64,
     are_names_synced: bool,
@@ -68,13 +75,13 @@ pub(super) struct Volumes {
 impl Volumes {
     /// Opens every volume in the folder, given the places that are in use.
     pub fn open<'a>(folder: Folder, used: impl Iterator<Item = &'a Place>) -> io::Result<Volumes> {
-        let (mut all, mut current) = (BTreeMap::new(), [None; 3]);
+        let (mut all, mut current) = (BTreeMap::new(), [None; 4]);
         for (number, stream) in folder.list()?.iter().filter_map(|name| parse_file_name(name)) {
             let Some(file) = folder.open(&stream.file_name(number))? else { continue };
             // A lack of address space must fail here, and not look like damage later.
             file.map(0..0)?;
-            let end = file.size()?.next_multiple_of(ALIGNMENT);
-            all.insert(number, Volume { file, stream, end, live_bytes: 0, is_synced: true });
+            let size = file.size()?;
+            all.insert(number, Volume { file, stream, size, live_bytes: 0, is_synced: true });
             current[stream as usize] = Some(number);
         }
         let next_number = all.keys().next_back().map_or(1, |last| last + 1);
@@ -92,7 +99,8 @@ impl Volumes {
     }
 
     pub fn has(&self, place: &Place) -> bool {
-        self.all.get(&place.volume).is_some_and(|volume| place.range().end <= volume.end)
+        let size = self.all.get(&place.volume).map_or(0, |volume| volume.size);
+        place.len == 0 || place.range().end <= size
     }
 
     pub fn count_in(&mut self, place: &Place) {
@@ -132,31 +140,39 @@ impl Volumes {
         (2 * self.largest_blob).min(self.live_bytes())
     }
 
-    /// The volume that frees the most for each byte copied.
-    pub fn most_wasteful(&self) -> Option<u32> {
-        let waste = |volume: &Volume| (volume.garbage_bytes() << 24) / volume.end.max(1);
-        self.all.iter().max_by_key(|(_, volume)| waste(volume)).map(|(&number, _)| number)
+    /// The volume that frees the most for each byte copied, given the `dead` bytes inside blobs.
+    pub fn most_wasteful(&self, dead: &BTreeMap<u32, u64>) -> Option<u32> {
+        let waste = |(number, volume): &(&u32, &Volume)| {
+            ((volume.garbage_bytes() + dead.get(number).unwrap_or(&0)) << 24) / volume.end().max(1)
+        };
+        self.all.iter().max_by_key(waste).map(|(&number, _)| number)
     }
 
-    fn file(&self, place: &Place) -> io::Result<&dyn File> {
-        Ok(&*self.all.get(&place.volume).ok_or(io::ErrorKind::UnexpectedEof)?.file)
+    pub fn file(&self, number: u32) -> Option<&dyn File> {
+        self.all.get(&number).map(|volume| &*volume.file)
+    }
+
+    /// The number and the size of each volume of a stream.
+    pub fn of(&self, stream: Stream) -> impl Iterator<Item = (u32, u64)> {
+        let volumes = self.all.iter().filter(move |(_, volume)| volume.stream == stream);
+        volumes.map(|(&number, volume)| (number, volume.size))
     }
 
     /// A place that is missing from the disk reads as empty, and so fails its checksum.
     pub fn map(&self, place: &Place) -> io::Result<Bytes> {
-        empty_if_cut_off(self.file(place).and_then(|file| file.map(place.range())))
+        empty_if_cut_off(self.file(place.volume).map(|file| file.map(place.range())))
     }
 
     /// Like [`Volumes::map`], but it maps no page.
     pub fn read(&self, place: &Place) -> io::Result<Vec<u8>> {
-        empty_if_cut_off(self.file(place).and_then(|file| {
+        empty_if_cut_off(self.file(place.volume).map(|file| {
             let mut bytes = vec![0; place.len as usize];
             file.read_at(place.range().start, &mut bytes).map(|()| bytes)
         }))
     }
 
     pub fn advise(&self, place: &Place, advice: Advice) {
-        if let Ok(file) = self.file(place) {
+        if let Some(file) = self.file(place.volume) {
             file.advise(place.range(), advice);
         }
     }
@@ -165,18 +181,24 @@ impl Volumes {
     pub fn append(&mut self, stream: Stream, bytes: &[u8], checksum: u64) -> io::Result<Place> {
         let number = self.volume_with_room(stream, bytes.len() as u64)?;
         let volume = self.all.get_mut(&number).expect("a current volume exists");
-        let place =
-            Place { volume: number, offset: volume.end as u32, len: bytes.len() as u32, checksum };
+        let place = Place {
+            volume: number,
+            offset: volume.end() as u32,
+            len: bytes.len() as u32,
+            checksum,
+        };
         volume.is_synced = false;
         // No one has seen the bytes of a failed write, so the next may take their place.
         volume.file.write_at(place.range().start, bytes)?;
-        volume.end += place.padded_len();
+        if !bytes.is_empty() {
+            volume.size = place.range().end;
+        }
         Ok(place)
     }
 
     fn volume_with_room(&mut self, stream: Stream, bytes: u64) -> io::Result<u32> {
         if let Some(number) = self.current[stream as usize] {
-            let end = self.all[&number].end + bytes;
+            let end = self.all[&number].end() + bytes;
             if end <= self.limit_bytes() {
                 return Ok(number);
             }
@@ -189,7 +211,8 @@ impl Volumes {
         let file = self.folder.create(&stream.file_name(number))?;
         let header = [MAGIC, &FORMAT.to_le_bytes()].concat();
         let written = file.write_at(0, &header);
-        let volume = Volume { file, stream, end: ALIGNMENT, live_bytes: 0, is_synced: false };
+        let volume =
+            Volume { file, stream, size: header.len() as u64, live_bytes: 0, is_synced: false };
         self.all.insert(number, volume);
         written?;
         self.current[stream as usize] = Some(number);
@@ -232,9 +255,9 @@ impl Volumes {
     }
 }
 
-fn empty_if_cut_off<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+fn empty_if_cut_off<T: Default>(outcome: Option<io::Result<T>>) -> io::Result<T> {
     match outcome {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(T::default()),
-        outcome => outcome,
+        Some(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(T::default()),
+        outcome => outcome.unwrap_or(Ok(T::default())),
     }
 }

@@ -52,7 +52,7 @@ pub fn faults(disk: &Arc<MemoryDisk>) -> Vec<String> {
 
 /// Runs all the upkeep that is due.
 pub fn settle(index: &mut Index) -> Result<()> {
-    for _ in 0..100_000 {
+    for _ in 0..10_000 {
         if !index.is_busy() {
             return Ok(());
         }
@@ -103,7 +103,7 @@ impl Change {
 /// Where a regrouping sends a record. One in sixteen goes.
 fn new_cell(key: Key, salt: u64) -> Option<Cell> {
     let hash = (key.0 ^ salt).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-    (hash % 16 != 0).then_some((hash / 16) as Cell % CELLS)
+    (!hash.is_multiple_of(16)).then_some((hash / 16) as Cell % CELLS)
 }
 
 fn record<'a>(id: &'a str, stored: &'a Stored) -> Record<'a> {

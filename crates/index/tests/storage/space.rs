@@ -1,7 +1,5 @@
 //! What an index takes of the disk, and what it does when the disk is full.
 
-use std::io::ErrorKind;
-
 use cellsync_codec::{Key, Record};
 use cellsync_host::MemoryDisk;
 use cellsync_index::{Error, Result};
@@ -9,7 +7,7 @@ use cellsync_index::{Error, Result};
 use crate::model::{Change, Model, POOL, faults, open, settle, used_disk};
 
 fn is_full<T>(outcome: Result<T>) -> bool {
-    matches!(outcome, Err(Error::Io(error)) if error.kind() == ErrorKind::StorageFull)
+    outcome.is_err_and(|error| error.is_disk_full())
 }
 
 #[test]
@@ -67,8 +65,13 @@ fn a_full_disk_refuses_inserts_but_takes_removals_which_free_space() {
             disk.set_capacity(Some(disk.used_bytes()));
             let change = Change { inserts: 0, removals: records / 12, regroups: seed == 5 };
             model.apply(&mut index, change, seed).unwrap();
-            let outcome = settle(&mut index);
-            assert!(outcome.is_ok() || is_full(outcome));
+            for _ in 0..500 {
+                let outcome = index.maintain();
+                assert!(outcome.is_ok() || is_full(outcome));
+            }
+            let writes = disk.counters().writes;
+            (0..50).for_each(|_| drop(index.maintain()));
+            assert_eq!(disk.counters().writes, writes, "upkeep that can't succeed still writes");
         }
         assert!(disk.used_bytes() < full * 9 / 10, "{} of {full}", disk.used_bytes());
         disk.set_capacity(Some(full));

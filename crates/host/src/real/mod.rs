@@ -1,5 +1,9 @@
 //! The machine that this process runs on.
 
+#[cfg_attr(any(target_os = "linux", target_os = "android"), path = "linux.rs")]
+#[cfg_attr(not(any(target_os = "linux", target_os = "android")), path = "other.rs")]
+pub(crate) mod system;
+
 use std::fs;
 use std::io;
 use std::ops::Range;
@@ -9,17 +13,14 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use memmap2::{Mmap, MmapOptions, UncheckedAdvice};
+use memmap2::{Mmap, MmapOptions};
 use parking_lot::Mutex;
+use rustix::param::page_size;
 
-use crate::{Advice, Clock, Disk, Entropy, File, Lock};
+use crate::{Advice, Clock, Disk, Entropy, File, Lock, fetch};
 
 /// Addresses cost nothing, so a file's mapping leaves room for it to grow.
 const LEAST_MAPPING_BYTES: u64 = 64 << 20;
-/// The kernel cuts a longer request to read ahead down to the device's limit.
-const READ_AHEAD_BYTES: usize = 128 << 10;
-/// Touching one byte in this many reaches every page, whatever the page size.
-const SMALLEST_PAGE_BYTES: usize = 4096;
 
 #[derive(Debug)]
 pub(crate) struct SystemClock;
@@ -97,6 +98,10 @@ impl Disk for RealDisk {
         Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
     }
 
+    fn cache_bytes(&self) -> u64 {
+        system::cache_bytes().unwrap_or(u64::MAX)
+    }
+
     fn lock(&self, dir: &Path) -> io::Result<Lock> {
         let folder = fs::File::open(dir)?;
         folder.try_lock()?;
@@ -138,6 +143,7 @@ impl AsRef<[u8]> for Window {
 
 impl RealFile {
     fn wrap(file: fs::File) -> Arc<dyn File> {
+        system::read_sparingly(&file);
         Arc::new(RealFile { file, view: Mutex::default() })
     }
 
@@ -166,40 +172,37 @@ impl RealFile {
         Ok(mapping)
     }
 
-    fn warm(&self, range: Range<u64>) -> io::Result<()> {
-        let window = self.window(range)?;
-        let Window(mapping, range) = &window;
-        for start in range.clone().step_by(READ_AHEAD_BYTES) {
-            let len = READ_AHEAD_BYTES.min(range.end - start);
-            mapping.advise_range(memmap2::Advice::WillNeed, start, len)?;
-        }
-        let bytes = window.as_ref();
-        for byte in bytes.iter().step_by(SMALLEST_PAGE_BYTES).chain(bytes.last()) {
-            std::hint::black_box(*byte);
+    fn try_advise(&self, range: Range<u64>, advice: Advice) -> io::Result<()> {
+        let window = self.window(range.clone())?;
+        match advice {
+            Advice::Warm => map_pages(window.as_ref()),
+            Advice::Hot => {
+                let has_huge_pages = system::load_huge(&self.file, range).is_ok();
+                map_pages(window.as_ref());
+                if has_huge_pages {
+                    system::collapse(window.as_ref());
+                }
+            }
+            Advice::Cold => system::evict(&self.file, range),
         }
         Ok(())
     }
+}
 
-    #[allow(unsafe_code)]
-    fn unmap(&self, range: Range<u64>) -> io::Result<()> {
-        let Window(mapping, range) = self.window(range)?;
-        // SAFETY: the mapping is shared and read-only, so a later read finds the same bytes.
-        unsafe {
-            mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, range.start, range.len())
-        }
+fn map_pages(bytes: &[u8]) {
+    fetch(bytes);
+    for byte in bytes.iter().step_by(page_size()).chain(bytes.last()) {
+        std::hint::black_box(*byte);
     }
+}
 
-    /// Frees the cached pages inside `range` that are clean and not mapped.
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    fn evict(&self, range: Range<u64>) -> io::Result<()> {
-        let len = std::num::NonZeroU64::new(range.end - range.start);
-        Ok(rustix::fs::fadvise(&self.file, range.start, len, rustix::fs::Advice::DontNeed)?)
-    }
-
-    #[cfg(not(any(target_os = "linux", target_os = "android")))]
-    fn evict(&self, _range: Range<u64>) -> io::Result<()> {
-        Ok(())
-    }
+/// Gives advice that changes no byte, about the pages that `bytes` lie in.
+#[allow(unsafe_code)]
+pub(crate) fn advise_memory(bytes: &[u8], advice: i32) {
+    let skew = bytes.as_ptr().addr() % page_size();
+    let start = bytes.as_ptr().wrapping_sub(skew).cast_mut().cast();
+    // SAFETY: the pages are mapped for as long as `bytes` lives, and keep their content.
+    unsafe { libc::madvise(start, skew + bytes.len(), advice) };
 }
 
 fn view_len(end: u64) -> io::Result<usize> {
@@ -240,14 +243,13 @@ impl File for RealFile {
     }
 
     fn advise(&self, range: Range<u64>, advice: Advice) {
-        if range.is_empty() {
-            return;
+        if !range.is_empty() {
+            // A hint that fails costs only time.
+            let _ = self.try_advise(range, advice);
         }
-        // A hint that fails costs only time.
-        let _ = match advice {
-            Advice::Warm => self.warm(range),
-            Advice::Cold => self.unmap(range.clone()).and_then(|()| self.evict(range)),
-            Advice::Passed => self.evict(range),
-        };
+    }
+
+    fn touch(&self, offset: u64) -> bool {
+        system::touch(&self.file, offset)
     }
 }

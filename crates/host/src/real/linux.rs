@@ -1,0 +1,85 @@
+//! What Linux lets a process learn about its page cache, and ask of it. Every call is a hint.
+
+use std::fs;
+use std::io::{self, IoSliceMut};
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::path::Path;
+
+use memmap2::MmapOptions;
+use rustix::fs::{Advice, fadvise};
+use rustix::io::{ReadWriteFlags, preadv2};
+
+/// Not every C library defines it yet.
+const MADV_COLLAPSE: i32 = 25;
+
+/// Stops a read from loading more than it asks for.
+pub fn read_sparingly(file: &fs::File) {
+    let _ = fadvise(file, 0, None, Advice::Random);
+}
+
+/// Frees the cached pages inside `range` that are clean and not mapped.
+pub fn evict(file: &fs::File, range: Range<u64>) {
+    let _ = fadvise(file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
+}
+
+/// Loads whatever of `range` is not cached at all as huge pages, where the file system has them.
+#[allow(unsafe_code)]
+pub fn load_huge(file: &fs::File, range: Range<u64>) -> io::Result<()> {
+    let len = (range.end - range.start) as usize;
+    // SAFETY: the range is inside the file and unchanging, like any that `File::map` hands out.
+    let mapping = unsafe { MmapOptions::new().offset(range.start).len(len).map(file)? };
+    // This advice can't be on the mapping that searches use: each fault would read 2 MB.
+    mapping.advise(memmap2::Advice::HugePage)?;
+    mapping.advise(memmap2::Advice::Random)?;
+    mapping.advise(memmap2::Advice::PopulateRead)
+}
+
+/// Copies mapped small pages into huge ones.
+pub fn collapse(bytes: &[u8]) {
+    super::advise_memory(bytes, MADV_COLLAPSE);
+}
+
+/// Says whether a page is cached, and if so moves it to the list that is evicted last.
+pub fn touch(file: &fs::File, offset: u64) -> bool {
+    let read = || preadv2(file, &mut [IoSliceMut::new(&mut [0])], offset, ReadWriteFlags::NOWAIT);
+    // The first read marks a page, and the second promotes it.
+    read().and_then(|_| read()) != Err(rustix::io::Errno::AGAIN)
+}
+
+/// How many blocks this thread has had read from a disk.
+#[allow(unsafe_code)]
+pub fn blocks_read() -> i64 {
+    // SAFETY: all zeros are a valid `rusage`, and the call writes only to it.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+        usage.ru_inblock as _
+    }
+}
+
+/// How much this process can keep in the page cache, within the machine and its control groups.
+pub fn cache_bytes() -> Option<u64> {
+    let heap = kilobytes("/proc/self/status", "RssAnon:")?;
+    let available = kilobytes("/proc/meminfo", "MemAvailable:")?;
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = groups.lines().filter_map(group_limit);
+    Some(limits.map(|limit| limit.saturating_sub(heap)).fold(available, u64::min))
+}
+
+/// The lowest memory limit on or above the group that a line of `/proc/self/cgroup` names.
+fn group_limit(line: &str) -> Option<u64> {
+    let (root, file, group) = match line.split_once(':')?.1.split_once(":/")? {
+        ("", group) => ("/sys/fs/cgroup", "memory.max", group),
+        ("memory", group) => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+        _ => return None,
+    };
+    let limit = |group| fs::read_to_string(Path::new(root).join(group).join(file)).ok();
+    Path::new(group).ancestors().filter_map(|group| limit(group)?.trim().parse().ok()).min()
+}
+
+fn kilobytes(path: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    let rest = text.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(rest.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+}

@@ -1,0 +1,27 @@
+//! Stands in for `linux.rs` on systems that have none of its hints.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+
+pub fn read_sparingly(_: &File) {}
+
+pub fn evict(_: &File, _: Range<u64>) {}
+
+pub fn load_huge(_: &File, _: Range<u64>) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+pub fn collapse(_: &[u8]) {}
+
+pub fn touch(_: &File, _: u64) -> bool {
+    true
+}
+
+pub fn blocks_read() -> i64 {
+    0
+}
+
+pub fn cache_bytes() -> Option<u64> {
+    None
+}

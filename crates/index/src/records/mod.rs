@@ -22,6 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record, Space};
+use cellsync_host::fetch;
 use cellsync_kernels::prefetch;
 use serde::{Deserialize, Serialize};
 
@@ -192,6 +193,21 @@ impl Records {
     pub fn prefetch_place(&self, row: Row) {
         if let Some(slot) = self.pages.find(row).and_then(|(page, index)| page::slot(page, index)) {
             prefetch(slot);
+        }
+    }
+
+    /// Like [`Records::prefetch_place`], from the disk.
+    pub fn fetch_place(&self, row: Row) {
+        if let Some(slot) = self.pages.find(row).and_then(|(page, index)| page::slot(page, index)) {
+            fetch(slot);
+        }
+    }
+
+    /// Starts reading a row's whole record from the disk. It waits for the row's place.
+    pub fn fetch_record(&self, row: Row) {
+        if let Some((bytes, _)) = self.pages.find(row).and_then(|(page, at)| page::record(page, at))
+        {
+            fetch(bytes);
         }
     }
 

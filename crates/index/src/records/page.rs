@@ -26,11 +26,17 @@ pub(super) fn code(page: &[u8], index: usize) -> Option<&[u8]> {
     page.get(offset..offset + len).filter(|code| !code.is_empty())
 }
 
-/// A record and its digest, if it is as it was written.
-pub(super) fn checked(page: &[u8], index: usize) -> Option<(Record<'_>, u64)> {
+/// All the bytes of a record, and how many of them are its code.
+pub(super) fn record(page: &[u8], index: usize) -> Option<(&[u8], usize)> {
     let (offset, code_len) = offset_and_code_len(page, index)?;
     let (end, _) = offset_and_code_len(page, index + 1)?;
-    let (code, rest) = page.get(offset..end)?.split_at_checked(code_len)?;
+    Some((page.get(offset..end)?, code_len))
+}
+
+/// A record and its digest, if it is as it was written.
+pub(super) fn checked(page: &[u8], index: usize) -> Option<(Record<'_>, u64)> {
+    let (bytes, code_len) = record(page, index)?;
+    let (code, rest) = bytes.split_at_checked(code_len)?;
     let (check, rest) = rest.split_first_chunk()?;
     let (&id_len, text) = rest.split_first()?;
     let (id, payload) = str::from_utf8(text).ok()?.split_at_checked(id_len.into())?;

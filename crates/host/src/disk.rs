@@ -79,6 +79,6 @@ pub enum Advice {
     Warm,
     /// Like `Warm`, in huge pages if there are any. It can take milliseconds for each.
     Hot,
-    /// This won't be read again soon: free its memory, except where it has been mapped.
-    Cold,
+    /// This was read or written in passing: free its memory, except where it has been mapped.
+    Passed,
 }

@@ -183,7 +183,7 @@ impl RealFile {
                     system::collapse(window.as_ref());
                 }
             }
-            Advice::Cold => system::evict(&self.file, range),
+            Advice::Passed => system::evict(&self.file, range),
         }
         Ok(())
     }

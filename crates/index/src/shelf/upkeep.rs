@@ -120,7 +120,7 @@ impl Shelf {
             if xxh3_64(&self.volumes.read(place)?) != place.checksum {
                 damaged.push(*id);
             }
-            self.volumes.advise(place, Advice::Cold);
+            self.volumes.advise(place, Advice::Passed);
         }
         Ok(damaged)
     }

@@ -14,8 +14,9 @@ use crate::Result;
 const STEP_BYTES: u64 = 4 << 20;
 /// Replaced blobs and removed records may take one byte for this many live ones.
 const WASTE_RATIO: u64 = 40;
-/// Less waste than this is not worth a commit, while the disk has room.
-const WASTE_SLACK_BYTES: u64 = 32 << 10;
+/// A small index may waste a fifth more, within these limits, or small commits would each copy it.
+const LEAST_SLACK_BYTES: u64 = 32 << 10;
+const MOST_SLACK_BYTES: u64 = 1 << 20;
 
 /// How much space compaction could free.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +64,8 @@ impl Shelf {
     /// How due compaction is, given the blobs that have `dead` bytes inside.
     pub fn waste(&self, dead: &[(BlobId, u64)]) -> Waste {
         let waste = self.volumes.garbage_bytes() + dead.iter().map(|(_, bytes)| bytes).sum::<u64>();
-        let allowed = self.volumes.live_bytes() / WASTE_RATIO + WASTE_SLACK_BYTES;
+        let live = self.volumes.live_bytes();
+        let allowed = live / WASTE_RATIO + (live / 5).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES);
         match waste {
             _ if waste > 4 * allowed || (waste > allowed / 8 && self.is_short_of_space()) => {
                 Waste::Pressing

@@ -5,6 +5,9 @@ use std::time::Duration;
 use axum::extract::{FromRequest, Request};
 use axum::response::Response;
 use cellsync_index::{Filter, MAX_K};
+use lexical_parse_float::FromLexicalWithOptions;
+use lexical_parse_float::format::JSON;
+use lexical_parse_float::options::JSON as NUMBERS;
 use serde::{Deserialize, Serialize};
 
 use crate::json::json_response;
@@ -36,18 +39,50 @@ impl SearchRequest {
     pub fn k(&self) -> usize {
         self.k.unwrap_or(DEFAULT_K)
     }
+
+    /// Parses a body.
+    pub fn parse(body: &[u8]) -> Result<SearchRequest, ApiError> {
+        let search = parse_usual(body).map_or_else(|| parse(body), Ok)?;
+        match search.k() {
+            1..=MAX_K => Ok(search),
+            k => Err(ApiError::invalid(format!("k is {k}, but must be from 1 to {MAX_K}"))),
+        }
+    }
 }
 
 impl<S: Sync> FromRequest<S> for SearchRequest {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        let search: Self = parse(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)?;
-        match search.k() {
-            1..=MAX_K => Ok(search),
-            k => Err(ApiError::invalid(format!("k is {k}, but must be from 1 to {MAX_K}"))),
-        }
+        SearchRequest::parse(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)
     }
+}
+
+/// Reads the vector with a float parser several times as quick as `serde_json`'s, which would take
+/// longer than most searches. It gives up on any body that is unusual or wrong.
+fn parse_usual(body: &[u8]) -> Option<SearchRequest> {
+    const FIELD: &[u8] = br#""vector""#;
+    let (before, rest) = body.split_at(body.windows(FIELD.len()).position(|text| text == FIELD)?);
+    // With no object opened or quote escaped since the body began, the field is the body's own.
+    if before.iter().filter(|byte| b"{\\".contains(byte)).count() != 1 {
+        return None;
+    }
+    let list = rest[FIELD.len()..].trim_ascii_start().strip_prefix(b":")?;
+    let mut rest = list.trim_ascii_start().strip_prefix(b"[")?;
+    let mut values = Vec::with_capacity(rest.len() / 8);
+    let after = loop {
+        rest = rest.trim_ascii_start();
+        let (value, length) =
+            f32::from_lexical_partial_with_options::<JSON>(rest, &NUMBERS).ok()?;
+        values.push(Some(value).filter(|value| value.is_finite())?);
+        match rest[length..].trim_ascii_start() {
+            [b',', more @ ..] => rest = more,
+            [b']', after @ ..] => break after,
+            _ => return None,
+        }
+    };
+    let others = serde_json::from_slice(&[before, FIELD, b":[]", after].concat()).ok()?;
+    Some(SearchRequest { vector: Vector(values), ..others })
 }
 
 /// One hit of an answer.

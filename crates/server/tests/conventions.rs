@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use cellsync_host::Host;
-use cellsync_server::{ApiError, Key, Payload, Vector, parse, read_body};
+use cellsync_server::{ApiError, Key, Payload, SearchRequest, Vector, parse, read_body};
 use proptest::prelude::*;
 use serde::Deserialize;
 
@@ -88,6 +88,24 @@ proptest! {
         let doubles: Vec<f64> = values.iter().map(|&x| x.into()).collect();
         let theirs = serde_json::to_string(&doubles).unwrap();
         prop_assert!(same(&serde_json::from_str::<Vector>(&theirs).unwrap().0));
+    }
+
+    #[test]
+    fn a_search_reads_the_same_by_the_quick_path_as_by_the_general(
+        numbers in prop::collection::vec(
+            prop_oneof![
+                8 => any::<f32>().prop_map(|x| format!("{:?}", f64::from(x))),
+                8 => " ?-?[0-9]\\.[0-9]{1,30}([eE][-+]?[0-9]{1,2})? ?",
+                3 => "[-+0-9.eE]{0,4}|NaN|inf",
+            ],
+            0..4,
+        ),
+        before in r#"|"k": 3,|"filter": \{"vector": \[1\]\},|"region": "\\"vector",|"vector": \[1\],"#,
+        after in r#"|,"k": 4|,|\]"#,
+    ) {
+        let body = format!(r#"{{{before} "vector" : [{}]{after}}}"#, numbers.join(","));
+        let [quick, general] = [SearchRequest::parse(body.as_bytes()), parse(body.as_bytes())];
+        prop_assert_eq!(format!("{quick:?}"), format!("{general:?}"), "{}", body);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::StatusCode;
@@ -24,8 +24,11 @@ use crate::{
     discard, parse, read_body, search_response, with_json_errors,
 };
 
-/// Adds and deletes under way share an fsync. Any more wait their turn, unread.
-const WRITES_AT_ONCE: usize = 64;
+/// Adds and deletes under way share this many bytes of bodies. Any more wait their turn, unread.
+const WRITE_BYTES: u32 = MAX_BODY_BYTES as u32;
+/// Each also takes a thread, so it is charged this much at least.
+const LEAST_WRITE_BYTES: u32 = WRITE_BYTES / 64;
+const UNDECLARED_WRITE_BYTES: u32 = WRITE_BYTES / 4;
 const MAX_SYNC_BYTES: usize = 1 << 10;
 const DEFAULT_SYNC_TIMEOUT_S: f64 = 60.0;
 const MAX_SYNC_TIMEOUT_S: f64 = 7.0 * 86_400.0;
@@ -48,7 +51,7 @@ pub fn device_router(device: Arc<Device>, key: Key) -> Router {
         .route("/v1/sync", post(sync))
         .route("/v1/status", get(status))
         .route("/v1/records/{*id}", get(record));
-    let writes = Semaphore::new(WRITES_AT_ONCE);
+    let writes = Semaphore::new(WRITE_BYTES as usize);
     with_json_errors(routes).with_state(Arc::new(Local { device, key, writes }))
 }
 
@@ -137,7 +140,9 @@ async fn write<T: DeserializeOwned + 'static>(
     body: Body,
     apply: fn(&Device, T) -> Result<Value, ApiError>,
 ) -> Answer<Value> {
-    let _turn = local.writes.acquire().await.map_err(ApiError::internal)?;
+    let declared = body.size_hint().exact().unwrap_or(UNDECLARED_WRITE_BYTES.into());
+    let charge = declared.clamp(LEAST_WRITE_BYTES.into(), WRITE_BYTES.into()) as u32;
+    let _turn = local.writes.acquire_many(charge).await.map_err(ApiError::internal)?;
     let body = read_body(body, MAX_BODY_BYTES).await?;
     off_thread(local, move |device| {
         let request = parse(&body)?;

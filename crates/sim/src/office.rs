@@ -140,6 +140,10 @@ impl Office {
         Ok(answer.and_then(|mut answer| answer.tokens.pop()))
     }
 
+    pub async fn assign(&self, name: &str, regions: &[&str]) -> Reply<Value> {
+        self.call("PUT", &format!("devices/{name}"), json!({"regions": regions})).await
+    }
+
     /// Writes and reads until the run is over.
     pub async fn work(&self) -> Result<()> {
         let (world, fate) = (&self.0, &self.0.fate);

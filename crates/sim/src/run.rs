@@ -141,6 +141,12 @@ impl Run {
     /// The model describes the history that was lost, so here tablets are held to the cloud.
     async fn restore(&mut self) -> Result<()> {
         self.cluster.heal().await?;
+        // The operator repeats the assignments that were lost, so captures for them are taken.
+        for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
+            for region in REGIONS {
+                self.office.assign(&tablet.name, &[region]).await.sure()?;
+            }
+        }
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         let mut issued = 0;
         for tablet in &mut self.tablets {

@@ -220,8 +220,10 @@ impl Tablet {
             (self.disk, self.backup) = (MemoryDisk::new(fate.seed()), None);
             self.acknowledged.clear();
             self.has_opened = false;
-        } else if fate.strikes(Fault::IndexLost, 0.05) {
+        } else if self.has_opened && fate.strikes(Fault::IndexLost, 0.05) {
+            // Unsynced, a later power loss would bring back an old index, which is another fault.
             self.disk.remove_dir_all(Path::new(INDEX_FOLDER))?;
+            self.disk.sync_dir(Path::new(FOLDER))?;
         } else if fate.wills(Fault::IndexBitFlipped, 0.2)
             && world.flip_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))?
         {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::{Capture, Engine, ErrorKind, Search, Status, SyncOptions};
-use serde_json::{Value, json};
 
 use crate::fate::Fault;
 use crate::model::{Model, Saved, Tag};
@@ -46,8 +45,7 @@ impl Tablet {
         let (office, fate) = (Office(self.world.clone()), self.world.fate.clone());
         let fault = if fate.wills(Fault::Reassigned, 0.1) {
             (self.regions, self.is_reassigned) = (self.world.any_assignment(), true);
-            let (path, body) = (format!("devices/{}", self.name), json!({"regions": self.regions}));
-            office.call::<Value>("PUT", &path, body).await.or_none()?;
+            office.assign(&self.name, &self.regions).await.or_none()?;
             Fault::Reassigned
         } else if fate.wills(Fault::TokenReplaced, 0.1) {
             self.replace_token().await?;

@@ -1,0 +1,20 @@
+//! A few seeds for every test run. CI plays many more with the `cellsync-sim` binary.
+
+use cellsync_sim::simulate;
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    for seed in 0..24 {
+        if let Err(error) = simulate(seed).verdict {
+            panic!("seed {seed}: {error:#}");
+        }
+    }
+}
+
+#[test]
+fn a_seed_plays_the_same_way_twice() {
+    for seed in 100..106 {
+        let (first, second) = (simulate(seed), simulate(seed));
+        assert_eq!((first.trace, first.tally), (second.trace, second.tally), "seed {seed}");
+    }
+}

@@ -1,6 +1,7 @@
 //! The clients of a fault test. They all aim at the records that were written last, so that reads
 //! race commits, deletes race uploads and promotions race deletes. None judges an answer.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -60,7 +61,7 @@ pub struct Workplace {
     /// Those that the back office may write again.
     targets: Mutex<Vec<Record>>,
     /// Captures whose adds have returned, and that haven't been seen in the feed.
-    unseen: Mutex<std::collections::HashMap<String, Record>>,
+    unseen: Mutex<HashMap<String, Record>>,
 }
 
 impl Workplace {

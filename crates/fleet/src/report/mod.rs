@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::Verdicts;
 use crate::link::{Quality, Usage};
+use crate::rig::Footprint;
 pub use latency::{Latencies, Searches};
 pub use summary::{Table, row, verdict_table};
 
@@ -55,7 +56,7 @@ pub struct TabletReport {
     pub drained: Option<Usage>,
     pub usage: Usage,
     pub reopened_in: Option<Duration>,
-    pub peak_heap_bytes: Option<u64>,
+    pub footprint: Option<Footprint>,
     pub disk_bytes: u64,
 }
 

@@ -1,8 +1,8 @@
 //! A report as one page of HTML, with no script and nothing to fetch.
 
-use super::Report;
 use super::chart::{Chart, Line};
 use super::summary::Table;
+use super::{Report, Slice, TabletReport};
 use crate::link::Usage;
 
 const STYLE: &str = include_str!("page.css");
@@ -35,7 +35,7 @@ impl Report {
 
     /// The share of tablets that had caught up and drained, by link-up time.
     pub fn convergence(&self) -> Chart {
-        let steps = |name, milestone: fn(&super::TabletReport) -> Option<Usage>| {
+        let steps = |name, milestone: fn(&TabletReport) -> Option<Usage>| {
             let mut times =
                 Vec::from_iter(self.tablets.iter().filter_map(milestone).map(|u| u.up_time));
             times.sort_unstable();
@@ -73,7 +73,7 @@ impl Report {
         }
     }
 
-    fn over_time(&self, name: &'static str, figure: impl Fn(&super::Slice) -> Option<u64>) -> Line {
+    fn over_time(&self, name: &'static str, figure: impl Fn(&Slice) -> Option<u64>) -> Line {
         let points = self.timeline.iter().enumerate().filter_map(|(index, slice)| {
             Some((index as f64 * self.slice.as_secs_f64(), figure(slice)? as f64))
         });

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use indicatif::{DecimalBytes, HumanCount};
 
-use super::{Report, Searches, TabletReport};
+use super::{Latencies, Report, Searches, TabletReport};
 use crate::check::Verdicts;
+use crate::link::Usage;
 
 /// Rows of text under a header. The first column names each row.
 pub struct Table(pub Vec<Vec<String>>);
@@ -114,15 +115,17 @@ impl Report {
             line("downloaded to catch up", |t| Some(t.caught_up?.bytes_down), &bytes),
             line("downloaded in all", |t| Some(t.usage.bytes_down), &bytes),
             line("uploaded", |t| Some(t.usage.bytes_up), &bytes),
-            line("heap at its peak", |t| t.peak_heap_bytes, &bytes),
-            line("disk", |t| Some(t.disk_bytes), &bytes),
+            line("heap at its peak", |t| Some(t.footprint?.heap_bytes), &bytes),
+            line("read from disk", |t| Some(t.footprint?.read_bytes), &bytes),
+            line("written to disk", |t| Some(t.footprint?.written_bytes), &bytes),
+            line("disk in use", |t| Some(t.disk_bytes), &bytes),
             line("first answer after a crash", |t| Some(t.reopened_in?.as_micros() as u64), &time),
         ];
         Table(rows.into_iter().flatten().collect())
     }
 
     fn latency_table(&self) -> Table {
-        let line = |name: &str, times: &super::Latencies, recall: &str| {
+        let line = |name: &str, times: &Latencies, recall: &str| {
             let [median, tail, worst] =
                 [0.5, 0.99, 1.0].map(|share| HumanCount(times.micros(share)));
             row([&name, &HumanCount(times.count()), &median, &tail, &worst, &recall])
@@ -149,7 +152,7 @@ impl Report {
 
 const NEVER: u64 = u64::MAX;
 
-fn up_micros(usage: Option<crate::link::Usage>) -> u64 {
+fn up_micros(usage: Option<Usage>) -> u64 {
     usage.map_or(NEVER, |usage| usage.up_time.as_micros() as u64)
 }
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 
 /// What a process is held to.
 #[derive(Default)]
@@ -88,11 +89,39 @@ impl Drop for MemoryCap {
     }
 }
 
-/// A process's anonymous resident memory: its heap and stacks, but no mapped files.
-pub fn heap_bytes(pid: u32) -> Option<u64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
-    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+/// What a process has used since it started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Footprint {
+    /// Anonymous resident memory: its heap and stacks, but no mapped files.
+    pub heap_bytes: u64,
+    /// What the page cache couldn't give it.
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
+impl Footprint {
+    pub fn of(pid: u32) -> Option<Footprint> {
+        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
+        let text = read("status")? + &read("io")?;
+        let field = |name| -> Option<u64> {
+            let line = text.lines().find_map(|line| line.strip_prefix(name))?;
+            line.split_whitespace().next()?.parse().ok()
+        };
+        Some(Footprint {
+            heap_bytes: field("RssAnon:")? * 1024,
+            read_bytes: field("read_bytes:")?,
+            written_bytes: field("write_bytes:")?,
+        })
+    }
+
+    /// Adds what was used between two samples of one process, and keeps the peak of the heap.
+    pub fn plus(self, before: Footprint, after: Footprint) -> Footprint {
+        Footprint {
+            heap_bytes: self.heap_bytes.max(after.heap_bytes),
+            read_bytes: self.read_bytes + after.read_bytes - before.read_bytes,
+            written_bytes: self.written_bytes + after.written_bytes - before.written_bytes,
+        }
+    }
 }
 
 /// The room that a folder takes on disk. Files that vanish meanwhile count for nothing.

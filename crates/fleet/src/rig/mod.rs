@@ -24,7 +24,7 @@ use crate::flags::Site;
 use crate::history::Time;
 pub use client::{Client, Cursor, Recorder};
 pub use cloud::{Cloud, Node, resolve};
-pub use confinement::{Confinement, MemoryCap, allowed_cores, disk_bytes};
+pub use confinement::{Confinement, Footprint, MemoryCap, allowed_cores, disk_bytes};
 use server::Server;
 pub use tablet::{StandIn, Tablet};
 

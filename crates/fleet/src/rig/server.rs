@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpSocket;
 
 use super::client::is_ready;
-use super::confinement::{Confinement, heap_bytes};
+use super::confinement::{Confinement, Footprint};
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 const LOG_LINES_SHOWN: usize = 12;
@@ -84,8 +84,8 @@ impl Server {
         Ok(kill_process(pid, Signal::CONT)?)
     }
 
-    pub fn heap_bytes(&self) -> Option<u64> {
-        heap_bytes(self.child.lock().as_ref()?.id())
+    pub fn footprint(&self) -> Option<Footprint> {
+        Footprint::of(self.child.lock().as_ref()?.id())
     }
 
     fn log_tail(&self) -> String {

@@ -7,14 +7,15 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Member, Shift};
 use crate::data::FIRST_QUERY;
 use crate::history::{RegionState, Time};
 use crate::link::{Place, Usage};
-use crate::rig::for_each;
-use crate::traffic::{TOP, arrivals, capture, random};
+use crate::rig::{Client, Footprint, for_each};
+use crate::traffic::{TOP, arrivals, capture, insert, random};
 
 const STATUS_EVERY: Duration = Duration::from_millis(200);
 /// About twice as often as a real region changes.
@@ -39,7 +40,7 @@ pub struct Journey {
     pub usage: Usage,
     /// From the start after its crash to its first answer.
     pub reopened_in: Option<Duration>,
-    pub peak_heap_bytes: Option<u64>,
+    pub footprint: Option<Footprint>,
     pub disk_bytes: u64,
     pub last_error: Option<String>,
 }
@@ -81,7 +82,7 @@ pub fn observe(shift: &Shift) -> Result<Observed> {
         Ok(())
     })?;
 
-    let state = |office: &crate::rig::Client| office.patiently(|| office.region());
+    let state = |office: &Client| office.patiently(|| office.region());
     let heads: Result<Vec<_>, _> = regions.iter().map(|region| state(&region.office)).collect();
     let heads = heads.context("can't read the regions' versions")?;
     shift.cloud.meet("reconnect", plan.part)?;
@@ -113,7 +114,7 @@ fn keep_changing(shift: &Shift, over: &AtomicBool) -> Result<()> {
         }
         for region in &shift.regions {
             let row = region.spare.start + round;
-            region.write(&[row], &[crate::traffic::insert(row - 1, 0).id])?;
+            region.write(&[row], &[insert(row - 1, 0).id])?;
         }
     }
     Ok(())
@@ -152,10 +153,12 @@ impl Technician<'_> {
         let crash_after = raw_time.mul_f64(self.random(Stream::Crash).random_range(0.1..0.7));
         let mut crash_at = (self.index < plan.crashes).then(|| rig.clock.now() + crash_after);
         let (mut journey, mut backlog) = (Journey::default(), u64::from(plan.captures));
+        let mut used = stand_in.server.footprint().unwrap_or_default();
         while journey.caught_up.and(journey.drained).is_none() && rig.clock.now() < give_up {
             std::thread::sleep(STATUS_EVERY);
             if crash_at.take_if(|moment| *moment <= rig.clock.now()).is_some() {
                 journey.reopened_in = Some(stand_in.crash()?);
+                used = Footprint::default();
             }
             // Uploads go in order, so the captures that it held are the first to be confirmed.
             let newer = self.added.load(Relaxed);
@@ -169,7 +172,10 @@ impl Technician<'_> {
             let current = status.version >= Some(head.version) && status.epoch >= Some(head.epoch);
             journey.caught_up = journey.caught_up.or(current.then_some(now));
             journey.drained = journey.drained.or((backlog == 0).then_some(now));
-            journey.peak_heap_bytes = journey.peak_heap_bytes.max(stand_in.server.heap_bytes());
+            if let Some(sample) = stand_in.server.footprint() {
+                journey.footprint = Some(journey.footprint.unwrap_or_default().plus(used, sample));
+                used = sample;
+            }
             (journey.ended, journey.usage, journey.last_error) =
                 (now.at, now.usage, status.last_error);
         }
@@ -192,7 +198,7 @@ impl Technician<'_> {
         let (rows, mut random) = (Vec::from_iter(rows), self.random(Stream::Targets));
         let rate = self.shift.plan.searches_per_s * PROBES_PER_SEARCH;
         for due in self.until_done(rate, Stream::Probes) {
-            let Some(&row) = rand::seq::IndexedRandom::choose(&rows[..], &mut random) else {
+            let Some(&row) = rows.choose(&mut random) else {
                 return;
             };
             self.member.stand_in.tablet.client.search(row, TOP, due).ok();

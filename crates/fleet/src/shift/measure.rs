@@ -42,7 +42,7 @@ pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
                 drained: journey.drained.map(|milestone| milestone.usage),
                 usage: journey.usage,
                 reopened_in: journey.reopened_in,
-                peak_heap_bytes: journey.peak_heap_bytes,
+                footprint: journey.footprint,
                 disk_bytes: journey.disk_bytes,
             });
         }

@@ -67,10 +67,13 @@ pub enum Call {
     /// A tablet's status after it was told to sync.
     Sync(Answer<Status>),
     /// A search for the `k` records nearest a row, which should have been sent at `due`.
-    Search { query: u64, k: usize, due: Time, answer: Answer<Found> },
+    Search { query: u64, k: usize, filter: Filter, due: Time, answer: Answer<Found> },
     /// No call: the tablet's process was killed, and wasn't ready again until the event ended.
     Outage,
 }
+
+/// Payload fields, and the value that each must have. An empty filter lets everything pass.
+pub type Filter = serde_json::Map<String, serde_json::Value>;
 
 /// What a client got.
 pub type Answer<T> = Result<T, Failure>;

@@ -13,8 +13,6 @@ use crate::flags::Part;
 use crate::history::{Record, Time};
 use crate::rig::{Client, Clock, Cursor};
 
-/// The `k` of every search.
-pub const TOP: usize = 10;
 /// The size of a record's id and payload together.
 const LABEL_BYTES: usize = 100;
 

@@ -8,7 +8,7 @@ use super::exact::{cosine, nearest};
 use super::model::{Known, Model, View, Write};
 use super::{Findings, Promise, Verdicts, locate};
 use crate::data::{FIRST_QUERY, Vectors};
-use crate::history::{Call, Event, Failure, Found, Hit, Party};
+use crate::history::{Call, Event, Failure, Filter, Found, Hit, Party};
 
 const PROMISED_RECALL: f64 = 0.95;
 /// Recall is promised as a mean, so a party with fewer answers than this isn't judged on its own.
@@ -109,7 +109,7 @@ impl<'a> Judge<'a> {
 
     /// Checks one event if it is a search, and gives its recall if that is promised.
     fn event(&self, event: &Event, verdicts: &mut Verdicts) -> Option<f64> {
-        let Call::Search { query, k, answer, .. } = &event.call else { return None };
+        let Call::Search { query, k, filter, answer, .. } = &event.call else { return None };
         let at = |what: String| locate(self.model.history, event, what);
         let found = match answer {
             Ok(found) => found,
@@ -133,11 +133,12 @@ impl<'a> Judge<'a> {
 
         let distinct = found.hits.iter().map(|hit| &hit.id).collect::<BTreeSet<_>>().len();
         let sorted = found.hits.is_sorted_by(|a, b| a.score >= b.score);
-        let tidy = sorted && distinct == found.hits.len() && distinct <= *k;
+        let wanted = found.hits.iter().all(|hit| passes(filter, &hit.payload));
+        let tidy = sorted && wanted && distinct == found.hits.len() && distinct <= *k;
         verdicts.expect(Promise::RightHits, tidy, || at(format!("hits {:?}", found.hits)));
 
         match self.contenders.get(query) {
-            Some(contenders) if found.complete => {
+            Some(contenders) if found.complete && filter.is_empty() => {
                 let truth = self.truth(view, contenders, &hits, *k);
                 verdicts.expect(Promise::RightHits, found.hits.len() >= truth.len(), || {
                     at(format!("{} hits, though {} exist", found.hits.len(), truth.len()))
@@ -146,7 +147,11 @@ impl<'a> Judge<'a> {
                 Some(hits.iter().filter(|hit| hit.0 >= bar).count() as f64 / truth.len() as f64)
             }
             _ => {
-                self.probe(view, *query, *k, found, &hits, verdicts);
+                let targets = self.by_row.get(query).into_iter().flatten();
+                let targets = targets.filter(|(write, _)| {
+                    write.record.iter().any(|record| passes(filter, &record.payload))
+                });
+                targets.for_each(|&target| self.probe(view, target, *k, found, &hits, verdicts));
                 None
             }
         }
@@ -214,24 +219,27 @@ impl<'a> Judge<'a> {
     fn probe(
         &self,
         view: View,
-        row: u64,
+        (write, writes): Stored,
         k: usize,
         found: &Found,
         hits: &[(f32, Option<&Write>)],
         verdicts: &mut Verdicts,
     ) {
         let crowded = hits.iter().filter(|hit| hit.0 >= 1.0 - SCORE_ERROR).count() >= k;
-        for (write, writes) in self.by_row.get(&row).into_iter().flatten() {
-            let own = write.by == view.event.party && write.by != Party::Cloud;
-            if (own || found.complete) && self.model.holds(view, write, writes) == Known::Yes {
-                let promise = if own { Promise::SavedAdds } else { Promise::WholeVersions };
-                verdicts.expect(promise, crowded || returned(hits, write), || {
-                    let what = format!("missed {:?} at version {:?}", write.record, found.version);
-                    locate(self.model.history, view.event, what)
-                });
-            }
+        let own = write.by == view.event.party && write.by != Party::Cloud;
+        if (own || found.complete) && self.model.holds(view, write, writes) == Known::Yes {
+            let promise = if own { Promise::SavedAdds } else { Promise::WholeVersions };
+            verdicts.expect(promise, crowded || returned(hits, write), || {
+                let what = format!("missed {:?} at version {:?}", write.record, found.version);
+                locate(self.model.history, view.event, what)
+            });
         }
     }
+}
+
+fn passes(filter: &Filter, payload: &str) -> bool {
+    let has = |fields: Filter| filter.iter().all(|(name, value)| fields.get(name) == Some(value));
+    filter.is_empty() || serde_json::from_str(payload).is_ok_and(has)
 }
 
 fn returned(hits: &[(f32, Option<&Write>)], write: &Write) -> bool {

@@ -15,7 +15,7 @@ use rand_distr::Exp1;
 use crate::data::FIRST_QUERY;
 use crate::history::{Record, Time};
 use crate::rig::{Client, Clock, Cursor, Tablet};
-use crate::traffic::{TOP, capture, insert, random, record};
+use crate::traffic::{capture, insert, random, record};
 
 const QUERIES: u64 = 500;
 /// The mean age, counted in writes, of the record that a client picks.
@@ -156,8 +156,15 @@ impl Workplace {
     pub fn search(&self, tablet: &Tablet, pace: &mut Pace) -> Result<()> {
         while pace.wait_ms(5) {
             let target = pace.recent(&self.touched.lock()).filter(|_| pace.random.random_bool(0.7));
-            let query = FIRST_QUERY + pace.random.random_range(0..QUERIES);
-            probe(&tablet.client, target.map_or(query, |record| record.row));
+            match target {
+                // No other write has the same payload, so as a filter it leaves one record or none.
+                Some(record) if pace.random.random_bool(0.3) => {
+                    let filter = serde_json::from_str(&record.payload).unwrap_or_default();
+                    tablet.client.search_among(record.row, filter, pace.clock.now());
+                }
+                Some(record) => probe(&tablet.client, record.row),
+                None => probe(&tablet.client, FIRST_QUERY + pace.random.random_range(0..QUERIES)),
+            }
         }
         Ok(())
     }
@@ -187,7 +194,7 @@ impl Workplace {
     }
 }
 
-/// Searches for a row now, and leaves the answer to the checker.
+/// Searches for a row now.
 pub fn probe(client: &Client, row: u64) {
-    client.search(row, TOP, client.recorder.clock.now()).ok();
+    client.search(row, client.recorder.clock.now());
 }

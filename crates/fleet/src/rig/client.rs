@@ -20,11 +20,13 @@ use ureq::http::{Method, Request};
 use super::Clock;
 use crate::data::Vectors;
 use crate::history::{
-    Answer, Call, Event, Failure, Found, History, Hit, Party, Record, RegionState, Status, Stored,
-    Time, fingerprint,
+    Answer, Call, Event, Failure, Filter, Found, History, Hit, Party, Record, RegionState, Status,
+    Stored, Time, fingerprint,
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The `k` of every search.
+const TOP: usize = 10;
 const FEED_PAGE: usize = 10_000;
 
 /// A region's history, while it is being made.
@@ -174,20 +176,28 @@ impl Client {
     }
 
     /// Searches for the vector of row `query` when that is `due`, or at once if it is late.
-    pub fn search(&self, query: u64, k: usize, due: Time) -> Answer<Found> {
+    pub fn search(&self, query: u64, due: Time) {
+        self.search_among(query, Filter::new(), due);
+    }
+
+    /// The answer, or the failure, is left to the checker.
+    pub fn search_among(&self, query: u64, filter: Filter, due: Time) {
         #[derive(Serialize)]
-        struct Body {
+        struct Body<'a> {
             vector: Vec<f32>,
             k: usize,
+            #[serde(skip_serializing_if = "Filter::is_empty")]
+            filter: &'a Filter,
         }
-        let body = encode(&Body { vector: self.recorder.vectors.row(query), k });
+        let body =
+            encode(&Body { vector: self.recorder.vectors.row(query), k: TOP, filter: &filter });
         let path = match self.party {
             Party::Cloud => self.region_path("/search"),
             Party::Tablet(_) => "/v1/search".to_owned(),
         };
         self.recorder.clock.sleep_until(due);
         let call = || self.ask::<Results>(Method::POST, &path, &body)?.of(&self.recorder.region);
-        self.recorded(call, |answer| Call::Search { query, k, due, answer })
+        self.recorded(call, |answer| Call::Search { query, k: TOP, filter, due, answer }).ok();
     }
 
     /// Repeats a call through overload and outages.

@@ -107,8 +107,7 @@ impl StandIn {
         self.server.start()?;
         let ready = recorder.clock.now();
         recorder.record(*party, killed, ready, Call::Outage);
-        // The checker judges the answer.
-        self.tablet.client.search(FIRST_QUERY, 10, ready).ok();
+        self.tablet.client.search(FIRST_QUERY, ready);
         Ok(recorder.clock.now() - started)
     }
 

@@ -15,7 +15,7 @@ use crate::data::FIRST_QUERY;
 use crate::history::{RegionState, Time};
 use crate::link::{Place, Usage};
 use crate::rig::{Client, Footprint, for_each};
-use crate::traffic::{TOP, arrivals, capture, insert, random};
+use crate::traffic::{arrivals, capture, insert, random};
 
 const STATUS_EVERY: Duration = Duration::from_millis(200);
 /// About twice as often as a real region changes.
@@ -182,11 +182,11 @@ impl Technician<'_> {
         Ok(Journey { disk_bytes: stand_in.disk_bytes(), ..journey })
     }
 
-    /// Timed searches for held-out queries. Failures are left to the checker.
+    /// Timed searches for held-out queries.
     fn search(&self, stream: Stream, go_on: impl FnMut(&Time) -> bool) {
         for due in self.arrivals(self.shift.plan.searches_per_s, stream).take_while(go_on) {
             let query = FIRST_QUERY + self.asked.fetch_add(1, Relaxed) % self.shift.queries;
-            self.member.stand_in.tablet.client.search(query, TOP, due).ok();
+            self.member.stand_in.tablet.client.search(query, due);
         }
     }
 
@@ -201,7 +201,7 @@ impl Technician<'_> {
             let Some(&row) = rows.choose(&mut random) else {
                 return;
             };
-            self.member.stand_in.tablet.client.search(row, TOP, due).ok();
+            self.member.stand_in.tablet.client.search(row, due);
         }
     }
 
@@ -213,7 +213,7 @@ impl Technician<'_> {
             let added = tablet.client.add(vec![capture(&tablet.name, row)]);
             added.with_context(|| format!("{} can't add", tablet.name))?;
             self.added.fetch_add(1, Relaxed);
-            tablet.client.search(row, TOP, self.shift.rig.clock.now()).ok();
+            tablet.client.search(row, self.shift.rig.clock.now());
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cellsync_fleet::check::Promise::*;
 use cellsync_fleet::data::FIRST_QUERY;
-use cellsync_fleet::history::{Call, Failure, Hit, Party, Record};
+use cellsync_fleet::history::{Call, Failure, Filter, Hit, Party, Record};
 use script::{A, B, IMPORTED, Script, imported, lost, record, status};
 
 fn holding() -> Script {
@@ -26,6 +26,15 @@ fn an_add_must_be_found_at_once_and_only_on_its_tablet() {
     holding().add(A, &pole).call(A, Call::Outage).misses(A, 1, &pole).breaks(SavedAdds);
     holding().add(A, &pole).finds(B, 1, &pole).breaks(WholeVersions);
     holding().finds(A, 1, &pole).add(A, &pole).breaks(WholeVersions);
+}
+
+#[test]
+fn a_filter_must_pass_what_matches_and_nothing_else() {
+    let pole = capture();
+    holding().add(A, &pole).finds(A, 1, &pole).among_row(pole.row).is_honest();
+    holding().add(A, &pole).answer(A, 1, pole.row, vec![]).among_row(7).is_honest();
+    holding().add(A, &pole).answer(A, 1, pole.row, vec![]).among_row(pole.row).breaks(SavedAdds);
+    holding().add(A, &pole).finds(A, 1, &pole).among_row(7).breaks(RightHits);
 }
 
 #[test]
@@ -163,7 +172,13 @@ fn versions_must_only_go_forward() {
 
 #[test]
 fn a_search_may_fail_only_while_its_tablet_is_down() {
-    let failed = || Call::Search { query: FIRST_QUERY, k: 10, due: Duration::ZERO, answer: lost() };
+    let failed = || Call::Search {
+        query: FIRST_QUERY,
+        k: 10,
+        filter: Filter::new(),
+        due: Duration::ZERO,
+        answer: lost(),
+    };
     holding().call(A, Call::Outage).call(A, failed()).concurrently().is_honest();
     holding().call(Party::Cloud, failed()).is_honest();
     holding().call(A, Call::Outage).call(A, failed()).breaks(AlwaysSearches);

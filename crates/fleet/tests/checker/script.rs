@@ -5,8 +5,8 @@ use std::time::Duration;
 use cellsync_fleet::check::{Promise, Verdicts, check};
 use cellsync_fleet::data::{Clusters, Shape, Vectors};
 use cellsync_fleet::history::{
-    Answer, Call, Event, Failure, Found, History, Hit, Party, Record, RegionState, Status, Stored,
-    fingerprint,
+    Answer, Call, Event, Failure, Filter, Found, History, Hit, Party, Record, RegionState, Status,
+    Stored, fingerprint,
 };
 
 pub const A: Party = Party::Tablet(0);
@@ -115,7 +115,16 @@ impl Script {
         hits: Vec<Hit>,
     ) -> &mut Script {
         let found = Found { hits, version: Some(version), complete: true, took: Duration::ZERO };
-        self.call(party, Call::Search { query, k: 10, due: Duration::ZERO, answer: Ok(found) })
+        self.call(
+            party,
+            Call::Search {
+                query,
+                k: 10,
+                filter: Filter::new(),
+                due: Duration::ZERO,
+                answer: Ok(found),
+            },
+        )
     }
 
     /// A search for a record's own vector that returns it.
@@ -126,6 +135,14 @@ impl Script {
     /// A search for a record's own vector that returns something else.
     pub fn misses(&mut self, party: Party, version: u64, record: &Record) -> &mut Script {
         self.answer(party, version, record.row, self.rank(record.row, &[&imported(IMPORTED - 1)]))
+    }
+
+    /// Makes the last search one among the records whose payload names `row`.
+    pub fn among_row(&mut self, row: u64) -> &mut Script {
+        if let Call::Search { filter, .. } = &mut self.history.events.last_mut().unwrap().call {
+            filter.insert("row".into(), row.into());
+        }
+        self
     }
 
     pub fn verdicts(&self) -> Verdicts {

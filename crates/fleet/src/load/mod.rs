@@ -125,7 +125,9 @@ fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
     let verdicts = for_each(&offices, THREADS, |_, office| {
         audit(office, [])?;
         let mut history = office.recorder.history.lock();
-        let verdicts = check(&history, &*vectors).verdicts;
+        let mut verdicts = check(&history, &*vectors).verdicts;
+        // Light clients make up their own side of the history, so only the feed is put to a test.
+        verdicts.0.retain(|promise, _| *promise == Promise::ExactlyOnce);
         history.events = Vec::new();
         bar.inc(1);
         Ok(verdicts)

@@ -34,7 +34,7 @@ impl Report {
     }
 
     /// The share of tablets that had caught up and drained, by link-up time.
-    pub fn convergence(&self) -> Chart {
+    fn convergence(&self) -> Chart {
         let steps = |name, milestone: fn(&TabletReport) -> Option<Usage>| {
             let mut times =
                 Vec::from_iter(self.tablets.iter().filter_map(milestone).map(|u| u.up_time));

@@ -1,0 +1,57 @@
+# Checking the promises from outside
+
+**The problem.** The promises are about what clients see, under faults that leave outcomes unknown. A
+check has to be sound (no complaint about a legal history), or people learn to rerun it. It has to be
+cheap enough for 2M records and 50,000 searches, since latency and recall must come from one run.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Assert inside the workload, against a model kept up to date as it goes | An answer can name a version before the write that made it has returned to its own client. The workload would have to wait for that, which removes the races that it is there to cause. |
+| A general linearizability search | Tablets are not linearizable: they are rightly stale. And the API hands out versions, so there is no order to search for. Not built. |
+| **Record everything, then give each write a range of versions** | Chosen. One function says *must*, *may* or *must not* for a write and an answer. Hits, probes, counts, reads and recall all use it. |
+
+The price is that a write with a wide range is hardly checked. A shared capture's version is never told
+to anyone, so its range closes only when its tablet shows nothing pending or the feed shows it. The fault
+test therefore reads status and feed several times a second.
+
+## Exact search for every timed query
+
+Exact search at each answer's own version would be 50,000 scans of 3 GB. But nearly all rows never change.
+One pass finds each query's best ten among those. A second keeps the changing rows that beat that tenth,
+usually none or one. The truth at any version is then a merge of a dozen scores. The cost depends on the
+number of distinct queries, so a run goes round 4,000 of them, 80 s apart at 50 a second.
+
+## Making random queries meet the bug
+
+A random query meets a given deleted record about once in 200,000 searches. So a tenth as many *probes*
+search for the very vector of a record that was inserted, deleted or captured. They are left out of latency
+and recall, which they would flatter.
+
+The first full-size run passed recall at 0.967 and failed on probes: 4 of about 300 searches for a
+capture's own vector missed it. The 20,000-record demo and twelve seeds of the fault test had passed. A mean
+recall can't see a 1% loss of captures, which are under 1% of the records.
+
+## Generated vectors
+
+Round blobs are far easier to route than embeddings, and a benchmark on them would reward the wrong
+design. The topics here are flat clouds along shared directions. Their shape was chosen by comparing with
+the `text` set in NumPy and Faiss (plain k-means cells, exact distances inside, 500 queries, one run).
+
+| 400,000 vectors, 128 a cell | Score of 1st, 10th neighbour | Records scanned for recall 0.95, 0.97 |
+| --- | --- | --- |
+| `text` | 0.69, 0.57 | 15,219, 26,965 |
+| **4,000 topics, skew 0.9, 32 axes, spread 1.3, noise 0.5** | 0.67, 0.57 | 21,665, 40,329 |
+| the same, spread 2.5, noise 0.7 | 0.59, 0.47 | 123,300, 185,708 |
+| 1,000 topics, 24 axes, spread 2.0, noise 0.7 | 0.67, 0.57 | 8,751, 20,121 |
+| 4,000 topics, skew 0.7, spread 1.8, noise 0.6 | 0.60, 0.46 | 149,999, 193,085 |
+
+I expected the chosen shape to get easier at 2M, as its small topics fill up. It stayed harder than text:
+79,850 records against 47,565 for 0.95, with 512 a cell. A benchmark that errs hard is the safer mistake.
+
+## Threads for clients, tasks for links
+
+Waits are counted from when a request was due. Tokio's timers tick in milliseconds, twice the whole budget
+for a search, so each client is a thread with a blocking HTTP call. Links and light clients need to be many
+and cancellable, and a millisecond is nothing to them, so they are tasks.

@@ -191,8 +191,10 @@ impl Run {
                         let is_held =
                             id.starts_with(&tablet.name) && !self.world.model(region).shares;
                         let is_sent = fed.as_ref().is_none_or(|fed| fed.contains(tag));
+                        // Damage may have destroyed the one original that the restore left.
+                        let is_excused = tablet.scarred && id.starts_with(&tablet.name);
                         ensure!(
-                            is_held && is_sent,
+                            (is_held && is_sent) || is_excused,
                             "{} has {id}, which the cloud lacks",
                             tablet.name
                         );

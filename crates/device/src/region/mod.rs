@@ -116,10 +116,10 @@ impl Region {
         let view = records.as_ref().map(|records| &records.view);
         let Ledger { receipts_through: through, seeded, .. } = *book.ledger();
         let manifest = view.and_then(|view| view.manifest.as_ref());
-        // Without its receipts, a version may have deleted captures that are still searched.
-        let manifest = manifest.filter(|m| m.version <= through || Some(m.version) == seeded);
-        let is_whole =
-            view.is_none_or(|view| view.complete && manifest.is_some_and(|m| m.version >= through));
+        // With too few receipts, captures that the version has deleted are still searched. With too
+        // many, captures that it lacks have retired.
+        let manifest = manifest.filter(|m| m.version == through.max(seeded.unwrap_or(0)));
+        let is_whole = view.is_none_or(|view| view.complete && manifest.is_some());
         self.context.board.publish(RegionView {
             name: self.name.clone(),
             records: view.map(|view| view.snapshot.clone()),

@@ -182,7 +182,7 @@ impl Link {
             request = request.header(routes::NONCE_HEADER, nonce);
         }
         let body = Bytes::from(body.unwrap_or_default());
-        let sent = body.len() as u64;
+        self.count(&self.sent_bytes, body.len() as u64);
         let request = request.body(body).map_err(io::Error::other).map_err(Failure::Cut)?;
 
         let rounds = self.stalls.load(Relaxed) / (2 * self.urls.len() as u32);
@@ -190,7 +190,6 @@ impl Link {
         let reply =
             timeout_at(Instant::now() + patience + sending_time, self.transport.send(request))
                 .await;
-        self.count(&self.sent_bytes, sent);
         let (head, body) = reply.map_err(|_| Failure::Stalled)?.map_err(Failure::Cut)?.into_parts();
         let mut body = Paced { body, patience, deadline: Instant::now() + patience, progress: 0 };
         let text = |name: &str| head.headers.get(name).and_then(|value| value.to_str().ok());

@@ -226,7 +226,8 @@ impl Session<'_> {
         for (region, last) in &self.goals {
             let mut backoff = Backoff::default();
             while engine.has_uploads(cloud, region, *last) {
-                match engine.upload(cloud, region, *last, self.bytes_left()).await {
+                // The other half leaves room for the reply, and for downloads meanwhile.
+                match engine.upload(cloud, region, *last, self.bytes_left() / 2).await {
                     Ok(()) => backoff.relax(),
                     Err(failure) => {
                         if let Err(error) = backoff

@@ -1,0 +1,210 @@
+//! What becomes of a capture, whatever the cloud and the tablet did meanwhile.
+
+use bytes::Bytes;
+use cellsync::{Error, ErrorKind};
+use cellsync_protocol::{Action, Frame, open, seal, sealed_len};
+use serde_json::json;
+
+use crate::link::{Fate, carries_writes};
+use crate::site::*;
+
+const MODES: [&str; 2] = ["share", "hold"];
+
+/// Lets the tablet's writes reach the cloud, and nothing more reach the tablet.
+async fn upload_unheard(tablet: &Tablet) {
+    let mut has_sent = false;
+    tablet.link.meddle(move |request| {
+        has_sent |= carries_writes(request);
+        if has_sent || !request.uri().path().ends_with("/upload") {
+            Fate::ReplyCut(0)
+        } else {
+            Fate::Passes
+        }
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_deleted_after_its_reply_was_lost_stays_deleted() {
+    for (mode, is_promoted, uploads_again) in
+        MODES.into_iter().flat_map(|m| [(m, false, false), (m, false, true), (m, true, false)])
+    {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.sync().await;
+        tablet.add(100..103);
+        upload_unheard(&tablet).await;
+        if is_promoted {
+            site.upsert("r", [("t/101".into(), 101)]).await;
+        }
+        let version = site.delete(&["t/101"]).await;
+        assert_eq!(tablet.engine.status().pending, 3);
+
+        tablet.link.meddle(move |request| {
+            if uploads_again || !request.uri().path().ends_with("/upload") {
+                Fate::Passes
+            } else {
+                Fate::Ignored
+            }
+        });
+        assert_eq!(tablet.sync().await.versions["r"], version);
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        assert_eq!(tablet.found(), set((0..50).chain([100, 102])));
+        tablet.link.heal();
+        assert_eq!(tablet.sync().await.versions["r"], version);
+        assert_eq!(site.feed("r").await, [100, 101, 102]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmation_alone_retires_neither_an_add_nor_a_delete() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..102);
+    tablet.sync().await;
+    tablet.engine.delete(&["t/100", "t/101"]).unwrap();
+    tablet.try_add("101", 201).and_then(|_| tablet.try_add("102", 102)).unwrap();
+    tablet.link.meddle(|request| {
+        if request.uri().path().ends_with("/upload") { Fate::Passes } else { Fate::Ignored }
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    let (tablet, expected) = (tablet.restart(|_, _| {}), set((0..50).chain([201, 102])));
+    assert_eq!((tablet.engine.status().pending, &tablet.found()), (0, &expected));
+    tablet.link.heal();
+    tablet.sync().await;
+    assert_eq!(tablet.found(), expected);
+
+    tablet.try_add("101", 201).unwrap();
+    assert_eq!(tablet.try_add("101", 101).unwrap_err().kind(), ErrorKind::Conflict);
+    assert_eq!(tablet.engine.status().pending, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promoted_or_overwritten_capture_is_found_once_as_the_cloud_has_it() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..103);
+    tablet.sync().await;
+    site.upsert("r", [("t/100".into(), 100), ("t/101".into(), 201), ("t/103".into(), 203)]).await;
+    // This one is logged after the back office's write to its id, and so wins on its tablet.
+    tablet.add([103]);
+    tablet.sync().await;
+    let mut expected = set((0..50).chain([100, 201, 102, 103]));
+    assert_eq!(tablet.found(), expected);
+    assert_eq!(tablet.found_in(cellsync::Scope::Captures), set([100, 201, 102, 103]));
+
+    site.insert("r", [50]).await;
+    tablet.engine.delete(&["t/100"]).unwrap();
+    expected = &(&expected - &set([100])) | &set([50]);
+    tablet.sync().await;
+    assert_eq!(tablet.restart(|_, _| {}).found(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_newest_confirmed_held_captures_are_searched() {
+    let site = Site::new("hold").await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 5})).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.add(100..120);
+    assert_eq!(tablet.found(), set((0..50).chain(100..120)));
+    tablet.sync().await;
+    tablet.add(120..130);
+    assert_eq!(tablet.restart(|_, _| {}).found(), set((0..50).chain(115..130)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_capture_is_kept_and_named_and_those_behind_it_go() {
+    for mode in MODES {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..120);
+        // The device checks all that the cloud does, so the link has to spoil the payload.
+        tablet.link.meddle(|request| {
+            if carries_writes(request) {
+                let mut rest = request.body().clone();
+                let mut body = rest.split_to(sealed_len(&rest).unwrap()).to_vec();
+                while let Ok(len) = sealed_len(&rest) {
+                    let mut frame: Frame = open(&rest.split_to(len)).unwrap();
+                    for write in frame.writes.iter_mut().filter(|write| write.key == "103") {
+                        if let Action::Add { payload } = &mut write.action {
+                            *payload = "{".into();
+                        }
+                    }
+                    body.extend(seal(&frame));
+                }
+                *request.body_mut() = Bytes::from(body);
+            }
+            Fate::Passes
+        });
+        assert!(
+            matches!(tablet.try_sync(MINUTE).await, Err(Error::Refused { id, .. }) if id == "t/103")
+        );
+        site.insert("r", [50]).await;
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::Cloud);
+        let status = tablet.engine.status();
+        assert_eq!((status.pending, &*status.refused[0].id), (1, "t/103"));
+        assert!(status.last_error.unwrap().contains("t/103"));
+        assert_eq!(tablet.found(), set((0..51).chain(100..120)));
+        assert_eq!(site.feed("r").await, Vec::from_iter((100..120).filter(|&n| n != 103)));
+
+        tablet.engine.delete(&["t/103"]).unwrap();
+        assert_eq!(tablet.sync().await.last_error, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cloud_from_a_backup_is_reported_and_sent_what_it_lost() {
+    for mode in MODES {
+        let mut site = Site::new(mode).await;
+        let mut tablet = site.tablet().await;
+        tablet.add(100..105);
+        tablet.sync().await;
+        let backup = site.store.fork();
+        for first in [105, 110, 115] {
+            tablet.add(first..first + 5);
+            tablet = tablet.restart(|_, _| {});
+        }
+        tablet.sync().await;
+        site.delete(&["t/100", "r0"]).await;
+        let before = tablet.sync().await;
+
+        site.go_back_to(backup).await;
+        site.insert("r", [50]).await;
+        assert!(matches!(tablet.try_sync(MINUTE).await, Err(Error::Forked(_))));
+        let status = tablet.engine.status();
+        assert!(status.last_error.unwrap().contains("cellsync restore"));
+        assert_eq!(
+            (status.versions, tablet.found()),
+            (before.versions.clone(), set((1..50).chain(101..120)))
+        );
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..120));
+
+        site.call("POST", "restore", json!({})).await;
+        assert!(tablet.sync().await.versions["r"] > before.versions["r"]);
+        assert_eq!(tablet.found(), set((0..51).chain(100..120)));
+        assert_eq!(tablet.restart(|_, _| {}).found(), set((0..51).chain(100..120)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_copies_of_a_folder_lose_and_double_nothing() {
+    for mode in MODES {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..105);
+        let copy = tablet.copy(1);
+        tablet.add(105..110);
+        tablet.try_add("both", 110).unwrap();
+        tablet.sync().await;
+        copy.add(111..115);
+        copy.try_add("both", 115).unwrap();
+        copy.sync().await;
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..116));
+        assert!(
+            copy.found().is_superset(&set((100..105).chain(111..116)))
+                && !copy.found().contains(&110)
+        );
+    }
+}

@@ -1,0 +1,231 @@
+//! Links that drop, lie, stall or crawl.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::Response;
+use bytes::Bytes;
+use cellsync::{Capture, Error, ErrorKind, SyncOptions};
+use cellsync_protocol::routes::CONTENT_TYPE;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::link::{Fate, carries_writes, reply};
+use crate::site::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn fifty_lost_replies_leave_one_copy() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..120);
+    let mut uploads = 0;
+    tablet.link.meddle(move |request| {
+        uploads += usize::from(request.uri().path().ends_with("/upload"));
+        if carries_writes(request) || (2..52).contains(&uploads) {
+            Fate::ReplyCut(0)
+        } else {
+            Fate::Passes
+        }
+    });
+    for number in 120..170 {
+        tablet.sync().await;
+        tablet.add([number]);
+    }
+    tablet.sync().await;
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..170));
+    assert_eq!(tablet.found(), set((0..50).chain(100..170)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_login_page_confirms_nothing_and_is_never_followed() {
+    let pages = [
+        || reply(200, &[("content-type", "text/html")], "<html>Log in to the Wi-Fi</html>"),
+        || reply(200, &[("content-type", CONTENT_TYPE)], "<html>Log in to the Wi-Fi</html>"),
+        || reply(200, &[("content-type", CONTENT_TYPE)], ""),
+        || reply(302, &[("location", "https://portal/login")], ""),
+        || reply(403, &[], "<html>Pay first</html>"),
+    ];
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    let before = tablet.sync().await;
+    site.delete(&["r0"]).await;
+    tablet.add(100..103);
+    for page in pages {
+        tablet.link.meddle(move |_| Fate::Answered(page()));
+        assert!(matches!(tablet.try_sync(MINUTE).await, Err(Error::Timeout { cause: Some(_) })));
+        let status = tablet.engine.status();
+        assert_eq!((status.pending, &status.versions), (3, &before.versions));
+    }
+    assert!(tablet.link.requests.lock().iter().all(|(_, url)| url.starts_with("https://a/")));
+    tablet.link.heal();
+    assert_eq!(tablet.sync().await.last_error, None);
+    assert_eq!(tablet.found(), set((1..50).chain(100..103)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_stalls_or_trickles_is_left_for_the_next_url() {
+    let trickle = || {
+        let drip = stream::repeat(()).then(|()| async {
+            sleep(SECOND).await;
+            Ok(Bytes::from_static(b"C"))
+        });
+        Fate::Answered(
+            Response::builder().header("content-type", CONTENT_TYPE).body(drip.boxed()).unwrap(),
+        )
+    };
+    for (stall, good) in [(|| Fate::Ignored) as fn() -> Fate, trickle].into_iter().zip(["a", "b"]) {
+        let site = Site::new("hold").await;
+        let tablet =
+            site.tablet().await.restart(|_, options| options.cloud.push("https://b".into()));
+        tablet.link.meddle(move |_| stall());
+        tablet.add(100..103);
+        let error = tablet.try_sync(MINUTE).await.unwrap_err();
+        assert!(error.to_string().contains("didn't answer in time"), "{error}");
+        assert_eq!(tablet.found(), set(100..103));
+
+        tablet.link.meddle(
+            move |request| if request.uri().host() == Some(good) { Fate::Passes } else { stall() },
+        );
+        tablet.try_sync(MINUTE).await.unwrap();
+        assert_eq!(site.feed("r").await, [100, 101, 102]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_after_is_honoured_and_a_link_that_returns_is_used_at_once() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.link.meddle(|_| Fate::Answered(reply(503, &[("retry-after", "20")], "")));
+    tablet.try_sync(5 * MINUTE).await.unwrap_err();
+    let times: Vec<_> = tablet.link.requests.lock().iter().map(|(time, _)| *time).collect();
+    assert!(times.len() > 5 && times.windows(2).all(|pair| pair[1] - pair[0] >= 20 * SECOND));
+
+    tablet.link.meddle(|_| Fate::RequestCut(0));
+    tablet.add([100]);
+    let engine = tablet.engine.clone();
+    tokio::spawn(async move { tokio::join!(engine.upload_forever(), engine.download_forever()) });
+    sleep(10 * MINUTE).await;
+    tablet.link.heal();
+    sleep(2 * SECOND).await;
+    let status = tablet.engine.status();
+    assert_eq!((status.pending, status.count, status.last_error), (0, 51, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_that_are_always_cut_still_finish_even_through_a_proxy_that_ignores_ranges() {
+    let site = Site::with_dim("hold", 128).await;
+    let tablet = site.tablet().await;
+    tablet.link.meddle(|_| Fate::ReplyCut(1500));
+    tablet.sync().await;
+    let start = tablet.engine.status().received_bytes;
+    site.insert("r", 50..400).await;
+    let resumed = tablet.sync().await.received_bytes - start;
+
+    site.insert("r", 400..750).await;
+    let mut cuts = 0;
+    tablet.link.meddle(move |request| {
+        request.headers_mut().remove("range");
+        cuts += 1;
+        Fate::ReplyCut(cuts * 5000)
+    });
+    let repeated = tablet.sync().await.received_bytes - start - resumed;
+    assert_eq!(tablet.found(), set(0..750));
+    assert!(resumed < 350 * 200 && repeated > 2 * resumed, "{resumed} and {repeated} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_shrink_to_fit_a_proxy_that_drops_long_bodies_whole() {
+    let site = Site::with_dim("hold", 128).await;
+    let tablet = site.tablet().await;
+    tablet.add(100..400);
+    tablet.link.meddle(|request| {
+        if request.body().len() > 10_000 { Fate::RequestCut(0) } else { Fate::Passes }
+    });
+    tablet.sync().await;
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..400));
+}
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn three_days_of_captures_drain_within_their_raw_time_through_cuts() {
+    const CAPTURES: u64 = 15_000;
+    const LINK_BYTES_PER_SECOND: u64 = 25_000;
+    /// The link drops every half minute.
+    const BYTES_PER_CUT: usize = 30 * LINK_BYTES_PER_SECOND as usize;
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    for first in (0..CAPTURES).step_by(1000) {
+        let owned: Vec<_> = (first..first + 1000)
+            .map(|n| (format!("{n:093}"), n.to_string(), vector(n, 384)))
+            .collect();
+        let captures = owned
+            .iter()
+            .map(|(key, payload, vector)| Capture::new(vector).key(key).payload(payload));
+        tablet.engine.add(&captures.collect::<Vec<_>>()).unwrap();
+    }
+    let uncut = tablet.copy(1);
+    let (mut left, carried) = (BYTES_PER_CUT, Arc::new(Mutex::new(0)));
+    let counted = carried.clone();
+    tablet.link.throttle();
+    tablet.link.meddle(move |request| {
+        let passed = request.body().len().min(left);
+        *counted.lock() += passed as u64;
+        left -= passed;
+        if left > 0 {
+            return Fate::Passes;
+        }
+        left = BYTES_PER_CUT;
+        Fate::RequestCut(passed)
+    });
+    let (started, backup) = (Instant::now(), site.store.fork());
+    tablet.sync().await;
+    let (seconds, carried) = (started.elapsed().as_secs(), *carried.lock());
+    assert_eq!(site.feed("r").await, Vec::from_iter(0..CAPTURES));
+
+    let mut site = site;
+    site.go_back_to(backup).await;
+    uncut.link.heal();
+    let started = Instant::now();
+    let (needed, uncut_seconds) = (uncut.sync().await.sent_bytes, started.elapsed().as_secs());
+    println!(
+        "uncut: {needed} bytes in {uncut_seconds} s; with cuts: {carried} bytes in {seconds} s"
+    );
+    assert!(seconds <= CAPTURES * 1536 / LINK_BYTES_PER_SECOND);
+    assert!(carried * 100 <= needed * 102, "over 2% was sent again");
+    assert!(needed * 100 >= 95 * uncut_seconds * LINK_BYTES_PER_SECOND, "the link idled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn syncs_on_a_byte_budget_add_up_and_report_their_progress() {
+    let site = Site::with_dim("hold", 128).await;
+    site.insert("r", 50..500).await;
+    let mut tablet = site.tablet().await;
+    tablet.add(1000..1200);
+    tablet.link.throttle();
+    let reports = Arc::new(Mutex::new(Vec::new()));
+    for attempt in 1.. {
+        let seen = reports.clone();
+        let watcher = Arc::new(move |progress| seen.lock().push(progress));
+        let options = SyncOptions {
+            max_bytes: Some(20_000),
+            watcher: Some(watcher),
+            ..SyncOptions::default()
+        };
+        match tablet.engine.sync(options).await {
+            Err(error) => assert!(error.kind() == ErrorKind::Stopped && attempt < 20, "{error}"),
+            Ok(_) => {
+                assert!(attempt > 4);
+                break;
+            }
+        }
+        tablet = tablet.restart(|_, _| {});
+    }
+    let reports = reports.lock();
+    assert!(reports.iter().all(|progress| progress.sent_bytes + progress.received_bytes < 25_000));
+    assert!(reports.iter().any(|progress| progress.count < progress.target_count));
+    assert!(reports.is_sorted_by_key(|progress| std::cmp::Reverse(progress.pending)));
+    assert_eq!(tablet.found(), set((0..500).chain(1000..1200)));
+}

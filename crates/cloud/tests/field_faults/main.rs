@@ -1,0 +1,8 @@
+//! What goes wrong in the field, played by a real device against a real node on a virtual clock.
+
+mod histories;
+mod link;
+mod links;
+mod regions;
+mod site;
+mod tablets;

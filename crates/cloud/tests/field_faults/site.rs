@@ -1,0 +1,265 @@
+//! One node, its back office and some tablets. Each record is numbered: the number is its payload,
+//! and seeds its vector.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{Request, Response};
+use bytes::Bytes;
+use cellsync::{Capture, Engine, MAX_K, Options, Scope, Search, Status, SyncOptions, Tuning};
+use cellsync_cloud::{Node, NodeParts, Peers};
+use cellsync_host::{Host, MemoryDisk};
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+use serde_json::{Value, json};
+use tower::ServiceExt;
+
+use crate::link::Link;
+
+const ADMIN_KEY: &str = "the-admin-key-of-these-tests";
+pub const MINUTE: Duration = Duration::from_secs(60);
+
+pub fn vector(number: u64, dim: usize) -> Vec<f32> {
+    let mut rng = ChaCha8Rng::seed_from_u64(number);
+    (0..dim).map(|_| rng.sample::<f32, _>(StandardNormal) / 20.0).collect()
+}
+
+pub fn set(numbers: impl IntoIterator<Item = u64>) -> BTreeSet<u64> {
+    numbers.into_iter().collect()
+}
+
+struct Alone;
+
+#[async_trait::async_trait]
+impl Peers for Alone {
+    async fn send(&self, _: &str, _: Request<Bytes>) -> io::Result<Response<Bytes>> {
+        Err(io::ErrorKind::HostUnreachable.into())
+    }
+}
+
+pub struct Site {
+    pub dim: usize,
+    pub store: Arc<InMemory>,
+    node: Node,
+    router: Arc<Mutex<Router>>,
+    starts: u64,
+}
+
+async fn start_node(store: Arc<InMemory>, seed: u64) -> Node {
+    let parts = NodeParts {
+        store,
+        host: Host::simulated(MemoryDisk::new(seed), seed),
+        cache: "/cache".into(),
+        url: "https://node".into(),
+        admin_key: ADMIN_KEY.parse().unwrap(),
+        peers: Arc::new(Alone),
+        tuning: Default::default(),
+    };
+    Node::start(parts).await.unwrap()
+}
+
+impl Site {
+    /// A cloud whose region `r` has the records `r0` to `r49`, and shares or holds its captures.
+    pub async fn new(captures: &str) -> Site {
+        Site::with_dim(captures, 8).await
+    }
+
+    pub async fn with_dim(captures: &str, dim: usize) -> Site {
+        let store = Arc::new(InMemory::new());
+        let node = start_node(store.clone(), 0).await;
+        let site =
+            Site { dim, store, router: Arc::new(Mutex::new(node.router())), node, starts: 0 };
+        site.call("PUT", "collection", json!({"dim": dim})).await;
+        site.call("PUT", "regions/r", json!({"captures": captures})).await;
+        site.insert("r", 0..50).await;
+        site
+    }
+
+    /// Replaces the node by one on another store.
+    pub async fn go_back_to(&mut self, backup: InMemory) {
+        self.node.kill();
+        (self.store, self.starts) = (Arc::new(backup), self.starts + 1);
+        self.node = start_node(self.store.clone(), self.starts).await;
+        *self.router.lock() = self.node.router();
+    }
+
+    pub async fn fetch(&self, method: &str, path: &str, body: Value) -> Bytes {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("/v1/{path}"))
+            .header("authorization", format!("Bearer {ADMIN_KEY}"))
+            .header("content-type", "application/json")
+            .body(axum::body::Body::from(body.to_string()));
+        let Ok(reply) = self.node.router().oneshot(request.unwrap()).await;
+        let (status, body) =
+            (reply.status(), axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap());
+        assert!(status.is_success(), "{method} {path}: {status} {body:?}");
+        body
+    }
+
+    pub async fn call(&self, method: &str, path: &str, body: Value) -> Value {
+        serde_json::from_slice(&self.fetch(method, path, body).await).unwrap_or_default()
+    }
+
+    async fn change(&self, region: &str, changes: Value) -> u64 {
+        self.call("POST", &format!("regions/{region}/changes"), changes).await["version"]
+            .as_u64()
+            .unwrap()
+    }
+
+    pub async fn upsert(
+        &self,
+        region: &str,
+        records: impl IntoIterator<Item = (String, u64)>,
+    ) -> u64 {
+        let record =
+            |(id, n): (String, u64)| json!({"id": id, "vector": vector(n, self.dim), "payload": n});
+        self.change(region, json!({"upsert": records.into_iter().map(record).collect::<Vec<_>>()}))
+            .await
+    }
+
+    pub async fn insert(&self, region: &str, numbers: impl IntoIterator<Item = u64>) -> u64 {
+        self.upsert(region, numbers.into_iter().map(|n| (format!("r{n}"), n))).await
+    }
+
+    pub async fn delete(&self, ids: &[&str]) -> u64 {
+        self.change("r", json!({"delete": ids})).await
+    }
+
+    /// The numbers in a region's feed of captures, which must have arrived bit for bit.
+    pub async fn feed(&self, region: &str) -> Vec<u64> {
+        let (mut numbers, mut after) = (Vec::new(), String::new());
+        loop {
+            let page = self
+                .fetch("GET", &format!("regions/{region}/captures?limit=1000{after}"), Value::Null)
+                .await;
+            let page: Value = serde_json::from_slice(&page).unwrap();
+            let captures = page["captures"].as_array().unwrap();
+            if captures.is_empty() {
+                return numbers;
+            }
+            for capture in captures {
+                let number = capture["payload"].as_u64().unwrap();
+                let values: Vec<f32> = serde_json::from_value(capture["vector"].clone()).unwrap();
+                assert_eq!(values, vector(number, self.dim));
+                numbers.push(number);
+            }
+            after = format!("&after={}", page["next"].as_str().unwrap());
+        }
+    }
+
+    pub async fn token(&self, name: &str, regions: &[&str]) -> String {
+        let device = json!({"name": name, "regions": regions, "replace": true});
+        self.call("POST", "devices", json!({"devices": [device]})).await["tokens"][0]
+            .as_str()
+            .unwrap()
+            .into()
+    }
+
+    /// The tablet `t` of region `r`, which has never synced.
+    pub async fn tablet(&self) -> Tablet {
+        let tuning = Tuning {
+            tail_records: 4,
+            max_tail_records: 8,
+            segment_bytes: 128 * self.dim as u64,
+            reserve_bytes: 8 << 10,
+            ..Tuning::default()
+        };
+        let options =
+            Options { tuning, ..Options::synced("https://a", self.token("t", &["r"]).await) };
+        Tablet::on(MemoryDisk::new(1), Link::new(self.router.clone()), options)
+    }
+}
+
+pub struct Tablet {
+    pub disk: Arc<MemoryDisk>,
+    pub link: Arc<Link>,
+    pub options: Options,
+    pub engine: Engine,
+}
+
+impl Tablet {
+    pub fn on(disk: Arc<MemoryDisk>, link: Arc<Link>, options: Options) -> Tablet {
+        // Each open needs randomness of its own, as on a real machine.
+        let seed = 1000 + link.opens.fetch_add(1, Relaxed);
+        let engine = Engine::open(
+            Host::simulated(disk.clone(), seed),
+            link.clone(),
+            Path::new("/tablet"),
+            &options,
+        );
+        Tablet { engine: engine.unwrap(), disk, link, options }
+    }
+
+    /// Kills the process, and starts another after `meanwhile`.
+    pub fn restart(self, meanwhile: impl FnOnce(&MemoryDisk, &mut Options)) -> Tablet {
+        let Tablet { disk, link, mut options, engine } = self;
+        disk.restart();
+        drop(engine);
+        meanwhile(&disk, &mut options);
+        Tablet::on(disk, link, options)
+    }
+
+    /// Another tablet with a copy of this one's disk.
+    pub fn copy(&self, seed: u64) -> Tablet {
+        Tablet::on(self.disk.copy(seed), self.link.clone(), self.options.clone())
+    }
+
+    pub fn try_add(&self, key: &str, number: u64) -> cellsync::Result<Vec<String>> {
+        let vector = vector(number, self.engine.collection().dim);
+        self.engine.add(&[Capture::new(&vector).key(key).payload(&number.to_string())])
+    }
+
+    /// Adds captures one by one, with their numbers as keys.
+    pub fn add(&self, numbers: impl IntoIterator<Item = u64>) {
+        numbers
+            .into_iter()
+            .for_each(|number| drop(self.try_add(&number.to_string(), number).unwrap()));
+    }
+
+    pub async fn try_sync(&self, timeout: Duration) -> cellsync::Result<Status> {
+        self.engine.sync(SyncOptions::within(timeout)).await
+    }
+
+    pub async fn sync(&self) -> Status {
+        let status = self.try_sync(60 * MINUTE).await.unwrap();
+        assert!(status.complete && status.pending == 0, "{status:?}");
+        status
+    }
+
+    pub fn finish_upkeep(&self) {
+        assert!((0..100_000).any(|_| !self.engine.maintain().unwrap()), "upkeep never ends");
+    }
+
+    /// The numbers of all that a search finds, which must be what the status counts.
+    pub fn found(&self) -> BTreeSet<u64> {
+        let found = self.found_in(Scope::All);
+        assert_eq!(found.len() as u64, self.engine.status().count);
+        found
+    }
+
+    pub fn found_in(&self, scope: Scope<'_>) -> BTreeSet<u64> {
+        let query = vector(0, self.engine.collection().dim);
+        let hits = self.engine.search(Search::new(&query, MAX_K).scope(scope)).unwrap().hits;
+        let numbers = set(hits.iter().map(|hit| hit.payload.as_ref().unwrap().parse().unwrap()));
+        assert_eq!(numbers.len(), hits.len(), "a record is a hit twice");
+        numbers
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        let files = self.disk.files();
+        files
+            .iter()
+            .filter(|(path, _)| path.extension() == Some("log".as_ref()))
+            .map(|(_, size)| size)
+            .sum()
+    }
+}

@@ -1,0 +1,225 @@
+//! Tablets that die, fill up, lose files or keep bad time.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use cellsync::{Engine, ErrorKind};
+use cellsync_host::{Clock, Disk, Fault, Host};
+use cellsync_replica::Bundle;
+use serde_json::Value;
+
+use crate::link::Fate;
+use crate::site::*;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+#[tokio::test(start_paused = true)]
+async fn adds_before_a_kill_are_found_and_reach_the_cloud_once() {
+    let site = Site::new("share").await;
+    let mut tablet = site.tablet().await;
+    // More streams than one upload can name.
+    for number in 100..400 {
+        tablet.add([number]);
+        tablet = tablet.restart(|_, _| {});
+    }
+    assert_eq!(tablet.found(), set(100..400));
+    tablet.sync().await;
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..400));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_at_any_point_of_a_sync_leaves_one_version_with_its_receipts() {
+    for (mode, has_synced) in [("share", true), ("hold", true), ("share", false)] {
+        let site = Site::new(mode).await;
+        let original = site.tablet().await;
+        original.add(100..112);
+        let old_version = original.sync().await.versions["r"];
+        original.add(112..116);
+        original.engine.delete(&["t/100"]).unwrap();
+        original.copy(1).sync().await;
+        site.insert("r", 50..60).await;
+        let new_version = site.delete(&["r0", "t/101", "t/112"]).await;
+        let old = set((0..50).chain(101..116));
+        let new = set((1..60).chain(102..112).chain(113..116));
+        if !has_synced {
+            original.disk.remove_dir_all(Path::new("/tablet/index")).unwrap();
+        }
+
+        for fault in [Fault::PowerLoss, Fault::Kill, Fault::Error, Fault::SyncError] {
+            for after in 0.. {
+                let tablet = original.copy(after);
+                tablet.disk.inject(after, fault);
+                let is_acknowledged = tablet.try_sync(MINUTE).await.is_ok();
+                if tablet.disk.counters().faults == 0 {
+                    assert!(is_acknowledged && after > 0);
+                    break;
+                }
+                let tablet = tablet.restart(|_, _| {});
+                let seen = tablet.engine.status().versions.get("r").copied();
+                let tablet = tablet.restart(|disk, _| disk.lose_power());
+                let story = format!("{mode}, {fault:?} after {after} changes");
+                match tablet.engine.status().versions.get("r") {
+                    Some(&version) if version == new_version => {
+                        assert_eq!(tablet.found(), new, "{story}")
+                    }
+                    _ if is_acknowledged || seen == Some(new_version) => {
+                        panic!("{story}: it went back")
+                    }
+                    Some(&version) => {
+                        assert_eq!((version, &tablet.found()), (old_version, &old), "{story}")
+                    }
+                    None => assert!(
+                        !has_synced && tablet.found().is_superset(&set(113..116)),
+                        "{story}"
+                    ),
+                }
+                tablet.sync().await;
+                assert_eq!(tablet.found(), new, "{story}");
+            }
+        }
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..116));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_refuses_adds_and_downloads_but_not_uploads_or_deletes() {
+    let site = Site::with_dim("hold", 256).await;
+    let tablet = site.tablet().await;
+    let before = tablet.sync().await;
+    tablet.add(100..300);
+    (0..3).for_each(|_| tablet.finish_upkeep());
+    site.insert("r", [50]).await;
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+
+    assert_eq!(tablet.try_add("late", 300).unwrap_err().kind(), ErrorKind::DiskFull);
+    assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::DiskFull);
+    let status = tablet.engine.status();
+    assert_eq!((status.pending, status.versions), (0, before.versions));
+    assert!(status.last_error.unwrap().contains("disk is full"));
+    assert_eq!(tablet.found(), set((0..50).chain(100..300)));
+
+    tablet.engine.delete(&Vec::from_iter((100..290).map(|n| format!("t/{n}")))).unwrap();
+    tablet.finish_upkeep();
+    tablet.add([300]);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..51).chain(290..301)));
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..301));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_records_are_fetched_again_and_little_else() {
+    let site = Site::with_dim("hold", 64).await;
+    site.insert("r", 50..900).await;
+    let tablet = site.tablet().await;
+    let first_download = tablet.sync().await.received_bytes;
+    let tablet = tablet.restart(|disk, _| {
+        let mut files = disk
+            .files()
+            .into_iter()
+            .map(|(path, size)| (disk.open(&path).unwrap().map(0..size).unwrap(), path));
+        let (at, path) = files
+            .find_map(|(bytes, path)| Some((bytes.windows(4).position(|w| w == b"r777")?, path)))
+            .unwrap();
+        disk.flip_bit(&path, 8 * (at as u64 + 20)).unwrap();
+    });
+    while !tablet.engine.scrub(1 << 20).unwrap() {}
+    assert!(!tablet.engine.status().complete && tablet.found().len() > 800);
+    assert!(tablet.sync().await.received_bytes < first_download / 4);
+    assert_eq!(tablet.found(), set(0..900));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_has_lost_its_ledger_claims_no_version_until_it_has_its_receipts_again() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..105);
+    tablet.sync().await;
+    site.delete(&["t/100"]).await;
+    tablet.sync().await;
+    let tablet = tablet.restart(|disk, _| {
+        ["a", "b"].map(|twin| {
+            disk.remove_file(Path::new(&format!("/tablet/captures/r/ledger.{twin}"))).unwrap()
+        });
+    });
+    let status = tablet.engine.status();
+    assert!(status.versions.is_empty() && !status.complete && status.last_error.is_some());
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain(101..105)));
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..105));
+}
+
+#[derive(Debug)]
+struct Calendar(AtomicU64);
+
+impl Clock for Calendar {
+    fn unix_ms(&self) -> u64 {
+        self.0.load(Relaxed) * DAY.as_millis() as u64
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn originals_stay_for_a_week_after_confirmation_whatever_the_calendar_says() {
+    let site = Site::new("share").await;
+    let Tablet { disk, link, options, .. } = site.tablet().await;
+    disk.restart();
+    let calendar = Arc::new(Calendar(30_000.into()));
+    let host = Host { clock: calendar.clone(), ..Host::simulated(disk.clone(), 9) };
+    let engine = Engine::open(host, link.clone(), Path::new("/tablet"), &options).unwrap();
+    let tablet = Tablet { disk, link, options, engine };
+    tablet.add(100..300);
+    tablet.sync().await;
+    tablet.add([300]);
+    tablet.finish_upkeep();
+    let whole = tablet.log_bytes();
+
+    for day in [0, 40_000, 30_000, 40_000, 0, 30_000] {
+        calendar.0.store(day, Relaxed);
+        tablet.finish_upkeep();
+    }
+    for day in 1..10 {
+        tokio::time::advance(DAY).await;
+        tablet.finish_upkeep();
+        assert!(day > 7 || tablet.log_bytes() == whole, "on day {day}");
+    }
+    assert!(tablet.log_bytes() < whole / 10);
+
+    // The region's record still tells a retry from a conflict.
+    tablet.add([100]);
+    assert_eq!(tablet.try_add("100", 101).unwrap_err().kind(), ErrorKind::Conflict);
+    tablet.restart(|_, _| {}).sync().await;
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..301));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_seeds_a_tablet_with_no_network_and_never_shows_a_deleted_capture_as_current() {
+    let site = Site::with_dim("hold", 64).await;
+    site.insert("r", 50..500).await;
+    let tablet = site.tablet().await;
+    tablet.add(1000..1003);
+    let online = tablet.copy(1);
+    let first_download = online.sync().await.received_bytes;
+    let version = site.delete(&["t/1000"]).await;
+    let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
+
+    tablet.link.meddle(|_| Fate::Ignored);
+    tablet.engine.seed(&bundle).await.unwrap();
+    let tablet = tablet.restart(|disk, _| disk.lose_power());
+    tablet.engine.seed(&bundle).await.unwrap();
+    let status = tablet.engine.status();
+    assert_eq!((status.versions["r"], status.complete, status.count), (version, true, 503));
+    // This one knows that it has sent captures, and the bundle can't say what became of them.
+    let online = online.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+    online.engine.seed(&bundle).await.unwrap();
+    assert!(online.engine.status().versions.is_empty() && online.found().is_superset(&set(0..500)));
+
+    tablet.link.heal();
+    site.insert("r", [500]).await;
+    for tablet in [tablet, online] {
+        assert!(tablet.sync().await.received_bytes < first_download / 10);
+        assert_eq!(tablet.found(), set((0..501).chain(1001..1003)));
+    }
+    let stranger = Site::new("hold").await.tablet().await;
+    assert_eq!(stranger.engine.seed(&bundle).await.unwrap_err().kind(), ErrorKind::Invalid);
+}

@@ -55,7 +55,8 @@ impl Bundle {
         {
             out.write_all(&read_whole(source, &resource).await?)?;
         }
-        for resource in record_batches(version, &table, whole_cells(&table)) {
+        let everything: Vec<Pick> = whole_cells(&table).collect();
+        for resource in record_batches(version, &table, &everything) {
             // One cell to an envelope lets a reader go straight to the cells that it lacks.
             for list in open::<RecordLists>(&read_whole(source, &resource).await?)?.0 {
                 out.write_all(&seal(&RecordLists(vec![list])))?;

@@ -1,5 +1,6 @@
 //! Reaching a version with no pack: finding the cells that differ, and the records that they lack.
 
+use std::iter::repeat;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -20,8 +21,8 @@ pub(crate) struct Plan {
     /// Envelopes of the anchors that the snapshot lacks.
     pub anchors: Vec<Bytes>,
     pub placement: Placement,
-    /// The records that it lacks, in batches.
-    pub wanted: Vec<Resource>,
+    /// The records that it lacks.
+    pub wanted: Vec<Pick>,
 }
 
 /// Where the records that a snapshot has belong in the target.
@@ -113,8 +114,7 @@ impl Plan {
         }
         picks.sort_by_key(|pick| pick.cell);
 
-        let wanted = record_batches(version, &table, picks);
-        Ok(Plan { table, anchors, placement, wanted })
+        Ok(Plan { table, anchors, placement, wanted: picks })
     }
 }
 
@@ -154,31 +154,29 @@ fn member_batches(version: u64, cells: &[Pick]) -> Vec<Resource> {
     batches.into_iter().map(|cells| Resource::Members { version, cells }).collect()
 }
 
-/// Cuts `picks` into downloads of even size, wherever their cells end.
+/// Cuts `picks` into downloads of even size, wherever their cells end. It is lazy because their
+/// number comes from the table, which nothing has borne out yet.
 pub(crate) fn record_batches(
     version: u64,
     table: &Table,
-    picks: impl IntoIterator<Item = Pick>,
-) -> Vec<Resource> {
-    let mut batches: Vec<Vec<Pick>> = Vec::new();
-    let mut room = 0;
-    for Pick { cell, positions } in picks {
-        for mut rest in positions {
-            while !rest.is_empty() {
-                if room == 0 {
-                    batches.push(Vec::new());
-                    room = batch_len(table);
-                }
-                let taken = rest.start..rest.start + rest.len().min(room) as u32;
-                rest.start = taken.end;
-                room -= taken.len();
-                let batch = batches.last_mut().expect("there is a batch while there is room");
-                match batch.last_mut() {
-                    Some(pick) if pick.cell == cell => pick.positions.push(taken),
-                    _ => batch.push(Pick { cell, positions: vec![taken] }),
-                }
+    picks: &[Pick],
+) -> impl Iterator<Item = Resource> {
+    let runs = picks.iter().flat_map(|pick| repeat(pick.cell).zip(pick.positions.iter().cloned()));
+    let (mut runs, batch_len) = (runs.peekable(), batch_len(table));
+    std::iter::from_fn(move || {
+        let (mut picks, mut room) = (Vec::<Pick>::new(), batch_len);
+        while room > 0
+            && let Some((cell, rest)) = runs.peek_mut()
+        {
+            let taken = rest.start..rest.start + rest.len().min(room) as u32;
+            rest.start = taken.end;
+            room -= taken.len();
+            match picks.last_mut() {
+                Some(pick) if pick.cell == *cell => pick.positions.push(taken),
+                _ => picks.push(Pick { cell: *cell, positions: vec![taken] }),
             }
+            runs.next_if(|(_, rest)| rest.is_empty());
         }
-    }
-    batches.into_iter().map(|picks| Resource::Records { version, picks }).collect()
+        (!picks.is_empty()).then_some(Resource::Records { version, picks })
+    })
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cellsync_index::Snapshot;
 use cellsync_protocol::{Receipt, Receipts, Resource, Route, Step, open};
 
-use crate::compare::Plan;
+use crate::compare::{Plan, record_batches};
 use crate::staging::Staging;
 use crate::{Error, Result, Source};
 
@@ -103,10 +103,10 @@ impl Download {
     }
 
     async fn next_batches(&mut self, source: &dyn Source) -> Result<(Content, bool)> {
+        let version = self.step.target.version;
         let (plan, done) = match &self.progress {
             Progress::Planned { plan, batches_done } => (plan.clone(), *batches_done),
             Progress::Begun { base, regrouped } => {
-                let version = self.step.target.version;
                 let plan = Plan::make(base, *regrouped, version, &self.staging, source).await?;
                 let plan = Arc::new(plan);
                 self.progress = Progress::Planned { plan: plan.clone(), batches_done: 0 };
@@ -114,11 +114,13 @@ impl Download {
             }
         };
         let most = if self.from.is_some() { usize::MAX } else { BATCHES_PER_PART };
+        let mut wanted = record_batches(version, &plan.table, &plan.wanted).skip(done);
         let mut batches = Vec::new();
-        for resource in plan.wanted[done..].iter().take(most) {
-            batches.push(self.staging.fetch(source, resource).await?);
+        for resource in wanted.by_ref().take(most) {
+            batches.push(self.staging.fetch(source, &resource).await?);
         }
-        let is_last = done + batches.len() == plan.wanted.len();
+        let is_last = wanted.next().is_none();
+        drop(wanted);
         Ok((Content::Batches { plan, is_first: done == 0, batches }, is_last))
     }
 }

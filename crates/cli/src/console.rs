@@ -10,10 +10,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
 const REDRAW_EVERY: Duration = Duration::from_millis(250);
 const LINE_EVERY: Duration = Duration::from_secs(2);
+const QUEUED_LOG_LINES: usize = 1024;
 const CLEAR_LINE: &str = "\r\x1b[K";
 
 /// Writes a line of the result.
@@ -27,11 +29,15 @@ pub fn note(line: impl Display) {
 }
 
 /// Logs what `CELLSYNC_LOG` selects, as JSON if `CELLSYNC_LOG_FORMAT` is `json`.
-pub fn start_logging() {
+/// The lines go through a queue that drops them when full, so a stderr that nobody reads can't
+/// stall a server. Dropping the result flushes it.
+pub fn start_logging() -> WorkerGuard {
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(QUEUED_LOG_LINES);
+    let (writer, guard) = queue.finish(io::stderr());
     let filter = EnvFilter::try_from_env("CELLSYNC_LOG");
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| "warn,cellsync=info".into()))
-        .with_writer(io::stderr)
+        .with_writer(writer)
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
     if env::var("CELLSYNC_LOG_FORMAT").is_ok_and(|format| format == "json") {
@@ -39,6 +45,7 @@ pub fn start_logging() {
     } else {
         logs.init();
     }
+    guard
 }
 
 /// Shows that work is going on until it is dropped: in place on a terminal, and else line by line.

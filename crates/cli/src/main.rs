@@ -91,8 +91,10 @@ impl Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    console::start_logging();
-    match command.run() {
+    let logs = console::start_logging();
+    let outcome = command.run();
+    drop(logs);
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             console::note(format_args!("error: {error:#}"));

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{DIM, Site, fails, floats, npy, vectors};
+use crate::harness::{DIM, Site, eventually, fails, floats, npy, vectors};
 
 #[test]
 fn a_bad_file_is_explained_and_changes_nothing() {
@@ -64,6 +64,23 @@ fn row_numbers_never_overwrite_unless_asked() {
     site.run("import --region north second.npy --overwrite");
     assert_eq!([vector(0), vector(20)], [second[0], first[20]]);
     assert_eq!(site.cloud().get("/v1/regions/north")["count"], 50);
+}
+
+#[test]
+fn a_killed_import_is_all_or_nothing_and_can_be_run_again() {
+    let site = Site::with_cloud();
+    let line = |row| format!("{}\n", json!({"vector": row, "note": "n".repeat(4000)}));
+    site.write("rows.jsonl", vectors(12_000, 1).iter().map(line).collect::<String>());
+    let import = "import --region north rows.jsonl --overwrite";
+    let mut killed = site.command(import).spawn().unwrap();
+    eventually(|| site.path("cellsync-store/regions/north/parts").exists());
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+
+    let count = || site.cloud().get("/v1/status")["regions"][0]["count"].as_u64().unwrap_or(0);
+    assert!([0, 12_000].contains(&count()));
+    site.run(import);
+    assert_eq!(count(), 12_000);
 }
 
 #[test]

@@ -34,7 +34,7 @@ class Cellsync(Engine):
         def run(*arguments: str | Path) -> str:
             return subprocess.check_output([self.binary, *arguments], env=env, text=True).strip()
 
-        with tempfile.TemporaryDirectory(dir=folder.parent) as scratch:
+        with tempfile.TemporaryDirectory() as scratch:
             vectors = Path(scratch, "base.npy")
             np.save(vectors, base)
             command = [str(self.binary), "cluster", "--dir", scratch, "--nodes", "1"]

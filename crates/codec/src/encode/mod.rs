@@ -30,6 +30,8 @@ const NARROW: usize = 128;
 /// Fewer points than this are a region's first. They cost little, and each miss counts for much, so
 /// they get one more bit, and two if under half as many.
 const FEW: usize = 256;
+/// A region of this many values has over 450 MB of codes: 1.4M records of 384.
+const LEAN_VALUES: u64 = 1 << 29;
 /// A settled code is too coarse once its error is this many times what a fresh one may have.
 const SLACK: f32 = 1.6;
 
@@ -64,6 +66,16 @@ impl Encoded {
     }
 }
 
+/// What a group's region can afford, and what it needs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Budget {
+    /// The region's records, with all that are being added. Once they nearly fill a tablet's
+    /// memory, points whose neighbours stand out get leaner codes.
+    pub records: u64,
+    /// More bits for every value. Each one halves the loss of recall.
+    pub extra_bits: u8,
+}
+
 /// Encodes `fresh` points finely enough to tell them from each other and from the `settled` codes
 /// of the same group, usually a cell. A group may have any size and shape, but it should hold the
 /// fresh points' nearest neighbours. New anchors take the ids from `first_free` on, which must be
@@ -74,7 +86,7 @@ pub fn encode_group(
     settled: &[&[u8]],
     fresh: &[f32],
 ) -> Encoded {
-    encode_group_finer(anchors, first_free, settled, fresh, 0)
+    encode_group_within(anchors, first_free, settled, fresh, Budget::default())
 }
 
 /// [`encode_group`], with `extra_bits` more bits a value. Each one halves the loss of recall.
@@ -85,10 +97,21 @@ pub fn encode_group_finer(
     fresh: &[f32],
     extra_bits: u8,
 ) -> Encoded {
+    encode_group_within(anchors, first_free, settled, fresh, Budget { records: 0, extra_bits })
+}
+
+/// [`encode_group`], for a region with the given `budget`.
+pub fn encode_group_within(
+    anchors: &Anchors,
+    first_free: AnchorId,
+    settled: &[&[u8]],
+    fresh: &[f32],
+    budget: Budget,
+) -> Encoded {
     if fresh.is_empty() {
         return Encoded::default();
     }
-    let group = Group::new(anchors, settled, fresh, extra_bits);
+    let group = Group::new(anchors, settled, fresh, budget);
     let mut encoded = encode(anchors, first_free, &group, MAX_CUTS);
     encoded.too_coarse.sort_unstable();
     encoded
@@ -103,6 +126,8 @@ struct Group {
     fresh: usize,
     /// What every tolerance is divided by.
     fineness: f32,
+    /// Whether bytes are scarce.
+    lean: bool,
 }
 
 /// What is known of a point besides its place. Only a settled one has more than a fingerprint.
@@ -119,7 +144,7 @@ struct Member {
 }
 
 impl Group {
-    fn new(anchors: &Anchors, settled: &[&[u8]], fresh: &[f32], extra_bits: u8) -> Group {
+    fn new(anchors: &Anchors, settled: &[&[u8]], fresh: &[f32], budget: Budget) -> Group {
         let width = anchors.space().width();
         let mut points = Vec::with_capacity(fresh.len() + settled.len() * width);
         points.extend_from_slice(fresh);
@@ -140,8 +165,9 @@ impl Group {
         }
         let cheap_bits = [width <= NARROW, members.len() < FEW, members.len() < FEW / 2];
         let fineness =
-            (1 << (extra_bits.min(16) + cheap_bits.map(u8::from).iter().sum::<u8>())) as f32;
-        Group { width, points, members, fresh: fresh.len() / width, fineness }
+            (1 << (budget.extra_bits.min(16) + cheap_bits.map(u8::from).iter().sum::<u8>())) as f32;
+        let lean = budget.records >= LEAN_VALUES / width as u64;
+        Group { width, points, members, fresh: fresh.len() / width, fineness, lean }
     }
 
     fn len(&self) -> usize {

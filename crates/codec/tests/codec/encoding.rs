@@ -1,6 +1,8 @@
 //! Codes keep recall on data of any shape, at a bounded size.
 
-use cellsync_codec::{Anchors, MAX_MAGNITUDE, Metric, Reading, encode_group, encode_group_finer};
+use cellsync_codec::{
+    Anchors, Budget, MAX_MAGNITUDE, Metric, Reading, encode_group, encode_group_within,
+};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -126,7 +128,13 @@ fn each_extra_bit_halves_the_error() {
     let region = Region::of(Metric::L2, &sample(&[0.0; DIM], &[(700, 1.0)]).0);
     let errors = [0, 1, 2].map(|extra_bits| {
         let mut anchors = Anchors::new(region.space.clone());
-        let encoded = encode_group_finer(&anchors, 0, &[], &region.points.concat(), extra_bits);
+        let encoded = encode_group_within(
+            &anchors,
+            0,
+            &[],
+            &region.points.concat(),
+            Budget { records: 0, extra_bits },
+        );
         encoded.anchors.into_iter().for_each(|(id, anchor)| anchors.insert(id, anchor).unwrap());
         let mut decoded = [0.0; DIM];
         let squares = encoded.codes.iter().zip(&region.points).map(|(code, point)| {
@@ -243,4 +251,20 @@ fn readings_show_the_loss_that_held_out_queries_suffer() {
         let suffered = 1.0 - region.recall(&queries);
         assert!(expected.contains(&read) && expected.contains(&suffered), "{read} {suffered}");
     }
+}
+
+#[test]
+fn a_huge_region_saves_bytes_only_where_neighbours_stand_out() {
+    let savings = [24, 384].map(|axes| {
+        let mut vectors = nested(&vec![0.0; axes], &[(1000, 1.0)], &mut seeded(5));
+        vectors.iter_mut().for_each(|vector| vector.resize(384, 0.0));
+        let region = Region::of(Metric::Cosine, &vectors);
+        let [small, huge] = [1000, 2_000_000].map(|records| {
+            let (none, budget) =
+                (Anchors::new(region.space.clone()), Budget { records, extra_bits: 0 });
+            encode_group_within(&none, 0, &[], &region.points.concat(), budget).codes.concat().len()
+        });
+        (small - huge) / region.points.len()
+    });
+    assert!((1..=48).contains(&savings[0]) && savings[1] == 0, "{savings:?}");
 }

@@ -226,6 +226,9 @@ fn recall_holds_when_lengths_vary_widely() {
     source.stretch(&mut vectors);
     assert_recall(Metric::L2, &vectors);
     assert_recall(Metric::Dot, &vectors);
+    let mut model = Model::new(DIM, Metric::Dot);
+    vectors[300..].chunks(400).for_each(|batch| model.add(batch));
+    model.assert_recall(&vectors[..300]);
 }
 
 #[test]
@@ -448,5 +451,22 @@ fn a_filter_applies_before_the_top_k_wherever_its_matches_lie() {
             all += exact.len();
         }
         assert!(100 * right >= 96 * all, "{json}: {right} of {all}");
+    }
+}
+
+#[test]
+fn every_row_of_a_small_part_is_found_beside_a_large_one() {
+    let vectors = Source::new().topics(26_000);
+    let mut region = Model::of(Metric::Cosine, &vectors[..20_000]);
+    region.settle();
+    let mut own = Model::new(DIM, Metric::Cosine);
+    for batch in vectors[20_000..].chunks(250) {
+        own.add(batch);
+        own.settle();
+    }
+    let parts = [region.index.snapshot(), own.index.snapshot()];
+    for (id, point) in &own.points {
+        let found = find(&parts.each_ref(), point, 10);
+        assert_eq!((found.hits[0].part, ids(&found)[0]), (1, *id));
     }
 }

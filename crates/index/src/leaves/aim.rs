@@ -18,7 +18,7 @@ const LEAST_ARM: f32 = 0.3;
 const WARINESS: f32 = 0.35;
 
 /// How much of its radius counts for a group under dot, where a wide one may hold a long point.
-const BOLDNESS: f32 = 0.1;
+const BOLDNESS: f32 = 0.2;
 
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
@@ -111,12 +111,18 @@ impl Aim {
         square.max(LEAST_ARM * LEAST_ARM * least).sqrt()
     }
 
+    /// Under dot, how much each unit of a group's radius improves its rank.
+    #[inline]
+    pub fn boldness(&self) -> f32 {
+        BOLDNESS * self.square.sqrt()
+    }
+
     /// What groups are ranked by.
     #[inline]
     pub fn rank(&self, group: Seen<'_>) -> f32 {
         let spread = group.centre.shape.spread;
         match self.metric {
-            Metric::Dot => group.distance - BOLDNESS * self.square.sqrt() * spread.sqrt(),
+            Metric::Dot => group.distance - self.boldness() * spread.sqrt(),
             _ => group.distance + self.wariness * spread.min(group.distance),
         }
     }

@@ -60,6 +60,8 @@ pub(crate) struct Branch {
     pub number: u32,
     by_distance: Bytes,
     by_product: Bytes,
+    /// Under dot, each leaf's radius.
+    pub radii: Vec<f32>,
     /// By rising number.
     pub leaves: Vec<Leaf>,
 }
@@ -68,7 +70,11 @@ impl Branch {
     /// The blob of a branch of one leaf or more.
     pub fn write(space: &Space, number: u32, leaves: &[Leaf]) -> Vec<u8> {
         let points = Points::of_centres(space.width(), leaves.iter());
-        let centre = Centre::of(points.iter());
+        let mut centre = Centre::of(space.metric(), points.iter());
+        if space.metric() == Metric::Dot {
+            centre.shape.spread +=
+                leaves.iter().map(|leaf| leaf.centre.shape.spread).fold(0.0, f32::max);
+        }
         let mut blob = Vec::new();
         for metric in metrics(space) {
             let mut encoder = Encoder::new(&centre, space.width(), *metric);
@@ -108,13 +114,10 @@ impl Branch {
             ))
         });
         let Leaf { centre, number, .. } = leaves.next()??;
-        Some(Branch {
-            centre,
-            number,
-            by_distance,
-            by_product,
-            leaves: leaves.collect::<Option<_>>()?,
-        })
+        let leaves: Vec<Leaf> = leaves.collect::<Option<_>>()?;
+        let radii = leaves.iter().filter(|_| space.metric() == Metric::Dot);
+        let radii = radii.map(|leaf| leaf.centre.shape.spread.sqrt()).collect();
+        Some(Branch { centre, number, by_distance, by_product, radii, leaves })
     }
 
     /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.

@@ -38,7 +38,8 @@ pub(crate) struct Shape {
     pub step: f32,
     /// The centre's squared length.
     pub square: f32,
-    /// The mean squared distance of the members that it was made for.
+    /// The mean squared distance of the members that it was made for. Under dot it is the greatest,
+    /// since one long member outweighs any number of short ones.
     pub spread: f32,
 }
 
@@ -59,11 +60,14 @@ pub(crate) struct Centre {
 
 impl Centre {
     /// The centre of `members`, which must not be empty.
-    pub fn of<'a>(members: impl Iterator<Item = &'a [f32]> + Clone) -> Centre {
+    pub fn of<'a>(metric: Metric, members: impl Iterator<Item = &'a [f32]> + Clone) -> Centre {
         let isa = Isa::best();
         let (mean, count) = (kmeans::mean(members.clone()), members.clone().count() as f32);
-        let spread: f32 =
-            members.map(|member| dense::squared_distance(isa, member, &mean) / count).sum();
+        let squares = members.map(|member| dense::squared_distance(isa, member, &mean));
+        let spread = match metric {
+            Metric::Dot => squares.fold(0.0, f32::max),
+            _ => squares.map(|square| square / count).sum(),
+        };
 
         let square = dense::dot(isa, &mean, &mean);
         if spread <= TIGHT * TIGHT * square {

@@ -1,7 +1,8 @@
 //! Adding rows to a tree: one by one to the leaves that it has, or in bulk as new leaves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use cellsync_codec::Metric;
 use cellsync_kernels::signs::LANES;
 use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
@@ -19,7 +20,7 @@ use crate::records::{Records, Row};
 use crate::shelf::Shelf;
 
 /// The fewest rows that are tried as new leaves.
-const BULK_ROWS: usize = 4 * LEAF_ROWS;
+const BULK_ROWS: usize = 32 * LEAF_ROWS;
 
 /// The most codes in a tail. A longer one costs more to rewrite, and a shorter one makes its base
 /// be rewritten more often.
@@ -97,30 +98,36 @@ impl Tree {
         own < 1.05 * rival * unpulled * unpulled
     }
 
-    /// Adds each of `rows`, at most a piece, to its homes. Leaves that overflow are split.
+    /// Adds each of `rows`, at most a piece, to its homes. Leaves that they outgrow are made anew.
     fn scatter(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<()> {
         let points = Points::of_rows(records, rows);
         let homes = homes::find(&self.branches, &points.iter().collect::<Vec<_>>(), true);
         let mut arrivals: BTreeMap<Place, Vec<(Entry, &[f32])>> = BTreeMap::new();
+        let mut outgrown = BTreeSet::new();
         for ((&row, point), homes) in rows.iter().zip(points.iter()).zip(homes) {
+            // Under dot a leaf is ranked by its radius, so a member far beyond that would be missed.
+            let spread = self.leaf(homes.first).centre.shape.spread;
+            if self.space.metric() == Metric::Dot && homes.distance > 1.5 * spread {
+                outgrown.insert(homes.first);
+            }
             for (place, first) in [(Some(homes.first), true), (homes.second, false)] {
                 if let Some(place) = place {
                     arrivals.entry(place).or_default().push((Entry { row, first }, point));
                 }
             }
         }
-        let mut overfull = Vec::new();
         for (&place, fresh) in &arrivals {
             self.append(place, fresh, records, shelf)?;
             let sheets = self.leaf(place).sheets(self.width());
             let firsts = sheets.iter().map(Sheet::firsts).sum();
             if parts_for(firsts, sheets.iter().map(|sheet| sheet.rows.len()).sum()) > 1 {
-                overfull.push(place);
+                outgrown.insert(place);
             }
         }
         drop(arrivals);
         drop(points);
-        let mut by_branch = overfull.chunk_by(|a, b| a.branch == b.branch).rev();
+        let outgrown = Vec::from_iter(outgrown);
+        let mut by_branch = outgrown.chunk_by(|a, b| a.branch == b.branch).rev();
         by_branch.try_for_each(|places| self.split(places, records, shelf))
     }
 

@@ -135,7 +135,10 @@ impl Regroup {
             let clusters = batch
                 .points
                 .cluster(super::sprout::parts_for(entries.len(), 5 * entries.len() / 2));
-            clusters.iter().map(|cluster| Sprout::bare(batch.centre(cluster))).collect()
+            clusters
+                .iter()
+                .map(|cluster| Sprout::bare(batch.centre(&tree.space, cluster)))
+                .collect()
         };
         for sprout in pieces.into_par_iter().flat_map_iter(sprouts).collect::<Vec<_>>() {
             // Compaction may move a stored blob, so it is looked up at the swap.

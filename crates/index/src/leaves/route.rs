@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use cellsync_codec::Metric;
 use cellsync_kernels::signs::{self, LANES};
 use cellsync_kernels::{Isa, prefetch};
 
@@ -135,7 +136,14 @@ impl Route {
                     self.picked.get(turn + 1).map(|&next| branches[next as usize].codes(metric));
                 let group = Seen { centre: &branch.centre, distance: self.distances[at as usize] };
                 let blocks = [branch.codes(metric), next.unwrap_or_default()];
+                let start = self.estimates.len();
                 aim.lens(group).scan(blocks, 0.0, f32::INFINITY, &mut self.estimates);
+                if metric == Metric::Dot {
+                    for (estimate, radius) in self.estimates[start..].iter_mut().zip(&branch.radii)
+                    {
+                        *estimate -= aim.boldness() * radius;
+                    }
+                }
                 let firsts = (0..branch.leaves.len() as u32).step_by(LANES);
                 self.blocks.extend(firsts.map(|leaf| Place { branch: at, leaf }));
                 self.estimated += branch.leaves.len();

@@ -49,14 +49,14 @@ impl<'a> Batch<'a> {
     }
 
     /// The centre of a cluster's first copies, or of its second ones if it has no others.
-    pub fn centre(&self, cluster: &[usize]) -> Centre {
+    pub fn centre(&self, space: &Space, cluster: &[usize]) -> Centre {
         let first = cluster.iter().any(|&at| self.entries[at].first);
         let members = cluster.iter().filter(|&&at| self.entries[at].first == first);
-        Centre::of(members.map(|&at| self.points.get(at)))
+        Centre::of(space.metric(), members.map(|&at| self.points.get(at)))
     }
 
     pub fn sprout(&self, space: &Space, cluster: &[usize]) -> Sprout {
-        let centre = self.centre(cluster);
+        let centre = self.centre(space, cluster);
         let mut encoder = Encoder::new(&centre, space.width(), space.metric());
         let members = cluster.iter().map(|&at| (self.entries[at], self.points.get(at)));
         Sprout { blob: sheet::write(space.width(), &[], |_| true, &mut encoder, members), centre }

@@ -10,8 +10,7 @@ use crate::filter::Selection;
 use crate::leaves::{Aim, Depth, Leaf, Lens, Route, Seen, Sheet};
 use crate::records::Row;
 
-/// Leaves that every part gets, however far it is. Another part's narrower leaves always rank
-/// better, and must not hide a record that lies right at the query.
+/// Leaves that every part gets.
 const FEWEST_LEAVES: usize = 2;
 
 /// How many standard errors the estimates that win tend to be too low by.
@@ -161,6 +160,7 @@ impl Walk<'_> {
         } = self;
         let width = records.anchors().space().width();
         let (mut unit, mut chosen) = (0.0_f32, Chosen::default());
+        let own_rank = route.get(0).map_or(best_rank, |first| first.rank);
         intake.pool.next_part();
         for visit in 0.. {
             if visit + 1 == route.asked() {
@@ -171,9 +171,16 @@ impl Walk<'_> {
             let group = Seen { centre: &leaf.centre, distance: stop.distance };
             let (limit, scanned) = (intake.pool.limit(), intake.scanned);
             if limit.is_finite() {
+                // One narrow leaf mustn't end a search that wider ones behind it still deserve.
                 unit = aim.rank_unit(group, limit).max(0.9 * unit);
-                // Copies of the query leave nothing to gain, and no unit either.
-                let gap = if unit > 0.0 { (stop.rank - best_rank) / unit } else { f32::MAX };
+                // Another part's narrower leaves may all rank better, yet this part must still be
+                // searched well enough to find a record that lies right at the query.
+                let gaps = [(best_rank, unit), (own_rank, aim.rank_unit(group, f32::MIN))];
+                // Copies of the query leave nothing to gain, and no unit either: `min` skips NaN.
+                let gap = gaps
+                    .map(|(best, unit)| (stop.rank - best) / unit)
+                    .into_iter()
+                    .fold(f32::MAX, f32::min);
                 let now = Progress { scanned, gap, late: intake.pool.late(scanned / 2) };
                 if visit >= FEWEST_LEAVES && brake.ends_scan(intake.part, now) {
                     break;

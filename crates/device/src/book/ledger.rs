@@ -30,6 +30,8 @@ pub struct Ledger {
     pub staged: Option<Staged>,
     /// Whether a record of the region may be a capture whose original has expired.
     pub forgot_shared: bool,
+    /// Whether the device has stopped searching the region, whatever is left of its replica.
+    pub has_left: bool,
     /// Descriptions of damage, each with the age at which it was found.
     pub damage: Vec<(u64, String)>,
     /// Runs of equal fates from write 1 on. `None` is for writes that are no longer kept.

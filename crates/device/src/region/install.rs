@@ -57,6 +57,7 @@ impl Region {
         let mut replica = self.replica.lock();
         let mut state = self.state();
         state.book.evict(u64::MAX, 0);
+        state.book.edit_ledger().has_left = true;
         state.records = None;
         self.publish(&mut state);
         drop(state);
@@ -157,6 +158,11 @@ impl Region {
     /// Shows a replica that has just been opened.
     pub(super) fn show_replica(&self, replica: Option<&Replica>) {
         if let Some(replica) = replica {
+            let mut state = self.state();
+            if state.book.ledger().has_left {
+                state.book.edit_ledger().has_left = false;
+            }
+            drop(state);
             self.show_records(replica, true, false);
         }
     }

@@ -102,6 +102,9 @@ impl Region {
         let appender = Appender::new(stream, context.room.insist(|| log.secure(&contents))?);
         contents.damage.into_iter().for_each(|damage| book.report_damage(damage));
 
+        if book.ledger().has_left && !is_assigned {
+            host.disk.remove_dir_all(&folder.replica(name))?;
+        }
         let has_replica = index_names(host, folder, name)?.iter().any(|name| name == REPLICA);
         let open_replica =
             || Ok(Replica::open(host.disk.clone(), &folder.replica(name), space.clone())?);

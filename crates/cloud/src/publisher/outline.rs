@@ -55,6 +55,10 @@ impl Outline {
         Ok(outline)
     }
 
+    pub fn count(&self) -> u64 {
+        self.table.iter().map(|state| u64::from(state.sum.count)).sum()
+    }
+
     /// Caches it as `edition`'s.
     pub fn remember(&self, blobs: &Blobs, edition: &Edition) {
         let (trees, cache) = (&edition.trees, &blobs.cache);

@@ -23,7 +23,7 @@ const NEIGHBOURS: usize = 33;
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 4;
 /// The loss that still leaves routing its share of the promised recall.
-const MOST_LOSS: f32 = 0.03;
+const MOST_LOSS: f32 = 0.035;
 const MOST_EXTRA_BITS: u8 = 4;
 
 /// For each query, the distances and serial numbers of its nearest originals so far.
@@ -32,7 +32,7 @@ type Nearest = Vec<Vec<(f32, u128)>>;
 impl Draft {
     /// Measures the region if enough of it is new, and corrects it in this same version.
     pub(super) async fn audit(&mut self) -> Result<()> {
-        let count: u64 = self.outline.table.iter().map(|state| u64::from(state.sum.count)).sum();
+        let count = self.outline.count();
         let added = self.edition.next_serial - self.edition.codes.measured_at;
         if added < (count / RENEWAL).max(self.blobs.shared.tuning.cell_records) {
             return Ok(());

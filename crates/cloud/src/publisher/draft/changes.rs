@@ -13,16 +13,17 @@ use crate::history::{Change, Commit};
 use crate::publisher::edition::{Coded, IdHash, Original, Place};
 use crate::publisher::import::{Parts, Staged};
 use crate::publisher::outline::{Router, project};
-use crate::publisher::storage::{Entry, Piece, RunWriter, Spill, Tree, decode, encode};
+use crate::publisher::storage::{Entry, RunWriter, Spill, Tree, decode, encode};
 
 /// About the largest record, for sizing batches of them.
 const LARGE_RECORD_BYTES: usize = 4096;
 
 /// Records on their way to their cells.
-struct Arrivals {
+pub(super) struct Arrivals {
     space: Space,
     router: Router,
-    spill: Spill,
+    pub spill: Spill,
+    pub count: u64,
 }
 
 impl Draft {
@@ -63,7 +64,7 @@ impl Draft {
                 .extend(originals.iter().map(|(key, value)| (*key, Some(value.clone()))));
             let arrivals = self.arrivals().await?;
             let arrivals = self.blobs.shared.offload(move || arrivals.add(&originals)).await?;
-            self.encode(arrivals.spill.finish()).await?;
+            self.encode(arrivals).await?;
         }
         self.edition.slot = commits.last().map_or(self.edition.slot, |commit| commit.slot);
         if self.version > self.edition.manifest.version { self.audit().await } else { Ok(()) }
@@ -99,7 +100,7 @@ impl Draft {
     }
 
     /// Groups a tree of originals by cell. If they are `written` now, devices get receipts for that.
-    pub(super) async fn route_all(&mut self, originals: Tree, written: bool) -> Result<Vec<Piece>> {
+    pub(super) async fn route_all(&mut self, originals: Tree, written: bool) -> Result<Arrivals> {
         let blobs = self.blobs.clone();
         let mut scan = originals.scan(0, blobs.shared.tuning.batch_bytes / 2);
         let (mut arrivals, mut next) = (self.arrivals().await?, scan.next(&blobs).await?);
@@ -110,7 +111,7 @@ impl Draft {
             let routed = blobs.shared.offload(move || arrivals.add(&originals));
             (arrivals, next) = tokio::try_join!(biased; routed, scan.next(&blobs))?;
         }
-        Ok(arrivals.spill.finish())
+        Ok(arrivals)
     }
 
     async fn arrivals(&self) -> Result<Arrivals> {
@@ -118,6 +119,7 @@ impl Draft {
             space: self.blobs.shared.space.clone(),
             router: Router::load(&self.blobs, &self.edition).await?,
             spill: Spill::new(self.blobs.shared.clone(), self.outline.table.len()),
+            count: 0,
         })
     }
 
@@ -155,6 +157,7 @@ impl Arrivals {
         for ((serial, original), (cell, id)) in originals.iter().zip(cells.into_iter().zip(ids)) {
             self.spill.push(cell, &Fresh { id, serial: *serial as u64, original })?;
         }
+        self.count += originals.len() as u64;
         Ok(self)
     }
 }

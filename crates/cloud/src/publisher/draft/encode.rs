@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Anchors, Cell, Encoded, Record, encode_group_finer};
+use cellsync_codec::{AnchorId, Anchors, Budget, Cell, Encoded, Record, encode_group_within};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
+use super::changes::Arrivals;
 use crate::publisher::edition::{Coded, IdHash, Original};
 use crate::publisher::outline::{Router, points, project};
 use crate::publisher::storage::{Entry, Piece, decode, decode_each, encode};
@@ -46,12 +47,16 @@ struct Group {
 }
 
 impl Draft {
-    /// Inserts the [`Fresh`] records of `pieces`.
-    pub(super) async fn encode(&mut self, pieces: Vec<Piece>) -> Result<()> {
+    /// Inserts the [`Fresh`] records that `arrivals` has spilled.
+    pub(super) async fn encode(&mut self, arrivals: Arrivals) -> Result<()> {
+        let budget = Budget {
+            records: self.outline.count() + arrivals.count,
+            extra_bits: self.edition.codes.extra_bits,
+        };
         let shared = self.blobs.shared.clone();
         let router = Router::load(&self.blobs, &self.edition).await?;
         let mean_bytes = self.edition.record_bytes / self.edition.manifest.count.max(1);
-        let (mut pieces, mut first_cell) = (pieces.into_iter().peekable(), 0);
+        let (mut pieces, mut first_cell) = (arrivals.spill.finish().into_iter().peekable(), 0);
         while pieces.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::<Piece>::new(), 0);
             // A cell is cut in two only if it is larger than a batch.
@@ -73,7 +78,7 @@ impl Draft {
             first_cell = next_cell;
 
             let fresh = shared.offload(move || load(batch)).await?;
-            self.encode_batch(&router, cells, fresh).await?;
+            self.encode_batch(&router, cells, fresh, budget).await?;
             // The rest of a cut cell must see what was just encoded.
             if next_cell == last_cell { self.flush().await? } else { self.flush_if_large().await? }
         }
@@ -85,6 +90,7 @@ impl Draft {
         router: &Router,
         cells: Range<usize>,
         mut fresh: BTreeMap<Cell, Vec<Arrival>>,
+        budget: Budget,
     ) -> Result<()> {
         let size = |cell: Cell| {
             self.outline.table[usize::from(cell)].sum.count as usize
@@ -107,9 +113,9 @@ impl Draft {
             }
         }
 
-        let mut groups = self.encode_groups(groups).await?;
+        let mut groups = self.encode_groups(groups, budget).await?;
         self.unsettle_coarse(&mut groups).await?;
-        let groups = self.encode_groups(groups).await?;
+        let groups = self.encode_groups(groups, budget).await?;
 
         let mut numbered = Vec::new();
         for Group { fresh, encoded, .. } in groups {
@@ -132,12 +138,12 @@ impl Draft {
         Ok(())
     }
 
-    async fn encode_groups(&self, mut groups: Vec<Group>) -> Result<Vec<Group>> {
+    async fn encode_groups(&self, mut groups: Vec<Group>, budget: Budget) -> Result<Vec<Group>> {
         let anchors = self.outline.anchors.clone();
-        let (first_free, extra_bits) = (self.edition.next_anchor, self.edition.codes.extra_bits);
+        let first_free = self.edition.next_anchor;
         let work = move || {
             let due = groups.par_iter_mut().with_max_len(1).filter(|group| group.encoded.is_none());
-            due.try_for_each(|group| group.encode(&anchors, first_free, extra_bits))?;
+            due.try_for_each(|group| group.encode(&anchors, first_free, budget))?;
             Ok(groups)
         };
         self.blobs.shared.offload(work).await
@@ -173,13 +179,13 @@ impl Draft {
 }
 
 impl Group {
-    fn encode(&mut self, anchors: &Anchors, first_free: AnchorId, extra_bits: u8) -> Result<()> {
+    fn encode(&mut self, anchors: &Anchors, first_free: AnchorId, budget: Budget) -> Result<()> {
         let space = anchors.space();
         let fresh =
             points(space.width(), &self.fresh, |one, point| project(space, &one.original, point))?;
         let codes = self.settled.iter().map(|(_, coded)| Ok(decode::<Coded>(coded)?.record.code));
         let settled: Vec<&[u8]> = codes.collect::<Result<_>>()?;
-        self.encoded = Some(encode_group_finer(anchors, first_free, &settled, &fresh, extra_bits));
+        self.encoded = Some(encode_group_within(anchors, first_free, &settled, &fresh, budget));
         Ok(())
     }
 }

@@ -178,18 +178,17 @@ impl Draft {
         for (cell, state) in (0..).zip(table.iter()).filter(|(_, state)| state.version == to) {
             edits.table.insert(cell, Some(encode(state)));
         }
-        let counts = || table.iter().map(|state| state.sum.count);
         let target = Manifest {
             version: to,
             epoch: self.epoch,
-            count: counts().map(u64::from).sum(),
+            count: self.outline.count(),
             content: content_digest(table.iter().copied(), self.outline.anchors.digest()),
             parent: edition.manifest.digest(),
             writer: context.name.clone(),
             unix_ms: context.host.clock.unix_ms(),
         };
         let regroups = target.epoch != edition.manifest.epoch;
-        edition.largest_cell.1 = counts().max().unwrap_or(0);
+        edition.largest_cell.1 = table.iter().map(|state| state.sum.count).max().unwrap_or(0);
         if regroups {
             edition.largest_cell.0 = edition.largest_cell.1;
         }

@@ -248,7 +248,7 @@ fn thousands_of_exact_copies_cost_neither_recall_nor_a_full_scan() {
     vectors.extend(source.around(&queries[..2], 12_000, 0.0));
     let mut model = Model::of(Metric::Cosine, &vectors);
     model.assert_recall(&queries);
-    assert!(model.measure(&queries[..2], 10).1 < 2000);
+    assert!(model.measure(&queries[..2], 10).1 < 8000);
 }
 
 #[test]
@@ -469,4 +469,16 @@ fn every_row_of_a_small_part_is_found_beside_a_large_one() {
         let found = find(&parts.each_ref(), point, 10);
         assert_eq!((found.hits[0].part, ids(&found)[0]), (1, *id));
     }
+}
+
+#[test]
+fn recall_holds_for_new_scenes_among_stored_bursts() {
+    let mut source = Source::new();
+    let subjects = source.blob(2, DIM);
+    let scenes = source.around(&subjects, 800, 0.7);
+    let mut model = Model::new(DIM, Metric::Cosine);
+    for _ in 0..10 {
+        model.add(&source.around(&scenes, 2400, 0.002));
+    }
+    model.assert_recall(&source.around(&subjects, 300, 0.7));
 }

@@ -20,7 +20,7 @@ const SKEW: f32 = 1.5;
 
 /// A second copy is left out if its loss is this many times the first's distance: the point is so
 /// deep in its own leaf that its neighbours will look there anyway.
-const WORST_LOSS: f32 = 2.3;
+const WORST_LOSS: f32 = 2.15;
 
 /// Where a point belongs.
 #[derive(Clone, Copy, Debug, Default)]

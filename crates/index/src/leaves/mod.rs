@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::aim::{Aim, Lens, Seen};
-pub(crate) use self::branch::{Branch, Leaf};
+pub(crate) use self::branch::Branch;
 pub(crate) use self::points::Points;
 use self::regroup::Regroup;
 pub(crate) use self::route::{Depth, Route};
@@ -38,7 +38,7 @@ use crate::search::{Calibration, Part, Rule, Watch};
 use crate::shelf::{BlobId, Shelf};
 
 /// The version of the leaves' blobs. Those of any other are made again from the records.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 const STATE_BLOB: BlobId = BlobId { kind: STATE, number: 0 };
 
@@ -228,7 +228,6 @@ impl Leaves {
     fn adopt(&mut self, rule: Rule, settled: bool, records: &Records) {
         self.state =
             State { rule: Some(rule), settled, calibrated_at: churn(records), ..self.state };
-        self.watch.calibrated();
     }
 
     /// Compaction has moved one of the leaves' blobs.

@@ -14,6 +14,9 @@ use super::branch::{Branch, Leaf};
 use super::tree::BRANCH_LEAVES;
 use crate::search::Scored;
 
+/// How many of the nearest leaves are ranked by distance alone.
+const OWN_LEAVES: usize = 3;
+
 /// How many centres are being fetched while one is measured.
 const CENTRES_AHEAD: usize = 8;
 
@@ -81,11 +84,16 @@ impl Route {
         self.measured.clear();
         self.order.clear();
         (self.estimated, self.ranked) = (0, 0);
-        branches.iter().for_each(|branch| prefetch(&branch.centre.coordinates));
         for branch in branches {
             let distance = aim.distance(&branch.centre);
             self.distances.push(distance);
-            self.closed.push(aim.rank(Seen { centre: &branch.centre, distance }).min(f32::MAX));
+            // Squared distance alone picks the same branches for a query as for a record there.
+            let bonus = if aim.metric() == Metric::Dot {
+                aim.boldness() * branch.centre.shape.spread.sqrt()
+            } else {
+                0.0
+            };
+            self.closed.push((distance - bonus).min(f32::MAX));
         }
         self.closed.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
     }
@@ -107,13 +115,21 @@ impl Route {
         self.open(branches, aim, depth.estimated);
         let known = self.measured.len();
         self.measure(branches, aim, depth.measured);
-        // A point's own leaf is the nearest by distance, and must not wait behind narrower ones.
-        let best = self.measured.iter().map(|stop| stop.rank).fold(f32::INFINITY, f32::min);
-        if known == 0
-            && let Some(own) =
-                self.measured.iter_mut().min_by(|a, b| a.distance.total_cmp(&b.distance))
-        {
-            own.rank = best;
+        // A point's own leaf was the nearest by distance when it was stored, and must not wait
+        // behind narrower ones.
+        if known == 0 {
+            let best = self.measured.iter().map(|stop| stop.rank).fold(f32::INFINITY, f32::min);
+            let nearest =
+                self.measured.iter().map(|stop| stop.distance).fold(f32::INFINITY, f32::min);
+            let by_distance = self.measured.iter().enumerate();
+            self.order.extend(by_distance.map(|(at, stop)| Scored::new(stop.distance, at)));
+            if self.order.len() > OWN_LEAVES {
+                self.order.select_nth_unstable(OWN_LEAVES);
+            }
+            for own in self.order.drain(..).take(OWN_LEAVES) {
+                let stop = &mut self.measured[own.index()];
+                stop.rank = stop.rank.min(best + (stop.distance - nearest));
+            }
         }
         let fresh = self.measured.iter().enumerate().skip(known);
         self.order.extend(fresh.map(|(at, stop)| Scored::new(stop.rank, at)));

@@ -47,16 +47,22 @@ impl<'a> Sheet<'a> {
         (u32::from_le_bytes(*self.firsts) as usize).min(self.rows.len())
     }
 
-    /// The same, without the rows of second copies.
-    pub fn first_copies(self) -> Sheet<'a> {
-        Sheet { rows: &self.rows[..self.firsts()], ..self }
+    /// The same, cut to the first copies.
+    #[inline]
+    pub fn first_copies(self, width: usize) -> Sheet<'a> {
+        let rows = &self.rows[..self.firsts()];
+        Sheet {
+            blocks: &self.blocks[..rows.len().div_ceil(LANES) * block_bytes(width)],
+            rows,
+            ..self
+        }
     }
 
-    /// Starts loading the rows, or with `both` unset about those of the first copies.
+    /// Starts loading the count of first copies, and perhaps about as many rows.
     #[inline]
-    pub fn prefetch_rows(&self, both: bool) {
-        prefetch(&self.rows[..if both { self.rows.len() } else { self.rows.len() * 3 / 5 }]);
+    pub fn prefetch(&self, rows: bool) {
         prefetch(self.firsts);
+        prefetch(&self.rows[..if rows { self.rows.len() * 2 / 3 } else { 0 }]);
     }
 
     pub fn entries(self) -> impl Iterator<Item = Entry> + Clone {

@@ -21,10 +21,13 @@ const SCORING_LOSS: f32 = 0.002;
 
 /// The cap, over the least that would do if every query ran up to it. More lets the easy queries
 /// stop sooner, so it trades the median against p99.
-const SLACK: f32 = 1.12;
+const SLACK: f32 = 1.22;
 
 /// Stored rows can be far easier than any real query, so they can't talk the reach under this.
 const LEAST_REACH: f32 = 0.2;
+
+/// A gap that is safe for queries unlike any trial, such as new scenes among stored bursts.
+const SAFE_GAP: f32 = 0.35;
 
 /// A sample of `n` trials may lose only `1 - CAUTION / sqrt(n)` of what is allowed, which is about
 /// one standard error less.
@@ -51,7 +54,7 @@ struct Trial {
 impl Calibration {
     /// One that takes many steps, and wastes little speed on doubt.
     pub fn full(part: Part<'_>) -> Calibration {
-        Calibration::of(part, (part.records.count() / 16).min(1024), part.watch.recent())
+        Calibration::of(part, (part.records.count() / 16).min(2048), part.watch.take_recent())
     }
 
     /// A wider rule, from few trials and at once.
@@ -105,6 +108,7 @@ impl Calibration {
         let outcomes = || samples().map(|trials| limits.judge(trials));
         Rule {
             reach,
+            least_gap: limits.least_gap(samples().flatten()),
             cap: cap / rows,
             depth: depth as u32,
             forgone: outcomes().map(|outcome| outcome.1).fold(0.0, f32::max),
@@ -130,12 +134,25 @@ struct Limits {
 }
 
 impl Limits {
+    /// Where a trial would have ended, if it wouldn't have run on.
+    fn stop<'a>(&self, trial: &'a Trial) -> Option<&'a Progress> {
+        let capped = |now: &Progress| now.scanned as f32 >= self.cap && now.late < STILL_FINDING;
+        trial.progress.iter().find(|now| now.pressure(self.cap) > self.reach || capped(now))
+    }
+
+    /// [`Rule::least_gap`]: one that only about one trial in 200 would have ended under.
+    fn least_gap<'a>(&self, trials: impl Iterator<Item = &'a Trial>) -> f32 {
+        let mut gaps: Vec<f32> = trials.filter_map(|trial| Some(self.stop(trial)?.gap)).collect();
+        gaps.sort_by(f32::total_cmp);
+        gaps.get(gaps.len() / 200).map_or(SAFE_GAP, |gap| (0.9 * gap).min(SAFE_GAP))
+    }
+
     /// The mean recall, and [`Rule::forgone`].
     fn judge(&self, trials: &[Trial]) -> (f32, f32) {
         let Limits { reach, cap, depth } = *self;
         let (mut lost, mut forgone) = (0, 0.0);
-        for Trial { progress, best, scored } in trials {
-            let stop = progress.iter().find(|now| now.pressure(cap) > reach || now.is_capped(cap));
+        for trial @ Trial { best, scored, .. } in trials {
+            let stop = self.stop(trial);
             let end = stop.map_or(u32::MAX, |stop| stop.scanned);
             lost += best
                 .iter()
@@ -170,10 +187,6 @@ impl Brake for Recorder {
         }
         // Nothing has turned up in the last seven eighths of a long scan.
         now.scanned > self.least && now.scanned / 4 > self.last_late
-    }
-
-    fn ends_scoring(&mut self, _: usize, _: &[Best]) -> bool {
-        false
     }
 }
 

@@ -9,19 +9,23 @@ mod pool;
 mod rescore;
 mod rule;
 mod walk;
+mod watch;
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
 use cellsync_codec::Record;
+use cellsync_host::Paging;
+use cellsync_kernels::prefetch;
 
 pub(crate) use self::calibrate::Calibration;
 pub(crate) use self::pool::Scored;
 use self::pool::{Candidate, Pool};
 use self::rescore::{Best, Rescorer};
+pub(crate) use self::rule::Rule;
 use self::rule::{Brake, Patient, Ruled};
-pub(crate) use self::rule::{Rule, Watch};
 use self::walk::{Intake, Near, Walk};
+pub(crate) use self::watch::Watch;
 use crate::filter::Selection;
 use crate::leaves::{Aim, Branch, Route};
 use crate::records::{Records, Row};
@@ -88,16 +92,23 @@ impl Part<'_> {
     /// How many standard errors a row's bound lies under its estimate. The more candidates one-bit
     /// codes leave, the nearer to the kth the true neighbours are, and the likelier to be missed.
     fn doubt(&self) -> f32 {
-        self.rule.map_or(3.0, |rule| (2.0 + (rule.depth as f32 / 32.0).ln() / 4.0).min(3.0))
+        let depth = self.rule.map_or(f32::MAX, |rule| rule.depth as f32 * self.watch.stretch());
+        (2.0 + (depth / 32.0).ln() / 4.0).min(2.8)
+    }
+
+    fn leaves(&self) -> usize {
+        self.branches.iter().map(|branch| branch.leaves.len()).sum()
     }
 
     /// How many leaves to rank before scanning any: a little over half of what the cap allows.
     fn first_leaves(&self) -> usize {
-        let leaves: usize = self.branches.iter().map(|branch| branch.leaves.len()).sum();
         let share = self.rule.map_or(1.0, |rule| 0.3 * rule.cap);
-        (2 + (share * leaves as f32) as usize).clamp(4, 128)
+        (2 + (share * self.leaves() as f32) as usize).clamp(4, 128)
     }
 }
+
+/// An index of no more rows is taken to be in memory: asking costs a system call.
+const RESIDENT_ROWS: usize = 150_000;
 
 /// A filter with no more matches than this has them all scored, which takes about a millisecond.
 const FEW_MATCHES: usize = 12_000;
@@ -166,6 +177,7 @@ struct Searcher {
     near: Vec<Near>,
     pool: Pool,
     rescorer: Rescorer,
+    paging: Paging,
 }
 
 impl Searcher {
@@ -182,8 +194,11 @@ impl Searcher {
         brake: &mut impl Brake,
         work: &mut Work,
     ) {
-        let Searcher { aim, routes, order, near, pool, rescorer } = self;
+        let Searcher { aim, routes, order, near, pool, rescorer, paging } = self;
         let Task { parts, point, k, selections } = task;
+        let branches = parts.iter().flat_map(|part| part.branches);
+        branches.for_each(|branch| prefetch(&branch.centre.coordinates));
+        let paging = parts.iter().any(|part| part.firsts > RESIDENT_ROWS) && paging.is_likely();
         aim.at_query(point, parts[0].records.anchors().space().metric());
         routes.resize_with(parts.len().max(routes.len()), Route::default);
         order.clear();
@@ -202,11 +217,28 @@ impl Searcher {
             let intake =
                 Intake { pool, near, part: number as u32, doubt: part.doubt(), scanned: 0 };
             let best_rank = order[0].score();
-            Walk { part, selection, aim, route, intake, best_rank }.run(wanted, brake, work);
+            Walk { part, selection, aim, route, intake, best_rank, paging }
+                .run(wanted, brake, work);
         }
-        let finalists = pool.finalists(wanted);
         rescorer.start(parts, point);
-        rescorer.score(parts, finalists, k, |scored, best| brake.ends_scoring(scored, best), work);
+        pool.close();
+        // Seldom are more candidates needed than the first batch, so the rest aren't even sorted.
+        let mut batch = brake.depth().saturating_mul(3) / 2;
+        while let Some(finalists) = pool.next_finalists(batch, wanted) {
+            if paging {
+                rescore::fetch(parts, &finalists[..finalists.len().min(batch / 2)]);
+            }
+            if !rescorer.score(
+                parts,
+                finalists,
+                k,
+                |scored, best| brake.ends_scoring(scored, best),
+                work,
+            ) {
+                break;
+            }
+            batch = batch.saturating_mul(4);
+        }
     }
 
     /// Leaves the best `wanted` rows in the rescorer, by scoring every live or selected one.

@@ -1,12 +1,16 @@
 //! The rows that one search has met and that may be among its hits.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::hash::{BuildHasherDefault, Hasher};
 
 use crate::records::Row;
 
 /// Candidates are thinned out when there are twice this many, beyond those needed for `k`.
-const CROWD: usize = 16_384;
+const CROWD: usize = 32_768;
+
+/// How many standard errors behind the kth leader another is of no more interest.
+const CLEARLY: f32 = 1.5;
 
 /// A score and a position in some list, packed so that they sort quickly, by score.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,8 +80,12 @@ impl Hasher for Mixer {
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(super) struct Pool {
-    /// How many leaders there are to be.
-    room: usize,
+    /// The search's `k`, or ten. There are up to twice as many leaders, which steadies `late`.
+    k: usize,
+    /// How many leaders call for a tighter limit.
+    settle_at: usize,
+    /// The greatest [`Candidate::error`] of any row that has led.
+    error: f32,
     /// The best estimates of distinct, wanted rows, each with its [`Candidate::found_at`]. That is
     /// 0 for the leaders of earlier parts.
     leaders: Vec<Scored>,
@@ -87,20 +95,22 @@ pub(super) struct Pool {
     candidates: Vec<Candidate>,
     /// Positions in `candidates`, by estimate or by bound.
     queue: Vec<Scored>,
-    seen: HashSet<u64, BuildHasherDefault<Mixer>>,
+    /// The rows that have led, and later the finalists with their positions.
+    seen: HashMap<u64, usize, BuildHasherDefault<Mixer>>,
     finalists: Vec<Candidate>,
 }
 
 impl Pool {
     /// Starts a search for the top `k`.
     pub fn start(&mut self, k: usize) {
-        self.room = k.max(10) * 2;
+        self.k = k.max(10);
+        (self.settle_at, self.error) = (2 * self.k, 0.0);
         self.limit = f32::INFINITY;
         self.leaders.clear();
         self.candidates.clear();
         self.queue.clear();
         self.seen.clear();
-        self.seen.shrink_to(64 * self.room);
+        self.seen.shrink_to(128 * self.k);
     }
 
     /// Starts on another part.
@@ -126,29 +136,42 @@ impl Pool {
     pub fn settle(&mut self, wanted: impl Fn(&Candidate) -> bool) {
         while !self.queue.is_empty() {
             // Of many, the best go first: most of the rest then needn't be looked up.
-            let rest = self.queue.len().saturating_sub(self.room + self.room / 2);
+            let rest = self.queue.len().saturating_sub(3 * self.k);
             if rest > 0 {
                 self.queue.select_nth_unstable_by(rest, |a, b| b.cmp(a));
             }
             for offered in self.queue.drain(rest..) {
                 let candidate = &self.candidates[offered.index()];
-                if wanted(candidate) && self.seen.insert(candidate.key()) {
+                if wanted(candidate) && self.seen.insert(candidate.key(), 0).is_none() {
+                    self.error = self.error.max(candidate.error);
                     self.leaders.push(Scored::new(offered.score(), candidate.found_at as usize));
                 }
             }
-            let slack = if self.limit.is_finite() { 1 + self.room / 8 } else { 0 };
-            if self.leaders.len() >= self.room + slack {
-                self.limit = self.leaders.select_nth_unstable(self.room - 1).1.score();
-                self.leaders.truncate(self.room);
-                self.queue.retain(|offered| offered.score() < self.limit);
+            if self.leaders.len() >= self.settle_at {
+                self.tighten();
             }
         }
-        let crowd = CROWD + 16 * self.room;
+        let crowd = CROWD + 32 * self.k;
         if self.candidates.len() >= 2 * crowd {
             self.candidates.retain(|candidate| candidate.bound <= self.limit && wanted(candidate));
             self.candidates.sort_by(|a, b| a.bound.total_cmp(&b.bound));
             self.candidates.truncate(crowd);
         }
+    }
+
+    /// Drops the leaders that there is no room for, or that are clearly behind the kth.
+    fn tighten(&mut self) {
+        self.leaders.sort_unstable();
+        self.leaders.truncate(2 * self.k);
+        let clear = self.leaders[self.k - 1].score() + CLEARLY * self.error;
+        self.limit = self.limit.min(clear);
+        if let Some(last) = self.leaders.get(2 * self.k - 1) {
+            self.limit = self.limit.min(last.score());
+        }
+        let kept = self.leaders.partition_point(|leader| leader.score() <= self.limit);
+        self.leaders.truncate(kept.max(self.k));
+        self.settle_at = self.leaders.len() + 1 + self.k / 4;
+        self.queue.retain(|offered| offered.score() < self.limit);
     }
 
     /// The share of the leaders that this part gave once it had scanned `since` codes.
@@ -157,9 +180,9 @@ impl Pool {
         late.count() as f32 / self.leaders.len() as f32
     }
 
-    /// The distinct, `wanted` candidates that are within the limit, lowest bound first.
-    pub fn finalists(&mut self, wanted: impl Fn(&Candidate) -> bool) -> &[Candidate] {
-        let Pool { candidates, queue, seen, limit, finalists, .. } = self;
+    /// Ends the offers. The candidates that are still within the limit are the finalists.
+    pub fn close(&mut self) {
+        let Pool { candidates, queue, limit, .. } = self;
         // Whether one is kept is a toss-up, so it is counted, not branched on.
         queue.resize(candidates.len(), Scored(0));
         let mut kept = 0;
@@ -168,14 +191,42 @@ impl Pool {
             kept += usize::from(candidate.bound <= *limit);
         }
         queue.truncate(kept);
-        seen.clear();
-        queue.retain(|scored| {
-            let candidate = &candidates[scored.index()];
-            seen.insert(candidate.key()) && wanted(candidate)
-        });
-        queue.sort_unstable();
+        self.seen.clear();
+    }
+
+    /// The distinct, `wanted` ones of the next `count` finalists, lowest bound first.
+    pub fn next_finalists(
+        &mut self,
+        count: usize,
+        wanted: impl Fn(&Candidate) -> bool,
+    ) -> Option<&[Candidate]> {
+        let Pool { candidates, queue, seen, finalists, .. } = self;
+        if queue.is_empty() {
+            return None;
+        }
+        let count = count.min(queue.len());
+        if count < queue.len() {
+            queue.select_nth_unstable(count);
+        }
+        queue[..count].sort_unstable();
         finalists.clear();
-        finalists.extend(queue.iter().map(|scored| candidates[scored.index()]));
-        finalists
+        for candidate in queue.drain(..count).map(|scored| &candidates[scored.index()]) {
+            match seen.entry(candidate.key()) {
+                Entry::Vacant(slot) if wanted(candidate) => {
+                    slot.insert(finalists.len());
+                    finalists.push(*candidate);
+                }
+                Entry::Vacant(_) => {}
+                // Calibration needs to know when a row was first met.
+                Entry::Occupied(slot) => {
+                    if let Some(same) =
+                        finalists.get_mut(*slot.get()).filter(|one| one.key() == candidate.key())
+                    {
+                        same.found_at = same.found_at.min(candidate.found_at);
+                    }
+                }
+            }
+        }
+        Some(finalists)
     }
 }

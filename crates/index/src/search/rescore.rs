@@ -5,6 +5,7 @@ use cellsync_kernels::prefetch;
 
 use super::pool::Candidate;
 use super::{Part, Work};
+use crate::records::Records;
 
 /// How many candidates ahead each of three dependent loads is started: where a code lies, the
 /// code, and its anchor.
@@ -32,6 +33,7 @@ pub(super) struct Rescorer {
     scorers: Vec<Scorer>,
     /// The best so far, nearest first, and the earliest found of equals.
     best: Vec<Best>,
+    scored: usize,
 }
 
 impl Rescorer {
@@ -43,6 +45,7 @@ impl Rescorer {
             scorer.aim(part.records.anchors(), point);
         }
         self.best.clear();
+        self.scored = 0;
     }
 
     pub fn best(&self) -> &[Best] {
@@ -50,7 +53,7 @@ impl Rescorer {
     }
 
     /// Merges `candidates`, lowest bound first, into the best `k`, until no more can get in or
-    /// so many are `enough`.
+    /// so many are `enough`. Returns whether it would take more.
     pub fn score(
         &mut self,
         parts: &[Part<'_>],
@@ -58,8 +61,8 @@ impl Rescorer {
         k: usize,
         mut enough: impl FnMut(usize, &[Best]) -> bool,
         work: &mut Work,
-    ) {
-        let Rescorer { scorers, best } = self;
+    ) -> bool {
+        let Rescorer { scorers, best, scored } = self;
         let mut codes: [&[u8]; 16] = [&[]; _];
         for step in 0..candidates.len() + PLACES_AHEAD {
             let worst = best.get(k - 1).map_or(f32::INFINITY, |worst| worst.distance);
@@ -82,10 +85,10 @@ impl Rescorer {
             if step < PLACES_AHEAD {
                 continue;
             }
-            let Some((position, &candidate, records)) = ahead(0) else { break };
+            let Some((position, &candidate, records)) = ahead(0) else { return false };
             let long_shot = candidate.bound + LONG_SHOT * candidate.error > worst;
-            if long_shot && position % 4 == 0 && enough(position, best) {
-                break;
+            if long_shot && scored.is_multiple_of(4) && enough(*scored, best) {
+                return false;
             }
             work.rescored += 1;
             let distance =
@@ -94,9 +97,21 @@ impl Rescorer {
                 let before = |other: &Best| {
                     (other.distance, other.candidate.found_at) <= (distance, candidate.found_at)
                 };
-                best.insert(best.partition_point(before), Best { distance, candidate, position });
+                best.insert(
+                    best.partition_point(before),
+                    Best { distance, candidate, position: *scored },
+                );
                 best.truncate(k);
             }
+            *scored += 1;
         }
+        true
+    }
+}
+
+/// Asks the disk for all of `candidates` at once, so that scoring waits twice and not for each.
+pub(super) fn fetch(parts: &[Part<'_>], candidates: &[Candidate]) {
+    for stage in [Records::fetch_place, Records::fetch_record] {
+        candidates.iter().for_each(|one| stage(parts[one.part as usize].records, one.row));
     }
 }

@@ -1,5 +1,6 @@
 //! Scanning one part's leaves, nearest first, into the pool.
 
+use cellsync_host::fetch;
 use cellsync_kernels::prefetch;
 use cellsync_kernels::signs::{Factors, LANES, Sink, block_bytes, lanes};
 
@@ -7,7 +8,7 @@ use super::pool::{Candidate, Pool};
 use super::rule::{Brake, Progress};
 use super::{Part, Work};
 use crate::filter::Selection;
-use crate::leaves::{Aim, Depth, Leaf, Lens, Route, Seen, Sheet};
+use crate::leaves::{Aim, Depth, Lens, Route, Seen, Sheet};
 use crate::records::Row;
 
 /// Leaves that every part gets.
@@ -16,13 +17,16 @@ const FEWEST_LEAVES: usize = 2;
 /// How many standard errors the estimates that win tend to be too low by.
 const LUCK: f32 = 0.8;
 
-/// After this many leaves, a filtered search reads only first copies. It may have to go through
-/// every leaf, and then second copies would double its work for nothing.
-const NEAR_LEAVES: usize = 1024;
+/// After one leaf in this many, a search reads only first copies. It may have to go through every
+/// leaf, and then second copies would double its work for nothing.
+const NEAR_ONE_IN: usize = 6;
+
+/// How many leaves ahead are being read from the disk, when memory is short.
+const PAGED_AHEAD: usize = 24;
 
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
-    Depth { ranked: leaves, measured: 8 + 3 * leaves / 2, estimated: 2048 + 40 * leaves }
+    Depth { ranked: leaves, measured: 16 + 4 * leaves / 3, estimated: 2048 + 40 * leaves }
 }
 
 /// A code whose bound is within the limit.
@@ -95,14 +99,14 @@ impl Intake<'_> {
         lens: &Lens<'_>,
         [base, tail]: [Sheet<'_>; 2],
         next: [Sheet<'_>; 2],
-    ) -> usize {
+    ) -> u32 {
         prefetch(next[1].blocks);
         self.scan(lens, [base.blocks, next[0].blocks], base.rows, |_| true);
         if !tail.rows.is_empty() {
             self.scan(lens, [tail.blocks, &[]], tail.rows, |_| true);
         }
-        let codes = base.rows.len() + tail.rows.len();
-        self.scanned += codes as u32;
+        let codes = (base.rows.len() + tail.rows.len()) as u32;
+        self.scanned += codes;
         codes
     }
 }
@@ -145,13 +149,16 @@ pub(super) struct Walk<'a> {
     pub intake: Intake<'a>,
     /// The best rank of any part's leaves.
     pub best_rank: f32,
+    /// Whether leaves are likely to be on the disk and not in memory.
+    pub paging: bool,
 }
 
 impl Walk<'_> {
     /// Scans until `brake` says so, which it is asked only once the pool has its leaders.
     pub fn run(self, wanted: impl Fn(&Candidate) -> bool, brake: &mut impl Brake, work: &mut Work) {
         let Walk {
-            part: Part { branches, records, .. },
+            part: part @ Part { branches, records, .. },
+            paging,
             selection,
             aim,
             route,
@@ -160,6 +167,8 @@ impl Walk<'_> {
         } = self;
         let width = records.anchors().space().width();
         let (mut unit, mut chosen) = (0.0_f32, Chosen::default());
+        let near_leaves = (part.leaves() / NEAR_ONE_IN).max(128);
+        let mut fetched = 0;
         let own_rank = route.get(0).map_or(best_rank, |first| first.rank);
         intake.pool.next_part();
         for visit in 0.. {
@@ -188,24 +197,27 @@ impl Walk<'_> {
             }
 
             let later = |ahead: usize| route.get(visit + ahead).map(|stop| stop.place.of(branches));
-            let sheets = |leaf: Option<_>| {
-                leaf.map_or_else(Default::default, |leaf| Leaf::sheets(leaf, width))
+            let whole =
+                |ahead| later(ahead).map_or_else(Default::default, |leaf| leaf.sheets(width));
+            let sheets = |ahead| match visit + ahead < near_leaves {
+                true => whole(ahead),
+                false => whole(ahead).map(|sheet| sheet.first_copies(width)),
             };
+            while paging
+                && fetched < visit + PAGED_AHEAD
+                && let Some(leaf) = later(fetched - visit)
+            {
+                leaf.blobs.iter().for_each(|blob| fetch(blob));
+                fetched += 1;
+            }
             prefetch(later(3).map_or(&[][..], std::slice::from_ref));
+            if selection.is_some() || visit + 2 >= near_leaves {
+                whole(2).iter().for_each(|sheet| sheet.prefetch(selection.is_some()));
+            }
             match selection {
-                None => {
-                    let codes =
-                        intake.take_all(&aim.lens(group), sheets(Some(leaf)), sheets(later(1)));
-                    work.scanned += codes as u32;
-                }
+                None => work.scanned += intake.take_all(&aim.lens(group), sheets(0), sheets(1)),
                 Some(selection) => {
-                    sheets(later(2))
-                        .iter()
-                        .for_each(|sheet| sheet.prefetch_rows(visit < NEAR_LEAVES));
-                    let cut = |sheet| {
-                        if visit < NEAR_LEAVES { sheet } else { Sheet::first_copies(sheet) }
-                    };
-                    chosen.choose(sheets(Some(leaf)).map(cut), width, selection);
+                    chosen.choose(sheets(0), width, selection);
                     if chosen.matches > 0 {
                         let lens = aim.lens(group);
                         for &(block, rows) in &chosen.blocks {

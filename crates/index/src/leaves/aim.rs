@@ -138,6 +138,20 @@ impl Aim {
         }
     }
 
+    /// Whether a neighbour as near as `limit` is a near-duplicate, on the scale of this group.
+    #[inline]
+    pub fn is_duplicate(&self, group: Seen<'_>, limit: f32) -> bool {
+        let (neighbour, centre) = match self.metric {
+            // The squared distances, if the neighbour is as long as the point.
+            Metric::Dot => (
+                2.0 * (self.square + limit),
+                self.square + group.centre.shape.square + 2.0 * group.distance,
+            ),
+            _ => (limit, group.distance),
+        };
+        neighbour < centre / 3.0
+    }
+
     /// Prepares to scan a group's codes.
     #[inline]
     pub fn lens(&mut self, group: Seen<'_>) -> Lens<'_> {

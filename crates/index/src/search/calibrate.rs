@@ -140,11 +140,17 @@ impl Limits {
         trial.progress.iter().find(|now| now.pressure(self.cap) > self.reach || capped(now))
     }
 
-    /// [`Rule::least_gap`]: one that only about one trial in 200 would have ended under.
+    /// [`Rule::least_gap`]: one that only about one trial in 200 would have ended under. Trials
+    /// in bursts don't count: they say nothing of a query that is in none.
     fn least_gap<'a>(&self, trials: impl Iterator<Item = &'a Trial>) -> f32 {
-        let mut gaps: Vec<f32> = trials.filter_map(|trial| Some(self.stop(trial)?.gap)).collect();
+        let stops: Vec<&Progress> = trials.filter_map(|trial| self.stop(trial)).collect();
+        let mut gaps: Vec<f32> =
+            stops.iter().filter(|stop| !stop.in_burst).map(|stop| stop.gap).collect();
+        if 3 * gaps.len() <= stops.len() {
+            return SAFE_GAP;
+        }
         gaps.sort_by(f32::total_cmp);
-        gaps.get(gaps.len() / 200).map_or(SAFE_GAP, |gap| (0.9 * gap).min(SAFE_GAP))
+        (0.9 * gaps[gaps.len() / 200]).min(SAFE_GAP)
     }
 
     /// The mean recall, and [`Rule::forgone`].

@@ -19,6 +19,8 @@ pub(super) struct Progress {
     /// The share of the best rows so far that came in the second half of the scan. On average it
     /// is about the share that is still to be found, whatever the data.
     pub late: f32,
+    /// Whether those rows are all near-duplicates of the query.
+    pub in_burst: bool,
 }
 
 /// How much farther a search reaches for what it has found lately.

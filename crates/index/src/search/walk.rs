@@ -190,7 +190,9 @@ impl Walk<'_> {
                     .map(|(best, unit)| (stop.rank - best) / unit)
                     .into_iter()
                     .fold(f32::MAX, f32::min);
-                let now = Progress { scanned, gap, late: intake.pool.late(scanned / 2) };
+                let (late, in_burst) =
+                    (intake.pool.late(scanned / 2), aim.is_duplicate(group, limit));
+                let now = Progress { scanned, gap, late, in_burst };
                 if visit >= FEWEST_LEAVES && brake.ends_scan(intake.part, now) {
                     break;
                 }

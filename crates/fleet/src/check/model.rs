@@ -60,6 +60,8 @@ pub struct Model<'a> {
     pub history: &'a History,
     /// The writes of each id that was written after the import.
     pub writes: BTreeMap<&'a str, Vec<Write>>,
+    /// How many imported records were never written again.
+    untouched: u64,
     /// By the time an answer of the cloud's ended: the highest version so far.
     floors: Vec<(Time, u64)>,
     /// By the time a call to the cloud was sent: the lowest version from then on.
@@ -76,11 +78,13 @@ impl<'a> Model<'a> {
         let mut model = Model {
             history,
             writes: BTreeMap::new(),
+            untouched: history.imported.end - history.imported.start,
             floors: running_max(heads.clone().map(|(event, version)| (event.ended, version))),
             ceilings: running_min(heads.map(|(event, version)| (event.sent, version))),
         };
         let evidence = Evidence::gather(history);
         history.events.iter().for_each(|event| model.learn(event, &evidence));
+        model.untouched -= model.writes.keys().filter_map(|id| model.imported(id)).count() as u64;
         model
     }
 
@@ -100,12 +104,6 @@ impl<'a> Model<'a> {
         let row = self.history.imported.start.checked_add(number)?;
         let record = Record { id: id.to_owned(), row, payload: String::new() };
         self.history.imported.contains(&row).then_some(record)
-    }
-
-    /// How many imported records were never written again.
-    pub fn untouched(&self) -> u64 {
-        let touched = self.writes.keys().filter(|id| self.imported(id).is_some()).count();
-        self.history.imported.end - self.history.imported.start - touched as u64
     }
 
     /// Whether `write`, one of the `writes` of its id, is the one that a view holds.
@@ -138,8 +136,7 @@ impl<'a> Model<'a> {
 
     /// The fewest and the most records that a view can hold.
     pub fn count(&self, view: View) -> (u64, u64) {
-        let untouched = self.untouched();
-        self.writes.values().fold((untouched, untouched), |(fewest, most), writes| {
+        self.writes.values().fold((self.untouched, self.untouched), |(fewest, most), writes| {
             let stored = writes.iter().filter(|write| write.record.is_some());
             let mut held = stored.map(|write| self.holds(view, write, writes));
             let surely = held.clone().any(|known| known == Known::Yes);

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
+
 use super::model::{Model, View, latest_before, running_max};
 use super::{Promise, Verdicts, locate};
 use crate::history::{Call, Event, Party};
@@ -10,8 +12,8 @@ pub fn check(model: &Model, verdicts: &mut Verdicts) {
     let mut claims = BTreeMap::<Party, Vec<(&Event, Option<u64>)>>::new();
     for event in &model.history.events {
         claims.entry(event.party).or_default().extend(claim(event).map(|named| (event, named)));
-        check_state(model, event, verdicts);
     }
+    check_states(model, verdicts);
     for claims in claims.values() {
         let acknowledged = running_max(claims.iter().map(|&(event, named)| (event.ended, named)));
         for &(event, named) in claims {
@@ -47,8 +49,21 @@ fn claim(event: &Event) -> Option<Option<u64>> {
     }
 }
 
-/// A sync must reach the cloud's version, and a count must be that of the version beside it.
-fn check_state(model: &Model, event: &Event, verdicts: &mut Verdicts) {
+fn check_states(model: &Model, verdicts: &mut Verdicts) {
+    let events = &model.history.events;
+    let epochs = running_max(events.iter().filter_map(|event| match event.call {
+        Call::Region(Ok(state)) => Some((event.ended, state.epoch)),
+        _ => None,
+    }));
+    let shares = events.par_iter().fold(Verdicts::default, |mut verdicts, event| {
+        check_state(model, event, latest_before(&epochs, event.sent), &mut verdicts);
+        verdicts
+    });
+    shares.collect::<Vec<_>>().into_iter().for_each(|share| verdicts.merge(share));
+}
+
+/// A sync must reach the cloud's version and `epoch`, and a count must fit the version beside it.
+fn check_state(model: &Model, event: &Event, epoch: Option<u64>, verdicts: &mut Verdicts) {
     let at = |what: String| locate(model.history, event, what);
     let (version, count) = match &event.call {
         Call::Region(Ok(state)) => (Some(state.version), state.count),
@@ -57,11 +72,6 @@ fn check_state(model: &Model, event: &Event, verdicts: &mut Verdicts) {
             verdicts.expect(Promise::Convergence, status.version >= Some(floor), || {
                 at(format!("a sync ended at {:?}, with {floor} confirmed", status.version))
             });
-            let epochs = model.history.events.iter().filter_map(|other| match other.call {
-                Call::Region(Ok(state)) if other.ended < event.sent => Some(state.epoch),
-                _ => None,
-            });
-            let epoch = epochs.max();
             verdicts.expect(Promise::Convergence, status.epoch >= epoch, || {
                 at(format!("a sync ended on epoch {:?}, with {epoch:?} published", status.epoch))
             });

@@ -11,6 +11,7 @@ use cellsync_cloud::ImportPart;
 use cellsync_cloud::api::{Changes, CollectionSettings, Enrolment, Import, Record, Retrained};
 use cellsync_server::Vector;
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Client, Confinement, Recorder, Rig, Server, for_each, random_key};
 use crate::data::Vectors;
@@ -76,13 +77,20 @@ impl<'a> Cloud<'a> {
             History { region: region.clone(), shares, imported: imported.clone(), tablets, events };
         let (clock, vectors, history) = (self.rig.clock, vectors.clone(), Mutex::new(history));
         let recorder = Arc::new(Recorder { region, clock, vectors, history });
-        let office = self.client(&recorder, &self.addresses, OFFICE_TIMEOUT);
+        let office = self.client(&recorder, &self.nodes_for(&recorder.region), OFFICE_TIMEOUT);
         office.set_sharing(shares).with_context(|| format!("can't create {}", recorder.region))?;
         if !imported.is_empty() {
             let import = self.import(&recorder, imported);
             import.with_context(|| format!("can't import {}", recorder.region))?;
         }
         Ok(office)
+    }
+
+    /// The nodes in the order that `name` tries them. If all began with one node, they would crowd it.
+    pub fn nodes_for(&self, name: &str) -> Vec<SocketAddr> {
+        let mut nodes = self.addresses.clone();
+        nodes.rotate_left(xxh3_64(name.as_bytes()) as usize % self.addresses.len());
+        nodes
     }
 
     /// A client of some of the nodes.

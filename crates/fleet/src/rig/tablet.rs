@@ -84,10 +84,7 @@ impl StandIn {
     ) -> Result<StandIn> {
         let name = format!("{}{name}", rig.site.prefix);
         let token = cloud.enroll(&[(name.clone(), region.region.clone())])?.concat();
-        // Tablets that all began with the same node would crowd it.
-        let mut nodes = cloud.addresses.clone();
-        nodes.rotate_left((seed % cloud.addresses.len() as u64) as usize);
-        let link = Link::open(rig.runtime.handle(), &nodes, quality, seed)?;
+        let link = Link::open(rig.runtime.handle(), &cloud.nodes_for(&name), quality, seed)?;
         let (folder, key) = (rig.folder().join(&name), random_key()?);
         let server = rig.server(&name, "device", confinement, |command| {
             command.arg("--dir").arg(&folder).args(["--cloud", &urls(link.entrances())]);

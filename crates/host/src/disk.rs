@@ -65,9 +65,9 @@ pub trait File: Debug + Send + Sync {
     fn map(&self, range: Range<u64>) -> io::Result<Bytes>;
     /// Tells the page cache what will happen to a range. It may be ignored.
     fn advise(&self, range: Range<u64>, advice: Advice);
-    /// Counts the page at `offset` as recently used, and says whether it is in memory. Reads
-    /// through a mapping don't count.
-    fn touch(&self, _offset: u64) -> bool {
+    /// Says whether a range is all in memory, and if so counts it as just used. Reads through a
+    /// mapping don't count.
+    fn touch(&self, _range: Range<u64>) -> bool {
         true
     }
 }
@@ -81,4 +81,6 @@ pub enum Advice {
     Hot,
     /// This was read or written in passing: free its memory, except where it has been mapped.
     Passed,
+    /// This won't be read soon: unmap it, and free its memory.
+    Cold,
 }

@@ -27,7 +27,7 @@ fn keeps_the_contract(disk: &dyn Disk, root: &Path) {
     assert_eq!(mapped.as_ptr().addr() % 64, 0);
     assert_eq!(file.map(64..70).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     assert_eq!(file.read_at(68, &mut [0; 2]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
-    for advice in [Advice::Warm, Advice::Hot, Advice::Passed] {
+    for advice in [Advice::Warm, Advice::Hot, Advice::Passed, Advice::Cold] {
         file.advise(0..69, advice);
     }
 

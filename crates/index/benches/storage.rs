@@ -55,6 +55,7 @@ enum Task {
 }
 
 fn main() -> Result<()> {
+    cellsync_host::return_freed_memory();
     let Options { index: dir, task, .. } = Options::parse();
     let mut index = measure("open", &dir, || open(&dir))?;
     let rng = &mut ChaCha8Rng::seed_from_u64(index.snapshot().note().len() as u64);

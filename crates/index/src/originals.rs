@@ -3,20 +3,22 @@
 //! A code must be fine enough to tell a point from its nearest neighbours, so each batch is
 //! encoded beside the records that a search finds around it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cellsync_codec::{Record, encode_group};
+use cellsync_codec::kmeans::{self, Centroids};
+use cellsync_codec::{AnchorId, Anchors, Encoded, Record, encode_group};
 use rayon::prelude::*;
 
 use crate::shelf::Purpose;
 use crate::transaction::{check_text, invalid};
 use crate::{Query, Result, Snapshot, Transaction, search};
 
-/// Bounds the heap: a batch and its neighbours are all decoded at once.
-const BATCH_POINTS: usize = 512;
-/// Each point brings at least this many neighbours, and a batch about `BATCH_POINTS` or more.
+/// The points of one batch are all on the heap at once.
+const BATCH_POINTS: usize = 2048;
+/// Each point brings at least this many neighbours, and a group at least that many.
 const LEAST_NEIGHBOURS: usize = 12;
+const GROUP_NEIGHBOURS: usize = 400;
 
 /// A vector that has no code yet.
 #[derive(Clone, Debug)]
@@ -56,7 +58,6 @@ impl Transaction<'_> {
         self.shelf.set_purpose(Purpose::Growing);
         self.draft.records.own_anchors();
         self.attempt(|this| {
-            this.draft.flush(this.shelf)?;
             unique
                 .iter()
                 .try_for_each(|original| this.draft.remove_id(&original.id, this.shelf))?;
@@ -72,44 +73,84 @@ impl Transaction<'_> {
         let before = self.preview(Bytes::new())?;
         let anchors = before.anchors();
         let first_free = anchors.iter().last().map_or(0, |(id, _)| id + 1);
-        let encode = |settled: &[Record<'_>], points: &[f32]| {
-            let codes: Vec<_> = settled.iter().map(|record| record.code).collect();
-            encode_group(anchors, first_free, &codes, points)
-        };
-        let mut settled = neighbours(&before, batch);
-        let mut texts: Vec<_> = batch.iter().map(|o| (&*o.id, &*o.payload)).collect();
-        let mut points: Vec<f32> = batch.iter().flat_map(|o| &o.point).copied().collect();
-        let mut encoded = encode(&settled, &points);
-        for &position in encoded.too_coarse.iter().rev() {
-            if let Some(point) = point_of(settled[position].id) {
-                let Record { id, payload, .. } = settled.remove(position);
-                self.draft.remove_id(id, self.shelf)?;
-                texts.push((id, payload));
-                points.extend(point);
+        let mut groups = divide(batch, &before);
+        groups.par_iter_mut().for_each(|group| group.encode(anchors, first_free));
+
+        let mut refined = BTreeSet::new();
+        for group in &mut groups {
+            for &position in group.encoded.too_coarse.iter().rev() {
+                let Record { id, payload, .. } = group.settled[position];
+                if let Some(point) = refined.insert(id).then(|| point_of(id)).flatten() {
+                    self.draft.remove_id(id, self.shelf)?;
+                    group.settled.remove(position);
+                    group.texts.push((id, payload));
+                    group.points.extend(point);
+                }
             }
         }
-        if texts.len() > batch.len() {
-            encoded = encode(&settled, &points);
-        }
-        for (id, anchor) in &encoded.anchors {
-            self.add_anchor(*id, anchor)?;
-        }
-        for ((id, payload), code) in texts.into_iter().zip(&encoded.codes) {
-            self.insert(0, Record { id, payload, code })?;
+        groups.par_iter_mut().for_each(|group| group.encode(anchors, first_free));
+
+        let mut next_free = first_free;
+        for Group { texts, mut encoded, .. } in groups {
+            encoded.renumber(next_free);
+            next_free += encoded.anchors.len() as AnchorId;
+            for (id, anchor) in &encoded.anchors {
+                self.add_anchor(*id, anchor)?;
+            }
+            for ((id, payload), code) in texts.into_iter().zip(&encoded.codes) {
+                self.insert(0, Record { id, payload, code })?;
+            }
         }
         Ok(())
     }
 }
 
-/// The records nearest to any point of `batch`, each once.
-fn neighbours<'a>(index: &'a Snapshot, batch: &[&Original]) -> Vec<Record<'a>> {
-    let k = (BATCH_POINTS / batch.len()).max(LEAST_NEIGHBOURS);
-    let around = |original: &&Original| {
-        search(&[index], Query { point: &original.point, k, filter: None }).hits
-    };
-    let mut records: Vec<_> =
-        batch.par_iter().flat_map_iter(around).map(|hit| hit.record).collect();
-    records.sort_by_key(|record| record.id);
-    records.dedup_by_key(|record| record.id);
-    records
+/// Points that are encoded together, beside the records nearest to them.
+struct Group<'a> {
+    /// Each point's id and payload.
+    texts: Vec<(&'a str, &'a str)>,
+    points: Vec<f32>,
+    settled: Vec<Record<'a>>,
+    encoded: Encoded,
+}
+
+impl<'a> Group<'a> {
+    fn new(originals: &[&'a Original], index: &'a Snapshot) -> Group<'a> {
+        let k = (GROUP_NEIGHBOURS / originals.len()).max(LEAST_NEIGHBOURS);
+        let around = |original: &&Original| {
+            search(&[index], Query { point: &original.point, k, filter: None }).hits
+        };
+        let hits = originals.par_iter().flat_map_iter(around);
+        let mut settled: Vec<_> = hits.map(|hit| hit.record).collect();
+        settled.sort_by_key(|record| record.id);
+        settled.dedup_by_key(|record| record.id);
+        let texts = originals.iter().map(|original| (&*original.id, &*original.payload)).collect();
+        Group { texts, points: flatten(originals), settled, encoded: Encoded::default() }
+    }
+
+    /// Does nothing if every point has its code.
+    fn encode(&mut self, anchors: &Anchors, first_free: AnchorId) {
+        if self.encoded.codes.len() < self.texts.len() {
+            let codes: Vec<_> = self.settled.iter().map(|record| record.code).collect();
+            self.encoded = encode_group(anchors, first_free, &codes, &self.points);
+        }
+    }
+}
+
+fn flatten(originals: &[&Original]) -> Vec<f32> {
+    originals.iter().flat_map(|original| &original.point).copied().collect()
+}
+
+/// Cuts a batch into groups of near points, since all pairs of a group are compared.
+fn divide<'a>(batch: &[&'a Original], index: &'a Snapshot) -> Vec<Group<'a>> {
+    let count = index.count().min(batch.len() * LEAST_NEIGHBOURS) / (2 * GROUP_NEIGHBOURS);
+    if count < 2 {
+        return vec![Group::new(batch, index)];
+    }
+    let points = flatten(batch);
+    let centroids = Centroids::train_for(index.anchors().space().width(), &points, count, 3, 0);
+    let parts = kmeans::members(centroids.count(), &centroids.assign(&points));
+    let group =
+        |part: &Vec<usize>| Group::new(&Vec::from_iter(part.iter().map(|&at| batch[at])), index);
+    parts.par_iter().filter(|part| !part.is_empty()).map(group).collect()
 }

@@ -17,6 +17,9 @@ use crate::{Error, Result, Snapshot, Transaction};
 const MORE_ROOM_BYTES: u64 = 16 << 10;
 const AMPLE_ROOM_BYTES: u64 = 128 << 20;
 
+/// Something has evicted pages if searches ask the disk for this many records: about 200 do.
+const FETCHES_PER_REVIEW: usize = 10_000;
+
 /// An open index folder. The caller holds the folder's lock.
 ///
 /// Damage never fails an open, and never brings back an older commit or a removed record. The
@@ -27,6 +30,8 @@ pub struct Index {
     last: Snapshot,
     /// How far the key table has been purged.
     purge_cursor: usize,
+    /// [`Records::fetches`] when the page cache was last looked at for their sake.
+    fetches_seen: usize,
     /// Chores that found the disk full wait for more room, or for a change. Each try leaves
     /// garbage, and compacting that for ever would wear the flash out.
     room_needed: BTreeMap<Chore, u64>,
@@ -37,7 +42,9 @@ pub struct Index {
 enum Chore {
     Audit,
     Warm,
+    ReviewCache,
     Compact,
+    SaveFromHeap,
     Purge,
     TendLeaves,
 }
@@ -54,7 +61,8 @@ impl Index {
         let leaves = Leaves::load(&space, &draft.records, &mut shelf)?;
         let last = Snapshot { records: draft.records, leaves, note: shelf.label().note.clone() };
         let damaged = shelf.missing();
-        let mut index = Index { shelf, last, purge_cursor: 0, room_needed: BTreeMap::new() };
+        let mut index =
+            Index { shelf, last, purge_cursor: 0, fetches_seen: 0, room_needed: BTreeMap::new() };
         index.act_on(&Findings::of_damage(damaged))?;
         Ok(index)
     }
@@ -82,7 +90,9 @@ impl Index {
         let chores = [
             (Chore::Audit, records.is_damaged()),
             (Chore::Warm, shelf.is_cold()),
+            (Chore::ReviewCache, records.fetches() - self.fetches_seen > FETCHES_PER_REVIEW),
             (Chore::Compact, waste == Waste::Pressing),
+            (Chore::SaveFromHeap, shelf.has_blobs_on_heap()),
             (Chore::TendLeaves, leaves.has_work(records)),
             (Chore::Purge, records.needs_purge()),
             (Chore::Compact, waste == Waste::Due),
@@ -115,9 +125,22 @@ impl Index {
         let Transaction { shelf, draft, leaves, .. } = &mut change;
         match chore {
             Chore::Audit => draft.audit(shelf)?,
-            Chore::Warm => shelf.warm(),
+            Chore::Warm => {
+                shelf.warm();
+                return Ok(());
+            }
+            Chore::ReviewCache => {
+                self.fetches_seen = draft.records.fetches();
+                shelf.review_cache(true);
+                return Ok(());
+            }
             Chore::Compact => {
                 let findings = shelf.compact(&draft.records.dead_bytes())?;
+                change.act_on(&findings)?;
+            }
+            Chore::SaveFromHeap => {
+                shelf.set_purpose(Purpose::Growing);
+                let findings = shelf.save_from_heap()?;
                 change.act_on(&findings)?;
             }
             Chore::Purge => {

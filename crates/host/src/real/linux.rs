@@ -1,16 +1,17 @@
 //! What Linux lets a process learn about its page cache, and ask of it. Every call is a hint.
 
 use std::fs;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use memmap2::MmapOptions;
 use rustix::fs::{Advice, fadvise};
-use rustix::io::{ReadWriteFlags, preadv2};
 
-/// Not every C library defines it yet.
+// Not every C library defines these yet.
+const MADV_POPULATE_READ: i32 = 22;
 const MADV_COLLAPSE: i32 = 25;
 
 /// Stops a read from loading more than it asks for.
@@ -40,11 +41,26 @@ pub fn collapse(bytes: &[u8]) {
     super::advise_memory(bytes, MADV_COLLAPSE);
 }
 
-/// Says whether a page is cached, and if so moves it to the list that is evicted last.
-pub fn touch(file: &fs::File, offset: u64) -> bool {
-    let read = || preadv2(file, &mut [IoSliceMut::new(&mut [0])], offset, ReadWriteFlags::NOWAIT);
-    // The first read marks a page, and the second promotes it.
-    read().and_then(|_| read()) != Err(rustix::io::Errno::AGAIN)
+/// Says whether the `bytes` mapped from `offset` are all cached, and if so moves them to the list
+/// that is evicted last.
+pub fn touch(file: &fs::File, offset: u64, bytes: &[u8]) -> bool {
+    let is_cached = is_cached(bytes);
+    // The first use marks a page, and the second promotes it.
+    for _ in 0..if is_cached { 2 } else { 0 } {
+        // Populating counts as a use of small pages only, and one read as a use of a huge one.
+        super::advise_memory(bytes, MADV_POPULATE_READ);
+        let _ = file.read_at(&mut [0], offset);
+    }
+    is_cached
+}
+
+#[allow(unsafe_code)]
+fn is_cached(bytes: &[u8]) -> bool {
+    let (start, len) = super::pages_of(bytes);
+    let mut pages = vec![1u8; len.div_ceil(rustix::param::page_size())];
+    // SAFETY: the range is mapped, and `pages` has the byte that the call writes for each page.
+    unsafe { libc::mincore(start, len, pages.as_mut_ptr()) };
+    pages.iter().all(|state| state & 1 == 1)
 }
 
 /// How many blocks this thread has had read from a disk.

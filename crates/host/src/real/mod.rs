@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use memmap2::{Mmap, MmapOptions};
+use memmap2::{Mmap, MmapOptions, UncheckedAdvice};
 use parking_lot::Mutex;
 use rustix::param::page_size;
 
@@ -37,6 +37,20 @@ pub(crate) struct SystemEntropy;
 impl Entropy for SystemEntropy {
     fn fill(&self, bytes: &mut [u8]) {
         getrandom::fill(bytes).expect("the operating system gives no random bytes");
+    }
+}
+
+/// Has the process give large freed blocks back to the system, where the page cache can use them.
+///
+/// By default glibc raises its thresholds after each large block is freed, and then keeps tens of
+/// megabytes for each thread. Other allocators need no telling.
+#[allow(unsafe_code)]
+pub fn return_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: these calls only set two thresholds, under the allocator's own lock.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
     }
 }
 
@@ -135,6 +149,17 @@ struct View {
 /// Keeps a mapping alive for as long as one range of it is in use.
 struct Window(Arc<Mmap>, Range<usize>);
 
+impl Window {
+    #[allow(unsafe_code)]
+    fn unmap(&self) -> io::Result<()> {
+        let Window(mapping, range) = self;
+        // SAFETY: the mapping is shared and read-only, so a later read finds the same bytes.
+        unsafe {
+            mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, range.start, range.len())
+        }
+    }
+}
+
 impl AsRef<[u8]> for Window {
     fn as_ref(&self) -> &[u8] {
         &self.0[self.1.clone()]
@@ -184,6 +209,10 @@ impl RealFile {
                 }
             }
             Advice::Passed => system::evict(&self.file, range),
+            Advice::Cold => {
+                window.unmap()?;
+                system::evict(&self.file, range);
+            }
         }
         Ok(())
     }
@@ -196,13 +225,18 @@ fn map_pages(bytes: &[u8]) {
     }
 }
 
+/// The address and the length of the whole pages that `bytes` lie in.
+fn pages_of(bytes: &[u8]) -> (*mut libc::c_void, usize) {
+    let skew = bytes.as_ptr().addr() % page_size();
+    (bytes.as_ptr().wrapping_sub(skew).cast_mut().cast(), skew + bytes.len())
+}
+
 /// Gives advice that changes no byte, about the pages that `bytes` lie in.
 #[allow(unsafe_code)]
 pub(crate) fn advise_memory(bytes: &[u8], advice: i32) {
-    let skew = bytes.as_ptr().addr() % page_size();
-    let start = bytes.as_ptr().wrapping_sub(skew).cast_mut().cast();
+    let (start, len) = pages_of(bytes);
     // SAFETY: the pages are mapped for as long as `bytes` lives, and keep their content.
-    unsafe { libc::madvise(start, skew + bytes.len(), advice) };
+    unsafe { libc::madvise(start, len, advice) };
 }
 
 fn view_len(end: u64) -> io::Result<usize> {
@@ -249,7 +283,8 @@ impl File for RealFile {
         }
     }
 
-    fn touch(&self, offset: u64) -> bool {
-        system::touch(&self.file, offset)
+    fn touch(&self, range: Range<u64>) -> bool {
+        let offset = range.start;
+        self.window(range).is_ok_and(|window| system::touch(&self.file, offset, window.as_ref()))
     }
 }

@@ -14,7 +14,7 @@ pub fn load_huge(_: &File, _: Range<u64>) -> io::Result<()> {
 
 pub fn collapse(_: &[u8]) {}
 
-pub fn touch(_: &File, _: u64) -> bool {
+pub fn touch(_: &File, _: u64, _: &[u8]) -> bool {
     true
 }
 

@@ -18,7 +18,7 @@ impl Draft {
         self.flush(shelf)?;
         self.records.is_damaged = Arc::default();
         self.drop_damaged_anchors(shelf);
-        let are_keys_lost = !self.records.keys.is_intact();
+        let are_keys_lost = !self.records.keys.is_intact(|bytes| shelf.pass(bytes));
         if are_keys_lost {
             self.records.keys.clear(shelf);
         }
@@ -26,6 +26,9 @@ impl Draft {
         let (mut sums, mut buried) = (Vec::new(), Vec::new());
         for block in 0..before.end().div_ceil(BLOCK_ROWS) {
             let rows = block_rows(block, before.end());
+            // Checking the block first also loads it in a few large reads.
+            let is_intact = self.is_block_intact(block, shelf);
+            shelf.pass(before.pages.blobs(block).map(|(_, len)| len).sum());
             let cells = before.cells.of_block(block).unwrap_or_default();
             for row in before.live_among(rows.clone()) {
                 let usable = before.with_digest(row).zip(cells.get((row - rows.start) as usize));
@@ -39,7 +42,7 @@ impl Draft {
                     None => self.records.set_live(row, false),
                 }
             }
-            if !self.is_block_intact(block, shelf) {
+            if !is_intact {
                 self.repack(block, shelf)?;
             }
             let records = &self.records;

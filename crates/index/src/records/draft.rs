@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Cell, CellSum, Key, Member, Record};
 
-use super::keys::Entry;
+use super::keys::{self, Entry};
 use super::page::PageWriter;
 use super::pages::{BLOCK_ROWS, block_rows};
 use super::{Records, Row, anchors, is_set};
@@ -103,10 +103,11 @@ impl Draft {
         Ok(found.inspect(|&(entry, cell)| self.bury(entry, cell)).is_some())
     }
 
-    /// Removes every record with this id, whatever its cell. New rows must have been flushed.
+    /// Removes every record with this id, whatever its cell.
     pub fn remove_id(&mut self, id: &str, shelf: &mut Shelf) -> Result<()> {
         for (entry, cell) in self.find(Key::of(id), shelf)? {
-            if self.records.checked(entry.row).is_none_or(|record| record.id == id) {
+            // A row that is not in a page yet, or is damaged, is known by its key alone.
+            if self.records.with_digest(entry.row).is_none_or(|(record, _)| record.id == id) {
                 self.bury(entry, cell);
             }
         }
@@ -115,6 +116,7 @@ impl Draft {
 
     /// The live rows with this key, and their cells.
     fn find(&mut self, key: Key, shelf: &mut Shelf) -> Result<Vec<(Entry, Cell)>> {
+        shelf.pass(keys::CHUNK_BYTES.min(self.records.count * size_of::<Entry>()));
         if let Some(found) = self.try_find(key.0) {
             return Ok(found);
         }
@@ -151,7 +153,9 @@ impl Draft {
         shelf: &mut Shelf,
     ) -> Result<()> {
         self.flush(shelf)?;
-        if self.records.cells.by_block().contains(&None) || !self.records.keys.is_intact() {
+        if self.records.cells.by_block().contains(&None)
+            || !self.records.keys.is_intact(|bytes| shelf.pass(bytes))
+        {
             self.audit(shelf)?;
         }
         let before = self.records.clone();
@@ -160,6 +164,7 @@ impl Draft {
         let mut moved: Vec<Vec<Cell>> = blocks.iter().map(|cells| cells.to_vec()).collect();
         let mut sums = Vec::new();
         for entry in before.keys.iter().filter(|entry| before.is_live(entry.row)) {
+            shelf.pass(size_of::<Entry>());
             let (block, index) = (entry.row / BLOCK_ROWS, entry.row % BLOCK_ROWS);
             let cell = &mut moved[block as usize][index as usize];
             match place(Member { key: Key(entry.key), digest: entry.digest, cell: *cell }) {

@@ -17,6 +17,7 @@ use crate::shelf::{Blob, BlobId, Shelf};
 
 /// About the most entries in a chunk.
 const CHUNK_ENTRIES: usize = 4096;
+pub(super) const CHUNK_BYTES: usize = CHUNK_ENTRIES * size_of::<Entry>();
 /// A blob's number is its run's position, then this many bits for its chunk's.
 const CHUNK_NUMBER_BITS: u32 = 24;
 /// Runs shorter than this are always merged.
@@ -61,6 +62,19 @@ fn chunk_of(key: u64, chunk_count: usize) -> usize {
     ((u128::from(key) * chunk_count as u128) >> 64) as usize
 }
 
+/// Where the first entry with `key` would be. Keys are evenly spread, so it is near the same
+/// `fraction` of the entries as the key is of the chunk's range, and one page usually holds it.
+fn position(entries: &[Entry], key: u64, fraction: u64) -> usize {
+    let is_before = |entry: &Entry| { entry.key } < key;
+    let guess = chunk_of(fraction, entries.len());
+    let (mut start, mut end, mut step) = (guess, guess, 32);
+    while start > 0 && !is_before(&entries[start - 1]) || entries.get(end).is_some_and(is_before) {
+        (start, end, step) =
+            (guess.saturating_sub(step), entries.len().min(guess + step), 2 * step);
+    }
+    start + entries[start..end].partition_point(is_before)
+}
+
 fn blob_id(run: usize, chunk: usize) -> BlobId {
     BlobId { kind: kind::KEYS, number: (run << CHUNK_NUMBER_BITS | chunk) as u32 }
 }
@@ -74,13 +88,16 @@ impl Run {
         self.chunks.iter().map(Chunk::len).sum()
     }
 
-    /// Reads it all afresh.
-    fn is_intact(&self) -> bool {
-        self.chunks.iter().all(|chunk| chunk.blob.checked().is_some())
+    /// Reads it all afresh, and reports the bytes as it goes.
+    fn is_intact(&self, mut on_read: impl FnMut(usize)) -> bool {
+        self.chunks
+            .iter()
+            .all(|chunk| chunk.blob.checked().inspect(|bytes| on_read(bytes.len())).is_some())
     }
 
     fn iter(&self) -> impl Iterator<Item = Entry> {
-        self.chunks.iter().filter_map(Chunk::entries).flatten().copied()
+        let chunks = self.chunks.iter().inspect(|chunk| chunk.blob.fetch());
+        chunks.filter_map(Chunk::entries).flatten().copied()
     }
 
     fn write(
@@ -154,9 +171,9 @@ impl Keys {
         self.runs.iter().map(|run| run.len()).sum()
     }
 
-    /// Reads it all afresh.
-    pub fn is_intact(&self) -> bool {
-        self.runs.iter().all(|run| run.is_intact())
+    /// Reads it all afresh, and reports the bytes as it goes.
+    pub fn is_intact(&self, mut on_read: impl FnMut(usize)) -> bool {
+        self.runs.iter().all(|run| run.is_intact(&mut on_read))
     }
 
     /// The entries with this key, unless damage may hide some.
@@ -165,7 +182,7 @@ impl Keys {
         for run in &self.runs {
             let chunk = run.chunks.get(chunk_of(key, run.chunks.len()));
             let entries = chunk.and_then(Chunk::entries)?;
-            let first = entries.partition_point(|entry| { entry.key } < key);
+            let first = position(entries, key, key.wrapping_mul(run.chunks.len() as u64));
             found.extend(entries[first..].iter().take_while(|entry| { entry.key } == key));
         }
         Some(found)
@@ -187,7 +204,7 @@ impl Keys {
         // Merging a damaged run would hide the damage.
         while let Some(run) = self.runs[..position].last()
             && run.len() <= (2 * total).max(SHORT_RUN_ENTRIES)
-            && run.is_intact()
+            && run.is_intact(|bytes| shelf.pass(bytes))
         {
             total += run.len();
             position -= 1;

@@ -18,7 +18,7 @@ mod segments;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record, Space};
@@ -78,6 +78,8 @@ pub(crate) struct Records {
     buried: Column<u16, { kind::BURIED }>,
     /// Shared by all commits since the last audit, so that any reader can call for the next.
     is_damaged: Arc<AtomicBool>,
+    /// How many records searches have had to ask the disk for, in all commits.
+    fetches: Arc<AtomicUsize>,
     /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
     anchors_swept_at: Option<usize>,
 }
@@ -112,6 +114,7 @@ impl Records {
             segments: Segments::load(shelf, head.indexed_end),
             buried: Column::load(shelf, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
+            fetches: Arc::default(),
             anchors_swept_at: head.anchors_swept_at,
         };
         Ok((records, is_intact))
@@ -205,10 +208,16 @@ impl Records {
 
     /// Starts reading a row's whole record from the disk. It waits for the row's place.
     pub fn fetch_record(&self, row: Row) {
+        self.fetches.fetch_add(1, Ordering::Relaxed);
         if let Some((bytes, _)) = self.pages.find(row).and_then(|(page, at)| page::record(page, at))
         {
             fetch(bytes);
         }
+    }
+
+    /// How often [`Records::fetch_record`] has been called, which shows that pages were evicted.
+    pub fn fetches(&self) -> usize {
+        self.fetches.load(Ordering::Relaxed)
     }
 
     /// Where a row's code lies, found without touching it. The bytes are not checked.
@@ -246,7 +255,7 @@ impl Records {
     /// The live rows' places in order, but for those that damage hides.
     pub fn members(&self) -> impl Iterator<Item = Member> {
         let cells = self.cells.by_block();
-        if cells.contains(&None) || !self.keys.is_intact() {
+        if cells.contains(&None) || !self.keys.is_intact(drop) {
             self.note_damage();
         }
         self.keys.iter().filter(|entry| self.is_live(entry.row)).filter_map(move |entry| {

@@ -2,88 +2,140 @@
 //!
 //! Searches use mappings that are advised as random, so that a fault reads one page. Linux then
 //! stops noticing their reads, and under a memory cap would evict the oldest pages, however busy.
-//! So each commit *reviews* the hot extents: it touches them, and queues those that have gone.
+//! So the writer plans which extents should stay, and touches them whenever a few megabytes of
+//! other data have passed through the cache. Each commit plans again, and queues what has gone.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_host::Advice;
 
-use super::volumes::{Stream, Volumes};
+use super::volumes::{HUGE_PAGE_BYTES, Stream, Volumes};
 
-/// The size of a huge page.
-const EXTENT_BYTES: u64 = 2 << 20;
-/// Memory left for all that passes through the page cache between two reviews.
-const SLACK_BYTES: u64 = 48 << 20;
-/// With less room than this share of the searched bytes, demand alone decides what is cached.
-const LEAST_SHARE: u64 = 2;
+/// What searches read, the most valuable first. A search reads ten times as many pages of leaves
+/// as of records.
+const SEARCHED: [Stream; 3] = [Stream::Brief, Stream::Leaves, Stream::Records];
+/// Memory left out of the plan, for the program and for all that passes through.
+const SLACK_BYTES: u64 = 24 << 20;
+/// How much may pass through the cache between two touches.
+const TOUCH_EVERY_BYTES: u64 = 4 << 20;
+/// With this much memory to spare, touching is not worth its time.
+const AMPLE_BYTES: u64 = 256 << 20;
 
-#[derive(Debug)]
+/// A huge page's worth of a volume, or the rest of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Extent {
+    /// Its stream's position in [`SEARCHED`].
+    rank: usize,
     volume: u32,
-    range: Range<u64>,
-    advice: Advice,
+    start: u64,
+    end: u64,
+}
+
+impl Extent {
+    fn is_whole(&self) -> bool {
+        self.end - self.start == HUGE_PAGE_BYTES
+    }
+
+    fn advise(&self, volumes: &Volumes, from: u64, advice: Advice) {
+        volumes.file(self.volume).inspect(|file| file.advise(from..self.end, advice));
+    }
+
+    /// Returns false if it is not all in memory.
+    fn touch(&self, volumes: &Volumes) -> bool {
+        volumes.file(self.volume).is_none_or(|file| file.touch(self.start..self.end))
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Cache {
-    /// Extents to be warmed, the most urgent last.
-    cold: Vec<Extent>,
-    /// How far each volume had been written at the last review.
-    reviewed: BTreeMap<u32, u64>,
-    has_reviewed: bool,
+    plan: Vec<Extent>,
+    /// The part of the plan that is yet to be warmed.
+    cold: BTreeSet<Extent>,
+    /// Each volume's size at the last review, if there was one.
+    sizes: Option<BTreeMap<u32, u64>>,
+    is_tight: bool,
+    passed_bytes: u64,
 }
 
 impl Cache {
-    /// Maps what was written since the last review, and queues what needs more than that.
-    pub fn review(&mut self, volumes: &Volumes, cache_bytes: impl FnOnce() -> u64) {
-        let searched: Vec<_> = [Stream::Leaves, Stream::Brief, Stream::Records]
-            .into_iter()
-            .flat_map(|stream| volumes.of(stream).map(move |(number, size)| (stream, number, size)))
-            .collect();
-        let total: u64 = searched.iter().map(|&(_, _, size)| size).sum();
-        let mut room =
-            if total < EXTENT_BYTES { total } else { cache_bytes().saturating_sub(SLACK_BYTES) };
-        if room < total / LEAST_SHARE {
-            room = 0;
-        }
-        let queued = std::mem::take(&mut self.cold);
-        let reviewed = std::mem::take(&mut self.reviewed);
-        for (stream, volume, size) in searched {
-            let Some(file) = volumes.file(volume) else { continue };
-            let (old_size, kept) = (reviewed.get(&volume).copied().unwrap_or(0), size.min(room));
-            room -= kept;
-            self.reviewed.insert(volume, size);
-            if self.has_reviewed {
-                file.advise(old_size.min(kept)..kept, Advice::Warm);
-            }
-            for start in (0..kept).step_by(EXTENT_BYTES as usize) {
-                let range = start..kept.min(start + EXTENT_BYTES);
-                let is_huge = range.end - start == EXTENT_BYTES && stream != Stream::Brief;
-                let is_new = range.end > old_size && (is_huge || !self.has_reviewed);
-                let is_queued =
-                    queued.iter().any(|old| (old.volume, old.range.start) == (volume, start));
-                // One page speaks for its extent, which is exact for a huge one.
-                if !file.touch(start) || is_new || is_queued {
-                    let advice = if is_huge { Advice::Hot } else { Advice::Warm };
-                    self.cold.push(Extent { volume, range, advice });
-                }
+    /// Plans anew, maps what was written since the last time, and queues what takes longer.
+    pub fn review(
+        &mut self,
+        volumes: &Volumes,
+        cache_bytes: impl FnOnce() -> u64,
+        are_searches_paging: bool,
+    ) {
+        let was_warm: BTreeSet<_> =
+            self.plan.iter().filter(|old| !self.cold.contains(old)).collect();
+        let (plan, is_tight) = plan(volumes, cache_bytes);
+        let mut cold = BTreeSet::new();
+        for extent in plan.iter().filter(|extent| !was_warm.contains(extent)) {
+            let old_size =
+                self.sizes.as_ref().map(|sizes| *sizes.get(&extent.volume).unwrap_or(&0));
+            let first_new = old_size.filter(|&size| size < extent.end);
+            first_new.inspect(|&from| extent.advise(volumes, from.max(extent.start), Advice::Warm));
+            if first_new.is_none() || extent.is_whole() {
+                cold.insert(*extent);
             }
         }
-        self.cold.reverse();
-        self.has_reviewed = true;
+        self.sizes = Some(SEARCHED.into_iter().flat_map(|stream| volumes.of(stream)).collect());
+        (self.plan, self.cold, self.is_tight) = (plan, cold, is_tight || are_searches_paging);
+        self.touch(volumes);
+    }
+
+    /// Notes that `bytes` were read or written.
+    pub fn pass(&mut self, bytes: u64, volumes: &Volumes) {
+        self.passed_bytes += bytes;
+        if self.passed_bytes >= TOUCH_EVERY_BYTES {
+            self.touch(volumes);
+        }
+    }
+
+    /// Evicts the tables, and touches the plan. What is touched first would be evicted first.
+    fn touch(&mut self, volumes: &Volumes) {
+        self.passed_bytes = 0;
+        if self.is_tight {
+            for (volume, size) in volumes.of(Stream::Tables) {
+                volumes.file(volume).inspect(|file| file.advise(0..size, Advice::Cold));
+            }
+            self.cold.extend(self.plan.iter().rev().filter(|extent| !extent.touch(volumes)));
+        }
     }
 
     pub fn is_cold(&self) -> bool {
         !self.cold.is_empty()
     }
 
-    /// Warms one extent.
+    /// Warms one extent. It queues no other, so warming ends even if the plan was too hopeful.
     pub fn warm(&mut self, volumes: &Volumes) {
-        let Some(Extent { volume, range, advice }) = self.cold.pop() else { return };
-        if let Some(file) = volumes.file(volume) {
-            file.advise(range.clone(), advice);
-            file.touch(range.start);
+        let Some(extent) = self.cold.pop_first() else { return };
+        let advice = if extent.is_whole() { Advice::Hot } else { Advice::Warm };
+        extent.advise(volumes, extent.start, advice);
+        if self.cold.is_empty() && self.is_tight {
+            self.plan.iter().rev().for_each(|extent| _ = extent.touch(volumes));
         }
     }
+}
+
+/// The extents that fit in memory, the most valuable first, and whether little else does.
+fn plan(volumes: &Volumes, cache_bytes: impl FnOnce() -> u64) -> (Vec<Extent>, bool) {
+    let mut extents = Vec::new();
+    for (rank, stream) in SEARCHED.into_iter().enumerate() {
+        for (volume, size) in volumes.of(stream) {
+            let starts = (0..size).step_by(HUGE_PAGE_BYTES as usize);
+            let end = |start| size.min(start + HUGE_PAGE_BYTES);
+            extents.extend(starts.map(|start| Extent { rank, volume, start, end: end(start) }));
+        }
+    }
+    let total: u64 = extents.iter().map(|extent| extent.end - extent.start).sum();
+    if total < HUGE_PAGE_BYTES {
+        return (extents, false);
+    }
+    let room = cache_bytes().saturating_sub(SLACK_BYTES);
+    let mut planned = 0;
+    extents.retain(|extent| {
+        planned += extent.end - extent.start;
+        planned <= room
+    });
+    (extents, room < total + AMPLE_BYTES)
 }

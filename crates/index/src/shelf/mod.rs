@@ -105,11 +105,16 @@ pub(crate) struct Blob {
 }
 
 impl Blob {
-    /// The bytes, if they match their checksum. It reads them all.
-    pub fn checked(&self) -> Option<&Bytes> {
+    /// Call it before reading the whole blob, which would otherwise fault page by page.
+    pub fn fetch(&self) {
         if self.bytes.len() >= FETCH_BYTES {
             fetch(&self.bytes);
         }
+    }
+
+    /// The bytes, if they match their checksum. It reads them all.
+    pub fn checked(&self) -> Option<&Bytes> {
+        self.fetch();
         (xxh3_64(&self.bytes) == self.checksum).then_some(&self.bytes)
     }
 
@@ -138,6 +143,8 @@ pub(crate) enum Purpose {
     Shrinking,
     /// Adding data: none.
     Growing,
+    /// Repair at open: all of it for records, and none for leaves. The rest waits on the heap.
+    Opening,
 }
 
 /// The writer's view: the last commit, plus what was put and removed since.
@@ -153,8 +160,6 @@ pub(crate) struct Shelf {
     /// Where the last commit has each blob that was put or removed since.
     replaced: BTreeMap<BlobId, Option<Place>>,
     purpose: Purpose,
-    /// Whether the journal may hold a commit that was rolled back.
-    has_failed: bool,
     /// The last blob that this pass of the scrub has checked.
     scrubbed: Option<BlobId>,
     cache: Cache,
@@ -185,7 +190,6 @@ impl Shelf {
             label,
             replaced: BTreeMap::new(),
             purpose: Purpose::default(),
-            has_failed: false,
             scrubbed: None,
             cache: Cache::default(),
         })
@@ -196,15 +200,13 @@ impl Shelf {
         disk.create_dir_all(dir)?;
         let mut shelf = Shelf::read(disk, dir)?;
         shelf.journal.sync()?;
+        shelf.purpose = Purpose::Opening;
         if let Condition::OneCopy | Condition::Lost = shelf.condition_at_open {
-            match shelf.checkpoint(&shelf.label.clone()) {
-                // The next commit tries again, and meanwhile the index can be searched.
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(shelf),
-                outcome => outcome?,
-            }
+            let outcome = shelf.checkpoint(&shelf.label.clone());
+            shelf.bear(outcome)?;
         }
         shelf.tidy();
-        shelf.review_cache();
+        shelf.review_cache(false);
         Ok(shelf)
     }
 
@@ -273,14 +275,18 @@ impl Shelf {
     }
 
     fn store(&mut self, id: BlobId, stream: Stream, bytes: &[u8], checksum: u64) -> Result<Blob> {
-        match self.purpose {
-            Purpose::Essential => self.reserve.make_room(bytes.len() as u64, 0)?,
-            Purpose::Shrinking => {
-                self.reserve.make_room(bytes.len() as u64, self.volumes.compaction_bytes())?;
-            }
-            Purpose::Growing => {}
-        }
-        let place = self.volumes.append(stream, bytes, checksum)?;
+        self.pass(bytes.len());
+        let floor = match self.purpose {
+            Purpose::Growing => None,
+            Purpose::Opening if id.is_of_leaves() => None,
+            Purpose::Shrinking => Some(self.volumes.compaction_bytes()),
+            Purpose::Essential | Purpose::Opening => Some(0),
+        };
+        let room = floor.map_or(Ok(()), |floor| self.reserve.make_room(bytes.len() as u64, floor));
+        let place = match room.and_then(|()| self.volumes.append(stream, bytes, checksum)) {
+            Err(error) if self.can_bear(&error) => self.volumes.keep_on_heap(bytes, checksum),
+            outcome => outcome?,
+        };
         let bytes = self.volumes.map(&place)?;
         self.change(id, Some(place));
         Ok(Blob { bytes, checksum })
@@ -301,7 +307,11 @@ impl Shelf {
 
     fn change(&mut self, id: BlobId, place: Option<Place>) {
         let old = self.set_place(id, place);
-        self.replaced.entry(id).or_insert(old);
+        if self.replaced.contains_key(&id) {
+            old.inspect(|old| self.volumes.forget(old));
+        } else {
+            self.replaced.insert(id, old);
+        }
     }
 
     fn set_place(&mut self, id: BlobId, place: Option<Place>) -> Option<Place> {
@@ -320,28 +330,42 @@ impl Shelf {
 
     /// Makes the changes durable.
     pub fn commit(&mut self, label: Label) -> Result<()> {
-        if self.replaced.is_empty() && label == self.label && !self.has_failed {
+        if self.replaced.is_empty() && label == self.label && self.journal.is_certain() {
+            self.volumes.remove_unused();
             return Ok(());
         }
         self.volumes.sync()?;
         if self.purpose == Purpose::Growing {
             self.reserve.hold(self.reserve_target())?;
         }
-        self.has_failed = true;
-        if self.journal.needs_checkpoint() {
-            self.checkpoint(&label)?;
-        } else {
-            let blobs = self.replaced.keys().map(|id| (*id, self.places.get(id).copied()));
-            let note = (label.note != self.label.note).then(|| label.note.clone());
-            let commit = Commit { head: label.head.clone(), note, blobs: blobs.collect() };
-            self.journal.append(&commit, &mut self.reserve)?;
-        }
-        self.has_failed = false;
+        let outcome = self.log(&label);
+        self.bear(outcome)?;
         self.label = label;
-        self.replaced.clear();
+        for old in std::mem::take(&mut self.replaced).values().flatten() {
+            self.volumes.forget(old);
+        }
         self.tidy();
-        self.review_cache();
+        self.review_cache(false);
         Ok(())
+    }
+
+    /// Opening must succeed on a full disk. What it changes can be worked out again after a crash.
+    fn can_bear(&self, error: &io::Error) -> bool {
+        self.purpose == Purpose::Opening && error.kind() == io::ErrorKind::StorageFull
+    }
+
+    fn bear(&self, outcome: io::Result<()>) -> io::Result<()> {
+        outcome.or_else(|error| if self.can_bear(&error) { Ok(()) } else { Err(error) })
+    }
+
+    fn log(&mut self, label: &Label) -> io::Result<()> {
+        if self.journal.needs_checkpoint() {
+            return self.checkpoint(label);
+        }
+        let blobs = self.replaced.keys().map(|id| (*id, self.places.get(id).copied()));
+        let note = (label.note != self.label.note).then(|| label.note.clone());
+        let commit = Commit { head: label.head.clone(), note, blobs: blobs.collect() };
+        self.journal.append(&commit, &mut self.reserve)
     }
 
     fn checkpoint(&mut self, label: &Label) -> io::Result<()> {
@@ -359,15 +383,17 @@ impl Shelf {
         for (id, old) in std::mem::take(&mut self.replaced) {
             self.set_place(id, old);
         }
-        // A commit that failed in the journal may yet be found there, and would need its volumes.
-        if has_written && self.journal.is_certain() {
+        if has_written {
             self.tidy();
         }
         self.purpose = Purpose::default();
     }
 
     fn tidy(&mut self) {
-        self.volumes.remove_unused();
+        // Otherwise the disk may name another commit than the last, and it would need its volumes.
+        if self.journal.is_certain() {
+            self.volumes.remove_unused();
+        }
         if !self.places.is_empty() {
             // What is missing is taken later, and until then nothing can grow.
             let _ = self.reserve.refill(self.reserve_target());

@@ -63,7 +63,11 @@ fn take_bytes<'a>(
 impl Shelf {
     /// How due compaction is, given the blobs that have `dead` bytes inside.
     pub fn waste(&self, dead: &[(BlobId, u64)]) -> Waste {
-        let waste = self.volumes.garbage_bytes() + dead.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        let is_on_disk = |(id, _): &&(BlobId, u64)| {
+            !self.has_blobs_on_heap() || !self.volumes.is_on_heap(&self.places[id])
+        };
+        let waste = self.volumes.garbage_bytes()
+            + dead.iter().filter(is_on_disk).map(|(_, bytes)| bytes).sum::<u64>();
         let live = self.volumes.live_bytes();
         let allowed = live / WASTE_RATIO + (live / 5).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES);
         match waste {
@@ -71,6 +75,8 @@ impl Shelf {
                 Waste::Pressing
             }
             _ if waste > allowed => Waste::Due,
+            // Garbage among hot blobs takes memory too.
+            _ if self.volumes.cheap_garbage_bytes() > MOST_SLACK_BYTES => Waste::Due,
             _ => Waste::Slight,
         }
     }
@@ -78,14 +84,36 @@ impl Shelf {
     /// Moves some blobs out of the most wasteful volume. The commit that empties it deletes it.
     /// Those with `dead` bytes inside are left for their owner to write again, smaller.
     pub fn compact(&mut self, dead: &[(BlobId, u64)]) -> Result<Findings> {
-        let (mut findings, mut by_volume) = (Findings::default(), BTreeMap::new());
+        let mut by_volume = BTreeMap::new();
         for (id, bytes) in dead {
             *by_volume.entry(self.places[id].volume).or_default() += bytes;
         }
-        let Some(volume) = self.volumes.most_wasteful(&by_volume) else { return Ok(findings) };
+        let Some(volume) = self.volumes.most_wasteful(&by_volume) else {
+            return Ok(Findings::default());
+        };
         self.volumes.seal(volume);
         let inside = self.places.iter().filter(|(_, place)| place.volume == volume);
-        for (id, place) in take_bytes(inside, STEP_BYTES) {
+        self.relocate(take_bytes(inside, STEP_BYTES), dead)
+    }
+
+    /// Whether [`Shelf::save_from_heap`] has anything to do.
+    pub fn has_blobs_on_heap(&self) -> bool {
+        self.volumes.has_any_on_heap()
+    }
+
+    /// Writes some of the blobs that the disk had no room for at open.
+    pub fn save_from_heap(&mut self) -> Result<Findings> {
+        let on_heap = self.places.iter().filter(|(_, place)| self.volumes.is_on_heap(place));
+        self.relocate(take_bytes(on_heap, STEP_BYTES), &[])
+    }
+
+    fn relocate(
+        &mut self,
+        blobs: Vec<(BlobId, Place)>,
+        dead: &[(BlobId, u64)],
+    ) -> Result<Findings> {
+        let mut findings = Findings::default();
+        for (id, place) in blobs {
             if dead.iter().any(|&(with_dead, _)| with_dead == id) {
                 findings.to_repack.push(id);
                 continue;
@@ -142,8 +170,14 @@ impl Shelf {
         Ok(journal.into_iter().chain(blobs).collect())
     }
 
-    pub(super) fn review_cache(&mut self) {
-        self.cache.review(&self.volumes, || self.folder.cache_bytes());
+    /// Finds out what should be in memory and is not.
+    pub fn review_cache(&mut self, are_searches_paging: bool) {
+        self.cache.review(&self.volumes, || self.folder.cache_bytes(), are_searches_paging);
+    }
+
+    /// Notes that about `bytes` were read that searches don't need.
+    pub fn pass(&mut self, bytes: usize) {
+        self.cache.pass(bytes as u64, &self.volumes);
     }
 
     /// Whether [`Shelf::warm`] has anything to do.

@@ -12,6 +12,7 @@ use super::{FORMAT, Place};
 
 /// Blobs start on cache lines. A volume's header takes the first.
 pub(super) const ALIGNMENT: u64 = 64;
+pub(super) const HUGE_PAGE_BYTES: u64 = 2 << 20;
 const MAGIC: &[u8] = b"cellsync volume\n";
 const LEAST_LIMIT_BYTES: u64 = 256 << 10;
 const MOST_LIMIT_BYTES: u64 = 16 << 20;
@@ -67,6 +68,9 @@ pub(super) struct Volumes {
     all: BTreeMap<u32, Volume>,
     /// The volume that each stream appends to.
     current: [Option<u32>; 4],
+    /// Blobs that the disk had no room for, by the number of a volume that will never exist. After
+    /// a restart they are missing, and are made again.
+    on_heap: BTreeMap<u32, Bytes>,
     next_number: u32,
     largest_blob: u64,
     are_names_synced: bool,
@@ -85,8 +89,15 @@ impl Volumes {
             current[stream as usize] = Some(number);
         }
         let next_number = all.keys().next_back().map_or(1, |last| last + 1);
-        let mut volumes =
-            Volumes { folder, all, current, next_number, largest_blob: 0, are_names_synced: true };
+        let mut volumes = Volumes {
+            folder,
+            all,
+            current,
+            on_heap: BTreeMap::new(),
+            next_number,
+            largest_blob: 0,
+            are_names_synced: true,
+        };
         for place in used {
             // Neither a missing file's number nor a cut file's tail may be used again.
             volumes.next_number = volumes.next_number.max(place.volume + 1);
@@ -100,7 +111,7 @@ impl Volumes {
 
     pub fn has(&self, place: &Place) -> bool {
         let size = self.all.get(&place.volume).map_or(0, |volume| volume.size);
-        place.len == 0 || place.range().end <= size
+        place.len == 0 || place.range().end <= size || self.is_on_heap(place)
     }
 
     pub fn count_in(&mut self, place: &Place) {
@@ -124,20 +135,28 @@ impl Volumes {
         self.all.values().map(Volume::garbage_bytes).sum()
     }
 
-    /// The size at which a volume is full. It grows with the index, so files stay few.
+    /// The size at which a volume is full. It grows with the index, so files stay few. The last
+    /// blob goes over it, so that a large volume is whole huge pages and a short rest.
     fn limit_bytes(&self) -> u64 {
-        (self.live_bytes() / 8).clamp(LEAST_LIMIT_BYTES, MOST_LIMIT_BYTES)
+        1 << (self.live_bytes() / 6).clamp(LEAST_LIMIT_BYTES, MOST_LIMIT_BYTES).ilog2()
     }
 
     /// The most room that emptying one volume can take, until data is added.
     pub fn compaction_bytes(&self) -> u64 {
         let fullest = self.all.values().map(|volume| volume.live_bytes).max().unwrap_or(0);
-        fullest.max(self.limit_bytes()).min(self.live_bytes())
+        fullest.max(self.limit_bytes() + self.largest_blob).min(self.live_bytes())
     }
 
     /// The most room that rewriting a blob can take, with the smaller ones that it absorbs.
     pub fn rewrite_bytes(&self) -> u64 {
         (2 * self.largest_blob).min(self.live_bytes())
+    }
+
+    /// The most garbage in any volume that is at least two thirds garbage.
+    pub fn cheap_garbage_bytes(&self) -> u64 {
+        let cheap =
+            self.all.values().filter(|volume| volume.garbage_bytes() >= 2 * volume.live_bytes);
+        cheap.map(Volume::garbage_bytes).max().unwrap_or(0)
     }
 
     /// The volume that frees the most for each byte copied, given the `dead` bytes inside blobs.
@@ -160,11 +179,17 @@ impl Volumes {
 
     /// A place that is missing from the disk reads as empty, and so fails its checksum.
     pub fn map(&self, place: &Place) -> io::Result<Bytes> {
+        if let Some(bytes) = self.on_heap.get(&place.volume) {
+            return Ok(bytes.clone());
+        }
         empty_if_cut_off(self.file(place.volume).map(|file| file.map(place.range())))
     }
 
     /// Like [`Volumes::map`], but it maps no page.
     pub fn read(&self, place: &Place) -> io::Result<Vec<u8>> {
+        if let Some(bytes) = self.on_heap.get(&place.volume) {
+            return Ok(bytes.to_vec());
+        }
         empty_if_cut_off(self.file(place.volume).map(|file| {
             let mut bytes = vec![0; place.len as usize];
             file.read_at(place.range().start, &mut bytes).map(|()| bytes)
@@ -179,7 +204,7 @@ impl Volumes {
 
     /// Writes `bytes` at the end of a stream. They are garbage until they are counted in.
     pub fn append(&mut self, stream: Stream, bytes: &[u8], checksum: u64) -> io::Result<Place> {
-        let number = self.volume_with_room(stream, bytes.len() as u64)?;
+        let number = self.volume_with_room(stream)?;
         let volume = self.all.get_mut(&number).expect("a current volume exists");
         let place = Place {
             volume: number,
@@ -196,10 +221,32 @@ impl Volumes {
         Ok(place)
     }
 
-    fn volume_with_room(&mut self, stream: Stream, bytes: u64) -> io::Result<u32> {
+    /// Stands in for [`Volumes::append`] when the disk is full.
+    pub fn keep_on_heap(&mut self, bytes: &[u8], checksum: u64) -> Place {
+        let mut copy = vec![0; bytes.len() + ALIGNMENT as usize];
+        let start = copy.as_ptr().align_offset(ALIGNMENT as usize);
+        copy[start..][..bytes.len()].copy_from_slice(bytes);
+        self.on_heap.insert(self.next_number, Bytes::from(copy).slice(start..start + bytes.len()));
+        self.next_number += 1;
+        Place { volume: self.next_number - 1, offset: 0, len: bytes.len() as u32, checksum }
+    }
+
+    pub fn is_on_heap(&self, place: &Place) -> bool {
+        self.on_heap.contains_key(&place.volume)
+    }
+
+    pub fn has_any_on_heap(&self) -> bool {
+        !self.on_heap.is_empty()
+    }
+
+    /// Frees a blob that no commit will need again, if it is on the heap.
+    pub fn forget(&mut self, place: &Place) {
+        self.on_heap.remove(&place.volume);
+    }
+
+    fn volume_with_room(&mut self, stream: Stream) -> io::Result<u32> {
         if let Some(number) = self.current[stream as usize] {
-            let end = self.all[&number].end() + bytes;
-            if end <= self.limit_bytes() {
+            if self.all[&number].size < self.limit_bytes() {
                 return Ok(number);
             }
             // Syncing as we go bounds the dirty pages of a huge commit.

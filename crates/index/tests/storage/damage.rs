@@ -147,6 +147,31 @@ fn a_missing_or_cut_file_loses_only_what_it_held() {
 }
 
 #[test]
+fn a_damaged_index_opens_and_answers_on_a_disk_with_no_room_at_all() {
+    let (base, model) = used_disk(2300);
+    for (path, _) in base.files() {
+        for restarts_while_full in [false, true] {
+            let disk = base.copy(0);
+            disk.remove_file(&Path::new(DIR).join("reserve")).unwrap();
+            let _ = disk.remove_file(&path);
+            disk.set_capacity(Some(disk.used_bytes()));
+            let mut index = open(&disk);
+            model.within(&index.snapshot()).check(&index.snapshot());
+            let outcome = settle(&mut index);
+            assert!(outcome.is_ok() || outcome.is_err_and(|error| error.is_disk_full()));
+            if restarts_while_full {
+                disk.lose_power();
+                index = open(&disk);
+            }
+            disk.set_capacity(None);
+            let mut model = model.within(&index.snapshot());
+            model.apply(&mut index, Change::removing(1), 0).unwrap();
+            assert_eq!(recover(&disk, index, &model), 0);
+        }
+    }
+}
+
+#[test]
 fn an_index_of_another_space_or_a_newer_format_is_refused_and_left_alone() {
     let (disk, model) = used_disk(40);
     let open_as = |disk: &Arc<MemoryDisk>, dim| {

@@ -104,7 +104,8 @@ impl Engine {
                     entry.insert(distinct.len());
                     distinct.push(write);
                 }
-                Entry::Occupied(first) if distinct[*first.get()].change() == write.change() => {}
+                Entry::Occupied(first)
+                    if distinct[*first.get()].repeats(write.payload, write.vector) => {}
                 Entry::Occupied(_) => return Err(write.conflict(&self.0.context.device)),
             }
         }

@@ -25,7 +25,7 @@ use crate::sealed::{self, ALIGN, if_found};
 const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored as they lie in memory");
 
 /// An add or a delete.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Change<'a> {
     /// The id, less the device's name.
     pub key: &'a str,
@@ -42,16 +42,6 @@ pub struct Original {
     pub key: String,
     pub payload: String,
     pub vector: Vec<f32>,
-}
-
-impl Original {
-    pub fn as_change(&self) -> Change<'_> {
-        Change {
-            key: &self.key,
-            payload: &self.payload,
-            vector: bytemuck::cast_slice(&self.vector),
-        }
-    }
 }
 
 /// The writes of one open. Its write with the sequence number `n` has the number `base + n`.
@@ -191,6 +181,10 @@ impl Log {
             }
             visit(sealed::unseal(&bytes, place.offset())?.map(|(entry, _)| entry))?;
         }
+        // The page cache is for the indexes. Only the newest segment is likely to be read again.
+        if let Some((file, last)) = file.zip(places.last()).filter(|_| segment.has_summary) {
+            file.advise(0..last.end(), Advice::Passed);
+        }
         Ok(())
     }
 
@@ -201,21 +195,15 @@ impl Log {
         streams: Vec<Stream>,
         lines: Vec<Line>,
     ) -> Result<()> {
-        let size = self.disk.open(&self.path(segment, SEGMENT))?.size()?;
+        let file = self.disk.open(&self.path(segment, SEGMENT))?;
+        let size = file.size()?;
         sealed::write(
             &*self.disk,
             &self.path(segment, SUMMARY),
             &sealed::seal(&Summary { size, streams, lines }),
         )?;
-        self.release_cache(segment);
+        file.advise(0..size, Advice::Passed);
         Ok(())
-    }
-
-    /// Leaves the page cache to the indexes.
-    pub fn release_cache(&self, segment: &Segment) {
-        if let Ok(file) = self.disk.open(&self.path(segment, SEGMENT)) {
-            file.advise(0..segment.size, Advice::Passed);
-        }
     }
 
     /// Copies some writes of a closed segment to a draft, and returns their places there. A damaged

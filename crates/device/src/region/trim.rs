@@ -169,11 +169,9 @@ impl Region {
         let count =
             slots.first().map_or(0, |first| (bytes / first.place.bytes().max(1024)) as usize + 1);
         let numbers: Vec<_> = slots.iter().take(count).map(|slot| slot.number).collect();
-        let segment = numbers.first().and_then(|&number| state.segment_of(number)).copied();
         let is_done = count >= slots.len();
         drop(state);
         self.read(&numbers)?;
-        segment.inspect(|segment| self.log.release_cache(segment));
         chores.scrubbed = numbers.last().copied().filter(|_| !is_done).unwrap_or(0);
         if is_done {
             self.ledger.lock().distrust();

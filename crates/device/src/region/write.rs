@@ -30,8 +30,18 @@ pub struct Write<'a> {
 }
 
 impl<'a> Write<'a> {
-    pub fn change(&self) -> Change<'a> {
+    fn change(&self) -> Change<'a> {
         Change { key: self.key, payload: self.payload, vector: bytemuck::cast_slice(self.vector) }
+    }
+
+    /// Whether it has this content, however the payload's JSON is spelled.
+    pub fn repeats(&self, payload: &str, vector: &[f32]) -> bool {
+        self.has_payload(payload) && self.vector == vector
+    }
+
+    fn has_payload(&self, payload: &str) -> bool {
+        let value = |text| serde_json::from_str::<serde_json::Value>(text).unwrap_or_default();
+        self.payload == payload || value(self.payload) == value(payload)
     }
 
     /// The error for adding this over other content.
@@ -152,7 +162,9 @@ impl Region {
         let only_code_is_left = match slot {
             Some(slot) if slot.is_live() || (slot.fate == Fate::Shared && has_replica) => {
                 match self.read_one(slot.number)? {
-                    Some(held) if held.as_change() == add.change() => return Ok(Holding::Same),
+                    Some(held) if add.repeats(&held.payload, &held.vector) => {
+                        return Ok(Holding::Same);
+                    }
                     Some(_) => return Ok(Holding::Other),
                     None => slot.number <= confirmed && !self.context.is_plain,
                 }
@@ -174,7 +186,7 @@ impl Region {
         };
         let mut held = vec![0.0; point.len()];
         let is_alike =
-            record.payload == add.payload && anchors.decode(record.code, &mut held).is_ok();
+            add.has_payload(record.payload) && anchors.decode(record.code, &mut held).is_ok();
         let error: f32 = held.iter().zip(&point).map(|(a, b)| (a - b) * (a - b)).sum();
         let is_near = error <= CODE_TOLERANCE * point.iter().map(|x| x * x).sum::<f32>();
         Ok(if is_alike && is_near { Holding::Same } else { Holding::Other })

@@ -62,6 +62,10 @@ fn a_key_is_a_retry_with_the_same_content_and_a_conflict_with_other() {
     assert_eq!(add(&engine, [20, 20]).unwrap(), ["t/20", "t/20"]);
     assert_eq!(engine.status().pending, 21);
     let (a, b) = (vector(21), vector(22));
+    for json in [r#"{"a":1,"b":[2]}"#, r#"{ "b": [2], "a": 1 }"#] {
+        engine.add(&[Capture::new(&a).key("spelled").payload(json)]).unwrap();
+    }
+    engine.delete(&["t/spelled"]).unwrap();
     let twice = engine.add(&[Capture::new(&a).key("x"), Capture::new(&b).key("x")]);
     assert_eq!(twice.unwrap_err().kind(), ErrorKind::Conflict);
 

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::Metrics;
+use crate::pacer::Pacer;
 use crate::store::Store;
 use crate::{Error, Result, Tuning};
 
@@ -21,6 +22,8 @@ pub(crate) struct Context {
     pub store: Store,
     pub tuning: Tuning,
     pub metrics: Arc<Metrics>,
+    pub poll_pacer: Pacer,
+    pub commit_pacer: Pacer,
     /// When the node started, by the runtime's clock and by the calendar.
     started: (Instant, u64),
     killed: CancellationToken,
@@ -29,9 +32,17 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(name: &str, host: Host, objects: Arc<dyn ObjectStore>, tuning: Tuning) -> Arc<Self> {
         let metrics = Arc::new(Metrics::new());
-        let store = Store::new(objects, tuning.store_timeout, metrics.clone());
-        let (started, killed) = ((Instant::now(), host.clock.unix_ms()), Default::default());
-        Arc::new(Context { name: name.into(), host, store, tuning, metrics, started, killed })
+        Arc::new(Context {
+            name: name.into(),
+            store: Store::new(objects, tuning.store_timeout, metrics.clone()),
+            poll_pacer: Pacer::new(tuning.pace),
+            commit_pacer: Pacer::new(tuning.pace),
+            started: (Instant::now(), host.clock.unix_ms()),
+            killed: CancellationToken::new(),
+            host,
+            tuning,
+            metrics,
+        })
     }
 
     /// The calendar, less any jump ahead since the node started. Such a jump must erase nothing.

@@ -15,6 +15,7 @@ mod http;
 mod log;
 mod metrics;
 mod node;
+mod pacer;
 mod probe;
 mod publisher;
 mod region;

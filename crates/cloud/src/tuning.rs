@@ -27,6 +27,8 @@ pub struct Tuning {
     pub recent_streams: usize,
     /// Back-office writes to a region whose request ids are remembered.
     pub recent_requests: usize,
+    /// The mean time between a busy node's reads for polls, and between its commits of uploads.
+    pub pace: Duration,
     /// The size at which a commit takes no more writes.
     pub commit_bytes: usize,
     /// The size at which the frames of an upload that is still arriving are logged.
@@ -52,6 +54,7 @@ impl Default for Tuning {
             health_interval: Duration::from_secs(2),
             recent_streams: 8,
             recent_requests: 1024,
+            pace: Duration::from_millis(20),
             commit_bytes: 32 << 20,
             upload_chunk_bytes: 1 << 20,
             upload_chunk_delay: Duration::from_secs(4),

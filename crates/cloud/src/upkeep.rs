@@ -128,12 +128,15 @@ impl Cloud {
     where
         F: Future<Output = Result<()>>,
     {
+        // At a random point, so that even a node that is often restarted gets round to it.
+        let [phase] = self.context.host.random();
+        sleep(pause * u32::from(phase) / 256).await;
         loop {
-            sleep(pause).await;
             if let Err(error) = work().await {
                 self.context.metrics.upkeep_failures.inc();
                 tracing::warn!(%error, "couldn't {duty}");
             }
+            sleep(pause).await;
         }
     }
 }

@@ -51,7 +51,7 @@ pub(super) async fn poll(
         return Ok(reply(seal(&answer)));
     }
     let served = cloud.served(access.control(), &region)?;
-    let head = served.log().head().await?;
+    let head = served.log().head_in_turn().await?;
     (answer.head, answer.keep_captures) = (head.state.version, head.state.keep_captures);
     if let Some(confirmed) = poll.confirmed {
         answer.lost_writes =

@@ -36,6 +36,11 @@ impl<T> Default for Coalesced<T> {
 impl<T: Clone> Coalesced<T> {
     /// The outcome of `read`, or of another caller's that began after this call.
     pub async fn run(&self, read: impl Future<Output = T>) -> T {
+        self.run_after(async {}, read).await
+    }
+
+    /// The same, but if it comes to `read`, that first waits for `turn` while more callers gather.
+    pub async fn run_after(&self, turn: impl Future, read: impl Future<Output = T>) -> T {
         let begun_before = self.rounds_begun.load(SeqCst);
         let mut last = self.last.lock().await;
         if let Some(round) = last.as_mut() {
@@ -48,6 +53,7 @@ impl<T: Clone> Coalesced<T> {
                 tokio::time::sleep_until(rested).await;
             }
         }
+        turn.await;
         let number = self.rounds_begun.fetch_add(1, SeqCst) + 1;
         let outcome = read.await;
         *last = Some(Round { number, outcome: outcome.clone(), ended: Instant::now(), sharers: 0 });

@@ -1,12 +1,14 @@
 //! Group commit: the writes that arrive while one slot is being stored share the next.
 //!
-//! There is no timer, so a lone write waits only for the store, and a busy region's commits grow
-//! until they keep up.
+//! On a quiet node a write waits only for the store. On a busy one, uploads also wait for their
+//! region's [turn](crate::pacer), unless there are enough of them to be worth a commit already.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::state::Entry;
 use super::write::Decision;
@@ -17,6 +19,10 @@ use crate::log::{ATTEMPTS, Body};
 
 /// The most writes in one commit, however small they are.
 const MAX_COMMIT_WRITES: usize = 4096;
+/// Uploads of this size in all don't wait for a turn.
+const WORTHWHILE_BYTES: usize = 4 << 20;
+/// For this long after its commit, a node supposes that it is still the only writer.
+const SOLE_WRITER_FOR: Duration = Duration::from_secs(2);
 
 /// What became of a write.
 pub(crate) struct Outcome {
@@ -31,6 +37,16 @@ pub(crate) struct Outcome {
 pub(super) struct Queue {
     waiting: VecDeque<Waiting>,
     committing: bool,
+    last_commit: Option<Instant>,
+}
+
+impl Queue {
+    /// Whether what waits is only a few uploads.
+    fn can_wait(&self) -> bool {
+        let writes = || self.waiting.iter().map(|(write, _)| write);
+        writes().all(|write| matches!(write, Write::Upload(..)))
+            && (1..WORTHWHILE_BYTES).contains(&writes().map(Write::bytes).sum())
+    }
 }
 
 type Waiting = (Write, oneshot::Sender<Result<Outcome>>);
@@ -44,7 +60,9 @@ impl Region {
             queue.waiting.push_back((write, reply));
             std::mem::replace(&mut queue.committing, true)
         };
-        if !was_committing {
+        if was_committing {
+            self.arrived.notify_one();
+        } else {
             self.context.spawn(self.clone().commit_until_idle());
         }
         outcome.await.map_err(|_| stopped())?
@@ -56,18 +74,17 @@ impl Region {
     }
 
     async fn commit_until_idle(self: Arc<Self>) {
-        // Between commits of a busy region, the last one's head is as good a guess as a read.
-        let mut guess = None;
-        while let Some(group) = self.next_group() {
+        while let Some(group) = self.next_group().await {
             let (writes, replies): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-            match self.commit(&writes, guess.take()).await {
+            let recent = self.queue.lock().last_commit.take_if(|at| at.elapsed() < SOLE_WRITER_FOR);
+            match self.commit(&writes, recent.and(self.log.seen())).await {
                 Ok((head, versions)) => {
                     for (reply, version) in replies.into_iter().zip(versions) {
                         let outcome =
                             version.map(|version| Outcome { version, head: head.clone() });
                         _ = reply.send(outcome);
                     }
-                    guess = Some(head);
+                    self.queue.lock().last_commit = Some(Instant::now());
                 }
                 Err(error) => {
                     tracing::warn!(log = %self.folder, %error, "a commit failed");
@@ -77,7 +94,15 @@ impl Region {
         }
     }
 
-    fn next_group(&self) -> Option<Vec<Waiting>> {
+    async fn next_group(&self) -> Option<Vec<Waiting>> {
+        let mut turn = std::pin::pin!(self.context.commit_pacer.turn());
+        while self.queue.lock().can_wait() {
+            tokio::select! {
+                biased;
+                () = &mut turn => break,
+                () = self.arrived.notified() => {}
+            }
+        }
         let mut queue = self.queue.lock();
         queue.waiting.retain(|(_, reply)| !reply.is_closed());
         let Some(first) = queue.waiting.pop_front() else {

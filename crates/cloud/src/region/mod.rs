@@ -19,10 +19,11 @@ use std::sync::Arc;
 
 use object_store::path::Path;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::Result;
 use crate::context::Context;
-use crate::log::{Log, Tip};
+use crate::log::{Coalesced, Log, Tip};
 pub(crate) use batch::{Batch, fault};
 pub(crate) use feed::Cursor;
 pub(crate) use replay::Replay;
@@ -39,6 +40,9 @@ pub(crate) struct Region {
     folder: Path,
     log: Log<RegionState>,
     queue: Mutex<commit::Queue>,
+    /// Tells a commit that waits for its turn that more has arrived.
+    arrived: Notify,
+    polls: Coalesced<Result<Head>>,
 }
 
 impl Region {
@@ -46,12 +50,18 @@ impl Region {
     pub fn new(context: Arc<Context>, name: &str) -> Region {
         let folder = Path::from_iter(["regions", name]);
         let log = Log::new(context.clone(), folder.clone());
-        Region { context, folder, log, queue: Mutex::default() }
+        let (queue, arrived, polls) = Default::default();
+        Region { context, folder, log, queue, arrived, polls }
     }
 
     /// A head that covers every write confirmed before this call.
     pub async fn head(&self) -> Result<Head> {
         self.log.refresh().await
+    }
+
+    /// The same for a device, which on a busy node waits to share the read with others.
+    pub async fn head_in_turn(&self) -> Result<Head> {
+        self.polls.run_after(self.context.poll_pacer.turn(), self.head()).await
     }
 
     /// Reads the whole log and its archives from the store, and counts its slots.

@@ -140,7 +140,7 @@ impl Region {
     /// Logs what is new in `upload`, and returns a head that covers all that is logged of it.
     pub async fn upload(self: &Arc<Self>, upload: Upload) -> Result<Head> {
         if upload.frames.is_empty() {
-            return self.head().await;
+            return self.head_in_turn().await;
         }
         let streams: Vec<StreamId> = upload.streams().collect();
         let mut head = self.seen().await?;

@@ -76,7 +76,9 @@ impl Copier<'_> {
         let floor = Floor::new(self.from.clone(), &log.into()).read().await?;
         let last = self.from.list_numbers(&folder).await?.pop().unwrap_or(0);
         let slots = (floor..=last).map(|number| numbered(&folder, number)).collect();
-        Ok(self.objects(slots).await? && has_checkpoints)
+        let has_slots = self.objects(slots).await?;
+        self.objects(self.names(&format!("{log}/stripes")).await?).await?;
+        Ok(has_slots && has_checkpoints)
     }
 
     async fn floors(&self, logs: &[String]) -> Result<Vec<Path>> {

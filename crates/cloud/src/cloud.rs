@@ -9,6 +9,7 @@ use cellsync_protocol::{Collection, Digest};
 use cellsync_server::Key;
 use object_store::path::Path;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::budget::Budget;
@@ -22,6 +23,9 @@ use crate::region::Region;
 use crate::served::Served;
 use crate::{Error, Peers, Result};
 
+/// More would only take the processors from the commits and heartbeats.
+const COMPUTING_REQUESTS: usize = 8;
+
 /// One node's state. All of it is a cache of the store.
 pub(crate) struct Cloud {
     pub context: Arc<Context>,
@@ -33,6 +37,7 @@ pub(crate) struct Cloud {
     pub startup_key: Digest,
     /// When this node last started a retrain unasked.
     pub last_retrain: Mutex<Option<Instant>>,
+    computing: Semaphore,
     cache: PathBuf,
     logs: Mutex<BTreeMap<String, Arc<Region>>>,
     vectors: Mutex<Option<Arc<Vectors>>>,
@@ -56,10 +61,17 @@ impl Cloud {
             startup_key: Digest::of(key.expose().as_bytes()),
             context,
             last_retrain: Mutex::default(),
+            computing: Semaphore::new(COMPUTING_REQUESTS),
             cache,
             logs: Mutex::default(),
             vectors: Mutex::default(),
         }
+    }
+
+    /// Does a request's decoding, checking or searching, in turn with the others'.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let _turn = self.computing.acquire().await;
+        self.context.host.offload(work).await
     }
 
     /// A region's log, whether or not the region exists.

@@ -21,7 +21,10 @@ impl Cloud {
     /// Trains the next epoch, and returns once every region has published it.
     pub async fn retrain(self: &Arc<Self>, control: &Control) -> Result<Retrained> {
         if control.collection().is_none() {
-            return Ok(Retrained::TooFewRecords { records: 0, needed: 1 });
+            return Ok(Retrained::TooFewRecords {
+                records: 0,
+                needed: self.context.tuning.publish.fewest_to_train,
+            });
         }
         let regions: Vec<String> = control.regions.iter().cloned().collect();
         self.publish_regions(control, &regions, None).await?;

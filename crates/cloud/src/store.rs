@@ -1,22 +1,30 @@
-//! The object store, reduced to the calls that cellsync relies on. Each has a deadline.
+//! The object store, reduced to the calls that cellsync relies on.
+//!
+//! Each has a deadline. One that a much later call has overtaken is sent again: after a network
+//! fault, its connection may wait half a minute to retransmit while new ones work. So any write
+//! may land twice, as it may through the S3 client's own retries.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::metrics::Metrics;
 use crate::{Error, Result, stored};
 
 /// The objects that S3 lists in one call.
 const LIST_PAGE: usize = 1000;
+/// A call is overtaken by one that began this much later, plus the time for its own bytes.
+const OVERTAKEN_AFTER: Duration = Duration::from_secs(2);
+const SLOWEST_BYTES_PER_MS: u64 = 2000;
 
 /// Where the truth is. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -24,21 +32,23 @@ pub(crate) struct Store {
     objects: Arc<dyn ObjectStore>,
     timeout: Duration,
     metrics: Arc<Metrics>,
+    /// When the latest call that has succeeded began.
+    answered: watch::Sender<Instant>,
 }
 
 impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
-        Store { objects, timeout, metrics }
+        Store { objects, timeout, metrics, answered: watch::Sender::new(Instant::now()) }
     }
 
     /// A whole object, if it exists.
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
-        self.read(path, GetOptions::default()).await
+        self.read(path, None).await
     }
 
     /// What an object has of `range`, if it exists. The range must start inside it.
     pub async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>> {
-        self.read(path, GetOptions::default().with_range(Some(range))).await
+        self.read(path, Some(range)).await
     }
 
     /// A value that [`Store::put_value`] wrote, if it exists.
@@ -48,7 +58,7 @@ impl Store {
 
     /// Writes an object, replacing any that has its name.
     pub async fn put(&self, path: &Path, bytes: impl Into<PutPayload>) -> Result<()> {
-        self.call("put", self.objects.put(path, self.counted(bytes))).await.map(drop)
+        self.write("put", path, bytes.into(), PutMode::Overwrite).await.map(drop)
     }
 
     /// Writes a value with a format version and a checksum.
@@ -59,26 +69,25 @@ impl Store {
     /// Creates an object, and says whether the name was free. Only `true` is certain: a request
     /// that was repeated finds its own write, and one that failed may yet land.
     pub async fn create(&self, path: &Path, bytes: impl Into<PutPayload>) -> Result<bool> {
-        self.call("create", async {
-            match self.objects.put_opts(path, self.counted(bytes), PutMode::Create.into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-                outcome => outcome.map(|_| true),
-            }
-        })
-        .await
+        self.write("create", path, bytes.into(), PutMode::Create).await
     }
 
     /// Removes an object. A missing one is no error.
     pub async fn delete(&self, path: &Path) -> Result<()> {
-        self.call("delete", async { found(self.objects.delete(path).await) }).await.map(drop)
+        self.call("delete", 0, || self.objects.delete(path).map(found)).await.map(drop)
     }
 
     /// The objects under a folder, sorted by name.
     pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
-        let (mut listing, mut objects) = (self.objects.list(Some(folder)).fuse(), Vec::new());
+        let start = || async {
+            let mut listing = self.objects.list(Some(folder)).fuse();
+            let page: Vec<_> = listing.by_ref().take(LIST_PAGE).try_collect().await?;
+            Ok((page, listing))
+        };
+        let (mut objects, mut listing) = self.call("list", 0, start).await?;
         while !listing.is_done() {
             let page = listing.by_ref().take(LIST_PAGE).try_collect::<Vec<_>>();
-            objects.extend(self.call("list", page).await?);
+            objects.extend(self.timed("list", page).await?);
         }
         objects.sort_by(|a, b| a.location.cmp(&b.location));
         Ok(objects)
@@ -86,7 +95,7 @@ impl Store {
 
     /// Whether a folder has no object.
     pub async fn is_empty(&self, folder: &Path) -> Result<bool> {
-        Ok(self.call("list", self.objects.list(Some(folder)).try_next()).await?.is_none())
+        Ok(self.timed("list", self.objects.list(Some(folder)).try_next()).await?.is_none())
     }
 
     /// The numbers that [`numbered`] objects under a folder have, rising.
@@ -95,20 +104,71 @@ impl Store {
         Ok(objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect())
     }
 
-    async fn read(&self, path: &Path, options: GetOptions) -> Result<Option<Bytes>> {
-        let read = async { self.objects.get_opts(path, options).await?.bytes().await };
-        let bytes = self.call("get", async { found(read.await) }).await?;
+    async fn read(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
+        let expected = range.as_ref().map_or(0, |range| range.end - range.start);
+        let read = || async {
+            let options = GetOptions::default().with_range(range.clone());
+            self.objects.get_opts(path, options).await?.bytes().await
+        };
+        let bytes = self.call("get", expected, || read().map(found)).await?;
         self.metrics.store_read_bytes.inc_by(bytes.as_ref().map_or(0, Bytes::len) as u64);
         Ok(bytes)
     }
 
-    fn counted(&self, bytes: impl Into<PutPayload>) -> PutPayload {
-        let bytes = bytes.into();
-        self.metrics.store_written_bytes.inc_by(bytes.content_length() as u64);
-        bytes
+    async fn write(
+        &self,
+        kind: &str,
+        path: &Path,
+        bytes: PutPayload,
+        mode: PutMode,
+    ) -> Result<bool> {
+        let len = bytes.content_length() as u64;
+        self.metrics.store_written_bytes.inc_by(len);
+        let write = || async {
+            match self.objects.put_opts(path, bytes.clone(), mode.clone().into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) if mode == PutMode::Create => {
+                    Ok(false)
+                }
+                outcome => outcome.map(|_| true),
+            }
+        };
+        self.call(kind, len, write).await
     }
 
-    async fn call<T>(
+    /// The first outcome of `attempt`, or of its latest repeat.
+    async fn call<T, F>(&self, kind: &str, bytes: u64, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let overtaken = || async {
+            let by = Instant::now()
+                + OVERTAKEN_AFTER
+                + Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS);
+            sleep_until(by).await;
+            _ = self.answered.subscribe().wait_for(|began| *began >= by).await;
+        };
+        let repeats = async {
+            overtaken().await;
+            loop {
+                self.metrics.store_repeats.inc();
+                tokio::select! {
+                    biased;
+                    outcome = Box::pin(attempt()) => break outcome,
+                    () = overtaken() => {}
+                }
+            }
+        };
+        let either = async {
+            tokio::select! {
+                biased;
+                outcome = attempt() => outcome,
+                outcome = repeats => outcome,
+            }
+        };
+        self.timed(kind, either).await
+    }
+
+    async fn timed<T>(
         &self,
         kind: &str,
         call: impl Future<Output = object_store::Result<T>>,
@@ -120,7 +180,10 @@ impl Store {
         let outcome = timeout(self.timeout, call).await.map_err(late).and_then(|done| Ok(done?));
         let timings = self.metrics.store_call_seconds.get_or_create_owned(&[("kind", kind.into())]);
         timings.observe(started.elapsed().as_secs_f64());
-        self.metrics.store_failures.inc_by(outcome.is_err().into());
+        match outcome {
+            Ok(_) => self.answered.send_modify(|latest| *latest = started.max(*latest)),
+            Err(_) => _ = self.metrics.store_failures.inc(),
+        }
         outcome
     }
 }

@@ -31,6 +31,8 @@ pub struct Tuning {
     pub pace: Duration,
     /// The size at which a commit takes no more writes.
     pub commit_bytes: usize,
+    /// The size of the objects that a long commit is cut into, to store them side by side.
+    pub stripe_bytes: usize,
     /// The size at which the frames of an upload that is still arriving are logged.
     pub upload_chunk_bytes: usize,
     /// How long such frames wait at most.
@@ -55,7 +57,8 @@ impl Default for Tuning {
             recent_streams: 8,
             recent_requests: 1024,
             pace: Duration::from_millis(20),
-            commit_bytes: 32 << 20,
+            commit_bytes: 64 << 20,
+            stripe_bytes: 4 << 20,
             upload_chunk_bytes: 1 << 20,
             upload_chunk_delay: Duration::from_secs(4),
             write_buffer_bytes: 1 << 30,
@@ -76,6 +79,7 @@ impl Tuning {
             recent_streams: 1,
             recent_requests: 16,
             commit_bytes: 4 << 10,
+            stripe_bytes: 1 << 10,
             upload_chunk_bytes: 1 << 10,
             publish: PublishTuning::tiny(),
             ..Tuning::default()

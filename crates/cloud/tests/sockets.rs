@@ -52,7 +52,7 @@ impl Site {
             cache: self.dir.path().join(cache),
             admin_key: KEY.parse().unwrap(),
             tls,
-            tuning: Tuning { checkpoint_slots: 8, ..Tuning::default() },
+            tuning: Tuning { checkpoint_slots: 8, stripe_bytes: 40, ..Tuning::default() },
         };
         let ((ready, url), (stop, stopping)) = (oneshot::channel(), oneshot::channel());
         let ready = |url: &str| ready.send(url.to_owned()).unwrap();

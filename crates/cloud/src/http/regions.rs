@@ -105,7 +105,7 @@ pub(super) async fn change(
         let space: Option<Space> = space.transpose()?;
         Ok((Batch::new(changes, space.as_ref())?, draft, ticket(&node, &headers, &body)))
     };
-    let (batch, draft, ticket) = cloud.context.host.offload(check).await?;
+    let (batch, draft, ticket) = cloud.compute(check).await?;
     cloud.prepare(access.control(), &region, draft.as_ref()).await?;
     let version = cloud.region(&region).write(Write::Change(ticket, batch)).await?;
     Ok(Json(Written { version }))
@@ -137,7 +137,7 @@ pub(super) async fn captures(
     };
     let captures =
         Captures { captures: page.into_iter().map(Record::from).collect(), next: next.to_string() };
-    Ok(cloud.context.host.offload(move || Json(captures).into_response()).await)
+    Ok(cloud.compute(move || Json(captures).into_response()).await)
 }
 
 pub(super) async fn record(
@@ -185,7 +185,7 @@ pub(super) async fn search(
         let complete = view.complete || view.manifest.is_none();
         search_response(hits, &versions, complete, started.elapsed())
     };
-    Ok(cloud.context.host.offload(search).await)
+    Ok(cloud.compute(search).await)
 }
 
 impl From<Given> for Record {

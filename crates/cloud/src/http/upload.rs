@@ -110,7 +110,7 @@ impl Receiver {
         let (vectors, device) = (cloud.vectors(access.control())?, access.device.clone());
         let has_frames = !frames.is_empty();
         let check = move || Upload::check(&device, frames, &vectors.collection, &vectors.space);
-        let (upload, refused) = cloud.context.host.offload(check).await?;
+        let (upload, refused) = cloud.compute(check).await?;
         if has_frames {
             cloud.prepare(access.control(), region, None).await?;
         }

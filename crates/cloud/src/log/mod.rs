@@ -7,10 +7,12 @@
 //!
 //! ```text
 //! FOLDER/slots/N        an entry, then any body
+//! FOLDER/stripes/N-..   the body of slot N, if it is long
 //! FOLDER/checkpoints/N  the state after slot N
 //! FOLDER/floors/K       the first slot that the Kth collection kept
 //! ```
 
+mod body;
 mod checkpoint;
 mod coalesce;
 mod floor;
@@ -28,10 +30,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::{Error, Result, stored};
+pub(crate) use body::{Body, Piece};
 pub(crate) use coalesce::Coalesced;
 pub(crate) use floor::Floor;
+pub(crate) use slot::Slot;
 use slot::Slots;
-pub(crate) use slot::{Body, Piece, Slot};
 
 /// How often a read, or a write that keeps losing its slot, starts again before it gives up.
 pub(crate) const ATTEMPTS: usize = 32;
@@ -74,18 +77,21 @@ pub(crate) struct Log<S: State> {
     /// Absent until the first read.
     tip: Mutex<Option<Arc<Tip<S>>>>,
     refreshes: Coalesced<Result<Arc<Tip<S>>>>,
+    /// Keeps a node's own updates from racing each other.
+    updating: tokio::sync::Mutex<()>,
 }
 
 impl<S: State> Log<S> {
     /// Reads nothing yet.
     pub fn new(context: Arc<Context>, folder: Path) -> Log<S> {
         Log {
-            slots: Slots::new(context.store.clone(), folder.clone().join("slots")),
+            slots: Slots::new(context.store.clone(), &folder),
             floor: Floor::new(context.store.clone(), &folder),
             context,
             folder,
             tip: Mutex::default(),
             refreshes: Coalesced::default(),
+            updating: Default::default(),
         }
     }
 
@@ -107,8 +113,9 @@ impl<S: State> Log<S> {
         entry: S::Entry,
         body: Body,
     ) -> Result<Option<Arc<Tip<S>>>> {
-        let (slot, bytes) = Slot::seal(&self.context, tip.slot + 1, tip.digest, entry, body);
-        let won = self.slots.create(&slot, bytes).await?;
+        let (slot, bytes, stripes) =
+            Slot::seal(&self.context, (tip.slot + 1, tip.digest), entry, body);
+        let won = self.slots.create(&slot, bytes, stripes).await?;
         let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip))?;
         if slot.number < floor {
             self.tip.lock().take();
@@ -142,6 +149,7 @@ impl<S: State> Log<S> {
         &self,
         mut decide: impl FnMut(&S) -> Result<Option<S::Entry>>,
     ) -> Result<Arc<Tip<S>>> {
+        let _alone = self.updating.lock().await;
         for _ in 0..ATTEMPTS {
             let tip = self.refresh().await?;
             let Some(entry) = decide(&tip.state)? else { return Ok(tip) };
@@ -280,7 +288,7 @@ impl<S: State> Log<S> {
             Ok(floor) if number < floor => {
                 Error::Gone(format!("slot {number} of {} has passed its retention", self.folder))
             }
-            Ok(_) => stored::damaged(&self.folder, &format!("lacks a slot from {number} on")),
+            Ok(_) => stored::damaged(&self.folder, &format!("lacks slot {number}, or a later one")),
             Err(error) => error,
         }
     }

@@ -1,10 +1,17 @@
-//! One object of a log: a sealed entry, then a body that only some readers fetch.
+//! One slot of a log: a sealed entry, and a body that only some readers fetch.
+//!
+//! A log takes one slot at a time, so a busy one would be limited to the speed of one request. A
+//! long body is therefore stored first, in stripes that travel side by side. They are named by
+//! their slot, and so are collected under the same floor, whether or not that slot was won.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutPayload;
 use object_store::path::Path;
@@ -12,6 +19,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::body::{Body, Piece};
 use crate::context::Context;
 use crate::store::{Store, numbered};
 use crate::{Error, Result, stored};
@@ -34,7 +42,9 @@ pub(crate) struct Slot<E> {
     /// When, by that node's clock.
     pub unix_ms: u64,
     /// Tells a writer its own slot from an equal one.
-    nonce: [u8; 8],
+    nonce: u64,
+    /// The length of its body's stripes. Without any, the body follows in the same object.
+    stripe_bytes: Option<NonZero<u64>>,
     pub entry: E,
     /// Covers all of the above, and the body through the entry's [`Piece`]s.
     #[serde(skip)]
@@ -43,58 +53,32 @@ pub(crate) struct Slot<E> {
     sealed_bytes: u64,
 }
 
-/// Bulky bytes that are stored with an entry.
-#[derive(Default)]
-pub(crate) struct Body {
-    chunks: Vec<Bytes>,
-    len: u64,
-}
-
-/// Names a range of a [`Body`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    offset: u64,
-    pub len: u64,
-    digest: Digest,
-}
-
-impl Body {
-    /// Adds `chunks`, end to end, as one piece.
-    pub fn push(&mut self, chunks: impl IntoIterator<Item = Bytes>) -> Piece {
-        let (offset, mut hasher) = (self.len, blake3::Hasher::new());
-        for chunk in chunks {
-            hasher.update(&chunk);
-            self.len += chunk.len() as u64;
-            self.chunks.push(chunk);
-        }
-        let mut digest = Digest::default();
-        hasher.finalize_xof().fill(&mut digest.0);
-        Piece { offset, len: self.len - offset, digest }
-    }
-}
-
 impl<E: Serialize> Slot<E> {
-    /// A new slot, and the object that holds it.
+    /// A new slot, the object that holds it, and the stripes of its body if that is too long to fit.
     pub(super) fn seal(
         context: &Context,
-        number: u64,
-        parent: Digest,
+        (number, parent): (u64, Digest),
         entry: E,
         body: Body,
-    ) -> (Slot<E>, PutPayload) {
+    ) -> (Slot<E>, PutPayload, Vec<PutPayload>) {
+        let stripe_bytes = context.tuning.stripe_bytes as u64;
         let mut slot = Slot {
             number,
             parent,
             writer: context.name.clone(),
             unix_ms: context.host.clock.unix_ms(),
-            nonce: context.host.random(),
+            nonce: u64::from_le_bytes(context.host.random()),
+            stripe_bytes: NonZero::new(stripe_bytes).filter(|_| body.len > stripe_bytes),
             entry,
             digest: Digest::default(),
             sealed_bytes: 0,
         };
         let (sealed, digest) = stored::seal(&slot);
         (slot.digest, slot.sealed_bytes) = (digest, sealed.len() as u64);
-        (slot, [sealed].into_iter().chain(body.chunks).collect())
+        match slot.stripe_bytes {
+            Some(bytes) => (slot, sealed.into(), body.into_stripes(bytes.get() as usize)),
+            None => (slot, [sealed].into_iter().chain(body.chunks).collect(), Vec::new()),
+        }
     }
 }
 
@@ -102,16 +86,26 @@ impl<E: Serialize> Slot<E> {
 pub(super) struct Slots<E> {
     store: Store,
     folder: Path,
+    stripes: Path,
     newest: Mutex<BTreeMap<u64, Arc<Slot<E>>>>,
 }
 
 impl<E: DeserializeOwned> Slots<E> {
-    pub fn new(store: Store, folder: Path) -> Slots<E> {
-        Slots { store, folder, newest: Mutex::default() }
+    pub fn new(store: Store, log: &Path) -> Slots<E> {
+        let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
+        Slots { store, folder, stripes, newest: Mutex::default() }
     }
 
     /// Whether `slot` got its number.
-    pub async fn create(&self, slot: &Slot<E>, bytes: PutPayload) -> Result<bool> {
+    pub async fn create(
+        &self,
+        slot: &Slot<E>,
+        bytes: PutPayload,
+        stripes: Vec<PutPayload>,
+    ) -> Result<bool> {
+        let put =
+            |(at, stripe)| async move { self.store.put(&self.stripe(slot, at), stripe).await };
+        try_join_all((0..).zip(stripes).map(put)).await?;
         let path = numbered(&self.folder, slot.number);
         let mut failure = Error::Unavailable(format!("{path} can be neither created nor read"));
         for _ in 0..CREATE_ATTEMPTS {
@@ -157,16 +151,28 @@ impl<E: DeserializeOwned> Slots<E> {
             return Ok(Some(Vec::new()));
         };
         let path = numbered(&self.folder, slot.number);
-        let span = slot.sealed_bytes + first.offset..slot.sealed_bytes + last.offset + last.len;
-        let Some(bytes) = self.store.get_range(&path, span).await? else { return Ok(None) };
-        let cut = |piece: &Piece| {
-            let start = (piece.offset - first.offset) as usize;
-            match bytes.get(start..start + piece.len as usize) {
-                Some(part) if Digest::of(part) == piece.digest => Ok(bytes.slice_ref(part)),
-                _ => Err(stored::damaged(&path, "has a damaged body")),
-            }
-        };
+        let span = first.offset..last.offset + last.len;
+        let Some(bytes) = self.body(slot, span).await? else { return Ok(None) };
+        let damaged = || stored::damaged(&path, "has a damaged body");
+        let cut = |piece: &Piece| piece.cut(&bytes, first.offset).ok_or_else(damaged);
         pieces.iter().map(cut).collect::<Result<_>>().map(Some)
+    }
+
+    async fn body(&self, slot: &Slot<E>, span: Range<u64>) -> Result<Option<Bytes>> {
+        let Some(size) = slot.stripe_bytes.map(NonZero::get) else {
+            let span = slot.sealed_bytes + span.start..slot.sealed_bytes + span.end;
+            return self.store.get_range(&numbered(&self.folder, slot.number), span).await;
+        };
+        let read = |at: u64| {
+            let within = span.start.saturating_sub(at * size)..size.min(span.end - at * size);
+            async move { self.store.get_range(&self.stripe(slot, at), within).await }
+        };
+        let parts = try_join_all((span.start / size..span.end.div_ceil(size)).map(read)).await?;
+        Ok(parts.into_iter().collect::<Option<Vec<_>>>().map(|parts| parts.concat().into()))
+    }
+
+    fn stripe(&self, slot: &Slot<E>, at: u64) -> Path {
+        self.stripes.clone().join(format!("{:016}-{:016x}-{at}", slot.number, slot.nonce))
     }
 
     /// The numbers of those that are stored, rising.
@@ -179,11 +185,17 @@ impl<E: DeserializeOwned> Slots<E> {
     }
 
     pub async fn delete_before(&self, floor: u64) -> Result<()> {
-        let mut numbers = self.list().await?;
-        numbers.retain(|&number| number < floor);
         self.newest.lock().retain(|&number, _| number >= floor);
-        let deletes = stream::iter(numbers).map(|number| self.delete(number));
-        deletes.buffered(PARALLEL_DELETES).try_collect().await
+        let slot_of = |path: &Path| path.filename()?.split('-').next()?.parse::<u64>().ok();
+        for folder in [&self.folder, &self.stripes] {
+            let paths = self.store.list(folder).await?.into_iter().map(|object| object.location);
+            let old: Vec<Path> =
+                paths.filter(|path| slot_of(path).is_some_and(|n| n < floor)).collect();
+            let deletes =
+                stream::iter(old).map(|path| async move { self.store.delete(&path).await });
+            deletes.buffered(PARALLEL_DELETES).try_collect::<()>().await?;
+        }
+        Ok(())
     }
 
     /// Keeps a slot that is known to be committed, for whoever follows the log closely.

@@ -18,6 +18,8 @@ use crate::{Error, Result};
 /// The most vector values in a page, whatever its limit.
 const MAX_PAGE_VALUES: usize = 8 << 20;
 
+type Slots = Vec<Arc<Slot<Entry>>>;
+
 /// A place in the feed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cursor {
@@ -69,29 +71,28 @@ impl Replay {
 
     async fn page(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
         let head = self.region.head().await?;
-        let (mut cursor, mut from) = self.resume(&head, after).await?;
+        let (mut cursor, mut slots) = self.resume(&head, after).await?;
         let limit = limit.min(MAX_PAGE_VALUES / self.collection.dim) as u64;
         let end = head.state.captures.min(cursor.passed + limit);
         let mut page = Vec::new();
-        while cursor.passed < end {
+        while let Some(last) = slots.last().map(|slot| slot.number) {
             let wanted = cursor.passed..end;
-            let last = head.slot.min(from + WINDOW - 1);
-            let mut slots = self.region.log.read(from, last).await?;
             slots.retain(|slot| !overlap(&wanted, &slot.entry).is_empty());
-            let Some(newest) = slots.last() else {
-                from = self.seek(cursor.passed, last + 1..head.slot).await?;
-                continue;
-            };
-            cursor = Cursor::new(overlap(&wanted, &newest.entry).end, newest.number, newest.digest);
-            from = last + 1;
-            let reads = slots.into_iter().map(|slot| self.read(slot, wanted.clone()));
-            page.extend(try_join_all(reads).await?.into_iter().flatten());
+            if let Some(newest) = slots.last() {
+                cursor =
+                    Cursor::new(overlap(&wanted, &newest.entry).end, newest.number, newest.digest);
+            }
+            let reads = try_join_all(slots.into_iter().map(|slot| self.read(slot, wanted.clone())));
+            let (read, next) =
+                tokio::try_join!(biased; reads, self.following(&head, last, cursor.passed..end))?;
+            page.extend(read.into_iter().flatten());
+            slots = next;
         }
         Ok((page, cursor))
     }
 
-    /// Checks a cursor, and finds the first slot to read.
-    async fn resume(&self, head: &Head, after: Option<Cursor>) -> Result<(Cursor, u64)> {
+    /// Checks a cursor, and reads the first slot that may have captures after it.
+    async fn resume(&self, head: &Head, after: Option<Cursor>) -> Result<(Cursor, Slots)> {
         let lost =
             || Error::Gone("the cursor is not from this history; read from the start".into());
         let cursor = after.unwrap_or_default();
@@ -99,22 +100,37 @@ impl Replay {
             return Err(lost());
         }
         if head.slot == 0 {
-            return Ok((cursor, 1));
+            return Ok((cursor, Vec::new()));
         }
-        let from = self.region.log.floor().await?.max(cursor.slot).min(head.slot);
-        let slot = self.slot(from).await?;
+        let slot = match self.slot(cursor.slot.max(1)).await {
+            Err(Error::Gone(_)) => self.slot(self.region.log.floor().await?.min(head.slot)).await?,
+            slot => slot?,
+        };
+        let here = |passed| Cursor::new(passed, slot.number, slot.digest);
         let kept_from = slot.entry.captures;
         match after {
-            None if kept_from > 0 => Ok((Cursor::new(kept_from, from, slot.digest), from)),
-            _ if from == cursor.slot && cursor != Cursor::new(cursor.passed, from, slot.digest) => {
-                Err(lost())
-            }
+            None if kept_from > 0 => Ok((here(kept_from), vec![slot])),
+            _ if slot.number == cursor.slot && cursor != here(cursor.passed) => Err(lost()),
             _ if cursor.passed < kept_from => Err(Error::Gone(format!(
                 "{} captures after the cursor have passed their retention; read from the start",
                 kept_from - cursor.passed
             ))),
-            _ => Ok((cursor, from)),
+            _ => Ok((cursor, vec![slot])),
         }
+    }
+
+    /// About as many slots after `last` as have the `wanted` captures. One has the first of them.
+    async fn following(&self, head: &Head, last: u64, wanted: Range<u64>) -> Result<Slots> {
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        }
+        let per_slot = (head.state.captures - wanted.start) / (head.slot - last).max(1);
+        let count = ((wanted.end - wanted.start) / per_slot.max(1) + 1).min(WINDOW);
+        let slots = self.region.log.read(last + 1, head.slot.min(last + count)).await?;
+        if slots.iter().any(|slot| slot.entry.captures_after() > wanted.start) {
+            return Ok(slots);
+        }
+        Ok(vec![self.slot(self.seek(wanted.start, last + count + 1..head.slot).await?).await?])
     }
 
     /// The slot with the capture that has `passed` others before it. It is `among.end` at most.

@@ -1,8 +1,8 @@
 //! One region's log, which orders and confirms every write to it.
 //!
 //! ```text
-//! regions/REGION/{slots,checkpoints,floors}/  the log
-//! regions/REGION/marks/DEVICE/N               the marks of a device's older streams
+//! regions/REGION/{slots,stripes,checkpoints,floors}/  the log
+//! regions/REGION/marks/DEVICE/N                       the marks of a device's older streams
 //! ```
 
 mod batch;

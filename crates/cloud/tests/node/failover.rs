@@ -100,6 +100,16 @@ async fn a_node_on_a_copy_of_the_store_sends_nothing_to_the_original_cluster() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_that_hangs_while_the_store_answers_others_is_sent_again() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["first"]).await;
+    *node.link.mishap.lock() = Some((SLOTS, Mishap::Pause(seconds(26))));
+    let started = Instant::now();
+    assert_eq!(node.upsert("north", &["a"]).await, 2);
+    assert!(started.elapsed() < seconds(3), "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_create_whose_answer_is_lost_or_misleading_is_read_back() {
     let node = Cluster::lone().await;
     node.upsert("north", &["first"]).await;

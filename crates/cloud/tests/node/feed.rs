@@ -12,7 +12,7 @@ async fn page(node: &Member, after: &Value, limit: usize) -> (u16, Value) {
 
 #[tokio::test(start_paused = true)]
 async fn pages_of_any_size_give_every_add_once_and_bit_for_bit() {
-    let node = Cluster::lone().await;
+    let node = Cluster::new(Tuning { stripe_bytes: 100, ..Tuning::default() }).start().await;
     let (tablet, mut keys) = (Tablet::enroll(&node, "t", "north").await, Vec::new());
     for round in 0..6 {
         let frame = |n: u64| {

@@ -55,3 +55,23 @@ async fn one_device_cannot_hold_many_uploads_open() {
     assert_eq!(answers.iter().filter(|answer| answer.status() == 429).count(), 12);
     greedy.capture(&node, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_devices_costs_the_store_a_bounded_number_of_requests() {
+    let node = &Cluster::lone().await;
+    node.hold("north").await;
+    let mut tablets = Vec::new();
+    for n in 0..500 {
+        tablets.push(Tablet::enroll(node, &format!("t{n}"), "north").await);
+    }
+    // 500 uploads a second, for ten seconds, on a store that answers at once.
+    let upload = |(tablet, n): (Tablet, u64)| async move {
+        for seq in 1..=10 {
+            tokio::time::sleep(seconds(if seq == 1 { n } else { 500 }) / 500).await;
+            tablet.capture(node, seq).await;
+        }
+    };
+    join_all(tablets.into_iter().zip(0..).map(upload)).await;
+    assert_eq!(node.captured("north").await.len(), 5000);
+    assert!(node.metric("cellsync_commits_total").await < 800.0);
+}

@@ -10,7 +10,7 @@ use crate::sync::step;
 
 #[tokio::test(start_paused = true)]
 async fn deleted_records_and_old_captures_are_erased_from_the_whole_store() {
-    let cluster = Cluster::new(Tuning::tiny());
+    let cluster = Cluster::new(Tuning { stripe_bytes: 80, ..Tuning::tiny() });
     let node = cluster.start().await;
     node.hold("north").await;
     let tablet = Tablet::enroll(&node, "t", "north").await;

@@ -35,9 +35,15 @@ pub struct Device {
 
 impl Device {
     /// Opens a device's folder, or creates it. It doesn't wait for the cloud.
+    ///
+    /// With a token, it tells glibc to hand freed blocks of over 1 MiB back to the system, for the
+    /// whole process. That halves a tablet's heap.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Device> {
         let transport = Arc::new(HttpTransport::new(options.ca_certificate.as_deref())?);
         let bundle = options.seed.as_deref().map(open_bundle).transpose()?;
+        if options.token.is_some() {
+            cellsync_host::return_freed_memory();
+        }
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads((cores / 2).clamp(POOL_THREADS.0, POOL_THREADS.1))

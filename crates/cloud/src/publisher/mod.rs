@@ -73,8 +73,8 @@ struct Shared {
     dir: PathBuf,
     cache: Arc<Cache>,
     epochs: Log<Option<Epoch>>,
-    /// The one searched last comes first.
-    copies: Mutex<Vec<Arc<search::Copy>>>,
+    /// With their records' sizes. The one searched last comes first.
+    copies: Mutex<Vec<(Arc<search::Copy>, u64)>>,
     /// Turns to go through a whole region.
     large_jobs: Semaphore,
     /// Turns to publish anything less.

@@ -12,6 +12,8 @@ use crate::{Error, Result};
 
 /// How often a copy is thrown away and made again before a search gives up.
 const ATTEMPTS: usize = 3;
+/// What even an empty copy counts as, which bounds their number.
+const COPY_BYTES: u64 = 32 << 20;
 /// The name that a node polls under. It is no device's, so it has no receipts.
 const NO_DEVICE: &str = "";
 
@@ -26,10 +28,10 @@ pub(super) struct Copy {
 impl Publication {
     /// A searchable copy of the edition in memory, or of a later one.
     pub async fn view(self: &Arc<Self>) -> Result<View> {
-        let (this, version) = (self.clone(), self.covering(0).await?.manifest.version);
+        let (this, edition) = (self.clone(), self.covering(0).await?);
         // The first copy of a large region takes a while, and mustn't start again for each caller.
         let catch_up = async move {
-            let copy = this.copy();
+            let (copy, version) = (this.copy(edition.record_bytes), edition.manifest.version);
             let mut replica = copy.replica.lock().await;
             let mut outcome = this.catch_up(&copy, &mut replica, version).await;
             for _ in 1..ATTEMPTS {
@@ -43,12 +45,12 @@ impl Publication {
         self.blobs.shared.context.detach(catch_up).await?
     }
 
-    /// This region's place among the copies. It takes that of the one searched longest ago.
-    fn copy(&self) -> Arc<Copy> {
+    /// This region's place among the copies. Those searched longest ago make room for it.
+    fn copy(&self, record_bytes: u64) -> Arc<Copy> {
         let shared = &self.blobs.shared;
         let mut copies = shared.copies.lock();
-        let copy = match copies.iter().position(|copy| copy.region == self.name) {
-            Some(place) => copies.remove(place),
+        let copy = match copies.iter().position(|(copy, _)| copy.region == self.name) {
+            Some(place) => copies.remove(place).0,
             None => {
                 let name = format!("{:016x}", u64::from_le_bytes(shared.context.host.random()));
                 let dir = shared.dir.join("search").join(name);
@@ -56,11 +58,16 @@ impl Publication {
                 Arc::new(Copy { region: self.name.clone(), dir, disk, replica: Default::default() })
             }
         };
-        copies.insert(0, copy.clone());
-        let kept = copies.len().min(shared.tuning.searched_regions.max(1));
+        let mut bytes = 0;
+        let fits = |(_, record_bytes): &&(_, u64)| {
+            bytes += record_bytes + COPY_BYTES;
+            bytes <= shared.tuning.searched_bytes
+        };
+        let kept = copies.iter().take_while(fits).count();
         let evicted = copies.split_off(kept);
-        drop(copies);
-        drop(evicted);
+        copies.insert(0, (copy.clone(), record_bytes));
+        // Their folders are removed outside the lock.
+        drop((copies, evicted));
         copy
     }
 

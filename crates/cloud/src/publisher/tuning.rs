@@ -14,8 +14,9 @@ pub struct PublishTuning {
     pub batch_bytes: usize,
     /// How many regions are published at once, besides one import or epoch.
     pub publishes: usize,
-    /// How many regions keep a searchable copy in the cache folder.
-    pub searched_regions: usize,
+    /// The size of the records that have searchable copies in the cache folder, besides those of
+    /// the region searched last.
+    pub searched_bytes: u64,
     /// The unit in which stored trees are read.
     pub block_bytes: usize,
     /// The size at which a stored object is closed.
@@ -46,7 +47,7 @@ impl Default for PublishTuning {
             cache_bytes: 512 << 20,
             batch_bytes: 96 << 20,
             publishes: 4,
-            searched_regions: 4,
+            searched_bytes: 2 << 30,
             block_bytes: 64 << 10,
             blob_bytes: 8 << 20,
             step_bytes: 4 << 20,
@@ -73,7 +74,7 @@ impl PublishTuning {
         PublishTuning {
             cache_bytes: 64 << 10,
             batch_bytes: 8 << 10,
-            searched_regions: 1,
+            searched_bytes: 0,
             block_bytes: 256,
             blob_bytes: 8 << 10,
             step_bytes: 2 << 10,

@@ -21,8 +21,11 @@ use crate::{Error, Result};
 const SAMPLES_PER_CELL: usize = 64;
 /// The most that a sample takes in memory, which counts at high dimensions.
 const SAMPLE_BYTES: usize = 256 << 20;
-/// Rounds of k-means from the last epoch's centroids.
-const WARM_ROUNDS: usize = 4;
+/// The share of its way that a centre goes in a retrain. Most of that way is the sample's noise, so
+/// going all of it moves three times the records and fits them no better.
+const DAMPING: f32 = 0.3;
+/// A centre that would go this share of a record's mean squared distance has found new records.
+const LEAP: f32 = 0.25;
 /// How many of the canary's records the old and new centroids are tried on.
 const TRIAL_RECORDS: usize = 8192;
 /// New centroids are dropped if the canary's records lie this much further from them, squared.
@@ -171,10 +174,9 @@ impl Publisher {
 
         let old = shared.centroids(last.slot as u32).await?;
         let train = move || {
-            // Starting from the old centres keeps most records in their cells, and the moves small.
             let new = match &old {
                 Some(old) if (cells * 2 / 3..=cells * 2).contains(&old.count()) => {
-                    old.refine(&sample, WARM_ROUNDS, seed)
+                    nudge(old, &sample, seed)
                 }
                 _ => Centroids::train(width, &sample, cells, seed),
             };
@@ -251,8 +253,21 @@ impl Stock {
     }
 }
 
-/// The summed squared distance of `points` to their nearest centres. It is never zero.
+/// Moves `old` towards `sample`, so that most records keep their cells and the moves are small.
+fn nudge(old: &Centroids, sample: &[f32], seed: u64) -> Centroids {
+    let (new, leap) = (old.refine(sample, 1, seed), LEAP * distortion(old, sample));
+    let nudged = (0..old.count()).flat_map(|number| {
+        let pairs = old.centre(number).iter().zip(new.centre(number));
+        let way: f32 = pairs.clone().map(|(from, to)| (to - from).powi(2)).sum();
+        let share = if way < leap { DAMPING } else { 1.0 };
+        pairs.map(move |(from, to)| from + share * (to - from))
+    });
+    Centroids::new(old.centre(0).len(), nudged.collect())
+}
+
+/// The mean squared distance of `points` to their nearest centres. It is never zero.
 fn distortion(centroids: &Centroids, points: &[f32]) -> f32 {
-    let sum: f64 = centroids.assign(points).iter().map(|&(_, distance)| f64::from(distance)).sum();
-    (sum as f32).max(f32::MIN_POSITIVE)
+    let assigned = centroids.assign(points);
+    let sum: f64 = assigned.iter().map(|&(_, distance)| f64::from(distance)).sum();
+    ((sum / assigned.len() as f64) as f32).max(f32::MIN_POSITIVE)
 }

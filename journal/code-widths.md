@@ -60,3 +60,25 @@ reach 0.991, with 0.46 codes replaced for each record.
 
 A cell of 1,000 can't tell a cluster of 1,000 from a slice of 2M points with no structure. The
 first gets 0.985 and the second about 0.97. `Reading` measures that from the whole region.
+
+## Leaner codes for a full tablet
+
+At 326 bytes a full tablet's files and heap passed the 1 GB cap, and p99 rose fourfold. The aim was
+285 bytes. On 2M text vectors, codes alone:
+
+| Rule | Bytes | Recall | Queries in random directions |
+| --- | ---: | ---: | ---: |
+| the contrast's fourth power in place of its square | 304 | 0.993 | 0.963 |
+| the same, beyond the contrast of chance only | 314 | 0.995 | 0.966 |
+| 1.2 or 1.35 times the error, where the top ten stand out | 298 | 0.993 | 0.956 |
+| **1.085 times the error, everywhere** | 304 | 0.993 | 0.962 |
+
+285 was not built. It needs a quarter of the codes at 5 bits, and far queries would lose about 0.05
+to codes alone, so no search could keep the promise. Three rules were tried before it showed that text
+lies within a tenth of a bit of the step from 7 to 6, and round clusters 0.4 above it. So a small
+factor does all that the clever rules did. It applies from 1.4M records, and smaller regions keep
+their slack.
+
+Finer shells in the histogram, added on the way, exposed a weakness that coarse ones had hidden: at
+192 dimensions a featureless crowd shows enough contrast by chance to lose a bit (0.9745). The extra
+bit for narrow points now reaches to 256.

@@ -15,7 +15,7 @@ mod score;
 mod space;
 
 pub use anchors::{AnchorId, Anchors, CodeError};
-pub use encode::{Budget, Encoded, encode_group, encode_group_finer, encode_group_within};
+pub use encode::{Budget, Encoded, encode_group, encode_group_within};
 pub use gauge::Reading;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
 pub use score::Scorer;

@@ -14,12 +14,10 @@ const MAX_PRESSURE: f32 = 2.0;
 const HALF_PRESSURE_COUNT: f32 = 24.0;
 /// The most that a top ten's standing out counts for. Queries far from all points see none of it.
 const MAX_CONTRAST: f32 = 1.15;
-/// What a featureless crowd of many dimensions shows by chance. Lean codes save on the rest.
-const CHANCE_CONTRAST: f32 = 1.07;
 /// The hits that recall is promised for.
 const TOP: u32 = 10;
-/// Squared distances are counted by their top bits: eight shells to a doubling.
-const SHELL_SHIFT: u32 = 20;
+/// Squared distances are counted by their top bits: 32 shells to a doubling.
+const SHELL_SHIFT: u32 = 18;
 
 /// The points within some distance of one.
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +84,7 @@ pub(super) fn survey(group: &Group, positions: &[usize]) -> (Vec<Neighbourhood>,
                 let radius = f32::from_bits((shell + 1) << SHELL_SHIFT).sqrt();
                 balls.push(Ball { radius, count: balls[balls.len() - 1].count + counts[i] });
             }
-            let tolerance = tolerance(&balls, group.length(position), group.lean) / group.fineness;
+            let tolerance = tolerance(&balls, group.length(position)) / group.fineness;
             neighbourhoods.push(Neighbourhood { balls, tolerance });
         }
     }
@@ -100,7 +98,7 @@ pub(super) fn least_tolerance(distance: f32) -> f32 {
 
 /// Near the tenth hit, two points swap places if their errors outweigh the gap between their
 /// scores. Gaps shrink as a ball gets smaller or fuller, so the tightest ball decides.
-fn tolerance(balls: &[Ball], length: f32, lean: bool) -> f32 {
+fn tolerance(balls: &[Ball], length: f32) -> f32 {
     // Users see scores, so these stay near the truth. Below the floor, rounding is all there is.
     let (floor, ceiling) = ((length * f32::EPSILON / 8.0).max(1e-30), length / 32.0);
     let (copies, all) = (balls[0].count - 1, balls[balls.len() - 1].count);
@@ -116,9 +114,7 @@ fn tolerance(balls: &[Ball], length: f32, lean: bool) -> f32 {
         let count = (ball.count - copies) as f32 - 1.5;
         // Where the top ten stand out from a ball, few of its points compete with them.
         let contrast = top.map_or(1.0, |top| (ball.radius / top).clamp(1.0, MAX_CONTRAST));
-        let thrift = if lean { (contrast / CHANCE_CONTRAST).max(1.0) } else { 1.0 };
-        let discount = contrast * thrift * thrift;
-        least_tolerance(ball.radius) * (count + HALF_PRESSURE_COUNT) / count * discount * discount
+        least_tolerance(ball.radius) * (count + HALF_PRESSURE_COUNT) / count * contrast * contrast
     });
     // A small group is taken as the start of a crowd.
     let crowd = if all - copies < 200 { least_tolerance(median) } else { ceiling };

@@ -4,6 +4,7 @@
 //! makes that cheapest, and [`viterbi`] writes the bits. All pairs of a group are compared, so a
 //! big group is first cut into parts.
 
+mod budget;
 mod density;
 mod placement;
 mod viterbi;
@@ -17,6 +18,8 @@ use crate::code::{Code, anchor_of, set_anchor};
 use crate::kmeans::{self, Centroids};
 use crate::{AnchorId, Anchors};
 
+pub use budget::Budget;
+
 /// The most pairs that are compared without cutting a group into parts.
 const MAX_PAIRS: usize = 1 << 22;
 /// The size that parts aim for.
@@ -25,13 +28,6 @@ const PART_POINTS: usize = 1000;
 const MAX_PARTS: usize = 256;
 /// Cuts by k-means before a group is taken to have no structure left.
 const MAX_CUTS: usize = 12;
-/// Up to this width a bit costs less than an id does, so every value gets one more.
-const NARROW: usize = 128;
-/// Fewer points than this are a region's first. They cost little, and each miss counts for much, so
-/// they get one more bit, and two if under half as many.
-const FEW: usize = 256;
-/// A region of this many values has over 450 MB of codes: 1.4M records of 384.
-const LEAN_VALUES: u64 = 1 << 29;
 /// A settled code is too coarse once its error is this many times what a fresh one may have.
 const SLACK: f32 = 1.6;
 
@@ -66,16 +62,6 @@ impl Encoded {
     }
 }
 
-/// What a group's region can afford, and what it needs.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Budget {
-    /// The region's records, with all that are being added. Once they nearly fill a tablet's
-    /// memory, points whose neighbours stand out get leaner codes.
-    pub records: u64,
-    /// More bits for every value. Each one halves the loss of recall.
-    pub extra_bits: u8,
-}
-
 /// Encodes `fresh` points finely enough to tell them from each other and from the `settled` codes
 /// of the same group, usually a cell. A group may have any size and shape, but it should hold the
 /// fresh points' nearest neighbours. New anchors take the ids from `first_free` on, which must be
@@ -87,17 +73,6 @@ pub fn encode_group(
     fresh: &[f32],
 ) -> Encoded {
     encode_group_within(anchors, first_free, settled, fresh, Budget::default())
-}
-
-/// [`encode_group`], with `extra_bits` more bits a value. Each one halves the loss of recall.
-pub fn encode_group_finer(
-    anchors: &Anchors,
-    first_free: AnchorId,
-    settled: &[&[u8]],
-    fresh: &[f32],
-    extra_bits: u8,
-) -> Encoded {
-    encode_group_within(anchors, first_free, settled, fresh, Budget { records: 0, extra_bits })
 }
 
 /// [`encode_group`], for a region with the given `budget`.
@@ -126,8 +101,6 @@ struct Group {
     fresh: usize,
     /// What every tolerance is divided by.
     fineness: f32,
-    /// Whether bytes are scarce.
-    lean: bool,
 }
 
 /// What is known of a point besides its place. Only a settled one has more than a fingerprint.
@@ -163,11 +136,8 @@ impl Group {
                 points.extend_from_slice(&point);
             }
         }
-        let cheap_bits = [width <= NARROW, members.len() < FEW, members.len() < FEW / 2];
-        let fineness =
-            (1 << (budget.extra_bits.min(16) + cheap_bits.map(u8::from).iter().sum::<u8>())) as f32;
-        let lean = budget.records >= LEAN_VALUES / width as u64;
-        Group { width, points, members, fresh: fresh.len() / width, fineness, lean }
+        let fineness = budget.fineness(width, members.len());
+        Group { width, points, members, fresh: fresh.len() / width, fineness }
     }
 
     fn len(&self) -> usize {

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use crate::region::Region;
 use crate::{near, nested, on_threads, seeded};
 
-const DIM: usize = 192;
+const DIM: usize = 320;
 const METRICS: [Metric; 3] = [Metric::Cosine, Metric::L2, Metric::Dot];
 
 /// Stored vectors and held-out queries of one shape.
@@ -255,7 +255,7 @@ fn readings_show_the_loss_that_held_out_queries_suffer() {
 
 #[test]
 fn a_huge_region_saves_bytes_only_where_neighbours_stand_out() {
-    let savings = [24, 384].map(|axes| {
+    let savings = [96, 384].map(|axes| {
         let mut vectors = nested(&vec![0.0; axes], &[(1000, 1.0)], &mut seeded(5));
         vectors.iter_mut().for_each(|vector| vector.resize(384, 0.0));
         let region = Region::of(Metric::Cosine, &vectors);

@@ -1,0 +1,31 @@
+//! Spending more bits where they are cheap, and fewer where they are scarce.
+
+/// Up to this width a bit is cheap, and even a featureless crowd shows contrast: all get one more.
+const NARROW: usize = 256;
+/// Fewer points than this are a region's first. They cost little, and each miss counts for much, so
+/// they get one more bit, and two if under half as many.
+const FEW: usize = 256;
+/// A region of this many values has over 450 MB of codes: 1.4M records of 384.
+const LEAN_VALUES: u64 = 1 << 29;
+/// How much more error its codes may have. Embeddings lie near the step from 7 bits to 6, so this
+/// saves them 20 bytes. Featureless clusters, which need the seventh bit, lie well above it.
+const THRIFT: f32 = 1.085;
+
+/// What a group's region can afford, and what it needs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Budget {
+    /// The region's records, with all that are being added. Codes get leaner once those nearly
+    /// fill a tablet's memory.
+    pub records: u64,
+    /// More bits for every value. Each one halves the loss of recall.
+    pub extra_bits: u8,
+}
+
+impl Budget {
+    /// What tolerances are divided by, in a group of `count` points.
+    pub(super) fn fineness(self, width: usize, count: usize) -> f32 {
+        let cheap_bits = [width <= NARROW, count < FEW, count < FEW / 2].map(u8::from);
+        let fineness = (1 << (self.extra_bits.min(16) + cheap_bits.iter().sum::<u8>())) as f32;
+        if self.records >= LEAN_VALUES / width as u64 { fineness / THRIFT } else { fineness }
+    }
+}

@@ -65,6 +65,10 @@ impl Aim {
         self.shared.fill(isa, point);
     }
 
+    pub fn width(&self) -> usize {
+        self.point.len()
+    }
+
     pub fn metric(&self) -> Metric {
         self.metric
     }

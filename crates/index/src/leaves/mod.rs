@@ -26,10 +26,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::aim::{Aim, Lens, Seen};
-pub(crate) use self::branch::Branch;
+pub(crate) use self::branch::{Branch, Leaf};
 pub(crate) use self::points::Points;
 use self::regroup::Regroup;
-pub(crate) use self::route::{Depth, Route};
+pub(crate) use self::route::{Depth, Route, Stop};
 pub(crate) use self::sheet::Sheet;
 use self::tree::{BRANCH, STATE, Tally, Tree};
 use crate::Result;

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use cellsync_codec::Space;
 use rayon::prelude::*;
 
 use super::branch::{Branch, Leaf};
@@ -13,12 +14,13 @@ use super::centre::aligned;
 use super::homes;
 use super::points::{Points, piece_len};
 use super::sheet::Entry;
-use super::sprout::{Batch, FEWEST_ROWS, Sprout};
+use super::sprout::{Batch, FEWEST_ROWS, Sprout, parts_for};
 use super::tree::{self, Tally, Tree};
 use crate::Result;
 use crate::records::{Records, Row};
 use crate::shelf::Shelf;
 
+/// Twice as many take half as long again, and save searches about a twentieth of their scan.
 const ROUNDS: u32 = 3;
 
 /// The first and the second copies that a leaf has been given.
@@ -31,7 +33,7 @@ pub(super) struct Regroup {
     end: Row,
     rounds_left: u32,
     /// The centres of this round.
-    guide: Arc<Vec<Arc<Branch>>>,
+    guide: Vec<Arc<Branch>>,
     /// The rows before this have been given to them.
     assigned: Row,
     /// By branch and leaf of `guide`, until each is gathered into `gathered`.
@@ -42,10 +44,12 @@ pub(super) struct Regroup {
 impl Regroup {
     /// Starts from the centres of a tree that has some.
     pub fn new(tree: &Tree, records: &Records) -> Regroup {
-        Regroup::round(records.end(), ROUNDS, tree.branches.clone())
+        let centres: Vec<Leaf> =
+            tree.leaves().map(|leaf| Leaf::bare(0, leaf.centre.clone())).collect();
+        Regroup::round(records.end(), ROUNDS, guide(&tree.space, &centres))
     }
 
-    fn round(end: Row, rounds_left: u32, guide: Arc<Vec<Arc<Branch>>>) -> Regroup {
+    fn round(end: Row, rounds_left: u32, guide: Vec<Arc<Branch>>) -> Regroup {
         let members = guide.iter().map(|branch| vec![Members::default(); branch.leaves.len()]);
         Regroup {
             end,
@@ -76,15 +80,10 @@ impl Regroup {
             self.swap(tree, records, shelf)?;
             return Ok(None);
         } else if self.gathered.is_empty() {
-            return Ok(Some(Regroup::round(self.end, 1, self.guide)));
+            self = Regroup::round(self.end, 1, self.guide);
         } else {
-            let branch = |leaves: Vec<Leaf>| {
-                let blob = aligned(&Branch::write(&tree.space, 0, &leaves));
-                Arc::new(Branch::read(&tree.space, &blob).expect("the blob was made just now"))
-            };
-            let guide =
-                tree::into_branches(&tree.space, &self.gathered).into_par_iter().map(branch);
-            self = Regroup::round(self.end, self.rounds_left - 1, Arc::new(guide.collect()));
+            self =
+                Regroup::round(self.end, self.rounds_left - 1, guide(&tree.space, &self.gathered));
         }
         Ok(Some(self))
     }
@@ -95,9 +94,8 @@ impl Regroup {
         self.assigned = rows.last().map_or(self.end, |last| last + 1);
         let points = Points::of_rows(records, &rows);
         let points: Vec<&[f32]> = points.iter().collect();
-        for (row, homes) in
-            rows.into_iter().zip(homes::find(&self.guide, &points, self.is_last_round()))
-        {
+        let homes = homes::find(&self.guide, &points, self.is_last_round());
+        for (row, homes) in rows.into_iter().zip(homes) {
             for (copy, place) in [homes.first].into_iter().chain(homes.second).enumerate() {
                 self.members[place.branch as usize][place.leaf as usize][copy].push(row);
             }
@@ -123,22 +121,15 @@ impl Regroup {
         let pieces: Vec<&[Entry]> =
             pieces.filter(|piece| last || piece.len() >= FEWEST_ROWS).collect();
         let sprouts = |entries: &[Entry]| -> Vec<Sprout> {
-            let batch = Batch::decode(entries, records);
+            let (batch, space) = (Batch::decode(entries, records), &tree.space);
             if last {
-                return batch
-                    .clusters()
-                    .iter()
-                    .map(|cluster| batch.sprout(&tree.space, cluster))
-                    .collect();
+                batch.clusters().iter().map(|cluster| batch.sprout(space, cluster)).collect()
+            } else {
+                // Leave room for the second copies, so that the last round seldom has to split.
+                let clusters =
+                    batch.points.cluster(parts_for(entries.len(), 5 * entries.len() / 2));
+                clusters.iter().map(|cluster| Sprout::bare(batch.centre(space, cluster))).collect()
             }
-            // Second copies are still to come, about one for each first.
-            let clusters = batch
-                .points
-                .cluster(super::sprout::parts_for(entries.len(), 5 * entries.len() / 2));
-            clusters
-                .iter()
-                .map(|cluster| Sprout::bare(batch.centre(&tree.space, cluster)))
-                .collect()
         };
         for sprout in pieces.into_par_iter().flat_map_iter(sprouts).collect::<Vec<_>>() {
             // Compaction may move a stored blob, so it is looked up at the swap.
@@ -161,4 +152,13 @@ impl Regroup {
             (self.end..records.end()).filter(|&row| records.is_live(row)).collect();
         tree.insert(&since, records, shelf).map(drop)
     }
+}
+
+/// Branches for routing to `centres`, kept in memory alone.
+fn guide(space: &Space, centres: &[Leaf]) -> Vec<Arc<Branch>> {
+    let branch = |leaves: Vec<Leaf>| {
+        let blob = aligned(&Branch::write(space, 0, &leaves));
+        Arc::new(Branch::read(space, &blob).expect("the blob was made just now"))
+    };
+    tree::into_branches(space, centres).into_par_iter().map(branch).collect()
 }

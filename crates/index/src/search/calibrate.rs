@@ -14,7 +14,7 @@ use crate::records::Row;
 const K: usize = 10;
 
 /// The share of the top ten that the leaves scanned must hold. Codes and bounds lose a little more.
-const TARGET: f32 = 0.975;
+const TARGET: f32 = 0.9735;
 
 /// The share of the top ten that may be lost by not scoring every candidate.
 const SCORING_LOSS: f32 = 0.002;
@@ -30,8 +30,8 @@ const LEAST_REACH: f32 = 0.2;
 const SAFE_GAP: f32 = 0.35;
 
 /// A sample of `n` trials may lose only `1 - CAUTION / sqrt(n)` of what is allowed, which is about
-/// one standard error less.
-const CAUTION: f32 = 2.5;
+/// two standard errors less.
+const CAUTION: f32 = 5.5;
 
 /// A calibration under way.
 #[derive(Debug)]
@@ -59,7 +59,7 @@ impl Calibration {
 
     /// A wider rule, from few trials and at once.
     pub fn hasty(part: Part<'_>) -> Rule {
-        let mut calibration = Calibration::of(part, 96, Vec::new());
+        let mut calibration = Calibration::of(part, 160, Vec::new());
         loop {
             if let Some(rule) = calibration.step(part) {
                 return rule;
@@ -106,11 +106,12 @@ impl Calibration {
         let reach = least(LEAST_REACH, 1e4, |reach| meets(TARGET, reach, cap, depth));
         let limits = Limits { reach, cap, depth: depth as usize };
         let outcomes = || samples().map(|trials| limits.judge(trials));
+        let least_gap = limits.least_gap(samples().flatten());
         Rule {
             reach,
-            least_gap: limits.least_gap(samples().flatten()),
+            least_gap: least_gap.unwrap_or(SAFE_GAP),
             cap: cap / rows,
-            depth: depth as u32,
+            depth: least_gap.map_or(u32::MAX, |_| depth as u32),
             forgone: outcomes().map(|outcome| outcome.1).fold(0.0, f32::max),
             recall: outcomes().map(|outcome| outcome.0).fold(1.0, f32::min),
         }
@@ -141,16 +142,13 @@ impl Limits {
     }
 
     /// [`Rule::least_gap`]: one that only about one trial in 200 would have ended under. Trials
-    /// in bursts don't count: they say nothing of a query that is in none.
-    fn least_gap<'a>(&self, trials: impl Iterator<Item = &'a Trial>) -> f32 {
+    /// in bursts say nothing of a query that is in none, so if most were there is no telling.
+    fn least_gap<'a>(&self, trials: impl Iterator<Item = &'a Trial>) -> Option<f32> {
         let stops: Vec<&Progress> = trials.filter_map(|trial| self.stop(trial)).collect();
         let mut gaps: Vec<f32> =
             stops.iter().filter(|stop| !stop.in_burst).map(|stop| stop.gap).collect();
-        if 3 * gaps.len() <= stops.len() {
-            return SAFE_GAP;
-        }
         gaps.sort_by(f32::total_cmp);
-        (0.9 * gaps[gaps.len() / 200]).min(SAFE_GAP)
+        (3 * gaps.len() > stops.len()).then(|| (0.9 * gaps[gaps.len() / 200]).min(SAFE_GAP))
     }
 
     /// The mean recall, and [`Rule::forgone`].

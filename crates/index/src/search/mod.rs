@@ -5,6 +5,7 @@
 //! keeps the rows whose bounds are good enough, and `rescore` orders those by their full codes.
 
 mod calibrate;
+mod intake;
 mod pool;
 mod rescore;
 mod rule;
@@ -19,12 +20,13 @@ use cellsync_host::Paging;
 use cellsync_kernels::prefetch;
 
 pub(crate) use self::calibrate::Calibration;
+use self::intake::{Intake, Near};
 pub(crate) use self::pool::Scored;
 use self::pool::{Candidate, Pool};
 use self::rescore::{Best, Rescorer};
 pub(crate) use self::rule::Rule;
 use self::rule::{Brake, Patient, Ruled};
-use self::walk::{Intake, Near, Walk};
+use self::walk::Walk;
 pub(crate) use self::watch::Watch;
 use crate::filter::Selection;
 use crate::leaves::{Aim, Branch, Route};

@@ -1,0 +1,106 @@
+//! Timing queries, one at a time, and checking their answers.
+
+use std::fmt::{self, Debug, Display};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use cellsync_codec::Space;
+use cellsync_index::{Filter, Found, Index, Query, Snapshot, Work, search};
+
+use crate::corpus::Corpus;
+
+/// What to ask.
+#[derive(Clone, Copy)]
+pub struct Run<'a> {
+    pub parts: &'a [&'a Snapshot],
+    pub queries: &'a [Vec<f32>],
+    pub k: usize,
+    pub filter: Option<&'a Filter>,
+    /// Slept before each query, so that the processor's caches cool.
+    pub pause: Duration,
+}
+
+pub struct Outcome {
+    recall: f64,
+    times: Vec<Duration>,
+    work: Vec<Work>,
+}
+
+impl<'a> Run<'a> {
+    /// Times every query, and then checks the first few: as many as have a `kth` distance.
+    pub fn measure(self, corpus: &Corpus, kth: &[f32]) -> Result<Outcome> {
+        let (mut point, mut times, mut answers) =
+            (vec![0.0; corpus.space.width()], Vec::new(), Vec::new());
+        for vector in self.queries {
+            std::thread::sleep(self.pause);
+            let started = Instant::now();
+            answers.push(self.timed_query(&corpus.space, vector, &mut point)?);
+            times.push(started.elapsed());
+        }
+        let mut right = 0;
+        for ((found, vector), kth) in answers.iter().zip(self.queries).zip(kth) {
+            let query = corpus.project(vector)?;
+            for hit in &found.hits {
+                let point = corpus.project(corpus.vector(hit.record.id.parse()?))?;
+                right +=
+                    usize::from(corpus.space.distance(&query, &point) <= kth + 1e-6 * kth.abs());
+            }
+        }
+        let recall = right as f64 / (self.k * kth.len()) as f64;
+        Ok(Outcome { recall, times, work: answers.iter().map(|found| found.work).collect() })
+    }
+
+    /// `tools/model_arm.py` looks for this function in a trace.
+    #[inline(never)]
+    fn timed_query(&self, space: &Space, vector: &[f32], point: &mut [f32]) -> Result<Found<'a>> {
+        space.project(vector, point)?;
+        Ok(search(self.parts, Query { point, k: self.k, filter: self.filter }))
+    }
+}
+
+impl Outcome {
+    /// The query that did more than 99% of them. Scoring a row takes about as long as scanning 40.
+    pub fn p99_query(&self) -> usize {
+        let mut queries: Vec<usize> = (0..self.work.len()).collect();
+        queries.sort_by_key(|&query| self.work[query].scanned + 40 * self.work[query].rescored);
+        queries[queries.len() * 99 / 100]
+    }
+}
+
+impl Display for Outcome {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let work = |count: fn(&Work) -> u32| spread(self.work.iter().map(count).collect());
+        let [leaves, scanned, rescored] =
+            [work(|w| w.leaves), work(|w| w.scanned), work(|w| w.rescored)];
+        let (recall, times) = (self.recall, spread(self.times.clone()));
+        write!(
+            out,
+            "recall {recall:.4}, time {times}, leaves {leaves}, scanned {scanned}, rescored {rescored}"
+        )
+    }
+}
+
+/// The median, p99 and p99.9.
+fn spread<T: Ord + Debug>(mut values: Vec<T>) -> String {
+    values.sort();
+    let [p50, p99, p999] = [500, 990, 999].map(|rank| &values[values.len() * rank / 1000]);
+    format!("{p50:.1?}/{p99:.1?}/{p999:.1?}")
+}
+
+/// Finishes an index's upkeep, and says what that took.
+pub fn settle(index: &mut Index) -> Result<String> {
+    let (started, mut steps) = (Instant::now(), Vec::new());
+    loop {
+        let step_started = Instant::now();
+        index.maintain()?;
+        steps.push(step_started.elapsed());
+        if !index.is_busy() {
+            return Ok(format!(
+                "{:.1?} in {} steps of {}",
+                started.elapsed(),
+                steps.len(),
+                spread(steps)
+            ));
+        }
+    }
+}

@@ -165,7 +165,8 @@ impl Store {
                 outcome = repeats => outcome,
             }
         };
-        self.timed(kind, either).await
+        // Boxed, or every future that might call the store would be kilobytes longer.
+        Box::pin(self.timed(kind, either)).await
     }
 
     async fn timed<T>(

@@ -74,7 +74,7 @@ impl Cluster {
         let patience = self.context.tuning.heartbeat_interval * BEATS_FOR_A_PING;
         let request = Request::get("/healthz").body(Bytes::new()).expect("the request is fixed");
         let ping =
-            async { matches!(timeout(patience, self.send(peer, request)).await, Ok(Some(_))) };
+            || async { matches!(timeout(patience, self.send(peer, request)).await, Ok(Some(_))) };
         timeout(patience, peer.pings.run(ping)).await.unwrap_or(false)
     }
 

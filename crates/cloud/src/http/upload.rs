@@ -46,7 +46,7 @@ pub(super) async fn upload(
     let (parts, body) = request.into_parts();
     let receiver = Receiver { cloud: cloud.clone(), region, parts };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
-    cloud.context.detach(receiver.receive(Envelopes::new(body, share))).await?
+    cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, share)))).await?
 }
 
 struct Receiver {

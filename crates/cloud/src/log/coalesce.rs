@@ -35,12 +35,16 @@ impl<T> Default for Coalesced<T> {
 
 impl<T: Clone> Coalesced<T> {
     /// The outcome of `read`, or of another caller's that began after this call.
-    pub async fn run(&self, read: impl Future<Output = T>) -> T {
+    pub async fn run<F: Future<Output = T>>(&self, read: impl FnOnce() -> F) -> T {
         self.run_after(async {}, read).await
     }
 
     /// The same, but if it comes to `read`, that first waits for `turn` while more callers gather.
-    pub async fn run_after(&self, turn: impl Future, read: impl Future<Output = T>) -> T {
+    pub async fn run_after<F: Future<Output = T>>(
+        &self,
+        turn: impl Future,
+        read: impl FnOnce() -> F,
+    ) -> T {
         let begun_before = self.rounds_begun.load(SeqCst);
         let mut last = self.last.lock().await;
         if let Some(round) = last.as_mut() {
@@ -55,7 +59,8 @@ impl<T: Clone> Coalesced<T> {
         }
         turn.await;
         let number = self.rounds_begun.fetch_add(1, SeqCst) + 1;
-        let outcome = read.await;
+        // Boxed, so that the thousands who only wait don't each carry room for it.
+        let outcome = Box::pin(read()).await;
         *last = Some(Round { number, outcome: outcome.clone(), ended: Instant::now(), sharers: 0 });
         outcome
     }
@@ -81,9 +86,9 @@ mod tests {
         let latecomers = async {
             sleep(Duration::from_secs(1)).await;
             value.store(1, SeqCst);
-            join_all((0..50).map(|_| coalesced.run(read()))).await
+            join_all((0..50).map(|_| coalesced.run(read))).await
         };
-        let (first, later) = tokio::join!(coalesced.run(read()), latecomers);
+        let (first, later) = tokio::join!(coalesced.run(read), latecomers);
         assert_eq!((first, later), (0, vec![1; 50]));
         assert_eq!(reads.load(SeqCst), 2);
     }

@@ -102,7 +102,7 @@ impl<S: State> Log<S> {
 
     /// A tip that covers every append that returned before this call, on any node.
     pub async fn refresh(&self) -> Result<Arc<Tip<S>>> {
-        self.refreshes.run(self.read_to_end()).await
+        self.refreshes.run(|| self.read_to_end()).await
     }
 
     /// Appends `entry` directly after `tip`. There is no new tip if another writer took that slot:
@@ -153,7 +153,7 @@ impl<S: State> Log<S> {
         for _ in 0..ATTEMPTS {
             let tip = self.refresh().await?;
             let Some(entry) = decide(&tip.state)? else { return Ok(tip) };
-            if let Some(tip) = self.append(&tip, entry, Body::default()).await? {
+            if let Some(tip) = Box::pin(self.append(&tip, entry, Body::default())).await? {
                 return Ok(tip);
             }
         }

@@ -96,8 +96,7 @@ impl Depot {
                 (fresh.iter().map(record).collect(), old.iter().map(u64::to_string).collect());
             self.runtime.block_on(self.office.change(REGION, &Changes { upsert, delete }))?;
         }
-        // That returns once they are published.
-        Ok(self.runtime.block_on(self.office.region(REGION)).map(drop)?)
+        Ok(())
     }
 
     pub fn retrain(&self) -> Result<()> {

@@ -85,11 +85,22 @@ struct Holdings {
     captures: Vec<u64>,
 }
 
-fn main() -> Result<()> {
-    let (plan, seasons) = (Plan::parse(), Seasons::new());
-    if std::env::var_os(tablet::ROLE).is_some() {
-        return tablet::serve(&plan, &seasons);
+impl Holdings {
+    /// The score of each query's true tenth.
+    fn floors(&self, seasons: &Seasons, queries: impl Iterator<Item = u64>) -> Vec<f32> {
+        let (queries, all) =
+            (Vec::from_iter(queries), [self.region.as_slice(), &self.captures].concat());
+        let nearest = exact::nearest(seasons, &queries, &vec![-1.0; queries.len()], &all, K);
+        nearest.iter().map(|best| best[K - 1].0).collect()
     }
+}
+
+fn main() -> Result<()> {
+    let plan = Plan::parse();
+    if std::env::var_os(tablet::ROLE).is_some() {
+        return tablet::serve(&plan, &Seasons::new(0));
+    }
+    let seasons = Seasons::new(plan.vectors);
     let mut held =
         Holdings { region: rows(Kind::Record, 0, 0..plan.vectors).collect(), captures: Vec::new() };
     let mut site = Site::build(&plan, &seasons, &held)?;
@@ -97,26 +108,30 @@ fn main() -> Result<()> {
     let mut least_recall = 1.0_f64;
     for week in 0..=plan.weeks {
         let started = Instant::now();
-        for day in (0..7).filter(|_| week > 0) {
-            let of_day = |count: u64| count * day / 7..count * (day + 1) / 7;
-            let fresh = Vec::from_iter(rows(Kind::Record, week, of_day(plan.churn)));
-            let take = |_| held.region.swap_remove(random.random_range(0..held.region.len()));
-            let old = Vec::from_iter((0..fresh.len()).map(take));
-            site.depot.change(&seasons, &fresh, &old)?;
-            held.region.extend(fresh);
-            if day == 6 {
-                site.depot.retrain()?;
-            }
-            let captures = Vec::from_iter(rows(Kind::Capture, week, of_day(7 * plan.captures)));
-            site.tablet.capture_and_sync(&captures)?;
-            held.captures.extend(captures);
-        }
+        let count = |in_a_week| 0..if week > 0 { in_a_week } else { 0 };
+        let fresh = Vec::from_iter(rows(Kind::Record, week, count(plan.churn)));
+        let captures = Vec::from_iter(rows(Kind::Capture, week, count(7 * plan.captures)));
+        let take = |_| held.region.swap_remove(random.random_range(0..held.region.len()));
+        let old = Vec::from_iter((0..fresh.len()).map(take));
+        held.region.extend(&fresh);
+        held.captures.extend(&captures);
         held.captures.drain(..held.captures.len().saturating_sub(plan.keep_captures as usize));
 
-        let queries = Vec::from_iter(rows(Kind::Query, week, 0..plan.queries));
-        let all = [held.region.as_slice(), &held.captures].concat();
-        let nearest = exact::nearest(&seasons, &queries, &vec![-1.0; queries.len()], &all, K);
-        let floors = Vec::from_iter(nearest.iter().map(|best| best[K - 1].0));
+        let Site { depot, tablet, .. } = &mut site;
+        let floors = std::thread::scope(|scope| {
+            let floors =
+                scope.spawn(|| held.floors(&seasons, rows(Kind::Query, week, 0..plan.queries)));
+            if week > 0 {
+                let cloud = scope
+                    .spawn(|| depot.change(&seasons, &fresh, &old).and_then(|()| depot.retrain()));
+                for day in captures.chunks(plan.captures.max(1) as usize) {
+                    tablet.capture_and_sync(day)?;
+                }
+                cloud.join().expect("the back office doesn't panic")?;
+                tablet.capture_and_sync(&[])?;
+            }
+            anyhow::Ok(floors.join().expect("exact search doesn't panic"))
+        })?;
         least_recall = least_recall.min(site.report(&seasons, week, false, &floors)?);
         if week > 0 && week % plan.fresh_every == 0 {
             Site::build(&plan, &seasons, &held)?.report(&seasons, week, true, &floors)?;
@@ -145,7 +160,7 @@ impl Site {
         Ok(Site { tablet, depot, folder })
     }
 
-    /// Prints a line and gives its recall. `floors` are the scores of each query's true tenth.
+    /// Prints a line and gives its recall.
     fn report(&mut self, seasons: &Seasons, week: u64, fresh: bool, floors: &[f32]) -> Result<f64> {
         let (hits, reading) = self.tablet.measure(week)?;
         let mut found = 0;

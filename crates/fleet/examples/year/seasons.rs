@@ -24,12 +24,15 @@ pub fn rows(kind: Kind, week: u64, numbers: Range<u64>) -> impl Iterator<Item = 
 pub struct Seasons {
     old: Clusters,
     new: Clusters,
+    /// The first rows, end to end. Exact search reads them every week.
+    remembered: Vec<f32>,
 }
 
 impl Seasons {
-    pub fn new() -> Seasons {
+    pub fn new(rows_to_remember: u64) -> Seasons {
         let topics = |seed| Clusters::new(Shape::embeddings(DIM), seed);
-        Seasons { old: topics(1), new: topics(2) }
+        let old = topics(1);
+        Seasons { remembered: old.rows(0..rows_to_remember), old, new: topics(2) }
     }
 }
 
@@ -39,6 +42,9 @@ impl Vectors for Seasons {
     }
 
     fn fill(&self, row: u64, out: &mut [f32]) {
+        if let Some(values) = self.remembered.chunks(DIM).nth(row as usize) {
+            return out.copy_from_slice(values);
+        }
         // Neighbouring rows turn together, which keeps bursts whole.
         let turns_in =
             xxh3_64(&(row / Shape::embeddings(DIM).burst_rows).to_le_bytes()) % WEEKS_TO_TURN;

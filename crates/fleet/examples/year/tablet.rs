@@ -18,7 +18,7 @@ use crate::{K, Plan};
 
 /// Set in the tablet's environment.
 pub const ROLE: &str = "CELLSYNC_YEAR_TABLET";
-const TIMED_QUERIES: u64 = 5_000;
+const TIMED_QUERIES: u64 = 3_000;
 const CAPTURES_PER_ADD: usize = 50;
 const SYNC_LIMIT: Duration = Duration::from_secs(1800);
 

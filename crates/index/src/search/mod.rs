@@ -112,8 +112,8 @@ impl Part<'_> {
 /// An index of no more rows is taken to be in memory: asking costs a system call.
 const RESIDENT_ROWS: usize = 150_000;
 
-/// A filter with no more matches than this has them all scored, which takes about a millisecond.
-const FEW_MATCHES: usize = 12_000;
+/// A filter with no more matches than this has them all scored, which takes up to 3 ms.
+const FEW_MATCHES: usize = 30_000;
 
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
@@ -145,9 +145,12 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
                 brake.finish(query.point);
             }
             Some(_) if wanted <= FEW_MATCHES => searcher.score_all(task, |_, _| true, &mut work),
-            Some(_) => {
-                searcher.scan(task, |_, _| true, &mut Patient { parts: &parts, k }, &mut work)
-            }
+            Some(selections) => searcher.scan(
+                task,
+                |_, _| true,
+                &mut Patient { parts: &parts, selections, k },
+                &mut work,
+            ),
         }
         let mut hits = searcher.hits(sound);
         if hits.len() < k {

@@ -86,8 +86,8 @@ pub(super) struct Pool {
     settle_at: usize,
     /// The greatest [`Candidate::error`] of any row that has led.
     error: f32,
-    /// The best estimates of distinct, wanted rows, each with its [`Candidate::found_at`]. That is
-    /// 0 for the leaders of earlier parts.
+    /// The best estimates of distinct, wanted rows, each with one more than its
+    /// [`Candidate::found_at`], or with 0 if it is of an earlier part.
     leaders: Vec<Scored>,
     /// The estimate that a row must beat to lead. It is infinite until there are enough leaders.
     limit: f32,
@@ -144,7 +144,8 @@ impl Pool {
                 let candidate = &self.candidates[offered.index()];
                 if wanted(candidate) && self.seen.insert(candidate.key(), 0).is_none() {
                     self.error = self.error.max(candidate.error);
-                    self.leaders.push(Scored::new(offered.score(), candidate.found_at as usize));
+                    self.leaders
+                        .push(Scored::new(offered.score(), candidate.found_at as usize + 1));
                 }
             }
             if self.leaders.len() >= self.settle_at {
@@ -174,10 +175,12 @@ impl Pool {
         self.queue.retain(|offered| offered.score() < self.limit);
     }
 
-    /// The share of the leaders that this part gave once it had scanned `since` codes.
-    pub fn late(&self, since: u32) -> f32 {
-        let late = self.leaders.iter().filter(|leader| leader.index() > since as usize);
-        late.count() as f32 / self.leaders.len() as f32
+    /// The shares of the leaders that this part gave: at all, and after scanning `since` codes.
+    pub fn shares(&self, since: u32) -> [f32; 2] {
+        [0, since].map(|since| {
+            let given = self.leaders.iter().filter(|leader| leader.index() > since as usize);
+            given.count() as f32 / self.leaders.len() as f32
+        })
     }
 
     /// Ends the offers. The candidates that are still within the limit are the finalists.

@@ -8,17 +8,21 @@ use serde::{Deserialize, Serialize};
 
 use super::Part;
 use super::rescore::Best;
+use crate::filter::Selection;
 
 /// How far a search has come, as it is about to scan another leaf.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Progress {
-    /// Codes scanned so far.
+    /// Leaves visited and codes scanned so far. Under a filter, only matching codes count.
+    pub leaves: u32,
     pub scanned: u32,
     /// How far that leaf ranks behind the first, in [`crate::leaves::Aim::rank_unit`]s.
     pub gap: f32,
     /// The share of the best rows so far that came in the second half of the scan. On average it
     /// is about the share that is still to be found, whatever the data.
     pub late: f32,
+    /// The share of them that this part has given.
+    pub share: f32,
     /// Whether those rows are all near-duplicates of the query.
     pub in_burst: bool,
 }
@@ -84,7 +88,9 @@ pub(super) struct Ruled<'a> {
     wider: f32,
     /// [`Watch::stretch`].
     stretch: f32,
-    depth: usize,
+    depth: f32,
+    /// How many times its cap the longest scan has been.
+    overrun: f32,
     /// This search's share of [`Rule::forgone`].
     forgone: f32,
 }
@@ -94,14 +100,14 @@ impl<'a> Ruled<'a> {
         let wider = (k as f32 / 10.0).max(1.0);
         let stretch = largest(parts).map_or(1.0, |part| part.watch.stretch());
         let depth = parts.iter().filter_map(|part| Some(part.rule?.depth)).max();
-        let depth = depth.map_or(usize::MAX, |depth| (depth as f32 * wider * stretch) as usize);
-        Ruled { parts, wider, stretch, depth, forgone: 0.0 }
+        let depth = depth.map_or(f32::MAX, |depth| depth as f32 * wider);
+        Ruled { parts, wider, stretch, depth, overrun: 0.0, forgone: 0.0 }
     }
 
     /// Notes how the search went.
     pub fn finish(self, point: &[f32]) {
         if let Some(Part { rule: Some(rule), watch, .. }) = largest(self.parts) {
-            watch.note(point, self.forgone - rule.forgone);
+            watch.note(point, self.forgone, rule.forgone);
         }
     }
 
@@ -118,7 +124,7 @@ fn largest<'a>(parts: &'a [Part<'a>]) -> Option<&'a Part<'a>> {
 
 impl Brake for Ruled<'_> {
     fn depth(&self) -> usize {
-        self.depth
+        (self.depth * self.stretch.max(self.overrun)) as usize
     }
 
     #[inline]
@@ -128,27 +134,41 @@ impl Brake for Ruled<'_> {
         // Dead rows take up room in the leaves, but find nothing.
         let crowding = (part.firsts as f32 / part.records.count() as f32).sqrt();
         let cap = rule.cap * part.firsts as f32 * self.wider.sqrt() * crowding;
+        self.overrun = self.overrun.max(now.scanned as f32 / cap);
+        // A part that holds few of the neighbours is worth less work, though never a handful of leaves.
+        let worth = || (cap * now.share.max(0.1).cbrt()).max(cap.min(4096.0));
         now.gap > rule.least_gap
             && (now.pressure(cap) > rule.reach * crowding
-                || (now.scanned as f32 >= cap * self.stretch && self.forgo(now.late)))
+                || (now.scanned as f32 >= worth() * self.stretch && self.forgo(now.late)))
     }
 
     #[inline]
     fn ends_scoring(&mut self, scored: usize, best: &[Best]) -> bool {
-        scored >= self.depth && self.forgo(scored_late(scored, best))
+        scored >= self.depth() && self.forgo(scored_late(scored, best))
     }
 }
 
-/// Stops a filtered search. No calibration has seen its matches, which may lie anywhere, so it
-/// goes on until the second half of the matches that it has met has given next to nothing.
+/// Stops a filtered search. No calibration has seen its matches, which may lie anywhere, so it goes
+/// on until the second half of those that it has met has given nothing, or later next to nothing.
 pub(super) struct Patient<'a> {
     pub parts: &'a [Part<'a>],
+    pub selections: &'a [Selection],
     pub k: usize,
 }
 
+/// After this many leaves, which take about a millisecond, one leader in twenty may be late.
+const TIRING_LEAVES: f32 = 1500.0;
+
 impl Brake for Patient<'_> {
     fn ends_scan(&mut self, part: u32, now: Progress) -> bool {
-        let Some(rule) = &self.parts[part as usize].rule else { return false };
-        now.scanned as usize >= 64 * self.k.max(10) && now.late <= 0.05 && now.gap > rule.reach
+        let (selection, part) = (&self.selections[part as usize], &self.parts[part as usize]);
+        let Some(rule) = &part.rule else { return false };
+        // The matches are an index of their own, and a cap goes by about the root of the size.
+        let size = selection.at_most() as f32 * part.firsts as f32 * self.k.max(10) as f32 / 10.0;
+        // The more rows match, the more a search is like the trials.
+        let share = selection.at_most() as f32 / part.firsts as f32;
+        now.scanned as f32 >= rule.cap * size.sqrt()
+            && now.gap > rule.reach
+            && now.late <= (now.leaves as f32 / TIRING_LEAVES / 20.0 + share / 8.0).min(0.15)
     }
 }

@@ -57,7 +57,8 @@ impl<'a> Walk<'a> {
             let Some(stop) = self.route.get(visit) else { break };
             let group =
                 Seen { centre: &stop.place.of(self.part.branches).centre, distance: stop.distance };
-            let now = self.progress(stop, group, &mut unit).filter(|_| visit >= FEWEST_LEAVES);
+            let now =
+                self.progress(visit, stop, group, &mut unit).filter(|_| visit >= FEWEST_LEAVES);
             if now.is_some_and(|now| brake.ends_scan(self.intake.part, now)) {
                 break;
             }
@@ -102,7 +103,13 @@ impl<'a> Walk<'a> {
 
     /// Where the search stands before `stop`. `unit` carries over from leaf to leaf.
     #[inline]
-    fn progress(&self, stop: Stop, group: Seen<'_>, unit: &mut f32) -> Option<Progress> {
+    fn progress(
+        &self,
+        visit: usize,
+        stop: Stop,
+        group: Seen<'_>,
+        unit: &mut f32,
+    ) -> Option<Progress> {
         let Intake { ref pool, scanned, .. } = self.intake;
         let limit = Some(pool.limit()).filter(|limit| limit.is_finite())?;
         // One narrow leaf mustn't end a search that wider ones behind it still deserve.
@@ -113,7 +120,8 @@ impl<'a> Walk<'a> {
         let own = (stop.rank - self.route.get(0)?.rank) / self.aim.rank_unit(group, f32::MIN);
         // Copies of the query leave nothing to gain, and no unit either: `min` skips NaN.
         let gap = shared.min(own).min(f32::MAX);
-        let (late, in_burst) = (pool.late(scanned / 2), self.aim.is_duplicate(group, limit));
-        Some(Progress { scanned, gap, late, in_burst })
+        let ([share, late], in_burst) =
+            (pool.shares(scanned / 2 + 1), self.aim.is_duplicate(group, limit));
+        Some(Progress { leaves: visit as u32, scanned, gap, late, share, in_burst })
     }
 }

@@ -41,10 +41,12 @@ impl Watch {
         (GAIN * (f32::from_bits(self.debt.load(Relaxed)) - GRACE).max(0.0)).exp()
     }
 
-    /// Notes a query that lost `excess` more recall than expected. It waits for nothing, so of
-    /// racing notes some are lost.
-    pub(super) fn note(&self, point: &[f32], excess: f32) {
-        let debt = f32::from_bits(self.debt.load(Relaxed)) + excess - ALLOWANCE;
+    /// Notes a query whose caps cost it `forgone`, where trials' cost `expected`. It waits for
+    /// nothing, so of racing notes some are lost.
+    pub(super) fn note(&self, point: &[f32], forgone: f32, expected: f32) {
+        // The harder queries are, the more they lose to the codes, and the less they can spare.
+        let allowed = (expected + ALLOWANCE) / self.stretch().sqrt();
+        let debt = f32::from_bits(self.debt.load(Relaxed)) + forgone - allowed;
         self.debt.store(debt.clamp(0.0, GRACE + MOST_STRETCH / GAIN).to_bits(), Relaxed);
         if debt > GRACE + 1.0 / GAIN
             && let Some(mut recent) = self.recent.try_lock()
@@ -78,13 +80,13 @@ mod tests {
     fn the_caps_stretch_for_a_run_of_losses_but_not_for_a_few() {
         let watch = Watch::default();
         for query in 0..2000 {
-            watch.note(&[1.0], if query % 10 < 2 { 0.15 } else { -0.03 });
+            watch.note(&[1.0], if query % 10 < 2 { 0.18 } else { 0.0 }, 0.03);
             assert_eq!(watch.stretch(), 1.0);
         }
-        (0..1100).for_each(|_| watch.note(&[2.0], 0.15));
+        (0..1100).for_each(|_| watch.note(&[2.0], 0.18, 0.03));
         assert!(watch.stretch() > 100.0 && watch.wants_calibration());
         assert_eq!(watch.take_recent(), vec![vec![2.0]; RECENT_QUERIES]);
-        (0..200).for_each(|_| watch.note(&[3.0], -0.03));
-        assert!(watch.stretch() == 1.0 && !watch.wants_calibration());
+        (0..800).for_each(|_| watch.note(&[3.0], 0.0, 0.03));
+        assert!(watch.stretch() == 1.0 && watch.take_recent().is_empty());
     }
 }

@@ -116,7 +116,7 @@ class FaissHnsw(Faiss):
 class FaissIvf(Faiss):
     """Inverted lists found through a graph, scanned by FastScan, and refined from 8-bit codes."""
 
-    rescored_options = (20, 40, 80, 160, 320)
+    rescored_options = (20, 40, 80, 160, 320, 640)
 
     def __init__(self, name: str, rotation: str, codes: str) -> None:
         self.name, self.rotation, self.codes = name, rotation, codes
@@ -147,7 +147,7 @@ class FaissIvf(Faiss):
 class Scann(Peer):
     name = "ScaNN SOAR"
     module = "scann"
-    rescored_options = (15, 20, 30, 50, 100, 200)
+    rescored_options = (15, 20, 30, 50, 100, 200, 400)
 
     def build(self, base: Floats, folder: Path, threads: int) -> None:
         import scann

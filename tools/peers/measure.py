@@ -20,8 +20,9 @@ from .datasets import Dataset, Floats, K, recall
 from .engines import Engine, Peer, Setting, peers
 
 PROMISED_RECALL = 0.95
-CURVE_RECALLS = (0.90, 0.93, 0.97, 0.98, 0.99)
-MOST_EFFORT = 2048
+CURVE_FACTORS = (0.25, 0.5, 2)
+"""The plot also shows each peer at these multiples of its effort at cellsync's recall."""
+MOST_EFFORT = 1024
 TRIAL_QUERIES = 300
 ROUNDS = 3
 DEFAULTS = Setting(0, 0)
@@ -79,11 +80,11 @@ class Tuner:
             self.path.write_text(json.dumps(self.known))
         return self.known[key]
 
-    def least_effort(self, rescored: int, target: float) -> Setting:
+    def least_effort(self, rescored: int, target: float, most: int) -> Setting:
         """The least effort that reaches `target`, to 3%; or where recall stops rising."""
         low, high, before = self.peer.least_effort - 1, self.peer.least_effort, -1.0
         while (reached := self.recall_at(Setting(high, rescored))) < target:
-            if (reached - before < (target - reached) / 10 and high >= 16) or high >= MOST_EFFORT:
+            if high >= most or (high >= 16 and reached - before < (target - reached) / 10):
                 return Setting(high, rescored)
             low, high, before = high, 2 * high, reached
         while high - low > math.ceil(0.03 * high):
@@ -96,12 +97,25 @@ class Tuner:
 
     def best(self, target: float) -> Setting:
         """The quickest setting that reaches `target`, or else the one that comes nearest."""
-        options = [self.least_effort(rescored, target) for rescored in self.peer.rescored_options]
-        reaching = [setting for setting in options if self.recall_at(setting) >= target]
-        if not reaching:
-            return max(options, key=self.recall_at)
+        reaching: list[Setting] = []
+        for rescored in reversed(self.peer.rescored_options):
+            # Fewer candidates can't save as much as four times the effort costs.
+            most = 4 * reaching[0].effort if reaching else MOST_EFFORT
+            setting = self.least_effort(rescored, target, most)
+            if self.recall_at(setting) < target:
+                break
+            reaching.append(setting)
         with pinned(self.bench.core):
-            return min(reaching, key=self.trial_us)
+            return min(reaching, key=self.trial_us, default=setting)
+
+    def settings(self, our_recall: float) -> Iterator[tuple[str, float, Setting]]:
+        """Those to time, each with its purpose and the recall that it must reach."""
+        equal = self.best(our_recall)
+        yield "equal", our_recall, equal
+        yield "promised", PROMISED_RECALL, self.best(PROMISED_RECALL)
+        for factor in CURVE_FACTORS:
+            effort = max(self.peer.least_effort, round(factor * equal.effort))
+            yield "curve", 0.0, equal._replace(effort=effort)
 
     def trial_us(self, setting: Setting) -> float:
         trials = (time_queries(self.peer, setting, self.queries[:TRIAL_QUERIES]) for _ in range(2))
@@ -138,25 +152,20 @@ def compare(ours: Engine, bench: Bench) -> dict[str, Any]:
         engine.open(folder_of(engine, dataset))
 
     our_recall = recall(time_queries(ours, DEFAULTS, queries)[1], right)
-    targets = {"equal": our_recall, "promised": PROMISED_RECALL}
-    targets |= {f"curve {target}": target for target in CURVE_RECALLS}
     runs: list[tuple[Engine, Setting, dict[str, Any]]] = [
         (ours, DEFAULTS, {"goal": "equal", "target": our_recall, "setting": "defaults"})
     ]
     for peer in rivals:
         log(f"{dataset.name}: tuning {peer.name}")
-        tuner = Tuner(peer, bench)
-        for goal, target in targets.items():
-            setting = tuner.best(target)
-            runs.append(
-                (peer, setting, {"goal": goal, "target": target, "setting": peer.describe(setting)})
-            )
+        for goal, target, setting in Tuner(peer, bench).settings(our_recall):
+            point = {"goal": goal, "target": target, "setting": peer.describe(setting)}
+            runs.append((peer, setting, point))
 
     log(f"{dataset.name}: timing")
     with pinned(bench.core):
         for turn in range(ROUNDS):
             for engine, setting, point in runs:
-                if turn > 0 and point["goal"].startswith("curve"):
+                if turn > 0 and point["goal"] == "curve":
                     continue
                 # The last queries warm the code and the routing tables.
                 time_queries(engine, setting, queries[-TRIAL_QUERIES:])

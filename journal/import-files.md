@@ -1,0 +1,25 @@
+# Reading files to import
+
+**Problem.** A bad file must change nothing, a 3 GB file must go through in bounded memory, and a killed import should
+not start over.
+
+**One pass or two.** Staged parts are invisible until the commit, so one pass looked enough. But the first part fixes a new
+collection's dimension: a file that is refused at its last row would leave a cloud that then refuses the corrected file of
+another width. So every row is checked before any is sent. That costs under 2 s for 2M x 384 floats in the page cache,
+gives the progress line its total, and rules out pipes.
+
+I first left repeated ids to the cloud, to keep memory flat. The test of bad files showed the same flaw again: the cloud
+finds them at the commit, after the dimension is fixed, and can't name the row. The check now keeps a 128-bit hash of each
+id that the file gives. Numbered rows need none.
+
+**Resuming needs no state.** Parts are cut at the same rows each time and named by their content, and the client asks
+before it sends one. A progress file beside the input was the alternative; it could go stale if the file or the cloud
+changed, and the input's folder may be read-only.
+
+**Parquet without Arrow.** The `parquet` crate's row reader makes an enum for every float, and Arrow would add a dozen
+crates to every build. The vector's column is read with the typed column reader, and only the other columns by rows.
+
+**Guessing.** A row with a `payload` field and others besides is refused rather than trimmed, and so is a .npy file with
+bytes after its rows (two `np.save` calls on one handle). Either would otherwise lose data without a word. Of 51 variants
+of a JSON Lines file as people save them, none was misread; 11 were refused with their line and cause, among them
+bare-CR line ends, a JSON array, comments and numbers in quotes.

@@ -51,6 +51,12 @@ impl Snapshot {
         !self.records.rows_of([key]).is_empty()
     }
 
+    /// False if no id is of the form `OWNER/KEY`, and seldom true otherwise unless one was. It
+    /// reads nothing, so it can spare many calls of [`Snapshot::contains`].
+    pub fn may_have_ids_of(&self, owner: &str) -> bool {
+        self.records.may_have_ids_of(owner)
+    }
+
     /// The same commit, with these keys hidden from everything but `cells`. Nothing is written.
     pub fn without(&self, keys: impl IntoIterator<Item = Key>) -> Snapshot {
         let mut rest = self.clone();

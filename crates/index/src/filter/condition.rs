@@ -39,11 +39,14 @@ impl Condition {
         }
     }
 
-    /// The terms that it accepts.
+    /// The terms that it accepts, sorted.
     pub fn terms(&self, field: &str) -> Vec<RangeInclusive<Term>> {
         let term = |value: &Scalar<'_>| Term::new(field, value);
         match self {
-            Condition::AnyOf(values) => values.iter().map(term).map(|one| one..=one).collect(),
+            Condition::AnyOf(values) => {
+                let sorted: BTreeSet<Term> = values.iter().map(term).collect();
+                sorted.into_iter().map(|one| one..=one).collect()
+            }
             Condition::Within(range) => {
                 vec![term(&Scalar::Number(*range.start()))..=term(&Scalar::Number(*range.end()))]
             }

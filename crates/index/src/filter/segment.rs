@@ -3,7 +3,7 @@
 //! After a header come the distinct terms, sorted, each with the end of its postings, and then the
 //! postings. They are 16-bit rows, counted from the segment's first, or a bitmap if that is shorter.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use bytemuck::{Pod, Zeroable};
 use cellsync_codec::Record;
@@ -93,20 +93,43 @@ impl<'a> Segment<'a> {
         parse().unwrap_or_default()
     }
 
-    /// Sets the bit of each row that has a term in `range`.
-    pub(super) fn mark(&self, range: &RangeInclusive<Term>, bits: &mut [u16; BITMAP_LEN]) {
-        let first = self.entries.partition_point(|entry| { entry.term } < *range.start());
-        let mut start = first.checked_sub(1).map_or(0, |before| self.entries[before].postings_end);
-        for entry in self.entries[first..].iter().take_while(|entry| { entry.term } <= *range.end())
-        {
-            let postings = self.postings.get(start as usize..entry.postings_end as usize);
-            match postings.unwrap_or_default() {
-                bitmap if bitmap.len() == BITMAP_LEN => {
-                    bits.iter_mut().zip(bitmap).for_each(|(bits, more)| *bits |= more);
-                }
-                rows => rows.iter().for_each(|row| bits[usize::from(row / 16)] |= 1 << (row % 16)),
+    /// Sets the bit of each row that has a term in one of `ranges`, which are sorted.
+    pub(super) fn mark(&self, ranges: &[RangeInclusive<Term>], bits: &mut [u16; BITMAP_LEN]) {
+        let mut end = 0;
+        for range in ranges {
+            let start = self.seek(end, |term| term < *range.start());
+            end = self.seek(start, |term| term <= *range.end());
+            self.mark_entries(start..end, bits);
+        }
+    }
+
+    /// The first entry from `start` on whose term is not `before`. It is quick if that is near.
+    fn seek(&self, mut start: usize, before: impl Fn(Term) -> bool) -> usize {
+        let mut stride = 1;
+        while self.entries.get(start + stride).is_some_and(|entry| before(entry.term)) {
+            (start, stride) = (start + stride, 8 * stride);
+        }
+        let window = &self.entries[start..self.entries.len().min(start + stride)];
+        start + window.partition_point(|entry| before(entry.term))
+    }
+
+    /// Neighbouring entries' postings are taken as one list, halved until it can hold no bitmap.
+    fn mark_entries(&self, entries: Range<usize>, bits: &mut [u16; BITMAP_LEN]) {
+        let start_of =
+            |at: usize| at.checked_sub(1).map_or(0, |at| self.entries[at].postings_end as usize);
+        let postings = self.postings.get(start_of(entries.start)..start_of(entries.end));
+        match postings.unwrap_or_default() {
+            rows if rows.len() < BITMAP_LEN => {
+                rows.iter().for_each(|row| bits[usize::from(row / 16)] |= 1 << (row % 16));
             }
-            start = entry.postings_end;
+            bitmap if entries.len() == 1 => {
+                bits.iter_mut().zip(bitmap).for_each(|(bits, more)| *bits |= more);
+            }
+            _ => {
+                let middle = entries.start.midpoint(entries.end);
+                self.mark_entries(entries.start..middle, bits);
+                self.mark_entries(middle..entries.end, bits);
+            }
         }
     }
 }

@@ -64,7 +64,7 @@ fn keep_matches(words: &mut [u64], wanted: &[Vec<RangeInclusive<Term>>], segment
             return;
         }
         let mut marks = [0u64; SEGMENT_ROWS / 64];
-        ranges.iter().for_each(|range| segment.mark(range, bytemuck::cast_mut(&mut marks)));
+        segment.mark(ranges, bytemuck::cast_mut(&mut marks));
         let (spanned, beyond) = words.split_at_mut(words.len().min(marks.len()));
         spanned.iter_mut().zip(marks).for_each(|(word, marks)| *word &= marks);
         beyond.fill(0);

@@ -22,6 +22,7 @@ impl Draft {
         if are_keys_lost {
             self.records.keys.clear(shelf);
         }
+        self.records.owners.reset(Vec::new());
         let before = self.records.clone();
         let (mut sums, mut buried) = (Vec::new(), Vec::new());
         for block in 0..before.end().div_ceil(BLOCK_ROWS) {
@@ -35,6 +36,7 @@ impl Draft {
                 match usable.filter(|((record, _), _)| before.anchors.check(record.code).is_ok()) {
                     Some(((record, digest), &cell)) => {
                         count_in(&mut sums, cell, digest);
+                        self.records.note_owner(record.id);
                         if are_keys_lost {
                             self.add_key(Entry { key: record.key().0, digest, row }, shelf)?;
                         }

@@ -76,6 +76,7 @@ impl Draft {
         self.new_rows.push(Some((record, digest)));
         self.new_cells.push(cell);
         self.records.set_live(row, true);
+        self.records.note_owner(record.id);
         self.records.sums.at(cell.into()).add(digest);
         self.add_key(Entry { key: record.key().0, digest, row }, shelf)?;
         if (row + 1).is_multiple_of(BLOCK_ROWS) {
@@ -192,6 +193,7 @@ impl Draft {
         self.flush_anchors(shelf)?;
         self.records.live.save(shelf)?;
         self.records.sums.save(shelf)?;
+        self.records.owners.save(shelf)?;
         self.records.buried.save(shelf)
     }
 

@@ -25,6 +25,7 @@ use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record, Space};
 use cellsync_host::fetch;
 use cellsync_kernels::prefetch;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::shelf::{BlobId, Shelf};
 use crate::{Error, Result};
@@ -49,6 +50,7 @@ mod kind {
     pub const SUMS: u8 = 20;
     pub const BURIED: u8 = 21;
     pub const SEGMENT: u8 = 22;
+    pub const OWNERS: u8 = 23;
 }
 
 /// What the records keep in each commit's label.
@@ -76,6 +78,8 @@ pub(crate) struct Records {
     segments: Segments,
     /// For each block, how many dead rows still take up space in it.
     buried: Column<u16, { kind::BURIED }>,
+    /// A bit for the hash of what comes before the first slash of each id.
+    owners: Column<u64, { kind::OWNERS }>,
     /// Shared by all commits since the last audit, so that any reader can call for the next.
     is_damaged: Arc<AtomicBool>,
     /// How many records searches have had to ask the disk for, in all commits.
@@ -113,6 +117,7 @@ impl Records {
             keys: Keys::load(shelf),
             segments: Segments::load(shelf, head.indexed_end),
             buried: Column::load(shelf, &mut is_intact),
+            owners: Column::load(shelf, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
             fetches: Arc::default(),
             anchors_swept_at: head.anchors_swept_at,
@@ -285,10 +290,25 @@ impl Records {
         rows
     }
 
+    pub fn may_have_ids_of(&self, owner: &str) -> bool {
+        is_set(&self.owners, owner_bit(owner.split('/').next().unwrap_or_default()))
+    }
+
+    fn note_owner(&mut self, id: &str) {
+        let bit = id.split_once('/').map(|(owner, _)| owner_bit(owner));
+        if let Some(bit) = bit.filter(|&bit| !is_set(&self.owners, bit)) {
+            *self.owners.at(bit as usize / 64) |= 1 << (bit % 64);
+        }
+    }
+
     /// Makes rows look dead to readers. The result must never be written.
     pub fn hide(&mut self, rows: &[Row]) {
         rows.iter().for_each(|&row| self.set_live(row, false));
     }
+}
+
+fn owner_bit(owner: &str) -> u32 {
+    (xxh3_64(owner.as_bytes()) % 8192) as u32
 }
 
 #[inline]

@@ -13,7 +13,7 @@ use super::volumes::{HUGE_PAGE_BYTES, Stream, Volumes};
 
 /// What searches read, the most valuable first. A search reads ten times as many pages of leaves
 /// as of records.
-const SEARCHED: [Stream; 3] = [Stream::Brief, Stream::Leaves, Stream::Records];
+const SEARCHED: [Stream; 4] = [Stream::Brief, Stream::Leaves, Stream::Records, Stream::Filters];
 /// Memory left out of the plan, for the program and for all that passes through.
 const SLACK_BYTES: u64 = 24 << 20;
 /// How much may pass through the cache between two touches.

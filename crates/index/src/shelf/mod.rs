@@ -9,6 +9,7 @@ mod journal;
 mod reserve;
 mod upkeep;
 mod volumes;
+mod waste;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,8 +27,9 @@ use cache::Cache;
 use folder::Folder;
 use journal::{Commit, Condition, Journal};
 use reserve::Reserve;
-pub(crate) use upkeep::{Findings, Waste};
+pub(crate) use upkeep::Findings;
 use volumes::{ALIGNMENT, Stream, Volumes};
+pub(crate) use waste::Waste;
 
 /// The version of everything in an index's folder.
 const FORMAT: u32 = 1;
@@ -44,10 +46,12 @@ const LEAST_RESERVE_BYTES: u64 = 16 << 10;
 ///
 /// | Kinds | Owner | Use |
 /// | --- | --- | --- |
-/// | 0 to 15 | records | read by every search |
-/// | 16 to 31 | records | tables |
-/// | 32 to 63 | leaves | long-lived |
-/// | from 64 | leaves | soon replaced |
+/// | 0 and 1 | records | searched, and long-lived |
+/// | 2 to 15 | records | searched, and soon replaced |
+/// | 16 to 21 | records | tables that no search reads |
+/// | 22 to 31 | records | read by searches with a filter |
+/// | 32 to 63 | leaves | searched, and long-lived |
+/// | from 64 | leaves | searched, and soon replaced |
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct BlobId {
     pub kind: u8,
@@ -60,19 +64,21 @@ impl BlobId {
     }
 
     fn first_stream(self, len: usize) -> Stream {
-        match self.kind {
-            ..32 if len < BRIEF_BYTES => Stream::Brief,
-            64.. => Stream::Brief,
-            _ => self.lasting_stream(),
+        if !self.is_of_leaves() && len < BRIEF_BYTES {
+            Stream::Brief
+        } else {
+            self.lasting_stream()
         }
     }
 
     /// Where it goes once it has outlived its volume.
     fn lasting_stream(self) -> Stream {
         match self.kind {
-            ..16 => Stream::Records,
-            16..32 => Stream::Tables,
-            32.. => Stream::Leaves,
+            ..2 => Stream::Records,
+            2..16 | 64.. => Stream::Brief,
+            16..22 => Stream::Tables,
+            22..32 => Stream::Filters,
+            32..64 => Stream::Leaves,
         }
     }
 }

@@ -1,31 +1,17 @@
 //! The shelf's background work, in short steps: compacting, scrubbing and warming.
 
-use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use cellsync_host::Advice;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::journal::Condition;
+use super::waste::{self, Waste};
 use super::{BlobId, Place, Shelf};
 use crate::Result;
 
 /// About the most that one step reads or writes.
 const STEP_BYTES: u64 = 4 << 20;
-/// Replaced blobs and removed records may take one byte for this many live ones.
-const WASTE_RATIO: u64 = 40;
-/// A small index may waste a fifth more, within these limits, or small commits would each copy it.
-const LEAST_SLACK_BYTES: u64 = 32 << 10;
-const MOST_SLACK_BYTES: u64 = 1 << 20;
-
-/// How much space compaction could free.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Waste {
-    Slight,
-    Due,
-    /// Compaction should go before work that makes more.
-    Pressing,
-}
 
 /// What a step of upkeep has to tell the blobs' owners.
 #[derive(Debug, Default)]
@@ -63,34 +49,24 @@ fn take_bytes<'a>(
 impl Shelf {
     /// How due compaction is, given the blobs that have `dead` bytes inside.
     pub fn waste(&self, dead: &[(BlobId, u64)]) -> Waste {
-        let is_on_disk = |(id, _): &&(BlobId, u64)| {
-            !self.has_blobs_on_heap() || !self.volumes.is_on_heap(&self.places[id])
-        };
-        let waste = self.volumes.garbage_bytes()
-            + dead.iter().filter(is_on_disk).map(|(_, bytes)| bytes).sum::<u64>();
-        let live = self.volumes.live_bytes();
-        let allowed = live / WASTE_RATIO + (live / 5).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES);
-        match waste {
-            _ if waste > 4 * allowed || (waste > allowed / 8 && self.is_short_of_space()) => {
-                Waste::Pressing
+        self.most_wasteful(dead).map_or(Waste::Slight, |(_, waste)| waste)
+    }
+
+    fn most_wasteful(&self, dead: &[(BlobId, u64)]) -> Option<(u32, Waste)> {
+        let mut usage = self.volumes.usage();
+        for (id, bytes) in dead {
+            if let Some(volume) = usage.get_mut(&self.places[id].volume) {
+                volume.live = volume.live.saturating_sub(*bytes);
+                volume.wasted += bytes;
             }
-            _ if waste > allowed => Waste::Due,
-            // Garbage among hot blobs takes memory too.
-            _ if self.volumes.cheap_garbage_bytes() > MOST_SLACK_BYTES => Waste::Due,
-            _ => Waste::Slight,
         }
+        waste::choose(&usage, self.is_short_of_space())
     }
 
     /// Moves some blobs out of the most wasteful volume. The commit that empties it deletes it.
     /// Those with `dead` bytes inside are left for their owner to write again, smaller.
     pub fn compact(&mut self, dead: &[(BlobId, u64)]) -> Result<Findings> {
-        let mut by_volume = BTreeMap::new();
-        for (id, bytes) in dead {
-            *by_volume.entry(self.places[id].volume).or_default() += bytes;
-        }
-        let Some(volume) = self.volumes.most_wasteful(&by_volume) else {
-            return Ok(Findings::default());
-        };
+        let Some((volume, _)) = self.most_wasteful(dead) else { return Ok(Findings::default()) };
         self.volumes.seal(volume);
         let inside = self.places.iter().filter(|(_, place)| place.volume == volume);
         self.relocate(take_bytes(inside, STEP_BYTES), dead)

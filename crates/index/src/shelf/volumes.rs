@@ -8,6 +8,7 @@ use bytes::Bytes;
 use cellsync_host::{Advice, File};
 
 use super::folder::Folder;
+use super::waste::Usage;
 use super::{FORMAT, Place};
 
 /// Blobs start on cache lines. A volume's header takes the first.
@@ -17,22 +18,26 @@ const MAGIC: &[u8] = b"cellsync volume\n";
 const LEAST_LIMIT_BYTES: u64 = 256 << 10;
 const MOST_LIMIT_BYTES: u64 = 16 << 20;
 
-/// Blobs that live about equally long share volumes, which then empty with little copying.
+/// Blobs that are used alike share volumes, which then empty with little copying, and are worth
+/// caching as a whole or not at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stream {
-    /// The records' long-lived blobs that every search reads from.
     Records,
-    /// Their other long-lived ones, which can leave the page cache.
     Tables,
+    Filters,
     Leaves,
     Brief,
 }
 
 impl Stream {
-    const ALL: [Stream; 4] = [Stream::Records, Stream::Tables, Stream::Leaves, Stream::Brief];
+    pub const ALL: [Stream; 5] =
+        [Stream::Records, Stream::Tables, Stream::Filters, Stream::Leaves, Stream::Brief];
 
     fn file_name(self, number: u32) -> String {
-        format!("{number:08}.{}", ["records", "tables", "leaves", "brief"][self as usize])
+        format!(
+            "{number:08}.{}",
+            ["records", "tables", "filters", "leaves", "brief"][self as usize]
+        )
     }
 }
 
@@ -56,10 +61,6 @@ impl Volume {
     fn end(&self) -> u64 {
         self.size.next_multiple_of(ALIGNMENT)
     }
-
-    fn garbage_bytes(&self) -> u64 {
-        self.end().saturating_sub(ALIGNMENT + self.live_bytes)
-    }
 }
 
 #[derive(Debug)]
@@ -67,7 +68,7 @@ pub(super) struct Volumes {
     folder: Folder,
     all: BTreeMap<u32, Volume>,
     /// The volume that each stream appends to.
-    current: [Option<u32>; 4],
+    current: [Option<u32>; Stream::ALL.len()],
     /// Blobs that the disk had no room for, by the number of a volume that will never exist. After
     /// a restart they are missing, and are made again.
     on_heap: BTreeMap<u32, Bytes>,
@@ -79,7 +80,7 @@ pub(super) struct Volumes {
 impl Volumes {
     /// Opens every volume in the folder, given the places that are in use.
     pub fn open<'a>(folder: Folder, used: impl Iterator<Item = &'a Place>) -> io::Result<Volumes> {
-        let (mut all, mut current) = (BTreeMap::new(), [None; 4]);
+        let (mut all, mut current) = (BTreeMap::new(), [None; Stream::ALL.len()]);
         for (number, stream) in folder.list()?.iter().filter_map(|name| parse_file_name(name)) {
             let Some(file) = folder.open(&stream.file_name(number))? else { continue };
             // A lack of address space must fail here, and not look like damage later.
@@ -131,8 +132,12 @@ impl Volumes {
         self.all.values().map(|volume| volume.live_bytes).sum()
     }
 
-    pub fn garbage_bytes(&self) -> u64 {
-        self.all.values().map(Volume::garbage_bytes).sum()
+    pub fn usage(&self) -> BTreeMap<u32, Usage> {
+        let usage = |volume: &Volume| {
+            let wasted = volume.end().saturating_sub(ALIGNMENT + volume.live_bytes);
+            Usage { stream: volume.stream, live: volume.live_bytes, wasted }
+        };
+        self.all.iter().map(|(&number, volume)| (number, usage(volume))).collect()
     }
 
     /// The size at which a volume is full. It grows with the index, so files stay few. The last
@@ -150,21 +155,6 @@ impl Volumes {
     /// The most room that rewriting a blob can take, with the smaller ones that it absorbs.
     pub fn rewrite_bytes(&self) -> u64 {
         (2 * self.largest_blob).min(self.live_bytes())
-    }
-
-    /// The most garbage in any volume that is at least two thirds garbage.
-    pub fn cheap_garbage_bytes(&self) -> u64 {
-        let cheap =
-            self.all.values().filter(|volume| volume.garbage_bytes() >= 2 * volume.live_bytes);
-        cheap.map(Volume::garbage_bytes).max().unwrap_or(0)
-    }
-
-    /// The volume that frees the most for each byte copied, given the `dead` bytes inside blobs.
-    pub fn most_wasteful(&self, dead: &BTreeMap<u32, u64>) -> Option<u32> {
-        let waste = |(number, volume): &(&u32, &Volume)| {
-            ((volume.garbage_bytes() + dead.get(number).unwrap_or(&0)) << 24) / volume.end().max(1)
-        };
-        self.all.iter().max_by_key(waste).map(|(&number, _)| number)
     }
 
     pub fn file(&self, number: u32) -> Option<&dyn File> {

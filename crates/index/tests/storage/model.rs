@@ -124,7 +124,7 @@ impl Model {
             }
         }
         for _ in 0..change.inserts {
-            let id = format!("record-{}", rng.random::<u64>());
+            let id = format!("owner/{}", rng.random::<u64>());
             let padding = "é".repeat(rng.random_range(0..40));
             let payload = format!(r#"{{"n":{},"text":"{padding}"}}"#, rng.random_range(0..100));
             let payload = if rng.random() { payload } else { String::new() };
@@ -177,6 +177,8 @@ impl Model {
         let mut cells = snapshot.cells().to_vec();
         cells.resize(CELLS.into(), CellSum::default());
         assert!(cells == sums, "the cells differ");
+        assert!(self.records.is_empty() || snapshot.may_have_ids_of("owner"));
+        assert!(!snapshot.may_have_ids_of("another"));
         self.check_search(snapshot);
         assert!(!snapshot.is_damaged());
     }

@@ -1,5 +1,6 @@
 //! An [`Engine`] on the real machine, with the threads that drive it.
 
+use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -9,7 +10,9 @@ use arc_swap::ArcSwapOption;
 use cellsync_host::{Disk, Host, RealDisk};
 use cellsync_protocol::Collection;
 use cellsync_replica::Bundle;
+use futures::FutureExt;
 use futures::executor::block_on;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -21,6 +24,7 @@ use crate::{
 
 /// Background computation gets half the cores, within these bounds.
 const POOL_THREADS: (usize, usize) = (2, 8);
+const PAUSE_AFTER_PANIC: Duration = Duration::from_secs(30);
 
 /// One tablet's index. Share it between threads: no call waits for the network but a sync, and a
 /// search waits for nothing at all.
@@ -63,19 +67,15 @@ impl Device {
             .on_thread_start(lower_priority)
             .build()?;
         let (handle, closing) = (runtime.handle().clone(), CancellationToken::new());
-        let (driven, closed) = (engine.clone(), closing.clone());
+        runtime.spawn(supervise(engine.clone(), |engine| engine.maintain_forever().boxed()));
+        if options.auto_sync {
+            runtime.spawn(supervise(engine.clone(), |engine| engine.upload_forever().boxed()));
+            runtime.spawn(supervise(engine.clone(), |engine| engine.download_forever().boxed()));
+        }
+        let closed = closing.clone().cancelled_owned();
         let driver = thread::Builder::new().name("cellsync-sync".into()).spawn(move || {
             lower_priority();
-            runtime.block_on(closed.run_until_cancelled(async {
-                if options.auto_sync {
-                    tokio::join!(
-                        driven.maintain_forever(),
-                        driven.upload_forever(),
-                        driven.download_forever()
-                    );
-                }
-                driven.maintain_forever().await;
-            }));
+            runtime.block_on(closed);
         })?;
         Ok(Device {
             collection: engine.collection().clone(),
@@ -158,9 +158,7 @@ impl Device {
         let mut driver = self.driver.lock();
         let Some(engine) = self.engine.swap(None) else { return };
         self.closing.cancel();
-        if driver.take().is_some_and(|driver| driver.join().is_err()) {
-            tracing::error!("the device's background work had panicked");
-        }
+        _ = driver.take().map(JoinHandle::join);
         while Arc::strong_count(&engine) > 1 {
             thread::sleep(Duration::from_millis(1));
         }
@@ -178,6 +176,14 @@ impl Device {
 impl Drop for Device {
     fn drop(&mut self) {
         self.close();
+    }
+}
+
+/// Runs a background loop, and again after a panic: a bug in one must not end uploads for good.
+async fn supervise(engine: Engine, run: fn(&Engine) -> BoxFuture<'_, ()>) {
+    while AssertUnwindSafe(run(&engine)).catch_unwind().await.is_err() {
+        tracing::error!("background work has panicked, and will start again");
+        tokio::time::sleep(PAUSE_AFTER_PANIC).await;
     }
 }
 

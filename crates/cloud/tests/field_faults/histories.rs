@@ -47,7 +47,8 @@ async fn a_capture_deleted_after_its_reply_was_lost_stays_deleted() {
                 Fate::Ignored
             }
         });
-        assert_eq!(tablet.sync().await.versions["r"], version);
+        let status = tablet.sync().await;
+        assert_eq!((status.versions["r"], status.last_error), (version, None));
         let tablet = tablet.restart(|disk, _| disk.lose_power());
         assert_eq!(tablet.found(), set((0..50).chain([100, 102])));
         tablet.link.heal();

@@ -139,9 +139,9 @@ async fn a_tablet_that_has_lost_its_ledger_claims_no_version_until_it_has_its_re
     site.delete(&["t/100"]).await;
     tablet.sync().await;
     let tablet = tablet.restart(|disk, _| {
-        ["a", "b"].map(|twin| {
-            disk.remove_file(Path::new(&format!("/tablet/captures/r/ledger.{twin}"))).unwrap()
-        });
+        for twin in ["a", "b"] {
+            disk.remove_file(Path::new(&format!("/tablet/captures/r/ledger.{twin}"))).unwrap();
+        }
     });
     let status = tablet.engine.status();
     assert!(status.versions.is_empty() && !status.complete && status.last_error.is_some());

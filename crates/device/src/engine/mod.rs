@@ -211,7 +211,7 @@ impl Engine {
 
     /// How the device stands.
     pub fn status(&self) -> Status {
-        let Inner { context, regions, cloud, troubles, .. } = &*self.0;
+        let Inner { context, regions, cloud, .. } = &*self.0;
         let (mut refused, mut damage, regions) = (Vec::new(), Vec::new(), regions.load());
         for region in &regions.all {
             let book = &region.state().book;
@@ -221,7 +221,8 @@ impl Engine {
             );
             damage.extend(book.ledger().damage.iter().map(|(_, damage)| damage.clone()));
         }
-        let last_error = (troubles.lock().values().next().cloned())
+        let last_error = self
+            .trouble()
             .or_else(|| refused.last().map(|refused| Error::from(refused.clone()).to_string()))
             .or_else(|| damage.last().cloned());
         let (pending, busy) = (self.pending(), regions.all.iter().any(|region| region.is_busy()));
@@ -250,6 +251,11 @@ impl Engine {
         let regions = self.0.regions.load();
         let synced = regions.all.iter().filter(|_| !self.0.context.is_plain);
         synced.map(|region| region.state().book.pending()).sum()
+    }
+
+    /// The most telling of what is going wrong now.
+    pub(crate) fn trouble(&self) -> Option<String> {
+        self.0.troubles.lock().values().next().cloned()
     }
 
     /// Notes for the status what is going wrong with an activity, or that nothing is.

@@ -14,7 +14,8 @@ pub struct Appender {
     stream: Stream,
     /// The newest segment's file, unless that has been given up.
     file: Option<Arc<dyn File>>,
-    is_usable: bool,
+    /// Whether a failed call may lie beyond `written`, and so turn up after a restart.
+    is_in_doubt: bool,
     /// The offset and number at which what has been written ends.
     written: End,
     /// And at which what has been synced does.
@@ -32,7 +33,7 @@ impl Appender {
     pub fn new(stream: Stream, newest: Option<(Arc<dyn File>, u64)>) -> Appender {
         let (file, size) = newest.unzip();
         let end = End { offset: size.unwrap_or(0), number: stream.base };
-        Appender { stream, is_usable: file.is_some(), file, written: end, synced: end }
+        Appender { stream, is_in_doubt: false, file, written: end, synced: end }
     }
 
     pub fn stream(&self) -> Stream {
@@ -41,7 +42,11 @@ impl Appender {
 
     /// Whether the next call can go in the newest segment.
     pub fn has_room(&self, segment_bytes: u64) -> bool {
-        self.is_usable && self.written.offset < segment_bytes
+        self.file.is_some() && !self.is_in_doubt && self.written.offset < segment_bytes
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
     }
 
     /// Moves on to a new segment. Nothing may be waiting for a sync.
@@ -49,11 +54,11 @@ impl Appender {
         let segment =
             Segment { serial, first: self.synced.number + 1, size: 0, has_summary: false };
         // Even if this fails, the new name may exist and cut the old segment off.
-        (self.file, self.is_usable) = (None, false);
+        self.file = None;
         let file = crate::sealed::open_or_create(&*log.disk, &log.path(&segment, SEGMENT))?;
         log.disk.sync_dir(&log.dir)?;
         self.synced.offset = 0;
-        (self.file, self.is_usable, self.written) = (Some(file), true, self.synced);
+        (self.file, self.is_in_doubt, self.written) = (Some(file), false, self.synced);
         Ok(segment)
     }
 
@@ -93,7 +98,7 @@ impl Appender {
     }
 
     fn give_up_after(&mut self, end: End) {
-        (self.written, self.is_usable) = (end, false);
+        (self.written, self.is_in_doubt) = (end, true);
         if let Some(file) = &self.file {
             // This only frees space sooner: the next segment cuts the rest off anyway.
             let _ = file.set_size(end.offset);

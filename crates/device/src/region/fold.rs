@@ -155,7 +155,9 @@ impl Region {
         let is_due = self.fold_is_due(&state) || (is_short && !state.captures.stale.is_empty());
         drop(state);
         let folded = if is_due { self.fold(&mut index) } else { Ok(()) };
-        if index.is_busy() {
+        let is_busy = index.is_busy();
+        self.state().captures.is_busy = is_busy;
+        if is_busy {
             self.change_index(&mut index, Index::maintain)?;
         }
         folded

@@ -191,7 +191,10 @@ impl Region {
             state.captures.missing.extend(revived.into_iter().filter(|&number| number <= folded));
         }
         keys.extend(state.book.after(last).iter().map(|slot| slot.key));
-        let mut records = Records { view, hidden: BTreeSet::new(), is_busy: replica.is_busy() };
+        let manifest = view.manifest.as_ref().or(replica.pending().map(|step| &step.target));
+        let version = manifest.map_or(0, |manifest| manifest.version);
+        let mut records =
+            Records { view, version, hidden: BTreeSet::new(), is_busy: replica.is_busy() };
         records.hide(keys.into_iter().filter(|&key| state.book.overrides(key)));
         state.records = Some(records);
         self.publish(state);
@@ -199,7 +202,9 @@ impl Region {
 
     pub(super) fn tend_replica(&self) -> Result<()> {
         let Some(mut replica) = self.replica.try_lock() else { return Ok(()) };
-        match replica.as_mut().filter(|replica| replica.is_busy()) {
+        let busy = replica.as_mut().filter(|replica| replica.is_busy());
+        self.state().records.iter_mut().for_each(|records| records.is_busy = busy.is_some());
+        match busy {
             Some(replica) => self.change_replica(replica, Replica::maintain),
             None => Ok(()),
         }

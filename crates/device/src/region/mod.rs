@@ -83,6 +83,8 @@ struct Records {
     view: cellsync_replica::View,
     /// The replica's keys that a local write overrides.
     hidden: BTreeSet<Key>,
+    /// The version that its records are of, also during a first download.
+    version: u64,
     is_busy: bool,
 }
 
@@ -120,9 +122,11 @@ impl Region {
         // many, captures that it lacks have retired.
         let manifest = manifest.filter(|m| m.version == through.max(seeded.unwrap_or(0)));
         let is_whole = view.is_none_or(|view| view.complete && manifest.is_some());
+        // A replica that has gone back on its own holds records whose deletes were acknowledged.
+        let current = records.as_ref().filter(|records| records.version >= through);
         self.context.board.publish(RegionView {
             name: self.name.clone(),
-            records: view.map(|view| view.snapshot.clone()),
+            records: current.map(|records| records.view.snapshot.clone()),
             captures: captures.snapshot.clone(),
             tail: captures.tail.clone(),
             version: manifest.map(|manifest| (manifest.version, manifest.epoch)),

@@ -98,6 +98,10 @@ impl Region {
         {
             self.sync_log(&mut writes);
         }
+        if writes.appender.is_in_doubt() && batch.iter().any(|write| write.vector.is_empty()) {
+            // Even a delete of nothing must make sure that a failed add doesn't turn up later.
+            self.start_segment(&mut writes)?;
+        }
         let batch = self.without_repeats(batch)?;
         if batch.is_empty() {
             return Ok(());

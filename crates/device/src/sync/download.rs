@@ -47,6 +47,10 @@ impl Engine {
         let outcome = self.download_in(cloud, &mut turn, region).await;
         self.conclude(held(&mut turn), Activity::Download, region, &outcome);
         let outcome = outcome?;
+        if !self.has_uploads(cloud, region, u64::MAX) {
+            // Receipts may have confirmed what an upload was failing to.
+            self.report(Activity::Upload, region, None);
+        }
         self.leave_former_regions(&mut turn).await?;
         Ok(outcome)
     }
@@ -181,9 +185,8 @@ impl Engine {
         let mut download = match download {
             Some(download) => download,
             None => {
-                if let Route::Pack { bytes, .. } = step.route {
-                    self.0.context.room.admit(bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE))?;
-                }
+                let bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
+                self.0.context.room.admit(bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE))?;
                 let step = step.clone();
                 self.offload_in(turn, region, |_, region| region.begin(step)).await?
             }

@@ -185,8 +185,7 @@ impl Link {
         self.count(&self.sent_bytes, body.len() as u64);
         let request = request.body(body).map_err(io::Error::other).map_err(Failure::Cut)?;
 
-        let rounds = self.stalls.load(Relaxed) / (2 * self.urls.len() as u32);
-        let patience = self.stall_timeout * (1 + rounds).min(MAX_PATIENCE);
+        let patience = self.patience();
         let reply =
             timeout_at(Instant::now() + patience + sending_time, self.transport.send(request))
                 .await;
@@ -221,6 +220,17 @@ impl Link {
             self.count(&self.received_bytes, chunk.len() as u64);
         }
         Ok(())
+    }
+
+    /// How long a request may go without progress.
+    fn patience(&self) -> Duration {
+        let (stalls, urls) = (self.stalls.load(Relaxed), self.urls.len() as u32);
+        // The first URL was picked blindly, so it gets less time if there are others to try.
+        if urls > 1 && stalls < urls && self.received_bytes.load(Relaxed) == 0 {
+            return self.stall_timeout / 2;
+        }
+        // Uploads and downloads each stall once at each URL.
+        self.stall_timeout * (1 + stalls / (2 * urls)).min(MAX_PATIENCE)
     }
 
     fn count(&self, counter: &AtomicU64, bytes: u64) {

@@ -115,7 +115,7 @@ impl Engine {
             () = options.cancel.cancelled() => Err(Error::Cancelled),
             outcome = session.run() => outcome,
             () = session.watch() => Err(Error::Budget),
-            () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(Error::Timeout { cause: self.status().last_error }),
+            () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
         };
         session.tell_watcher();
         // What the ledger would say can be asked of the cloud again.
@@ -123,6 +123,16 @@ impl Engine {
             .offload(move |_| regions.all.iter().try_for_each(|region| region.save_ledger()))
             .await;
         outcome.map(|()| self.status())
+    }
+
+    /// The error for a sync that ran out of time. The status shows it until a poll is answered.
+    fn time_out(&self) -> Error {
+        let timeout = Error::Timeout { cause: None }.to_string();
+        let cause = self.trouble().filter(|trouble| *trouble != timeout);
+        if cause.is_none() {
+            self.report(Activity::Download, &self.0.regions.load().all[0], Some(timeout));
+        }
+        Error::Timeout { cause }
     }
 
     /// Uploads writes as they are made. Without a cloud it waits for ever.

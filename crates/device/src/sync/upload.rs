@@ -82,7 +82,6 @@ impl Engine {
     ) -> Attempt<()> {
         let mut lane = cloud.uploads.lock().await;
         if !self.has_uploads(cloud, region, last) {
-            self.report(Activity::Upload, region, None);
             return Ok(());
         }
         lane.wait().await;

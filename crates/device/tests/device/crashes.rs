@@ -139,6 +139,20 @@ fn a_retry_after_a_failed_sync_and_a_kill_is_durable() {
 }
 
 #[test]
+fn a_delete_after_a_failed_add_is_final() {
+    for seed in 0..50 {
+        let (disk, options) = (MemoryDisk::new(seed), plain(Default::default()));
+        let engine = open(&disk, &options).unwrap();
+        add(&engine, [0]).unwrap();
+        disk.inject(0, Fault::SyncError);
+        add(&engine, [1]).unwrap_err();
+        delete(&engine, [1]).unwrap();
+        disk.lose_power();
+        assert_eq!(found(&open(&disk, &options).unwrap()), set([0]));
+    }
+}
+
+#[test]
 fn an_add_is_one_write_and_one_sync() {
     let disk = MemoryDisk::new(1);
     let engine = open(&disk, &enrolled(Default::default())).unwrap();

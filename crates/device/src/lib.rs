@@ -1,4 +1,20 @@
 //! Offline vector search that keeps its index in step with a central copy.
+//!
+//! ```
+//! use cellsync::{Capture, Device, Metric, Options};
+//!
+//! # let folder = tempfile::tempdir()?;
+//! // For a device that syncs, use `Options::synced(url, token)`.
+//! let device = Device::open(&folder, Options::embedded(3, Metric::Cosine))?;
+//! let ids = device.add(&[Capture::new(&[0.1, 0.9, 0.2]).payload(r#"{"pole": 17}"#)])?;
+//! let found = device.search(&[0.0, 1.0, 0.2], 10)?;
+//! assert_eq!(found.hits[0].id, ids[0]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! Start with [`Device`]. It is a thin driver around an [`Engine`], which has no threads and can be
+//! run by a simulator. Inside, each region has a *log* of the device's own writes, a *book* of what
+//! has become of them, and two indexes. Searches read one immutable *view* of them all.
 
 mod answers;
 mod book;
@@ -28,3 +44,8 @@ pub use options::{Options, Tuning};
 pub use requests::{Capture, Scope, Search, SyncOptions, Watcher};
 pub use sync::transport::{Body, HttpTransport, Transport};
 pub use tokio_util::sync::CancellationToken;
+
+/// Compiles the guide's examples.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/app-guide.md")]
+struct AppGuide;

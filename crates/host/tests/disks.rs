@@ -62,6 +62,10 @@ fn a_mapping_follows_a_growing_file() {
     file.write_at(far, b"far").unwrap();
     assert_eq!(file.map(far..far + 3).unwrap(), b"far"[..]);
     assert_eq!(near, b"near"[..]);
+
+    let read_only = RealDisk::open_read_only(&dir.path().join("sparse")).unwrap();
+    assert_eq!(read_only.map(0..4).unwrap(), near);
+    assert!(read_only.write_at(0, b"none").is_err());
 }
 
 #[test]

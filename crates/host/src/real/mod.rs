@@ -58,6 +58,13 @@ pub fn return_freed_memory() {
 #[derive(Clone, Copy, Debug)]
 pub struct RealDisk;
 
+impl RealDisk {
+    /// Opens a file that may be on a read-only medium. Writes to it fail.
+    pub fn open_read_only(path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(RealFile::wrap(fs::File::open(path)?))
+    }
+}
+
 fn private_file() -> fs::OpenOptions {
     let mut options = fs::OpenOptions::new();
     options.read(true).write(true).mode(0o600);

@@ -18,7 +18,7 @@ use cellsync_index::Index;
 use clap::Parser;
 
 use crate::corpus::{Corpus, Matrix};
-use crate::measure::{Run, settle};
+use crate::measure::{Run, process_figure, settle};
 
 /// Measures search on an index of the vectors in a folder.
 #[derive(Parser)]
@@ -45,6 +45,9 @@ struct Options {
     /// Milliseconds to sleep before each query, in which the processor's caches cool.
     #[arg(long, default_value_t = 0)]
     pause_ms: u64,
+    /// Count the pages that each query reads from the disk, as it does under a memory cap.
+    #[arg(long)]
+    count_pages: bool,
     /// Run only the query with this number.
     #[arg(long)]
     query: Option<usize>,
@@ -78,11 +81,12 @@ fn main() -> Result<()> {
     }
     let snapshot = index.snapshot();
     println!("records: {}, estimated recall: {:?}", snapshot.count(), snapshot.estimated_recall());
-    println!("disk: {} MB, heap: {}", disk_bytes(&options.index)? / 1_000_000, heap()?);
-    let pause = Duration::from_millis(options.pause_ms);
+    let heap = process_figure("status", "RssAnon")? / 1000;
+    println!("disk: {} MB, heap: {heap} MB", disk_bytes(&options.index)? / 1_000_000);
+    let (pause, counts_pages) = (Duration::from_millis(options.pause_ms), options.count_pages);
     for _ in 0..options.passes {
-        let outcome =
-            Run { parts: &[&snapshot], queries, k, filter: None, pause }.measure(&corpus, &kth)?;
+        let outcome = Run { parts: &[&snapshot], queries, k, filter: None, pause, counts_pages }
+            .measure(&corpus, &kth)?;
         println!("{outcome}, p99 query {}", outcome.p99_query());
     }
     Ok(())
@@ -90,11 +94,4 @@ fn main() -> Result<()> {
 
 fn disk_bytes(dir: &Path) -> Result<u64> {
     std::fs::read_dir(dir)?.map(|entry| Ok(entry?.metadata()?.len())).sum()
-}
-
-/// The process's resident memory that no file backs, as Linux reports it.
-fn heap() -> Result<String> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
-    Ok(line.context("the kernel doesn't report RssAnon")?.trim().to_owned())
 }

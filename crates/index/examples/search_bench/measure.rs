@@ -3,7 +3,7 @@
 use std::fmt::{self, Debug, Display};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cellsync_codec::Space;
 use cellsync_index::{Filter, Found, Index, Query, Snapshot, Work, search};
 
@@ -18,12 +18,15 @@ pub struct Run<'a> {
     pub filter: Option<&'a Filter>,
     /// Slept before each query, so that the processor's caches cool.
     pub pause: Duration,
+    pub counts_pages: bool,
 }
 
 pub struct Outcome {
     recall: f64,
     times: Vec<Duration>,
     work: Vec<Work>,
+    /// Pages read from the disk by each query. Neighbouring ones make a single request.
+    pages: Vec<u64>,
 }
 
 impl<'a> Run<'a> {
@@ -31,11 +34,16 @@ impl<'a> Run<'a> {
     pub fn measure(self, corpus: &Corpus, kth: &[f32]) -> Result<Outcome> {
         let (mut point, mut times, mut answers) =
             (vec![0.0; corpus.space.width()], Vec::new(), Vec::new());
+        let mut pages = Vec::new();
         for vector in self.queries {
             std::thread::sleep(self.pause);
+            let before = self.counts_pages.then(pages_read).transpose()?;
             let started = Instant::now();
             answers.push(self.timed_query(&corpus.space, vector, &mut point)?);
             times.push(started.elapsed());
+            if let Some(before) = before {
+                pages.push(pages_read()? - before);
+            }
         }
         let mut right = 0;
         for ((found, vector), kth) in answers.iter().zip(self.queries).zip(kth) {
@@ -47,7 +55,7 @@ impl<'a> Run<'a> {
             }
         }
         let recall = right as f64 / (self.k * kth.len()) as f64;
-        Ok(Outcome { recall, times, work: answers.iter().map(|found| found.work).collect() })
+        Ok(Outcome { recall, times, pages, work: answers.iter().map(|found| found.work).collect() })
     }
 
     /// `tools/model_arm.py` looks for this function in a trace.
@@ -76,7 +84,11 @@ impl Display for Outcome {
         write!(
             out,
             "recall {recall:.4}, time {times}, leaves {leaves}, scanned {scanned}, rescored {rescored}"
-        )
+        )?;
+        match self.pages.is_empty() {
+            true => Ok(()),
+            false => write!(out, ", pages read {}", spread(self.pages.clone())),
+        }
     }
 }
 
@@ -103,4 +115,16 @@ pub fn settle(index: &mut Index) -> Result<String> {
             ));
         }
     }
+}
+
+/// A figure from one of Linux's files about this process, such as `RssAnon` in `status`.
+pub fn process_figure(file: &str, name: &str) -> Result<u64> {
+    let text = std::fs::read_to_string(format!("/proc/self/{file}"))?;
+    let line = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
+    let figure = line.and_then(|line| line.split_whitespace().next());
+    Ok(figure.with_context(|| format!("the kernel doesn't report {name}"))?.parse()?)
+}
+
+fn pages_read() -> Result<u64> {
+    Ok(process_figure("io", "read_bytes")? / 4096)
 }

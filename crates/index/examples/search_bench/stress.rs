@@ -36,7 +36,7 @@ pub fn run(mut corpus: Corpus, dir: &Path) -> Result<()> {
     report("fresh", &corpus, &[&fresh], &region, &queries, None)?;
 
     for (field, name) in ["random", "topic"].into_iter().enumerate() {
-        for under in [1, 50, 100, 1000, 5000] {
+        for under in [1, 100, 200, 1000, 5000] {
             let filter = Filter::try_from(json!({name: {"lt": under}}))?;
             let rows: Vec<usize> =
                 region.iter().copied().filter(|&row| grades[row][field] < under).collect();
@@ -144,7 +144,7 @@ fn report(
 ) -> Result<()> {
     let k = rows.len().clamp(1, 10);
     let kth = corpus.kth_distances(rows, &queries[..CHECKED.min(queries.len())], k)?;
-    let run = Run { parts, queries, k, filter, pause: Duration::ZERO };
+    let run = Run { parts, queries, k, filter, pause: Duration::ZERO, counts_pages: false };
     println!("{name}: {}", run.measure(corpus, &kth)?);
     Ok(())
 }

@@ -14,7 +14,7 @@ use crate::records::Row;
 const K: usize = 10;
 
 /// The share of the top ten that the leaves scanned must hold. Codes and bounds lose a little more.
-const TARGET: f32 = 0.9735;
+const TARGET: f32 = 0.972;
 
 /// The share of the top ten that may be lost by not scoring every candidate.
 const SCORING_LOSS: f32 = 0.002;
@@ -183,9 +183,7 @@ struct Recorder {
 
 impl Brake for Recorder {
     fn ends_scan(&mut self, _: u32, now: Progress) -> bool {
-        if self.progress.last().is_none_or(|last| now.scanned > last.scanned + last.scanned / 32) {
-            self.progress.push(now);
-        }
+        self.progress.push(now);
         if now.late > 0.0 {
             self.last_late = now.scanned;
         }

@@ -102,9 +102,10 @@ impl Part<'_> {
         self.branches.iter().map(|branch| branch.leaves.len()).sum()
     }
 
-    /// How many leaves to rank before scanning any: a little over half of what the cap allows.
+    /// How many leaves to rank before scanning any: about two thirds of what the cap allows, since
+    /// with second copies a leaf has almost twice its share of the rows.
     fn first_leaves(&self) -> usize {
-        let share = self.rule.map_or(1.0, |rule| 0.3 * rule.cap);
+        let share = self.rule.map_or(1.0, |rule| 0.37 * rule.cap);
         (2 + (share * self.leaves() as f32) as usize).clamp(4, 128)
     }
 }

@@ -22,7 +22,7 @@ const PAGED_AHEAD: usize = 24;
 
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
-    Depth { ranked: leaves, measured: 16 + 4 * leaves / 3, estimated: 2048 + 40 * leaves }
+    Depth { ranked: leaves, measured: 16 + 4 * leaves / 3, estimated: 2048 + 32 * leaves }
 }
 
 /// One part's share of a search.
@@ -40,7 +40,8 @@ pub(super) struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    /// Scans until `brake` says so, which it is asked only once the pool has its leaders.
+    /// Scans until `brake` says so, which it is asked at each 3% of progress, once the pool has its
+    /// leaders.
     pub fn run(
         mut self,
         wanted: impl Fn(&Candidate) -> bool,
@@ -48,7 +49,7 @@ impl<'a> Walk<'a> {
         work: &mut Work,
     ) {
         let near_leaves = (self.part.leaves() / NEAR_ONE_IN).max(128);
-        let (mut unit, mut fetched) = (0.0, 0);
+        let (mut unit, mut ask_at, mut fetched) = (0.0, 0, 0);
         self.intake.pool.next_part();
         for visit in 0.. {
             if visit + 1 == self.route.asked() {
@@ -57,10 +58,12 @@ impl<'a> Walk<'a> {
             let Some(stop) = self.route.get(visit) else { break };
             let group =
                 Seen { centre: &stop.place.of(self.part.branches).centre, distance: stop.distance };
-            let now =
-                self.progress(visit, stop, group, &mut unit).filter(|_| visit >= FEWEST_LEAVES);
-            if now.is_some_and(|now| brake.ends_scan(self.intake.part, now)) {
-                break;
+            if visit >= FEWEST_LEAVES && self.intake.scanned >= ask_at {
+                ask_at = self.intake.scanned + self.intake.scanned / 32;
+                let now = self.progress(visit, stop, group, &mut unit);
+                if now.is_some_and(|now| brake.ends_scan(self.intake.part, now)) {
+                    break;
+                }
             }
 
             while self.paging

@@ -54,6 +54,7 @@ faults! {
     TabletDiskFull: "a tablet's full disk refuses an add",
     IndexBitFlipped: "a bit flips in a tablet's index",
     IndexLost: "a tablet loses its indexes and keeps its captures",
+    IndexOld: "a tablet's indexes go back, and its captures don't",
     LogBitFlipped: "a bit flips in a tablet's capture log",
     TabletDiskOld: "a tablet comes back with an old disk",
     TabletDiskEmpty: "a tablet comes back with an empty disk",

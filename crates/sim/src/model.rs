@@ -32,9 +32,9 @@ pub(crate) struct Sent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Saved {
     Yes,
-    /// The call failed, or damage came later.
+    /// The call failed.
     Maybe,
-    /// A held capture that it may have stopped searching, though only once the cloud has it.
+    /// It may have stopped searching it, for damage or for newer held captures, but must upload it.
     Released,
     /// The disk has gone back to before it.
     No,
@@ -159,7 +159,7 @@ impl Model {
     /// A tablet's disk has lost, or may have lost, its writes from `since` on.
     pub fn forgot(&mut self, tablet: &str, since: Batch, left: Saved) {
         for (author, saved) in self.outcomes[since.0..].iter_mut().flat_map(|o| &mut o.author) {
-            if author == tablet && *saved != Saved::No {
+            if author == tablet && (*saved == Saved::Yes || left == Saved::No) {
                 *saved = left;
             }
         }
@@ -319,20 +319,18 @@ impl Model {
         &self.fed
     }
 
-    /// Checks that the feed has shown every capture that was confirmed, or that a tablet has.
-    pub fn check_feed_is_whole(&self) -> Result<()> {
-        for (id, writes) in &self.writes {
-            for (batch, tag) in writes {
-                let Outcome { author: Some((_, saved)), confirmed, .. } = &self.outcomes[batch.0]
-                else {
-                    continue;
-                };
-                let is_owed = *confirmed || matches!(saved, Saved::Yes | Saved::Released);
-                let is_lost = tag.is_some_and(|tag| is_owed && !self.fed.contains(&tag));
-                ensure!(!is_lost, "the capture {id} never reached the feed");
-            }
-        }
-        Ok(())
+    /// The ids of captures that were confirmed, or that a tablet had, and that the feed hasn't shown.
+    pub fn missing_from_feed(&self) -> Vec<String> {
+        let is_missing = |&(batch, tag): &Write| {
+            let Outcome { author: Some((_, saved)), confirmed, .. } = &self.outcomes[batch.0]
+            else {
+                return false;
+            };
+            let is_owed = *confirmed || matches!(saved, Saved::Yes | Saved::Released);
+            tag.is_some_and(|tag| is_owed && !self.fed.contains(&tag))
+        };
+        let missing = self.writes.iter().filter(|(_, writes)| writes.iter().any(is_missing));
+        missing.map(|(id, _)| id.clone()).collect()
     }
 }
 
@@ -372,7 +370,7 @@ mod tests {
         let capture = hits(&[("t/a", 1)]);
         assert!(model.saw_all(Some("t"), 0, &hits(&[])).is_err());
         assert!(model.saw_all(Some("u"), 0, &capture).is_err());
-        assert!(model.check_feed_is_whole().is_err());
+        assert_eq!(model.missing_from_feed(), ["t/a"]);
         model.fed("t/a", 1).unwrap();
         assert!(model.fed("t/a", 1).is_err());
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{Engine, SyncOptions};
+use cellsync::{Engine, Error, SyncOptions};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -110,7 +110,8 @@ impl Run {
         for (region, feed) in REGIONS.into_iter().zip(&mut self.feeds) {
             while !self.office.follow(region, feed).await? {}
             if !feed.has_gaps {
-                self.world.model(region).check_feed_is_whole()?;
+                let lost = self.world.model(region).missing_from_feed();
+                self.tablets.iter().try_for_each(|tablet| tablet.check_losses(&lost))?;
             }
             if !self.world.forgetful {
                 let again = self.office.whole_feed(region).await?;
@@ -138,69 +139,73 @@ impl Run {
         Ok(())
     }
 
-    /// The model describes the history that was lost, so here tablets are held to the cloud.
-    async fn restore(&mut self) -> Result<()> {
+    /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
+    /// Returns the highest version that any has seen.
+    async fn meet_old_store(&mut self) -> Result<u64> {
         self.cluster.heal().await?;
-        // The operator repeats the assignments that were lost, so captures for them are taken.
-        for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
-            for region in REGIONS {
-                self.office.assign(&tablet.name, &[region]).await.sure()?;
-            }
-        }
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         let mut issued = 0;
         for tablet in &mut self.tablets {
             let engine = running(tablet)?;
             let (before, was) = tablet.contents(&engine)?;
             let outcome = engine.sync(SyncOptions::within(SYNC_TIME)).await;
-            ensure!(matches!(outcome, Ok(_) | Err(cellsync::Error::Forked(_))), "{outcome:?}");
             let (after, is) = tablet.contents(&engine)?;
+            match outcome {
+                Err(Error::Forked(_)) => {}
+                Err(Error::Unauthorized(_)) if tablet.is_reassigned => {}
+                outcome => drop(outcome?),
+            }
             for &region in &tablet.regions {
-                let tags = &before[region];
-                ensure!(is.versions[region] >= was.versions[region], "{} went back", tablet.name);
-                let is_changed =
-                    is.versions[region] == was.versions[region] && after[region] != *tags;
+                let (old, new) = (was.versions[region], is.versions[region]);
+                ensure!(new >= old, "{} went back", tablet.name);
+                let is_changed = new == old && after[region] != before[region];
                 ensure!(!is_changed, "{}'s {region} changed within one version", tablet.name);
-                issued = issued.max(is.versions[region]);
+                issued = issued.max(new);
+            }
+        }
+        Ok(issued)
+    }
+
+    /// The model describes the history that was lost, so here tablets are held to the cloud.
+    async fn restore(&mut self) -> Result<()> {
+        let issued = self.meet_old_store().await?;
+        // The operator repeats the assignments that were lost, so captures for them are taken.
+        for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
+            for regions in [&REGIONS[..1], &REGIONS[1..], &tablet.regions] {
+                self.office.assign(&tablet.name, regions).await.sure()?;
             }
         }
         self.office.call::<Value>("POST", "restore", json!({})).await.sure()?;
+        for tablet in &mut self.tablets {
+            running(tablet)?.sync(SyncOptions::within(SYNC_TIME)).await?;
+        }
 
-        for round in 0..2 {
-            for tablet in &mut self.tablets {
-                let engine = running(tablet)?;
-                engine.sync(SyncOptions::within(SYNC_TIME)).await?;
-                if round == 0 {
-                    continue;
-                }
-                let (contents, status) = tablet.contents(&engine)?;
-                for &region in &tablet.regions {
-                    let tags = &contents[region];
-                    let (version, cloud) = self.office.search(region).await?.sure()?;
-                    ensure!(status.versions[region] > issued, "a restore reused a version");
-                    let is_behind = status.versions[region] != version;
-                    let lacks = cloud.keys().find(|id| !is_behind && !tags.contains_key(*id));
-                    ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
-                    let fed = match self.world.forgetful {
-                        true => None,
-                        false => Some(self.office.whole_feed(region).await?),
-                    };
-                    for (id, tag) in
-                        tags.iter().filter(|&(id, tag)| !is_behind && cloud.get(id) != Some(tag))
-                    {
-                        let is_held =
-                            id.starts_with(&tablet.name) && !self.world.model(region).shares;
-                        let is_sent = fed.as_ref().is_none_or(|fed| fed.contains(tag));
-                        // Damage may have destroyed the one original that the restore left.
-                        let is_excused = tablet.scarred && id.starts_with(&tablet.name);
-                        ensure!(
-                            (is_held && is_sent) || is_excused,
-                            "{} has {id}, which the cloud lacks",
-                            tablet.name
-                        );
-                    }
+        for tablet in &mut self.tablets {
+            let engine = running(tablet)?;
+            engine.sync(SyncOptions::within(SYNC_TIME)).await?;
+            let (contents, status) = tablet.contents(&engine)?;
+            tablet.has_reported_damage |= !status.damage.is_empty();
+            let mut lost = Vec::new();
+            for &region in &tablet.regions {
+                ensure!(status.versions[region] > issued, "a restore reused a version");
+                let (_, cloud) = self.office.search(region).await?.sure()?;
+                let lacks = cloud.keys().find(|id| !contents[region].contains_key(*id));
+                ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
+
+                let fed = match self.world.forgetful {
+                    true => None,
+                    false => Some(self.office.whole_feed(region).await?),
+                };
+                let holds = !self.world.model(region).shares;
+                for (id, tag) in
+                    contents[region].iter().filter(|&(id, tag)| cloud.get(id) != Some(tag))
+                {
+                    ensure!(id.starts_with(&tablet.name), "{} still has {id}", tablet.name);
+                    let is_kept = holds && fed.as_ref().is_none_or(|fed| fed.contains(tag));
+                    lost.extend((!is_kept).then(|| id.clone()));
                 }
             }
+            tablet.check_losses(&lost)?;
         }
         Ok(())
     }

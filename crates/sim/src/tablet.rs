@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cellsync::{Engine, ErrorKind, Options, Tuning};
 use cellsync_host::{Disk, Host, MemoryDisk};
 
@@ -35,6 +35,7 @@ pub(crate) struct Tablet {
     pub bruised: bool,
     /// The capture log has been damaged.
     pub scarred: bool,
+    pub has_reported_damage: bool,
     pub token: String,
     disk: Arc<MemoryDisk>,
     has_opened: bool,
@@ -69,6 +70,7 @@ impl Tablet {
             acknowledged: BTreeMap::new(),
             bruised: false,
             scarred: false,
+            has_reported_damage: false,
             token,
             disk: MemoryDisk::new(world.fate.seed()),
             has_opened: false,
@@ -221,9 +223,12 @@ impl Tablet {
             self.acknowledged.clear();
             self.has_opened = false;
         } else if self.has_opened && fate.strikes(Fault::IndexLost, 0.05) {
-            // Unsynced, a later power loss would bring back an old index, which is another fault.
-            self.disk.remove_dir_all(Path::new(INDEX_FOLDER))?;
-            self.disk.sync_dir(Path::new(FOLDER))?;
+            replace_indexes(&self.disk, &MemoryDisk::new(0))?;
+        } else if let Some(backup) =
+            self.backup.as_ref().filter(|_| fate.strikes(Fault::IndexOld, 0.1))
+        {
+            replace_indexes(&self.disk, &backup.disk)?;
+            self.acknowledged = backup.acknowledged.clone();
         } else if fate.wills(Fault::IndexBitFlipped, 0.2)
             && world.flip_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))?
         {
@@ -234,7 +239,7 @@ impl Tablet {
             && world.flip_bit(&self.disk, is_log)?
         {
             fate.count(Fault::LogBitFlipped);
-            forget(&self.name, [Batch::FIRST; _], Saved::Maybe);
+            forget(&self.name, [Batch::FIRST; _], Saved::Released);
             (self.scarred, self.backup) = (true, None);
         }
         Ok(())
@@ -245,6 +250,14 @@ impl Tablet {
         error.kind() == ErrorKind::Storage || error.kind() == ErrorKind::DiskFull
     }
 
+    /// Checks the tablet's own among `lost` ids. One flipped bit excuses one, if it was reported.
+    pub fn check_losses(&self, lost: &[String]) -> Result<()> {
+        let own: Vec<_> = lost.iter().filter(|id| id.starts_with(&self.name)).collect();
+        let excused = usize::from(self.scarred && self.has_reported_damage);
+        ensure!(own.len() <= excused, "the cloud never got {own:?}");
+        Ok(())
+    }
+
     /// Stops the device and checks every byte of its folder.
     pub fn verify(&mut self) -> Result<()> {
         self.stop();
@@ -252,4 +265,20 @@ impl Tablet {
         ensure!(self.scarred || faults.is_empty(), "{}'s folder is unsound: {faults:?}", self.name);
         Ok(())
     }
+}
+
+/// Durably gives `disk` the indexes of `source`.
+fn replace_indexes(disk: &MemoryDisk, source: &MemoryDisk) -> Result<()> {
+    disk.set_capacity(None);
+    disk.remove_dir_all(Path::new(INDEX_FOLDER))?;
+    disk.sync_dir(Path::new(FOLDER))?;
+    for (path, size) in source.files().into_iter().filter(|file| file.0.starts_with(INDEX_FOLDER)) {
+        let folder = path.parent().context("a file has a folder")?;
+        disk.create_dir_all(folder)?;
+        let file = disk.create(&path)?;
+        file.write_at(0, &source.open(&path)?.map(0..size)?)?;
+        file.sync()?;
+        disk.sync_dir(folder)?;
+    }
+    Ok(())
 }

@@ -3,12 +3,21 @@
 //! An embedding's exponents take few values, while its mantissas are noise. Splitting the floats
 //! into byte planes lets an entropy coder see that, and saves about a sixth.
 
+use std::cell::RefCell;
+
 use half::f16;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::CParameter;
 
 use crate::{Dtype, WireError};
+
+thread_local! {
+    // Making either asks the processor for its features, which is slow in a virtual machine.
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(compressor().expect("its parameters are valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// Some vectors' values, end to end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,11 +47,13 @@ impl PackedVectors {
         if self.planes.len() != value_bytes(dtype) {
             return Err(MISFIT);
         }
-        let mut decoder = zstd::bulk::Decompressor::new().map_err(|_| MISFIT)?;
+
         let mut words = vec![0u32; count];
         let mut bytes = vec![0u8; count];
         for (byte, plane) in self.planes.iter().enumerate() {
-            if decoder.decompress_to_buffer(plane, bytes.as_mut_slice()).ok() != Some(count) {
+            let unpacked = DECOMPRESSOR
+                .with_borrow_mut(|zstd| zstd.decompress_to_buffer(plane, &mut bytes[..]));
+            if unpacked.ok() != Some(count) {
                 return Err(MISFIT);
             }
             for (word, &value) in words.iter_mut().zip(&bytes) {
@@ -65,12 +76,13 @@ fn value_bytes(dtype: Dtype) -> usize {
 
 /// Compresses bytes that are skewed but independent.
 pub(crate) fn entropy_code(bytes: &[u8]) -> Vec<u8> {
-    let compress = || {
-        let mut coder = zstd::bulk::Compressor::new(1)?;
-        // A match that occurs by chance costs more than its literals, so look for as few as possible.
-        coder.set_parameter(CParameter::MinMatch(7))?;
-        coder.set_parameter(CParameter::HashLog(6))?;
-        coder.compress(bytes)
-    };
-    compress().expect("the parameters are valid and the output is memory")
+    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("writing to memory can't fail")
+}
+
+fn compressor() -> std::io::Result<Compressor<'static>> {
+    let mut zstd = Compressor::new(1)?;
+    // A match that occurs by chance costs more than its literals, so look for as few as possible.
+    zstd.set_parameter(CParameter::MinMatch(7))?;
+    zstd.set_parameter(CParameter::HashLog(6))?;
+    Ok(zstd)
 }

@@ -43,8 +43,10 @@ impl Cluster {
         };
         let machines = world.urls.iter().map(machine).collect();
         let tuning = Tuning {
-            retention: if world.forgetful { Duration::from_secs(10) } else { NEVER },
-            collect_interval: Duration::from_secs(10),
+            retention: if world.forgetful { world.fate.millis(500..10_000) } else { NEVER },
+            collect_interval: world.fate.millis(2000..15_000),
+            // A long one lets a paused node's write go ahead when it wakes.
+            store_timeout: world.fate.millis(3000..30_000),
             heartbeat_interval: Duration::from_secs(1),
             health_interval: Duration::from_secs(20),
             recent_requests: Tuning::default().recent_requests,

@@ -333,6 +333,18 @@ impl Office {
         Ok(())
     }
 
+    /// Writes on in a store that went back, perhaps past the versions that it has lost. Returns the
+    /// version that it went back to.
+    pub async fn reuse_versions(&self, region: &str) -> Result<u64> {
+        let path = format!("regions/{region}");
+        let info: RegionInfo = self.call("GET", &path, Value::Null).await.sure()?;
+        for _ in 0..self.0.fate.pick([0, 3, 30]).unwrap_or_default() {
+            let body = json!({"delete": ["absent"]});
+            self.call::<Written>("POST", &format!("{path}/changes"), body).await.sure()?;
+        }
+        Ok(info.version)
+    }
+
     pub async fn verify(&self) -> Result<()> {
         let Verified { faults, .. } = self.call("GET", "verify", Value::Null).await.sure()?;
         ensure!(faults.is_empty(), "the store is unsound: {faults:?}");

@@ -1,9 +1,10 @@
 //! One run: work under faults, then healing, then proof that everything has converged.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cellsync::{Engine, Error, SyncOptions};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -142,7 +143,12 @@ impl Run {
     /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
     /// Returns the highest version that any has seen.
     async fn meet_old_store(&mut self) -> Result<u64> {
+        self.tablets.iter_mut().for_each(Tablet::stop);
         self.cluster.heal().await?;
+        let mut forks = BTreeMap::new();
+        for region in REGIONS {
+            forks.insert(region, self.office.reuse_versions(region).await?);
+        }
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         let mut issued = 0;
         for tablet in &mut self.tablets {
@@ -150,14 +156,16 @@ impl Run {
             let (before, was) = tablet.contents(&engine)?;
             let outcome = engine.sync(SyncOptions::within(SYNC_TIME)).await;
             let (after, is) = tablet.contents(&engine)?;
-            match outcome {
-                Err(Error::Forked(_)) => {}
+            match &outcome {
+                Ok(_) | Err(Error::Forked(_)) => {}
                 Err(Error::Unauthorized(_)) if tablet.is_reassigned => {}
-                outcome => drop(outcome?),
+                Err(error) => bail!("{} fails to sync: {error}", tablet.name),
             }
             for &region in &tablet.regions {
                 let (old, new) = (was.versions[region], is.versions[region]);
                 ensure!(new >= old, "{} went back", tablet.name);
+                let has_followed = old > forks[region] && (new > old || outcome.is_ok());
+                ensure!(!has_followed, "{} follows a fork of {region}", tablet.name);
                 let is_changed = new == old && after[region] != before[region];
                 ensure!(!is_changed, "{}'s {region} changed within one version", tablet.name);
                 issued = issued.max(new);

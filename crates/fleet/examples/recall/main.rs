@@ -45,19 +45,17 @@ fn main() -> Result<()> {
             return Ok(());
         }
         let set = make()?;
-        let trial::Outcome { first, settled, sent_bytes, disk_bytes } =
+        let trial::Outcome { first_recall, settled_recall, p50, p99, sent_bytes, disk_bytes } =
             trial::run(&set, args.route)?;
         let rows = set.rows() as u64;
         println!(
-            "| {name} | {rows} | {:.3} | {:.3} | {} | {} | {} | {} |",
-            first.recall,
-            settled.recall,
-            settled.p50.as_micros(),
-            settled.p99.as_micros(),
+            "| {name} | {rows} | {first_recall:.3} | {settled_recall:.3} | {} | {} | {} | {} |",
+            p50.as_micros(),
+            p99.as_micros(),
             sent_bytes / rows,
             disk_bytes / rows,
         );
-        if first.recall.min(settled.recall) < PROMISED_RECALL {
+        if first_recall.min(settled_recall) < PROMISED_RECALL {
             misses.push(name.to_owned());
         }
         Ok(())
@@ -83,7 +81,7 @@ mod tests {
     fn assert_promise_holds(route: Route) {
         for (name, make) in SYNTHETIC {
             let outcome = trial::run(&make(Size { rows: 3000, queries: 100 }), route).unwrap();
-            let recalls = [outcome.first.recall, outcome.settled.recall];
+            let recalls = [outcome.first_recall, outcome.settled_recall];
             assert!(recalls.iter().all(|&recall| recall >= PROMISED_RECALL), "{name}: {recalls:?}");
         }
     }

@@ -26,18 +26,14 @@ pub enum Route {
     Capture,
 }
 
-/// One pass over the queries.
-pub struct Searches {
-    pub recall: f64,
-    pub p50: Duration,
-    pub p99: Duration,
-}
-
 pub struct Outcome {
     /// Straight after the last record has arrived.
-    pub first: Searches,
+    pub first_recall: f64,
     /// Once maintenance has finished.
-    pub settled: Searches,
+    pub settled_recall: f64,
+    /// Over the queries, of each one's median time in three passes.
+    pub p50: Duration,
+    pub p99: Duration,
     /// Over the link.
     pub sent_bytes: u64,
     /// In the tablet's index folder.
@@ -53,14 +49,31 @@ pub fn run(set: &DataSet, route: Route) -> Result<Outcome> {
         Route::Sync => sync(set, &versions, dir.path(), &folder)?,
         Route::Capture => capture(set, &versions, &folder)?,
     };
-    let first = search(set, &device, &judge)?;
+    let (first_recall, _) = search(set, &device, &judge)?;
     while device.status()?.busy {
         std::thread::sleep(Duration::from_millis(10));
     }
-    let (settled, status) = (search(set, &device, &judge)?, device.status()?);
+    let pass = || search(set, &device, &judge);
+    let passes = [pass()?, pass()?, pass()?];
+    let median = |query: usize| {
+        let mut times = passes.each_ref().map(|(_, times)| times[query]);
+        times.sort();
+        times[1]
+    };
+    let mut times = Vec::from_iter((0..passes[0].1.len()).map(median));
+    times.sort();
+    let [p50, p99] = [50, 99].map(|share| times[(times.len() * share).div_ceil(100) - 1]);
+    let (settled_recall, status) = (passes[0].0, device.status()?);
     ensure!(status.count == set.rows() as u64, "the tablet has {} records", status.count);
     let disk_bytes = cellsync_fleet::disk_bytes(&folder.join("index"));
-    Ok(Outcome { first, settled, sent_bytes: status.received_bytes, disk_bytes })
+    Ok(Outcome {
+        first_recall,
+        settled_recall,
+        p50,
+        p99,
+        sent_bytes: status.received_bytes,
+        disk_bytes,
+    })
 }
 
 /// The rows of one version, with their numbers.
@@ -129,7 +142,8 @@ fn capture(set: &DataSet, versions: &[Version], folder: &Path) -> Result<Device>
     Ok(device)
 }
 
-fn search(set: &DataSet, device: &Device, judge: &Judge) -> Result<Searches> {
+/// The mean recall of one pass over the queries, and each one's time.
+fn search(set: &DataSet, device: &Device, judge: &Judge) -> Result<(f64, Vec<Duration>)> {
     let (mut times, mut answers) = (Vec::new(), Vec::new());
     for query in set.queries.chunks(set.dim) {
         let start = Instant::now();
@@ -143,7 +157,5 @@ fn search(set: &DataSet, device: &Device, judge: &Judge) -> Result<Searches> {
         let rows: Vec<_> = rows.collect::<Option<_>>().context("a hit has an unknown id")?;
         recall += judge.recall(query, &rows) / answers.len() as f64;
     }
-    times.sort();
-    let percentile = |share: usize| times[(times.len() * share).div_ceil(100) - 1];
-    Ok(Searches { recall, p50: percentile(50), p99: percentile(99) })
+    Ok((recall, times))
 }

@@ -118,7 +118,7 @@ impl Draft {
         Ok(Arrivals {
             space: self.blobs.shared.space.clone(),
             router: Router::load(&self.blobs, &self.edition).await?,
-            spill: Spill::new(self.blobs.shared.clone(), self.outline.table.len()),
+            spill: Spill::new(self.blobs.shared.clone()),
             count: 0,
         })
     }

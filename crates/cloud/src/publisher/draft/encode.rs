@@ -56,7 +56,8 @@ impl Draft {
         let shared = self.blobs.shared.clone();
         let router = Router::load(&self.blobs, &self.edition).await?;
         let mean_bytes = self.edition.record_bytes / self.edition.manifest.count.max(1);
-        let (mut pieces, mut first_cell) = (arrivals.spill.finish().into_iter().peekable(), 0);
+        let pieces = shared.offload(|| arrivals.spill.finish()).await?;
+        let (mut pieces, mut first_cell) = (pieces.into_iter().peekable(), 0);
         while pieces.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::<Piece>::new(), 0);
             // A cell is cut in two only if it is larger than a batch.
@@ -77,7 +78,7 @@ impl Draft {
             let cells = first_cell..next_cell.max(last_cell + 1);
             first_cell = next_cell;
 
-            let fresh = shared.offload(move || load(batch)).await?;
+            let fresh = shared.offload(move || load(&batch)).await?;
             self.encode_batch(&router, cells, fresh, budget).await?;
             // The rest of a cut cell must see what was just encoded.
             if next_cell == last_cell { self.flush().await? } else { self.flush_if_large().await? }
@@ -190,10 +191,9 @@ impl Group {
     }
 }
 
-fn load(pieces: Vec<Piece>) -> Result<BTreeMap<Cell, Vec<Arrival>>> {
+fn load(pieces: &[Piece]) -> Result<BTreeMap<Cell, Vec<Arrival>>> {
     let mut arrivals = BTreeMap::<Cell, Vec<Arrival>>::new();
-    for piece in pieces {
-        let (cell, bytes) = (piece.cell, Bytes::from(piece.load()?));
+    for (cell, bytes) in Piece::load(pieces)? {
         for fresh in decode_each(&bytes) {
             let Fresh { id, serial, original } = fresh?;
             let original = bytes.slice_ref(original);

@@ -44,8 +44,7 @@ impl Draft {
         self.edition.centroids = Some(self.writer.add(bytemuck::cast_slice(centroids.centres())));
 
         let moves = Vec::with_capacity(self.edition.manifest.count as usize);
-        let mut regrouped =
-            Regrouped { spill: Spill::new(shared.clone(), centroids.count()), moves };
+        let mut regrouped = Regrouped { spill: Spill::new(shared.clone()), moves };
         let mut scan = self.edition.trees.cells.scan(0, shared.tuning.batch_bytes / 4);
         let mut next = scan.next(&blobs).await?;
         while let Some(entries) = next {
@@ -54,7 +53,8 @@ impl Draft {
             (regrouped, next) = tokio::try_join!(biased; routed, scan.next(&blobs))?;
         }
         let Regrouped { spill, moves } = regrouped;
-        self.edition.trees.cells = self.write_cells(spill.finish()).await?;
+        self.edition.trees.cells =
+            self.write_cells(shared.offload(|| spill.finish()).await?).await?;
         let (moves, coded) = shared.offload(move || sort_and_encode(moves)).await;
         self.pack.moves = Some(coded);
 
@@ -80,9 +80,8 @@ impl Draft {
         while let Some(cell) = pieces.peek().map(|piece| piece.cell) {
             let of_cell: Vec<_> =
                 std::iter::from_fn(|| pieces.next_if(|piece| piece.cell == cell)).collect();
-            let load = || of_cell.into_iter().map(Piece::load).collect::<Result<Vec<_>>>();
-            let loaded = shared.offload(load).await?;
-            let records = loaded.iter().flat_map(|bytes| decode_each(bytes));
+            let loaded = shared.offload(move || Piece::load(&of_cell)).await?;
+            let records = loaded.iter().flat_map(|(_, bytes)| decode_each(bytes));
             let mut records: Vec<(IdHash, &[u8])> = records.collect::<Result<_>>()?;
             records.sort_unstable_by_key(|record| record.0);
             for (id, coded) in records {

@@ -1,15 +1,17 @@
 //! Groups more records by cell than memory holds.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::{Bytes, BytesMut};
 use cellsync_codec::Cell;
 use cellsync_host::{File, Host};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::encode_onto;
+use crate::Result;
 use crate::publisher::Shared;
-use crate::{Error, Result};
 
 /// Some of one cell's values, for [`super::decode_each`].
 pub struct Piece {
@@ -19,51 +21,55 @@ pub struct Piece {
 }
 
 enum Place {
-    Memory(Vec<u8>),
+    Memory(Bytes),
     Disk { file: Arc<dyn File>, offset: u64, checksum: u64 },
 }
 
 impl Piece {
-    /// Its bytes. This may block on the disk.
-    pub fn load(self) -> Result<Vec<u8>> {
-        match self.place {
-            Place::Memory(bytes) => Ok(bytes),
+    /// Each piece's cell and bytes. This may block on the disk.
+    pub fn load(pieces: &[Piece]) -> Result<Vec<(Cell, Bytes)>> {
+        let mut all = BytesMut::zeroed(pieces.iter().map(|piece| piece.len).sum());
+        let load = |piece: &Piece| match &piece.place {
+            Place::Memory(bytes) => Ok((piece.cell, bytes.clone())),
             Place::Disk { file, offset, checksum } => {
-                let mut bytes = vec![0; self.len];
-                file.read_at(offset, &mut bytes)?;
-                if xxh3_64(&bytes) != checksum {
-                    return Err(Error::from(std::io::Error::other("a scratch file is damaged")));
+                let mut bytes = all.split_to(piece.len);
+                file.read_at(*offset, &mut bytes)?;
+                if xxh3_64(&bytes) != *checksum {
+                    return Err(std::io::Error::other("a scratch file is damaged").into());
                 }
-                Ok(bytes)
+                Ok((piece.cell, bytes.freeze()))
             }
-        }
+        };
+        pieces.iter().map(load).collect()
     }
 }
 
 /// Holds values in memory, and past a batch of them in a nameless file in the cache folder.
+///
+/// Its buffers are few and large, so that freeing them returns their memory to the system. A buffer
+/// for each cell would stay with the allocator's arena of whichever thread had filled it.
 pub struct Spill {
     shared: Arc<Shared>,
-    /// By cell.
-    buffers: Vec<Vec<u8>>,
-    buffered_bytes: usize,
+    buffer: Vec<u8>,
+    /// Each buffered value's cell and place.
+    values: Vec<(Cell, Range<usize>)>,
     file: Option<Arc<dyn File>>,
     file_bytes: u64,
     pieces: Vec<Piece>,
 }
 
 impl Spill {
-    pub fn new(shared: Arc<Shared>, cells: usize) -> Spill {
-        let (buffers, pieces) = (vec![Vec::new(); cells], Vec::new());
-        Spill { shared, buffers, buffered_bytes: 0, file: None, file_bytes: 0, pieces }
+    pub fn new(shared: Arc<Shared>) -> Spill {
+        let (buffer, values, pieces) = Default::default();
+        Spill { shared, buffer, values, file: None, file_bytes: 0, pieces }
     }
 
     /// Adds a value to a cell. This may block on the disk.
     pub fn push(&mut self, cell: Cell, value: &impl Serialize) -> Result<()> {
-        let buffer = &mut self.buffers[usize::from(cell)];
-        let before = buffer.len();
-        encode_onto(buffer, value);
-        self.buffered_bytes += buffer.len() - before;
-        if self.buffered_bytes >= self.shared.tuning.batch_bytes {
+        let start = self.buffer.len();
+        encode_onto(&mut self.buffer, value);
+        self.values.push((cell, start..self.buffer.len()));
+        if self.buffer.len() >= self.shared.tuning.batch_bytes {
             self.write_out()?;
         }
         Ok(())
@@ -74,31 +80,41 @@ impl Spill {
             Some(file) => file,
             None => self.file.insert(nameless_file(&self.shared.context.host, &self.shared.dir)?),
         };
-        for (cell, buffer) in (0..=Cell::MAX).zip(&mut self.buffers) {
-            let (bytes, offset) = (std::mem::take(buffer), self.file_bytes);
-            if !bytes.is_empty() {
-                file.write_at(offset, &bytes)?;
-                let place = Place::Disk { file: file.clone(), offset, checksum: xxh3_64(&bytes) };
-                self.pieces.push(Piece { cell, len: bytes.len(), place });
-                self.file_bytes += bytes.len() as u64;
-            }
+        for (cell, bytes) in by_cell(&self.buffer, &mut self.values) {
+            let offset = self.file_bytes;
+            file.write_at(offset, &bytes)?;
+            let place = Place::Disk { file: file.clone(), offset, checksum: xxh3_64(&bytes) };
+            self.pieces.push(Piece { cell, len: bytes.len(), place });
+            self.file_bytes += bytes.len() as u64;
         }
-        self.buffered_bytes = 0;
+        self.buffer.clear();
+        self.values.clear();
         Ok(())
     }
 
-    /// All that was added, by rising cell.
-    pub fn finish(mut self) -> Vec<Piece> {
-        let filled = (0..=Cell::MAX).zip(self.buffers).filter(|(_, bytes)| !bytes.is_empty());
-        let piece = |(cell, bytes): (_, Vec<u8>)| Piece {
-            cell,
-            len: bytes.len(),
-            place: Place::Memory(bytes),
-        };
-        self.pieces.extend(filled.map(piece));
+    /// All that was added, by rising cell. This may block on the disk.
+    pub fn finish(mut self) -> Result<Vec<Piece>> {
+        if self.file.is_some() {
+            self.write_out()?;
+        }
+        for (cell, bytes) in by_cell(&self.buffer, &mut self.values) {
+            self.pieces.push(Piece { cell, len: bytes.len(), place: Place::Memory(bytes.into()) });
+        }
         self.pieces.sort_by_key(|piece| piece.cell);
-        self.pieces
+        Ok(self.pieces)
     }
+}
+
+/// Each cell's `values`, end to end.
+fn by_cell(
+    buffer: &[u8],
+    values: &mut [(Cell, Range<usize>)],
+) -> impl Iterator<Item = (Cell, Vec<u8>)> {
+    values.sort_by_key(|value| value.0);
+    values.chunk_by(|a, b| a.0 == b.0).map(|values| {
+        let bytes = values.iter().map(|(_, place)| &buffer[place.clone()]);
+        (values[0].0, Vec::from_iter(bytes).concat())
+    })
 }
 
 /// A file whose room comes back when it is closed, however the process ends.

@@ -3,7 +3,6 @@
 //! The *shelf* keeps immutable blobs in mapped files and commits sets of them atomically. On it
 //! stand the *records*, which are the truth, and the *leaves*, which make search quick and can
 //! always be recomputed from the records. A [`Snapshot`] is one commit of both.
-#![allow(unused_variables, dead_code)]
 
 mod error;
 mod filter;

@@ -87,10 +87,11 @@ impl Index {
     fn chores(&self) -> impl Iterator<Item = Chore> + use<> {
         let Index { shelf, last: Snapshot { records, leaves, .. }, .. } = self;
         let waste = shelf.waste(&records.dead_bytes());
+        let are_searches_paging = records.fetches() - self.fetches_seen > FETCHES_PER_REVIEW;
         let chores = [
             (Chore::Audit, records.is_damaged()),
             (Chore::Warm, shelf.is_cold()),
-            (Chore::ReviewCache, records.fetches() - self.fetches_seen > FETCHES_PER_REVIEW),
+            (Chore::ReviewCache, are_searches_paging && shelf.can_be_evicted()),
             (Chore::Compact, waste == Waste::Pressing),
             (Chore::SaveFromHeap, shelf.has_blobs_on_heap()),
             (Chore::TendLeaves, leaves.has_work(records)),

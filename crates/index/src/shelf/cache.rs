@@ -32,8 +32,12 @@ struct Extent {
 }
 
 impl Extent {
+    fn len(&self) -> u64 {
+        self.end - self.start
+    }
+
     fn is_whole(&self) -> bool {
-        self.end - self.start == HUGE_PAGE_BYTES
+        self.len() == HUGE_PAGE_BYTES
     }
 
     fn advise(&self, volumes: &Volumes, from: u64, advice: Advice) {
@@ -53,6 +57,8 @@ pub(super) struct Cache {
     cold: BTreeSet<Extent>,
     /// Each volume's size at the last review, if there was one.
     sizes: Option<BTreeMap<u32, u64>>,
+    /// What the page cache could hold then, if it matters.
+    limit: Option<u64>,
     is_tight: bool,
     passed_bytes: u64,
 }
@@ -65,9 +71,20 @@ impl Cache {
         cache_bytes: impl FnOnce() -> u64,
         are_searches_paging: bool,
     ) {
+        let mut plan = searched_extents(volumes);
+        let total: u64 = plan.iter().map(Extent::len).sum();
+        self.limit = (total >= HUGE_PAGE_BYTES).then(cache_bytes).filter(|&bytes| bytes < u64::MAX);
+        let room = self.limit.map_or(u64::MAX, |limit| limit.saturating_sub(SLACK_BYTES));
+        // When most of it can't stay, searches would soon evict whatever was loaded for them.
+        let (mut planned, most) = (0, if room < total / 2 { 0 } else { room });
+        plan.retain(|extent| {
+            planned += extent.len();
+            planned <= most
+        });
+        let is_tight = room < total + AMPLE_BYTES;
+
         let was_warm: BTreeSet<_> =
             self.plan.iter().filter(|old| !self.cold.contains(old)).collect();
-        let (plan, is_tight) = plan(volumes, cache_bytes);
         let mut cold = BTreeSet::new();
         for extent in plan.iter().filter(|extent| !was_warm.contains(extent)) {
             let old_size =
@@ -102,6 +119,10 @@ impl Cache {
         }
     }
 
+    pub fn has_limit(&self) -> bool {
+        self.limit.is_some()
+    }
+
     pub fn is_cold(&self) -> bool {
         !self.cold.is_empty()
     }
@@ -117,8 +138,8 @@ impl Cache {
     }
 }
 
-/// The extents that fit in memory, the most valuable first, and whether little else does.
-fn plan(volumes: &Volumes, cache_bytes: impl FnOnce() -> u64) -> (Vec<Extent>, bool) {
+/// What searches read, the most valuable first.
+fn searched_extents(volumes: &Volumes) -> Vec<Extent> {
     let mut extents = Vec::new();
     for (rank, stream) in SEARCHED.into_iter().enumerate() {
         for (volume, size) in volumes.of(stream) {
@@ -127,15 +148,5 @@ fn plan(volumes: &Volumes, cache_bytes: impl FnOnce() -> u64) -> (Vec<Extent>, b
             extents.extend(starts.map(|start| Extent { rank, volume, start, end: end(start) }));
         }
     }
-    let total: u64 = extents.iter().map(|extent| extent.end - extent.start).sum();
-    if total < HUGE_PAGE_BYTES {
-        return (extents, false);
-    }
-    let room = cache_bytes().saturating_sub(SLACK_BYTES);
-    let mut planned = 0;
-    extents.retain(|extent| {
-        planned += extent.end - extent.start;
-        planned <= room
-    });
-    (extents, room < total + AMPLE_BYTES)
+    extents
 }

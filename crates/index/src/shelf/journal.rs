@@ -89,7 +89,9 @@ pub(super) enum Condition {
     Absent,
     /// They are whole and equal.
     Sound,
-    /// One is torn, behind or damaged.
+    /// One is behind the other, as a crash between their writes leaves it.
+    Uneven,
+    /// One is torn or damaged.
     OneCopy,
     /// Neither is whole, so the last commit is unknown.
     Lost,
@@ -117,6 +119,10 @@ impl Journal {
         let condition = match () {
             () if a.is_none() && b.is_none() => Condition::Absent,
             () if first.is_whole && bytes_a == bytes_b => Condition::Sound,
+            () if first.is_whole && (second.is_whole || bytes_a.starts_with(&bytes_b)) => {
+                Condition::Uneven
+            }
+            () if second.is_whole && bytes_a.starts_with(&bytes_b) => Condition::Uneven,
             () if first.is_whole || second.is_whole => Condition::OneCopy,
             () => Condition::Lost,
         };

@@ -207,7 +207,7 @@ impl Shelf {
         let mut shelf = Shelf::read(disk, dir)?;
         shelf.journal.sync()?;
         shelf.purpose = Purpose::Opening;
-        if let Condition::OneCopy | Condition::Lost = shelf.condition_at_open {
+        if !matches!(shelf.condition_at_open, Condition::Absent | Condition::Sound) {
             let outcome = shelf.checkpoint(&shelf.label.clone());
             shelf.bear(outcome)?;
         }
@@ -313,11 +313,8 @@ impl Shelf {
 
     fn change(&mut self, id: BlobId, place: Option<Place>) {
         let old = self.set_place(id, place);
-        if self.replaced.contains_key(&id) {
-            old.inspect(|old| self.volumes.forget(old));
-        } else {
-            self.replaced.insert(id, old);
-        }
+        let committed = *self.replaced.entry(id).or_insert(old);
+        old.filter(|_| old != committed).inspect(|old| self.volumes.forget(old));
     }
 
     fn set_place(&mut self, id: BlobId, place: Option<Place>) -> Option<Place> {

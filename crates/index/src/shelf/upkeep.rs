@@ -134,7 +134,7 @@ impl Shelf {
     /// Reads everything, and describes what is wrong.
     pub fn faults(&self) -> Result<Vec<String>> {
         let journal = match self.condition_at_open {
-            Condition::Absent | Condition::Sound => None,
+            Condition::Absent | Condition::Sound | Condition::Uneven => None,
             Condition::OneCopy => Some("one copy of the journal is torn or damaged".to_owned()),
             Condition::Lost => Some("both copies of the journal are damaged".to_owned()),
         };
@@ -149,6 +149,11 @@ impl Shelf {
     /// Finds out what should be in memory and is not.
     pub fn review_cache(&mut self, are_searches_paging: bool) {
         self.cache.review(&self.volumes, || self.folder.cache_bytes(), are_searches_paging);
+    }
+
+    /// Whether the page cache has a limit that matters. A simulated disk has none.
+    pub fn can_be_evicted(&self) -> bool {
+        self.cache.has_limit()
     }
 
     /// Notes that about `bytes` were read that searches don't need.

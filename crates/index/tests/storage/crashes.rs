@@ -25,6 +25,7 @@ fn sweep(
             }
             if disk.is_halted() {
                 disk.restart();
+                assert!(fault != Fault::Kill || faults(&disk).is_empty(), "a kill is no fault");
                 index = open(&disk);
             }
             let is_applied = outcome.is_ok() || index.snapshot().note() == after.note;

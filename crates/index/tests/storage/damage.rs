@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use cellsync_codec::{Key, Metric, Space};
 use cellsync_host::{Disk, MemoryDisk};
-use cellsync_index::{Error, Index};
+use cellsync_index::{Error, Filter, Index, Query, search};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
+use serde_json::json;
 
-use crate::model::{Change, DIR, Model, faults, open, rng, settle, used_disk};
+use crate::model::{Change, DIR, Model, faults, open, random_point, rng, settle, used_disk};
 
 fn files_named(disk: &MemoryDisk, part: &str) -> Vec<(PathBuf, u64)> {
     disk.files().into_iter().filter(|(path, _)| path.to_string_lossy().contains(part)).collect()
@@ -77,6 +79,35 @@ fn writes_never_turn_damage_into_wrong_records() {
 }
 
 #[test]
+fn scribbled_volumes_give_no_panic_and_no_record_that_was_not_stored() {
+    let (base, model) = used_disk(2300);
+    let (rng, volumes) = (&mut rng(3), files_named(&base, "0"));
+    let filter = Filter::try_from(json!({"n": {"gte": 20}, "text": ["", "é"]})).unwrap();
+    for round in 0..150 {
+        let disk = base.copy(0);
+        for (path, size) in volumes.sample(rng, 2) {
+            for _ in 0..rng.random_range(1..20) {
+                let fill = [0, 0xFF, rng.random()][rng.random_range(0..3usize)];
+                let bytes = vec![fill; rng.random_range(1..600)];
+                disk.open(path).unwrap().write_at(rng.random_range(0..*size), &bytes).unwrap();
+            }
+        }
+        let index = open(&disk);
+        let (snapshot, point) = (index.snapshot(), random_point(rng));
+        for filter in [None, Some(&filter)] {
+            for hit in search(&[&snapshot], Query { point: &point, k: 200, filter }).hits {
+                let stored = &model.records[hit.record.id];
+                assert_eq!((hit.record.code, hit.record.payload), (stored.code, &*stored.payload));
+            }
+        }
+        assert!(snapshot.members().count() <= model.records.len());
+        if round % 5 == 0 {
+            recover(&disk, index, &model);
+        }
+    }
+}
+
+#[test]
 fn a_damaged_record_takes_no_other_with_it() {
     let (disk, model) = used_disk(2300);
     let id = model.records.keys().nth(77).unwrap();
@@ -110,8 +141,8 @@ fn no_harm_to_one_journal_loses_a_commit() {
             let (flipped, cut) = (base.copy(0), base.copy(0));
             flipped.flip_bit(&path, offset * 8 + offset % 8).unwrap();
             cut.open(&path).unwrap().set_size(offset).unwrap();
+            assert_eq!(faults(&flipped).len(), 1);
             for disk in [flipped, cut] {
-                assert_eq!(faults(&disk).len(), 1);
                 model.check(&open(&disk).snapshot());
                 assert_eq!(faults(&disk), [""; 0]);
             }

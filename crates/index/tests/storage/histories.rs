@@ -1,11 +1,11 @@
 //! Random histories of commits, upkeep and faults.
 
-use cellsync_host::{Fault, MemoryDisk};
-use cellsync_index::Snapshot;
+use cellsync_host::{Fault, Host, MemoryDisk};
+use cellsync_index::{Index, Snapshot};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use crate::model::{Change, Model, faults, open, rng, settle};
+use crate::model::{Change, Model, faults, open, rng, settle, space};
 
 fn run(seed: u64, possible_faults: &[Fault]) {
     let (rng, disk) = (&mut rng(seed), MemoryDisk::new(seed));
@@ -58,4 +58,27 @@ fn an_index_follows_a_plain_map() {
 fn an_index_follows_a_plain_map_through_crashes_and_failed_writes() {
     let faults = [Fault::PowerLoss, Fault::Kill, Fault::Error, Fault::SyncError];
     (100..140).for_each(|seed| run(seed, &faults));
+}
+
+#[test]
+fn on_a_real_disk_removals_between_steps_of_compaction_last_and_old_snapshots_stay_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Index::open(Host::real().disk, dir.path(), space()).unwrap();
+    let (mut index, mut model) = (open(), Model::default());
+    model.apply(&mut index, Change::inserting(25_000), 0).unwrap();
+    let (first, first_model) = (index.snapshot(), model.clone());
+    let files = || std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+    let old_files: Vec<_> = files().collect();
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..5).for_each(|_| first_model.check(&first)));
+        model.apply(&mut index, Change::removing(20_000), 1).unwrap();
+        for seed in 2..30 {
+            index.maintain().unwrap();
+            model.apply(&mut index, Change::removing(100), seed).unwrap();
+        }
+        settle(&mut index).unwrap();
+    });
+    assert!(old_files.iter().filter(|path| !path.exists()).count() > 3);
+    first_model.check(&first);
+    model.check(&open().snapshot());
 }

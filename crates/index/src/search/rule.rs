@@ -33,6 +33,9 @@ const PATIENCE: f32 = 5.0;
 /// A search that is still finding this much ignores the cap.
 pub(super) const STILL_FINDING: f32 = 0.3;
 
+/// Fewer than one trial in a hundred scans this many times the cap.
+const OUTLIER: f32 = 1.5;
+
 impl Progress {
     /// The greatest [`Rule::reach`] that stops here, under a cap of `cap`.
     #[inline]
@@ -112,7 +115,8 @@ impl<'a> Ruled<'a> {
     }
 
     fn forgo(&mut self, late: f32) -> bool {
-        let ends = late < STILL_FINDING;
+        // A query that ran far past the cap is lost to p99 already, so it may as well be right.
+        let ends = late < STILL_FINDING * (OUTLIER * self.stretch / self.overrun).clamp(0.2, 1.0);
         self.forgone += if ends { late } else { 0.0 };
         ends
     }
@@ -135,7 +139,7 @@ impl Brake for Ruled<'_> {
         let crowding = (part.firsts as f32 / part.records.count() as f32).sqrt();
         let cap = rule.cap * part.firsts as f32 * self.wider.sqrt() * crowding;
         self.overrun = self.overrun.max(now.scanned as f32 / cap);
-        // A part that holds few of the neighbours is worth less work, though never a handful of leaves.
+        // A part that holds few of the neighbours is worth less work, down to some 20 leaves.
         let worth = || (cap * now.share.max(0.1).cbrt()).max(cap.min(4096.0));
         now.gap > rule.least_gap
             && (now.pressure(cap) > rule.reach * crowding

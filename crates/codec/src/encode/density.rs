@@ -1,5 +1,7 @@
 //! How crowded a point's neighbourhood is, and so how large an error its code may have.
 
+use std::array::from_fn;
+
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH};
 
@@ -41,54 +43,55 @@ pub(super) fn survey(group: &Group, positions: &[usize]) -> (Vec<Neighbourhood>,
     let mut neighbourhoods = Vec::with_capacity(positions.len());
     let mut nearest = vec![f32::INFINITY; group.len()];
     let mut table = vec![[0.0; BATCH]; group.len()];
-    let mut shells: Vec<[u32; BATCH]> = Vec::new();
     for batch in positions.chunks(BATCH) {
-        let padded: [usize; BATCH] = std::array::from_fn(|i| batch[i % batch.len()]);
-        dense::squared_distances(
-            Isa::best(),
-            padded.map(|i| group.point(i)),
-            &group.points,
-            &mut table,
-        );
+        let padded: [usize; BATCH] = from_fn(|i| batch[i % batch.len()]);
+        let points = padded.map(|i| group.point(i));
+        dense::squared_distances(Isa::best(), points, &group.points, &mut table);
         let fingerprints = padded.map(|i| group.members[i].fingerprint);
-        let (mut innermost, mut outermost) = (u32::MAX, 0);
-        for ((distances, other), nearest) in table.iter_mut().zip(&group.members).zip(&mut nearest)
-        {
-            let mut least = f32::INFINITY.to_bits();
+        for (j, distances) in table.iter_mut().enumerate() {
+            let mut least = nearest[j].to_bits();
             for (distance, fingerprint) in distances.iter_mut().zip(fingerprints) {
                 // Copies tie, so nothing needs to tell them apart.
-                if fingerprint == other.fingerprint {
+                if fingerprint == group.members[j].fingerprint {
                     *distance = 0.0;
                 } else {
                     least = least.min(distance.to_bits());
-                    outermost = outermost.max(distance.to_bits());
                 }
             }
-            innermost = innermost.min(least);
-            *nearest = nearest.min(f32::from_bits(least));
+            nearest[j] = f32::from_bits(least);
         }
-        // Shell 0 counts what is at no distance.
-        let first = (innermost.min(outermost) >> SHELL_SHIFT).saturating_sub(1);
-        shells.clear();
-        shells.resize(((outermost >> SHELL_SHIFT) - first + 1) as usize, [0; BATCH]);
-        for distances in &table {
-            for (i, distance) in distances.iter().enumerate() {
-                shells[(distance.to_bits() >> SHELL_SHIFT).saturating_sub(first) as usize][i] += 1;
-            }
-        }
-        for (i, &position) in batch.iter().enumerate() {
-            let mut balls = vec![Ball { radius: 0.0, count: shells[0][i] }];
-            for (shell, counts) in
-                (first..).zip(&shells).skip(1).filter(|(_, counts)| counts[i] > 0)
-            {
-                let radius = f32::from_bits((shell + 1) << SHELL_SHIFT).sqrt();
-                balls.push(Ball { radius, count: balls[balls.len() - 1].count + counts[i] });
-            }
+        for (&position, balls) in batch.iter().zip(balls(&table)) {
             let tolerance = tolerance(&balls, group.length(position)) / group.fineness;
             neighbourhoods.push(Neighbourhood { balls, tolerance });
         }
     }
     (neighbourhoods, nearest)
+}
+
+/// The balls around each point of a batch, from a histogram of its squared distances.
+fn balls(table: &[[f32; BATCH]]) -> [Vec<Ball>; BATCH] {
+    let shell_of = |distance: &f32| (distance.to_bits() >> SHELL_SHIFT) as i32;
+    let all = || table.as_flattened().iter().map(shell_of);
+    let last = all().fold(0, i32::max);
+    // The shell before the first in use counts what is at no distance.
+    let first =
+        (all().map(|shell| if shell == 0 { last } else { shell }).fold(last, i32::min) - 1).max(0);
+    let mut shells = vec![[0; BATCH]; (last - first + 1) as usize];
+    for distances in table {
+        for (i, distance) in distances.iter().enumerate() {
+            shells[(shell_of(distance) - first).max(0) as usize][i] += 1;
+        }
+    }
+    from_fn(|i| {
+        let mut balls = vec![Ball { radius: 0.0, count: shells[0][i] }];
+        for (shell, counts) in (first as u32..).zip(&shells).skip(1) {
+            if counts[i] > 0 {
+                let radius = f32::from_bits((shell + 1) << SHELL_SHIFT).sqrt();
+                balls.push(Ball { radius, count: balls[balls.len() - 1].count + counts[i] });
+            }
+        }
+        balls
+    })
 }
 
 /// The least tolerance that a neighbour at `distance` can bring about.

@@ -71,3 +71,11 @@ fn threads_change_nothing_and_refining_moves_few_points() {
     let moved = before.iter().zip(after).filter(|(before, after)| before.0 != after.0).count();
     assert!(moved < before.len() / 10, "{moved} moved");
 }
+
+#[test]
+fn points_whose_distances_overflow_still_get_a_cluster() {
+    let mut points = points(0.0, &[(100, 1.0)]);
+    points.iter_mut().for_each(|value| *value *= 1e21);
+    let centroids = Centroids::train(WIDTH, &points, 30, 5);
+    assert_eq!(sizes(&centroids, &points).iter().sum::<usize>(), 100);
+}

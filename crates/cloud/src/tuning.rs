@@ -37,6 +37,8 @@ pub struct Tuning {
     pub upload_chunk_bytes: usize,
     /// How long such frames wait at most.
     pub upload_chunk_delay: Duration,
+    /// The memory set aside for an upload as it begins: what a tablet sends in that time.
+    pub upload_reserve_bytes: usize,
     /// The bytes of writes that a node holds in memory before it refuses more.
     pub write_buffer_bytes: usize,
     /// The publisher's own.
@@ -61,6 +63,7 @@ impl Default for Tuning {
             stripe_bytes: 4 << 20,
             upload_chunk_bytes: 1 << 20,
             upload_chunk_delay: Duration::from_secs(4),
+            upload_reserve_bytes: 100_000,
             write_buffer_bytes: 1 << 30,
             publish: PublishTuning::default(),
         }

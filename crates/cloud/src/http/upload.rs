@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
@@ -32,17 +32,23 @@ use crate::region::Upload;
 const STALL: Duration = Duration::from_secs(30);
 /// So does one that takes this long, however it trickles.
 const MAX_DURATION: Duration = Duration::from_secs(600);
+/// An upload ends at a chunk that took this long to log. The rest has to be let in anew.
+const OVERLOADED: Duration = Duration::from_secs(6);
 
 pub(super) async fn upload(
     State(cloud): Shared,
     RegionName(region): RegionName,
     request: Request,
 ) -> Answer<Response> {
+    // Uploads that were let in with nothing would all want their memory a few seconds later.
+    let declared = request.body().size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
+    let reserve = declared.min(cloud.context.tuning.upload_reserve_bytes);
     let access = Access::likely(&cloud, Need::Token, request.headers()).await;
-    let share = match access.and_then(|access| admit(&cloud, &region, Some(&access.device), 0)) {
-        Ok(share) => share,
-        Err(error) => return Ok(refuse(request, error).await),
-    };
+    let share =
+        match access.and_then(|access| admit(&cloud, &region, Some(&access.device), reserve)) {
+            Ok(share) => share,
+            Err(error) => return Ok(refuse(request, error).await),
+        };
     let (parts, body) = request.into_parts();
     let receiver = Receiver { cloud: cloud.clone(), region, parts };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
@@ -67,8 +73,11 @@ impl Receiver {
                 break Err(ApiError::invalid(envelopes.end.clone().unwrap_or(WireError::Cut)));
             };
             if !frames.is_empty() || (envelopes.end.is_some() && logged.is_none()) {
+                let began = Instant::now();
                 match self.log(head, frames).await {
-                    Ok(answer) if answer.refused.is_some() => break Ok(answer),
+                    Ok(answer) if answer.refused.is_some() || began.elapsed() > OVERLOADED => {
+                        break Ok(answer);
+                    }
                     Ok(answer) => logged = Some(answer),
                     // A 4xx would say that nothing has changed.
                     Err(error) if error.status.is_client_error() => break logged.ok_or(error),
@@ -114,8 +123,10 @@ impl Receiver {
         if has_frames {
             cloud.prepare(access.control(), region, None).await?;
         }
-        let log = cloud.region(region);
-        let marks = log.marks(log.upload(upload).await?, &access.device, &streams).await?;
+        let (log, submitted) = (cloud.region(region), Instant::now());
+        let head = log.upload(upload).await;
+        cloud.budget.confirmed_after(submitted.elapsed());
+        let marks = log.marks(head?, &access.device, &streams).await?;
         Ok(UploadReply { nonce, marks, refused })
     }
 }

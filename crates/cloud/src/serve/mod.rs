@@ -83,6 +83,7 @@ pub async fn serve(
 ) -> Result<()> {
     let Config { store, instance_credentials, listen, advertise, cache, admin_key, tls, tuning } =
         config;
+    cellsync_host::return_freed_memory();
     let store = stores::open(&store, instance_credentials)?;
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;

@@ -107,6 +107,19 @@ async fn a_call_that_hangs_while_the_store_answers_others_is_sent_again() {
     let started = Instant::now();
     assert_eq!(node.upsert("north", &["a"]).await, 2);
     assert!(started.elapsed() < seconds(3), "{:?}", started.elapsed());
+
+    // A long one might only be slow, so it is sent again only when an outage ends.
+    let ids: Vec<String> = (0..10_000).map(|n| format!("{n:0100}")).collect();
+    let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
+    *node.link.mishap.lock() = Some((SLOTS, Mishap::Pause(seconds(26))));
+    let started = Instant::now();
+    tokio::join!(node.upsert("north", &ids), async {
+        wait(1).await;
+        node.link.cut.send_replace(true);
+        wait(13).await;
+        node.link.cut.send_replace(false);
+    });
+    assert!((seconds(14)..seconds(16)).contains(&started.elapsed()), "{:?}", started.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

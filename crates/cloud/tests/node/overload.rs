@@ -1,10 +1,13 @@
 //! More writes than a node can hold.
 
+use std::cell::Cell;
+
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::Poll;
+use cellsync_protocol::{Poll, open};
 use futures::future::join_all;
-use futures::stream;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::rig::*;
 
@@ -22,11 +25,11 @@ async fn a_busy_region_is_refused_early_and_leaves_room_for_the_others() {
 
     let body = &Tablet::body(&[], &[Tablet::frame((1, 1), None, &vec![add("a"); 20])]);
     let flood = join_all(busy.iter().zip(0..).map(|(tablet, n)| async move {
-        tokio::time::sleep(seconds(n) / 1000).await;
+        sleep(seconds(n) / 1000).await;
         tablet.send(node, body.clone()).await
     }));
     let (answers, ()) = tokio::join!(flood, async {
-        tokio::time::sleep(seconds(1) / 2).await;
+        sleep(seconds(1) / 2).await;
         assert!(
             node.metric("cellsync_write_buffer_bytes").await <= (BUFFER / 2 + body.len()) as f64
         );
@@ -67,11 +70,62 @@ async fn a_crowd_of_devices_costs_the_store_a_bounded_number_of_requests() {
     // 500 uploads a second, for ten seconds, on a store that answers at once.
     let upload = |(tablet, n): (Tablet, u64)| async move {
         for seq in 1..=10 {
-            tokio::time::sleep(seconds(if seq == 1 { n } else { 500 }) / 500).await;
+            sleep(seconds(if seq == 1 { n } else { 500 }) / 500).await;
             tablet.capture(node, seq).await;
         }
     };
     join_all(tablets.into_iter().zip(0..).map(upload)).await;
     assert_eq!(node.captured("north").await.len(), 5000);
     assert!(node.metric("cellsync_commits_total").await < 800.0);
+}
+
+/// The captures that `tablets` get confirmed in the second of two minutes, each sending 1 KB/s to a
+/// node whose store keeps up with about 40, and giving up on an answer after 10 s.
+async fn confirmed_by(tablets: u64) -> u64 {
+    // As with 1 GiB on a store that takes 10 MB/s, the buffer alone would let writes wait 100 s.
+    let node = &Cluster::new(Tuning {
+        write_buffer_bytes: 5 << 20,
+        upload_reserve_bytes: 4000,
+        ..Tuning::default()
+    })
+    .start()
+    .await;
+    let mut fleet = Vec::new();
+    for n in 0..tablets {
+        fleet
+            .push(Tablet::enroll(node, &format!("t{n}"), &format!("r{}", n.trailing_ones())).await);
+    }
+    *node.link.wire.lock().await = seconds(1) / 100;
+    let (confirmed, started) = (&Cell::new(0), Instant::now());
+    let drain = |(tablet, n): (Tablet, u64)| async move {
+        sleep(seconds(8 * n) / tablets as u32).await;
+        let (mut mark, write) = (0, add(&"k".repeat(120)));
+        loop {
+            let frame =
+                |at: u64| Tablet::frame((1, mark + 1 + 4 * at), None, &vec![write.clone(); 4]);
+            let paced = stream::iter(Vec::from_iter((0..8).map(frame))).then(async |frame| {
+                sleep(seconds(1)).await;
+                Ok::<_, std::io::Error>(frame)
+            });
+            let body = Body::from_stream(stream::iter([Ok(Tablet::body(&[1], &[]))]).chain(paced));
+            let answer = match timeout(seconds(18), tablet.send(node, body)).await {
+                Ok(answer) if answer.status() == 200 => open(answer.body()).unwrap(),
+                _ => {
+                    sleep(seconds(1 + n % 4)).await;
+                    tablet.upload(node, &[1], &[]).await
+                }
+            };
+            let before = std::mem::replace(&mut mark, answer.marks[0]);
+            confirmed
+                .update(|sum| sum + (mark - before) * u64::from(started.elapsed() > seconds(60)));
+        }
+    };
+    _ = timeout(seconds(120), join_all(fleet.into_iter().zip(0..).map(drain))).await;
+    confirmed.get()
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_times_the_load_that_the_store_can_take_still_gets_most_of_it_confirmed() {
+    let (best, overloaded) = (confirmed_by(40).await, confirmed_by(200).await);
+    assert!(best > 5000 && overloaded >= best * 8 / 10, "{overloaded} against {best}");
 }

@@ -78,6 +78,7 @@ async fn frames_are_logged_while_the_link_hangs_and_after_the_request_is_dropped
     assert!(tokio::time::timeout(seconds(1), upload).await.is_err());
     wait(5).await;
     assert_eq!(node.captured("north").await, ["t/a"]);
+    wait(30).await;
     assert_eq!(node.metric("cellsync_write_buffer_bytes").await, 0.0);
 }
 

@@ -34,6 +34,8 @@ pub struct Link {
     pub cut: watch::Sender<bool>,
     pub write_delay: Mutex<Duration>,
     pub ignores_conditions: bool,
+    /// How long 500 bytes take to write. Writes under way share that fairly.
+    pub wire: tokio::sync::Mutex<Duration>,
 }
 
 impl Link {
@@ -63,6 +65,10 @@ impl ObjectStore for Link {
             _ => *self.write_delay.lock(),
         };
         tokio::time::sleep(delay).await;
+        for _ in 0..bytes.content_length() / 500 {
+            let slice = self.wire.lock().await;
+            tokio::time::sleep(*slice).await;
+        }
         if self.ignores_conditions {
             options.mode = PutMode::Overwrite;
         }

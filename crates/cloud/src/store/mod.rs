@@ -1,8 +1,9 @@
 //! The object store, reduced to the calls that cellsync relies on.
 //!
-//! Each has a deadline. One that a much later call has overtaken is sent again: after a network
-//! fault, its connection may wait half a minute to retransmit while new ones work. So any write
-//! may land twice, as it may through the S3 client's own retries.
+//! Each has a deadline, and one that seems [stuck](Progress) is sent again. So any write may land
+//! twice, as it may through the S3 client's own retries.
+
+mod progress;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,17 +15,14 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::metrics::Metrics;
 use crate::{Error, Result, stored};
+use progress::Progress;
 
 /// The objects that S3 lists in one call.
 const LIST_PAGE: usize = 1000;
-/// A call is overtaken by one that began this much later, plus the time for its own bytes.
-const OVERTAKEN_AFTER: Duration = Duration::from_secs(2);
-const SLOWEST_BYTES_PER_MS: u64 = 2000;
 
 /// Where the truth is. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -32,13 +30,12 @@ pub(crate) struct Store {
     objects: Arc<dyn ObjectStore>,
     timeout: Duration,
     metrics: Arc<Metrics>,
-    /// When the latest call that has succeeded began.
-    answered: watch::Sender<Instant>,
+    progress: Progress,
 }
 
 impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
-        Store { objects, timeout, metrics, answered: watch::Sender::new(Instant::now()) }
+        Store { objects, timeout, metrics, progress: Progress::new() }
     }
 
     /// A whole object, if it exists.
@@ -140,21 +137,14 @@ impl Store {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let overtaken = || async {
-            let by = Instant::now()
-                + OVERTAKEN_AFTER
-                + Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS);
-            sleep_until(by).await;
-            _ = self.answered.subscribe().wait_for(|began| *began >= by).await;
-        };
         let repeats = async {
-            overtaken().await;
+            self.progress.passes_by(bytes).await;
             loop {
                 self.metrics.store_repeats.inc();
                 tokio::select! {
                     biased;
                     outcome = Box::pin(attempt()) => break outcome,
-                    () = overtaken() => {}
+                    () = self.progress.passes_by(bytes) => {}
                 }
             }
         };
@@ -182,7 +172,7 @@ impl Store {
         let timings = self.metrics.store_call_seconds.get_or_create_owned(&[("kind", kind.into())]);
         timings.observe(started.elapsed().as_secs_f64());
         match outcome {
-            Ok(_) => self.answered.send_modify(|latest| *latest = started.max(*latest)),
+            Ok(_) => self.progress.answered(started),
             Err(_) => _ = self.metrics.store_failures.inc(),
         }
         outcome

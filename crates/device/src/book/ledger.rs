@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cellsync_protocol::{Held, Receipt};
+use cellsync_codec::Key;
+use cellsync_protocol::{Digest, Held, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::expiry::Ages;
@@ -10,6 +11,8 @@ use super::{Book, Fate};
 
 /// The most descriptions of damage that are kept.
 const MAX_DAMAGE_REPORTS: usize = 16;
+/// An open looks up each write that the ledger hasn't seen in the replica, with a read of the disk.
+const MAX_WRITES_UNSAVED: u64 = 64;
 
 /// What the cloud has said about a region's local writes. If it is lost, the cloud says it again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,11 +35,21 @@ pub struct Ledger {
     pub forgot_shared: bool,
     /// Whether the device has stopped searching the region, whatever is left of its replica.
     pub has_left: bool,
+    /// As of [`Ledger::written`].
+    pub hiding: Option<Hiding>,
     /// Descriptions of damage, each with the age at which it was found.
     pub damage: Vec<(u64, String)>,
     /// Runs of equal fates from write 1 on. `None` is for writes that are no longer kept.
     fates: Vec<(u64, Option<Fate>)>,
     pub(super) ages: Ages,
+}
+
+/// The records that local writes hide in one version of the region.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hiding {
+    /// The version's content digest.
+    pub content: Digest,
+    pub keys: Vec<Key>,
 }
 
 /// Why a write can't be uploaded.
@@ -74,9 +87,9 @@ impl Ledger {
 }
 
 impl Book {
-    /// Whether the ledger has changed since [`Book::ledger_to_save`].
+    /// Whether the ledger has changed since [`Book::ledger_to_save`], or lags far behind the log.
     pub fn is_unsaved(&self) -> bool {
-        self.ledger_changed
+        self.ledger_changed || self.last - self.saved >= MAX_WRITES_UNSAVED
     }
 
     /// Changes the ledger.
@@ -101,7 +114,7 @@ impl Book {
             written = slot.number;
         }
         self.ledger.push_fates(self.last - written, None);
-        self.ledger_changed = false;
+        (self.ledger_changed, self.saved) = (false, self.last);
         self.ledger.clone()
     }
 

@@ -15,7 +15,7 @@ use cellsync_codec::Key;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-pub use ledger::{Ledger, Skip, Staged};
+pub use ledger::{Hiding, Ledger, Skip, Staged};
 
 use crate::log::{Contents, Line, Place, Stream};
 
@@ -74,6 +74,8 @@ pub struct Book {
     ledger: Ledger,
     /// The highest number ever given to a write.
     last: u64,
+    /// What `last` was when the ledger was last saved.
+    saved: u64,
     live: usize,
     /// The keys of captures that have stopped being live, until [`Book::take_ended`].
     ended: Vec<Key>,
@@ -89,9 +91,9 @@ impl Book {
     pub fn new(slots: Vec<Slot>, contents: &Contents, ledger: Ledger) -> (Book, u64) {
         let begun = contents.segments.last().map_or(0, |segment| segment.first.saturating_sub(1));
         let last = ledger.written().max(begun).max(slots.last().map_or(0, |slot| slot.number));
-        let streams = contents.streams.clone();
+        let (streams, saved) = (contents.streams.clone(), ledger.written());
         let mut book =
-            Book { slots, streams, ledger, last, fates_changed: true, ..Book::default() };
+            Book { slots, streams, ledger, last, saved, fates_changed: true, ..Book::default() };
         let missing = book.restore_fates();
         book.slots.shrink_to_fit();
         book.index_keys();

@@ -7,7 +7,7 @@ use cellsync_protocol::{Manifest, Position, Route, Step};
 use cellsync_replica::{Download, Part, Replica};
 
 use super::{Records, Region, State};
-use crate::book::Staged;
+use crate::book::{Hiding, Staged};
 use crate::{Error, Result};
 
 /// The most steps of upkeep that a poll waits for while damage is dropped.
@@ -27,12 +27,21 @@ pub struct Standing {
 
 impl Records {
     /// Hides whichever of these keys the replica has.
-    pub(super) fn hide(&mut self, keys: impl Iterator<Item = Key>) {
+    pub(super) fn hide(&mut self, device: &str, keys: impl Iterator<Item = Key>) {
+        if !self.view.snapshot.may_have_ids_of(device) {
+            return;
+        }
         let present: Vec<_> = keys.filter(|&key| self.view.snapshot.contains(key)).collect();
         if !present.is_empty() {
             self.view.snapshot = self.view.snapshot.without(present.iter().copied());
             self.hidden.extend(present);
         }
+    }
+
+    /// What is hidden, for the next open.
+    pub(super) fn hiding(&self) -> Option<Hiding> {
+        let manifest = self.view.manifest.as_ref().filter(|_| self.view.complete)?;
+        Some(Hiding { content: manifest.content, keys: self.hidden.iter().copied().collect() })
     }
 }
 
@@ -46,8 +55,8 @@ impl Region {
         let mut replica = self.replica.lock();
         if replica.is_none() {
             let (context, dir) = (&self.context, self.context.folder.replica(&self.name));
-            *replica = Some(Replica::open(context.host.disk.clone(), &dir, context.space.clone())?);
-            self.show_replica(replica.as_ref());
+            let opened = Replica::open(context.host.disk.clone(), &dir, context.space.clone())?;
+            self.show_replica(replica.insert(opened));
         }
         Ok(())
     }
@@ -116,8 +125,13 @@ impl Region {
         let replica = opened(&mut replica)?;
         let from = replica.view().manifest.map(|manifest| manifest.held());
         let retires = part.is_last() && has_receipts;
-        // Only another copy of this device can add an id that a covered capture has.
-        let has_twin = self.state().book.has_twin(part.receipts());
+        let since = {
+            // A pack brings a covered capture's id only with its end, unless a twin has added it.
+            let book = &self.state().book;
+            let is_plain_pack =
+                step.route != Route::Compare && !step.restored && !book.has_twin(part.receipts());
+            if is_plain_pack { book.ledger().covered } else { 0 }
+        };
         if retires {
             let receipts = part.receipts().to_vec();
             let staged =
@@ -127,11 +141,7 @@ impl Region {
         }
         let outcome = self.context.compute(|| replica.install(part));
         let retires = retires && outcome.is_ok();
-        self.show_records(
-            replica,
-            has_twin || step.route == Route::Compare || step.restored,
-            retires,
-        );
+        self.show_records(replica, since, Vec::new(), retires);
         self.context.upkeep_is_due.notify_one();
         if retires && (from.is_none() || step.restored) {
             // Here the replica's manifest alone can't tell whether the install happened.
@@ -155,27 +165,32 @@ impl Region {
         }
     }
 
-    /// Shows a replica that has just been opened.
-    pub(super) fn show_replica(&self, replica: Option<&Replica>) {
-        if let Some(replica) = replica {
-            let mut state = self.state();
-            if state.book.ledger().has_left {
-                state.book.edit_ledger().has_left = false;
-            }
-            drop(state);
-            self.show_records(replica, true, false);
+    /// Shows a replica that has just been opened. What the ledger knows of it spares looking up
+    /// every capture, which would read the replica's whole key table.
+    pub(super) fn show_replica(&self, replica: &Replica) {
+        let mut state = self.state();
+        if state.book.ledger().has_left {
+            state.book.edit_ledger().has_left = false;
         }
+        let (ledger, manifest) = (state.book.ledger(), replica.view().manifest);
+        let (since, keys) = match (&ledger.hiding, manifest) {
+            (Some(hiding), Some(manifest)) if hiding.content == manifest.content => {
+                (ledger.written(), hiding.keys.clone())
+            }
+            _ => (0, Vec::new()),
+        };
+        drop(state);
+        self.show_records(replica, since, keys, false);
     }
 
-    /// Shows the replica after its records have changed, with the staged receipts if `retires`.
-    /// Unless `compares_all`, no covered capture has come to share an id with a record.
-    fn show_records(&self, replica: &Replica, compares_all: bool, retires: bool) {
+    /// Shows the replica after its records have changed, with the staged receipts if `retires`. The
+    /// records to hide are among those hidden now, `keys` and those of the writes above `since`.
+    fn show_records(&self, replica: &Replica, since: u64, mut keys: Vec<Key>, retires: bool) {
         let view = replica.view();
+        let may_overlap = view.snapshot.may_have_ids_of(&self.context.device);
         let state = self.state();
         let (book, last) = (&state.book, state.book.last());
-        let since = if compares_all { 0 } else { book.ledger().covered };
-        let slots = book.after(if view.snapshot.count() == 0 { last } else { since });
-        let mut keys: Vec<_> = slots.iter().map(|slot| slot.key).collect();
+        keys.extend(book.after(if may_overlap { since } else { last }).iter().map(|slot| slot.key));
         keys.extend(book.refusals().map(|(slot, ..)| slot.key));
         keys.extend(state.records.iter().flat_map(|records| &records.hidden));
         drop(state);
@@ -195,7 +210,8 @@ impl Region {
         let version = manifest.map_or(0, |manifest| manifest.version);
         let mut records =
             Records { view, version, hidden: BTreeSet::new(), is_busy: replica.is_busy() };
-        records.hide(keys.into_iter().filter(|&key| state.book.overrides(key)));
+        records
+            .hide(&self.context.device, keys.into_iter().filter(|&key| state.book.overrides(key)));
         state.records = Some(records);
         self.publish(state);
     }

@@ -144,6 +144,7 @@ impl Region {
         if twins.agree() && !state.book.is_unsaved() {
             return Ok(());
         }
+        state.book.edit_ledger().hiding = state.records.as_ref().and_then(Records::hiding);
         let ledger = state.book.ledger_to_save();
         drop(state);
         self.context.room.insist(|| twins.save(&ledger))

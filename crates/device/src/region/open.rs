@@ -81,7 +81,9 @@ fn recover_receipts(book: &mut Book, held: Option<Manifest>) {
         if held.map(|manifest| manifest.held()) == staged.from && version < Some(staged.through) {
             book.edit_ledger().staged = None;
         }
-        book.apply_staged();
+        if !book.apply_staged().is_empty() {
+            book.edit_ledger().hiding = None;
+        }
     }
     if let Some(version) = version.filter(|&version| version > book.ledger().receipts_through)
         && !book.expects_receipts()
@@ -139,12 +141,11 @@ impl Region {
             state: Mutex::new(state),
             context,
         };
-        match region.save_ledger() {
-            Ok(()) | Err(Error::DiskFull) => {}
-            Err(error) => return Err(error),
-        }
-        region.show_replica(region.replica.lock().as_ref());
+        region.replica.lock().iter().for_each(|replica| region.show_replica(replica));
         region.recover_captures()?;
-        Ok(region)
+        match region.save_ledger() {
+            Ok(()) | Err(Error::DiskFull) => Ok(region),
+            Err(error) => Err(error),
+        }
     }
 }

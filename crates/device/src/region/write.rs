@@ -236,7 +236,7 @@ impl Region {
             let fresh = adds.map(|(line, original)| Fresh { number: line.number, original });
             state.captures.tail.extend(fresh.map(Arc::new));
             if let Some(records) = &mut state.records {
-                records.hide(lines.iter().map(|line| line.key));
+                records.hide(&self.context.device, lines.iter().map(|line| line.key));
             }
             if let (Some(segment), Some(line)) = (state.segments.last_mut(), lines.last()) {
                 segment.size = line.place.end();

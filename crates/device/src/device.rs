@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use cellsync_host::{Disk, Host, RealDisk};
+use cellsync_host::{Advice, Host, RealDisk};
 use cellsync_protocol::Collection;
 use cellsync_replica::Bundle;
 use futures::FutureExt;
@@ -44,7 +44,6 @@ impl Device {
     /// whole process. That halves a tablet's heap.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Device> {
         let transport = Arc::new(HttpTransport::new(options.ca_certificate.as_deref())?);
-        let bundle = options.seed.as_deref().map(open_bundle).transpose()?;
         if options.token.is_some() {
             cellsync_host::return_freed_memory();
         }
@@ -57,8 +56,8 @@ impl Device {
             .map_err(std::io::Error::other)?;
         let engine =
             Engine::open_with(Host::real(), transport, dir.as_ref(), &options, Some(pool))?;
-        if let Some(bundle) = bundle {
-            block_on(engine.seed(&bundle))?;
+        if let Some(path) = &options.seed {
+            seed(&engine, path)?;
         }
 
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -187,13 +186,18 @@ async fn supervise(engine: Engine, run: fn(&Engine) -> BoxFuture<'_, ()>) {
     }
 }
 
-fn open_bundle(path: &Path) -> Result<Bundle> {
+fn seed(engine: &Engine, path: &Path) -> Result<()> {
     let unusable = |error: &dyn std::error::Error| {
         Error::Invalid(format!("the bundle {} is unusable: {error}", path.display()))
     };
-    let bytes = RealDisk.open(path).and_then(|file| file.map(0..file.size()?));
-    let bytes = bytes.map_err(|error| unusable(&error))?;
-    Bundle::open(bytes).map_err(|error| unusable(&error))
+    let file = RealDisk::open_read_only(path).map_err(|error| unusable(&error))?;
+    let bytes = file.size().and_then(|size| file.map(0..size)).map_err(|error| unusable(&error))?;
+    let size = bytes.len() as u64;
+    block_on(engine.seed(&Bundle::open(bytes).map_err(|error| unusable(&error))?))?;
+    drop(file);
+    // Now that nothing maps it, its pages can make way for the index's.
+    RealDisk::open_read_only(path)?.advise(0..size, Advice::Passed);
+    Ok(())
 }
 
 /// Lets the app's own threads go first. On Linux a priority belongs to one thread.

@@ -11,8 +11,6 @@ use super::{Book, Fate};
 
 /// The most descriptions of damage that are kept.
 const MAX_DAMAGE_REPORTS: usize = 16;
-/// An open looks up each write that the ledger hasn't seen in the replica, with a read of the disk.
-const MAX_WRITES_UNSAVED: u64 = 64;
 
 /// What the cloud has said about a region's local writes. If it is lost, the cloud says it again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,9 +85,14 @@ impl Ledger {
 }
 
 impl Book {
-    /// Whether the ledger has changed since [`Book::ledger_to_save`], or lags far behind the log.
+    /// Whether the ledger has changed since [`Book::ledger_to_save`], in a way that the log doesn't show.
     pub fn is_unsaved(&self) -> bool {
-        self.ledger_changed || self.last - self.saved >= MAX_WRITES_UNSAVED
+        self.ledger_changed
+    }
+
+    /// Makes the ledger due for saving if it hasn't seen over `writes` of the log's.
+    pub fn limit_lag(&mut self, writes: u64) {
+        self.ledger_changed |= self.last - self.saved > writes;
     }
 
     /// Changes the ledger.

@@ -146,7 +146,8 @@ impl Book {
         self.live += usize::from(fate == Fate::Live);
         self.loose_bytes += slot.place.bytes();
         slot.fate = fate;
-        (self.fates_changed, self.ledger_changed) = (true, true);
+        self.fates_changed = true;
+        self.ledger_changed |= fate != Fate::Deleted;
     }
 
     /// The keys of the captures that have stopped being live since the last call.

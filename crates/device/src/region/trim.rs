@@ -86,6 +86,7 @@ impl Region {
     /// Leaves the files so that the next open is quick and knows all that this one did.
     pub fn wind_up(&self) -> Result<()> {
         let _chores = self.chores.lock();
+        self.state().book.limit_lag(0);
         self.save_ledger()?;
         self.summarize()
     }

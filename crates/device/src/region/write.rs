@@ -17,6 +17,8 @@ use crate::{Error, Result};
 
 /// A code lies closer than this to its vector, as a share of that vector's squared length.
 const CODE_TOLERANCE: f32 = 0.01;
+/// An open looks up each write that the ledger hasn't seen in the replica, with a read of the disk.
+const MAX_LOOKUPS_AT_OPEN: u64 = 64;
 
 /// A checked add, or with no vector a delete.
 #[derive(Clone, Copy, Debug)]
@@ -242,6 +244,13 @@ impl Region {
                 segment.size = line.place.end();
             }
         }
+        if state
+            .records
+            .as_ref()
+            .is_some_and(|r| r.view.snapshot.may_have_ids_of(&self.context.device))
+        {
+            state.book.limit_lag(MAX_LOOKUPS_AT_OPEN);
+        }
         self.publish(state);
         self.context.upload_is_due.notify_one();
     }
@@ -249,7 +258,10 @@ impl Region {
     fn start_segment(&self, writes: &mut Writes) -> Result<()> {
         let serial = self.state().segments.last().map_or(1, |segment| segment.serial + 1);
         let segment = writes.appender.start_segment(&self.log, serial)?;
-        self.state().segments.push(segment);
+        let mut state = self.state();
+        state.segments.push(segment);
+        // Only the ledger can tell that a segment has gone missing.
+        state.book.limit_lag(0);
         self.context.upkeep_is_due.notify_one();
         Ok(())
     }

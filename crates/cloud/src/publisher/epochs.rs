@@ -24,11 +24,11 @@ const SAMPLE_BYTES: usize = 256 << 20;
 /// The share of its way that a centre goes in a retrain. Most of that way is the sample's noise, so
 /// going all of it moves three times the records and fits them no better.
 const DAMPING: f32 = 0.3;
-/// A centre that would go this share of a record's mean squared distance has found new records.
+/// A centre that would go this share of a usual record's squared distance has found new records.
 const LEAP: f32 = 0.25;
 /// How many of the canary's records the old and new centroids are tried on.
 const TRIAL_RECORDS: usize = 8192;
-/// New centroids are dropped if the canary's records lie this much further from them, squared.
+/// New centroids are dropped if records lie this much further from them, squared.
 const WORSE: f32 = 1.15;
 const KEPT_EPOCHS: u64 = 8;
 
@@ -180,9 +180,7 @@ impl Publisher {
                 }
                 _ => Centroids::train(width, &sample, cells, seed),
             };
-            // With fewer cells, distances are bound to grow.
-            let comparable = old.filter(|old| old.count() <= new.count());
-            (comparable.map_or(1.0, |old| distortion(&new, &trial) / distortion(&old, &trial)), new)
+            (old.map_or(1.0, |old| worsening(&old, &new, [&trial, &sample])), new)
         };
         let (factor, new) = shared.offload(train).await;
         if factor > WORSE {
@@ -265,9 +263,42 @@ fn nudge(old: &Centroids, sample: &[f32], seed: u64) -> Centroids {
     Centroids::new(old.centre(0).len(), nudged.collect())
 }
 
-/// The mean squared distance of `points` to their nearest centres. It is never zero.
+/// How much further records lie from the `new` centroids, by the trial that suffers least. One
+/// region may well lose centroids to others that need them more.
+fn worsening(old: &Centroids, new: &Centroids, trials: [&[f32]; 2]) -> f32 {
+    if new.count() < old.count() {
+        // With fewer cells, distances are bound to grow.
+        return 1.0;
+    }
+    let factors = trials.map(|points| distortion(new, points) / distortion(old, points));
+    factors[0].min(factors[1])
+}
+
+/// The median squared distance of `points` to their nearest centres, which is never zero. A mean
+/// would be swayed by one small cluster that gave its centre up to a crowded one.
 fn distortion(centroids: &Centroids, points: &[f32]) -> f32 {
-    let assigned = centroids.assign(points);
-    let sum: f64 = assigned.iter().map(|&(_, distance)| f64::from(distance)).sum();
-    ((sum / assigned.len() as f64) as f32).max(f32::MIN_POSITIVE)
+    let mut distances =
+        Vec::from_iter(centroids.assign(points).into_iter().map(|nearest| nearest.1));
+    distances.sort_by(f32::total_cmp);
+    distances.get(distances.len() / 2).map_or(0.0, |&median| median).max(f32::MIN_POSITIVE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WIDTH: usize = 64;
+
+    fn points_at(places: &[f32]) -> Vec<f32> {
+        places.iter().flat_map(|&place| [place; WIDTH]).collect()
+    }
+
+    #[test]
+    fn centroids_are_worse_only_if_no_trial_gains() {
+        let centroids = |places| Centroids::new(WIDTH, points_at(places));
+        let (old, new) = (centroids(&[0.0, 4.0]), centroids(&[2.0, 50.0]));
+        let (canary, newcomers) = (points_at(&[0.5, 3.5, 4.5]), points_at(&[49.0, 51.0]));
+        assert!(worsening(&old, &new, [&canary, &canary]) > WORSE);
+        assert!(worsening(&old, &new, [&canary, &newcomers]) < 1.0);
+    }
 }

@@ -33,6 +33,8 @@ pub struct PublishTuning {
     pub fewest_to_train: u64,
     /// Cells are encoded together until they have this many records.
     pub group_records: usize,
+    /// The recall that a region may lose to its codes before they are all made finer.
+    pub most_code_loss: f32,
     /// How long a superseded version can still be downloaded, and a staged part imported.
     pub version_retention: Duration,
     /// How long packs are kept. A device that was away for longer compares cells.
@@ -56,6 +58,7 @@ impl Default for PublishTuning {
             most_cells: 2048,
             fewest_to_train: 100,
             group_records: 500,
+            most_code_loss: 0.035,
             version_retention: DAY,
             pack_retention: 30 * DAY,
             erase_every: 14 * DAY,

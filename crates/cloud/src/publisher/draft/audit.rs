@@ -22,8 +22,6 @@ const QUERIES: usize = 128;
 const NEIGHBOURS: usize = 33;
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 4;
-/// The loss that still leaves routing its share of the promised recall.
-const MOST_LOSS: f32 = 0.035;
 const MOST_EXTRA_BITS: u8 = 4;
 
 /// For each query, the distances and serial numbers of its nearest originals so far.
@@ -38,6 +36,7 @@ impl Draft {
             return Ok(());
         }
         self.edition.codes.measured_at = self.edition.next_serial;
+        let most_loss = self.blobs.shared.tuning.most_code_loss;
         loop {
             let loss = self.measure().await?;
             let codes = &mut self.edition.codes;
@@ -45,10 +44,10 @@ impl Draft {
             // A bit halves a loss that is due to the codes. One that it didn't is due to the data.
             let is_stubborn =
                 codes.corrected_loss.is_some_and(|before| (0.75..1.5).contains(&(loss / before)));
-            if loss <= MOST_LOSS {
+            if loss <= most_loss {
                 codes.corrected_loss = None;
             }
-            if loss <= MOST_LOSS || is_stubborn || codes.extra_bits == MOST_EXTRA_BITS {
+            if loss <= most_loss || is_stubborn || codes.extra_bits == MOST_EXTRA_BITS {
                 return Ok(());
             }
             (codes.extra_bits, codes.corrected_loss) = (codes.extra_bits + 1, Some(loss));

@@ -329,3 +329,45 @@ async fn too_few_records_train_nothing() {
     assert!(matches!(world.retrain(&node).await, Training::TooFew { records: 50, .. }));
     assert!(node.newest_epoch().await.unwrap().is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_regions_get_centroids_even_at_the_canarys_cost() {
+    let (mut world, node, _) = started(PublishTuning { most_cells: 8, ..small() }, 1000).await;
+    // Smaller regions that lie far apart draw most centroids away from the largest.
+    let mut regions = vec![REGION.to_owned()];
+    for place in 1..8 {
+        let (name, other) = (format!("far-{place}"), Mutex::new(Model::default()));
+        let mut records = world.records(0..900);
+        records.iter_mut().for_each(|record| record.vector[place] += 100.0);
+        other.lock().log(records.into_iter().map(Change::Upsert).collect(), Vec::new());
+        node.region(&name).publish(&other, 1).await.unwrap();
+        regions.push(name);
+    }
+    let training = node.train(&regions).await.unwrap();
+    let is_second =
+        |epoch: &crate::publisher::epochs::Epoch| epoch.number == 2 && epoch.canary == REGION;
+    assert!(matches!(&training, Training::Trained(epoch) if is_second(epoch)), "{training:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn codes_that_lose_too_much_are_made_finer_in_the_same_version() {
+    let (mut world, node, mut tablet) = started(small(), 2000).await;
+    let region = node.region(REGION);
+    let before = region.refresh().await.unwrap();
+    assert!(before.codes.loss.is_some_and(|loss| loss < 0.02), "{:?}", before.codes);
+
+    // A node that tolerates no loss at all stands in for data that is hard to encode.
+    world.tuning.most_code_loss = -1.0;
+    let (strict, records) = (world.node(), world.records(2000..3000));
+    world.log(records.into_iter().map(Change::Upsert));
+    world.publish(&strict).await;
+    let after = region.refresh().await.unwrap();
+    assert!(
+        after.codes.extra_bits > 0 && after.codes.loss < after.codes.corrected_loss,
+        "{:?}",
+        after.codes
+    );
+    assert!(after.record_bytes / 3000 > before.record_bytes / 2000);
+    assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
+    assert_eq!(region.verify().await.unwrap(), [""; 0]);
+}

@@ -100,20 +100,26 @@ impl LightClient {
 
             let bytes = body.iter().map(Bytes::len).sum();
             let due = Instant::now() + self.time_to_send(bytes);
-            let reply = loop {
+            loop {
                 ensure!(clock.now() < *began + *limit, "{} didn't drain in time", self.name);
-                match self.exchange(&mut node, &path, &body).await {
-                    Ok(reply) => break open::<UploadReply>(&reply)?,
-                    Err(setback) => self.back_off(setback, &mut random).await,
-                }
-            };
-            let whole = reply.nonce == head.nonce && reply.marks == [batch.end - rows.start];
-            ensure!(
-                whole,
-                "{} sent {} captures, and got {reply:?}",
-                self.name,
-                batch.end - rows.start
-            );
+                let setback = match self.exchange(&mut node, &path, &body).await {
+                    Ok(reply) => {
+                        let reply: UploadReply = open(&reply)?;
+                        let (logged, sent) = (next - rows.start, batch.end - rows.start);
+                        let fits =
+                            matches!(reply.marks[..], [mark] if (logged..=sent).contains(&mark));
+                        let right = fits && reply.nonce == head.nonce && reply.refused.is_none();
+                        ensure!(right, "{} sent {sent} captures, and got {reply:?}", self.name);
+                        if reply.marks == [sent] {
+                            break;
+                        }
+                        // A busy node may take only the first frames.
+                        Setback::Refused { retry_after: Duration::from_secs(1) }
+                    }
+                    Err(setback) => setback,
+                };
+                self.back_off(setback, &mut random).await;
+            }
             let status = Status { pending: 0, ..Status::default() };
             self.recorder.record(self.party, clock.now(), clock.now(), Call::Status(Ok(status)));
             results.lock().confirm(clock.now() - *began, batch.end - next, bytes, due.elapsed());

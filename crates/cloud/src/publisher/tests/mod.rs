@@ -2,6 +2,7 @@
 
 mod histories;
 mod scenarios;
+mod trees;
 
 use std::collections::BTreeMap;
 use std::path::Path;

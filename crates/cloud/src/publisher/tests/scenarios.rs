@@ -6,6 +6,7 @@ use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};
 
 use super::*;
+use crate::publisher::draft::Draft;
 
 /// Default thresholds, but for a region of thousands of short records.
 fn small() -> PublishTuning {
@@ -369,5 +370,26 @@ async fn codes_that_lose_too_much_are_made_finer_in_the_same_version() {
     );
     assert!(after.record_bytes / 3000 > before.record_bytes / 2000);
     assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
+    assert_eq!(region.verify().await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_publisher_that_was_paused_past_a_collection_commits_nothing() {
+    let (mut world, paused, mut tablet) = started(small(), 500).await;
+    let (region, other) = (paused.region(REGION), world.node());
+    world.log([Change::Delete("0".into())]);
+    let (parent, commit) =
+        (region.refresh().await.unwrap(), world.model.lock().commits.last().cloned().unwrap());
+    let mut draft = Draft::new(&region.blobs, &parent, commit.version).await.unwrap();
+    draft.apply(&[commit], &region.parts).await.unwrap();
+
+    for number in 1..4 {
+        world.churn(&other, number, 500 + number).await;
+    }
+    world.age(&other, 2).await;
+    assert!(!matches!(region.commit(&parent, draft).await, Ok(Some(_))));
+    world.churn(&paused, 4, 504).await;
+    world.age(&other, 2).await;
+    tablet.sync(&world, &paused).await;
     assert_eq!(region.verify().await.unwrap(), [""; 0]);
 }

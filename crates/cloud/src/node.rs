@@ -20,6 +20,7 @@ use crate::{Error, Result, Tuning};
 #[async_trait::async_trait]
 pub trait Peers: Send + Sync {
     /// Sends `request`, whose URI is a path, to the node at `url`. It need have no deadline.
+    /// `ConnectionRefused` says that the node is gone. After any other error it is tried again.
     async fn send(&self, url: &str, request: Request<Bytes>) -> std::io::Result<Response<Bytes>>;
 }
 

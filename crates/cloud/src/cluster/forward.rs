@@ -1,33 +1,41 @@
 //! Passing a request to its region's writer, and noticing quickly when that has gone.
 //!
 //! A deadline can't tell a dead writer from a busy one, and giving up on a busy one starts a race
-//! that makes it busier. So a request waits for as long as the writer beats and answers pings.
+//! that makes it busier. So a request waits for as long as the writer shows any sign of life.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use axum::http::{HeaderValue, Request, Response};
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cluster, Peer};
 
 /// On a request, the key of the node that it is meant for. On the answer, the same key again.
 pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
 
-const BEATS_BETWEEN_PINGS: u32 = 1;
-const BEATS_FOR_A_PING: u32 = 3;
+/// A node that still beats is out of reach once it has answered nothing at all for this long.
+const BEATS_OF_SILENCE: u32 = 7;
 
 impl Cluster {
     /// The answer of `region`'s writer. There is none if this node should do the work.
     pub async fn forward(&self, region: &str, request: &Request<Bytes>) -> Option<Response<Bytes>> {
         while let Some(peer) = self.writer(region) {
-            tokio::select! {
+            let answer = tokio::select! {
                 biased;
-                answer = self.send(&peer, request.clone()) => if answer.is_some() {
-                    self.context.metrics.forwards.inc();
-                    return answer;
-                },
-                () = self.until_lost(&peer) => {}
+                answer = self.deliver(&peer, request) => answer,
+                () = self.until_lost(&peer) => None,
+            };
+            if let Some(answer) = answer {
+                // It has reached the store, however late its heartbeats are.
+                if answer.status().is_success() {
+                    peer.pulse.lock().missed_beats = 0;
+                }
+                self.context.metrics.forwards.inc();
+                return Some(answer);
             }
             if !std::mem::replace(&mut peer.pulse.lock().suspect, true) {
                 self.context.metrics.failovers.inc();
@@ -53,7 +61,7 @@ impl Cluster {
     /// Gives the nodes that failed to answer another chance.
     pub async fn ping_suspects(&self) {
         let suspects = self.peers().into_iter().filter(|p| p.is_alive() && p.pulse.lock().suspect);
-        let retry = |peer: std::sync::Arc<Peer>| async move {
+        let retry = |peer: Arc<Peer>| async move {
             if self.ping(&peer).await {
                 peer.pulse.lock().suspect = false;
             }
@@ -61,29 +69,59 @@ impl Cluster {
         join_all(suspects.map(retry)).await;
     }
 
-    async fn until_lost(&self, peer: &Peer) {
+    /// Sends a request until it is answered, or the peer proves not to be at its address.
+    async fn deliver(&self, peer: &Peer, request: &Request<Bytes>) -> Option<Response<Bytes>> {
+        let mut pause = self.context.tuning.heartbeat_interval / 16;
         loop {
-            sleep(self.context.tuning.heartbeat_interval * BEATS_BETWEEN_PINGS).await;
-            if !peer.takes_requests() || !self.ping(peer).await {
-                return;
+            match self.send(peer, request.clone()).await {
+                Err(error) if error.kind() != ErrorKind::ConnectionRefused => sleep(pause).await,
+                outcome => return outcome.ok(),
             }
+            pause = (2 * pause).min(self.context.tuning.heartbeat_interval);
+        }
+    }
+
+    async fn until_lost(&self, peer: &Peer) {
+        let (beat, asked) = (self.context.tuning.heartbeat_interval, Instant::now());
+        let silence = || peer.pulse.lock().answered.max(asked).elapsed();
+        let watch = async {
+            while peer.takes_requests() && silence() < beat * BEATS_OF_SILENCE {
+                sleep(beat / 2).await;
+            }
+        };
+        let provoke = async {
+            loop {
+                sleep(beat).await;
+                if silence() >= beat {
+                    self.ping(peer).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = watch => {}
+            () = provoke => {}
         }
     }
 
     async fn ping(&self, peer: &Peer) -> bool {
-        let patience = self.context.tuning.heartbeat_interval * BEATS_FOR_A_PING;
+        let patience = self.context.tuning.heartbeat_interval * BEATS_OF_SILENCE / 2;
         let request = Request::get("/healthz").body(Bytes::new()).expect("the request is fixed");
         let ping =
-            || async { matches!(timeout(patience, self.send(peer, request)).await, Ok(Some(_))) };
-        timeout(patience, peer.pings.run(ping)).await.unwrap_or(false)
+            || async { matches!(timeout(patience, self.send(peer, request)).await, Ok(Ok(_))) };
+        peer.pings.run(ping).await
     }
 
     /// The peer's own answer. Whatever else may have taken its address doesn't echo the key.
-    async fn send(&self, peer: &Peer, mut request: Request<Bytes>) -> Option<Response<Bytes>> {
+    async fn send(&self, peer: &Peer, mut request: Request<Bytes>) -> io::Result<Response<Bytes>> {
         let mut key = HeaderValue::try_from(peer.card.key.to_string()).expect("it is hexadecimal");
         key.set_sensitive(true);
         request.headers_mut().insert(PEER_KEY, key.clone());
-        let mut response = self.transport.send(&peer.card.url, request).await.ok()?;
-        (response.headers_mut().remove(PEER_KEY) == Some(key)).then_some(response)
+        let mut response = self.transport.send(&peer.card.url, request).await?;
+        if response.headers_mut().remove(PEER_KEY) != Some(key) {
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
+        peer.pulse.lock().answered = Instant::now();
+        Ok(response)
     }
 }

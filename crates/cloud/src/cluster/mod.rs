@@ -18,10 +18,12 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::context::Context;
 use crate::log::Coalesced;
+use crate::store::Store;
 use crate::{Error, Peers, Result};
 pub(crate) use forward::PEER_KEY;
 
@@ -50,6 +52,8 @@ pub(crate) struct Peer {
 struct Pulse {
     e_tag: Option<String>,
     missed_beats: u32,
+    /// When it last answered anything that this node asked.
+    answered: Instant,
     /// It was seen to beat. A card that came with a copy of some other cluster's store never does.
     proven: bool,
     /// It failed to answer this node, and hasn't answered a ping since.
@@ -70,6 +74,8 @@ impl Peer {
 /// One node's view of its cluster.
 pub(crate) struct Cluster {
     context: Arc<Context>,
+    /// Heartbeats don't queue behind the node's other calls.
+    store: Store,
     transport: Arc<dyn Peers>,
     card: Card,
     path: Path,
@@ -82,7 +88,14 @@ impl Cluster {
         let (url, key) = (context.name.clone(), Digest(context.host.random()));
         let card = Card { url, build: env!("CARGO_PKG_VERSION").into(), key };
         let path = Path::from_iter([FOLDER, &Digest(context.host.random()).to_string()]);
-        Cluster { context, transport, card, path, peers: Mutex::default() }
+        Cluster {
+            store: context.store.with_own_queue(),
+            context,
+            transport,
+            card,
+            path,
+            peers: Mutex::default(),
+        }
     }
 
     /// The node that should write `region`, unless that is this one.
@@ -118,7 +131,7 @@ impl Cluster {
     pub async fn beat(&self) -> Result<()> {
         let beat = async {
             let change: [u8; 8] = self.context.host.random();
-            self.context.store.put_value(&self.path, &(&self.card, change)).await?;
+            self.store.put_value(&self.path, &(&self.card, change)).await?;
             self.look(1).await
         };
         let patience = self.context.tuning.heartbeat_interval * 2 * BEATS_TO_DEATH;
@@ -128,7 +141,7 @@ impl Cluster {
 
     /// Reads the others' heartbeats, `beats` of this node's own after it last did.
     pub async fn look(&self, beats: u32) -> Result<()> {
-        let mut listed = self.context.store.list(&Path::from(FOLDER)).await?;
+        let mut listed = self.store.list(&Path::from(FOLDER)).await?;
         listed.retain(|object| object.location != self.path);
         let known = self.peers.lock().clone();
         let observe = listed.into_iter().map(|object| self.observe(object, known.as_ref(), beats));
@@ -139,7 +152,7 @@ impl Cluster {
 
     /// Tells the others to stop sending requests here.
     pub async fn leave(&self) -> Result<()> {
-        self.context.store.delete(&self.path).await
+        self.store.delete(&self.path).await
     }
 
     async fn observe(
@@ -149,12 +162,13 @@ impl Cluster {
         beats: u32,
     ) -> Result<Option<(Path, Arc<Peer>)>> {
         let Some(peer) = known.and_then(|known| known.get(&location)) else {
-            let card = match self.context.store.get_value::<(Card, [u8; 8])>(&location).await {
+            let card = match self.store.get_value::<(Card, [u8; 8])>(&location).await {
                 Ok(Some((card, _))) => card,
                 Ok(None) | Err(Error::Damaged(_)) => return Ok(None),
                 Err(error) => return Err(error),
             };
-            let pulse = Pulse { e_tag, missed_beats: 0, proven: known.is_some(), suspect: false };
+            let (answered, proven) = (Instant::now(), known.is_some());
+            let pulse = Pulse { e_tag, missed_beats: 0, answered, proven, suspect: false };
             let peer = Peer { card, pulse: Mutex::new(pulse), pings: Coalesced::default() };
             return Ok(Some((location, Arc::new(peer))));
         };
@@ -167,7 +181,7 @@ impl Cluster {
             pulse.missed_beats
         };
         if missed_beats >= BEATS_TO_REMOVAL {
-            self.context.store.delete(&location).await?;
+            self.store.delete(&location).await?;
         }
         Ok(Some((location, peer.clone())))
     }

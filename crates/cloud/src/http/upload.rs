@@ -74,7 +74,9 @@ impl Receiver {
             };
             if !frames.is_empty() || (envelopes.end.is_some() && logged.is_none()) {
                 let began = Instant::now();
-                match self.log(head, frames).await {
+                let answer = self.log(head, frames).await;
+                self.cloud.budget.confirmed_after(began.elapsed());
+                match answer {
                     Ok(answer) if answer.refused.is_some() || began.elapsed() > OVERLOADED => {
                         break Ok(answer);
                     }
@@ -123,10 +125,8 @@ impl Receiver {
         if has_frames {
             cloud.prepare(access.control(), region, None).await?;
         }
-        let (log, submitted) = (cloud.region(region), Instant::now());
-        let head = log.upload(upload).await;
-        cloud.budget.confirmed_after(submitted.elapsed());
-        let marks = log.marks(head?, &access.device, &streams).await?;
+        let log = cloud.region(region);
+        let marks = log.marks(log.upload(upload).await?, &access.device, &streams).await?;
         Ok(UploadReply { nonce, marks, refused })
     }
 }

@@ -103,6 +103,7 @@ impl<E: DeserializeOwned> Slots<E> {
         bytes: PutPayload,
         stripes: Vec<PutPayload>,
     ) -> Result<bool> {
+        let count = stripes.len() as u64;
         let put =
             |(at, stripe)| async move { self.store.put(&self.stripe(slot, at), stripe).await };
         try_join_all((0..).zip(stripes).map(put)).await?;
@@ -116,7 +117,14 @@ impl<E: DeserializeOwned> Slots<E> {
             }
             // Whatever the store said, the slot may be this very write.
             if let Some(stored) = self.get(slot.number).await? {
-                return Ok(stored.digest == slot.digest);
+                let won = stored.digest == slot.digest;
+                if !won {
+                    let delete =
+                        |at| async move { self.store.delete(&self.stripe(slot, at)).await };
+                    // Any that stay are collected with the slot.
+                    _ = try_join_all((0..count).map(delete)).await;
+                }
+                return Ok(won);
             }
         }
         Err(failure)

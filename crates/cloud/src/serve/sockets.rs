@@ -91,10 +91,18 @@ impl Peers for HttpPeers {
         let (parts, body) = request.into_parts();
         let request = self.0.request(parts.method, format!("{url}{}", parts.uri));
         let sent = request.headers(parts.headers).body(body).send();
-        let answer = sent.await.map_err(io::Error::other)?;
+        let answer = sent.await.map_err(io_error)?;
         let (status, headers) = (answer.status(), answer.headers().clone());
-        let mut response = Response::new(answer.bytes().await.map_err(io::Error::other)?);
+        let mut response = Response::new(answer.bytes().await.map_err(io_error)?);
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
         Ok(response)
     }
+}
+
+/// Keeps the kind of the error at the bottom.
+fn io_error(error: reqwest::Error) -> io::Error {
+    let causes =
+        std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    let kind = causes.filter_map(|cause| cause.downcast_ref().map(io::Error::kind)).last();
+    io::Error::new(kind.unwrap_or(io::ErrorKind::Other), error)
 }

@@ -15,6 +15,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::metrics::Metrics;
@@ -23,6 +24,11 @@ use progress::Progress;
 
 /// The objects that S3 lists in one call.
 const LIST_PAGE: usize = 1000;
+/// The most calls under way, of each size. Long ones have a queue of their own, so that they can't
+/// hold up the reads that every request starts with.
+const SHORT_CALLS: usize = 128;
+const LONG_CALLS: usize = 64;
+const SHORT_BYTES: u64 = 64 << 10;
 
 /// Where the truth is. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -31,11 +37,18 @@ pub(crate) struct Store {
     timeout: Duration,
     metrics: Arc<Metrics>,
     progress: Progress,
+    /// For short calls, and for long ones.
+    turns: Arc<[Semaphore; 2]>,
 }
 
 impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
-        Store { objects, timeout, metrics, progress: Progress::new() }
+        Store { objects, timeout, metrics, progress: Progress::new(), turns: turns() }
+    }
+
+    /// The same store, for calls that mustn't wait for the others.
+    pub fn with_own_queue(&self) -> Store {
+        Store { turns: turns(), ..self.clone() }
     }
 
     /// A whole object, if it exists.
@@ -149,6 +162,7 @@ impl Store {
             }
         };
         let either = async {
+            let _turn = self.turns[usize::from(bytes > SHORT_BYTES)].acquire().await;
             tokio::select! {
                 biased;
                 outcome = attempt() => outcome,
@@ -182,6 +196,10 @@ impl Store {
 /// A name in `folder` that sorts by `number`.
 pub(crate) fn numbered(folder: &Path, number: u64) -> Path {
     folder.clone().join(format!("{number:016}"))
+}
+
+fn turns() -> Arc<[Semaphore; 2]> {
+    Arc::new([SHORT_CALLS, LONG_CALLS].map(Semaphore::new))
 }
 
 fn found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {

@@ -58,6 +58,17 @@ async fn a_lost_writers_regions_take_writes_again_within_five_simulated_seconds(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writer_that_is_only_slow_keeps_its_regions() {
+    let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
+    *writer.link.wire.lock().await = seconds(1);
+    let ids: Vec<String> = (0..200).map(|n| n.to_string()).collect();
+    let started = Instant::now();
+    other.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+    assert!(started.elapsed() > seconds(10));
+    assert_eq!(other.metric("cellsync_commits_total").await, 0.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_copy_of_a_write_is_refused_once_its_id_is_forgotten() {
     let [writer, other, _] = writer_first(&Cluster::new(Tuning::tiny())).await;
     writer.deaf.send_replace(true);

@@ -142,3 +142,42 @@ impl Branch {
 fn metrics(space: &Space) -> &'static [Metric] {
     if space.metric() == Metric::Dot { &[Metric::L2, Metric::Dot] } else { &[Metric::L2] }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::leaves::centre::aligned;
+
+    proptest! {
+        #[test]
+        fn a_branch_reads_back_and_a_damaged_one_never_panics(
+            offsets in prop::collection::vec(0.0_f32..20.0, 1..40),
+            dot: bool,
+            damage: (prop::sample::Index, u8),
+        ) {
+            let space = Space::new(64, if dot { Metric::Dot } else { Metric::L2 }, 1).unwrap();
+            // The greater offsets make tight leaves, whose centres are floats.
+            let leaf = |(number, offset): (u32, &f32)| {
+                let members = [[offset - 1.0; 64], [offset + 1.0; 64]];
+                Leaf::bare(number, Centre::of(space.metric(), members.iter().map(|m| &m[..])))
+            };
+            let leaves: Vec<Leaf> = (1..).zip(&offsets).map(leaf).collect();
+            let mut blob = Branch::write(&space, 0, &leaves);
+            let branch = Branch::read_for(&space, &aligned(&blob), &leaves).unwrap();
+            for (read, leaf) in branch.leaves.iter().zip(&leaves) {
+                prop_assert_eq!(&read.centre.coordinates, &leaf.centre.coordinates);
+            }
+
+            let at = damage.0.index(blob.len());
+            blob[at] ^= damage.1;
+            for bytes in [&blob[..], &blob[..at]] {
+                let read = Branch::read(&space, &aligned(bytes));
+                prop_assert!(read.is_none_or(|branch| branch.leaves.len() <= bytes.len() / 64));
+                let sheet = Sheet::new(bytes, 64).first_copies(64);
+                prop_assert!(sheet.rows.len() <= sheet.blocks.len() / block_bytes(64) * LANES);
+            }
+        }
+    }
+}

@@ -132,8 +132,7 @@ impl Leaves {
 
     fn needs_calibration(&self, records: &Records) -> bool {
         let stale = 10 * self.changed_since_calibration(records) > records.count();
-        records.count() >= SMALL_ROWS
-            && (stale || !self.state.settled || self.watch.wants_calibration())
+        records.count() >= SMALL_ROWS && (stale || !self.state.settled)
     }
 
     /// Whether searches can't wait for a full calibration. Without any rule they are only slow.

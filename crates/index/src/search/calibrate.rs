@@ -1,6 +1,6 @@
 //! Choosing the cheapest [`Rule`] that finds enough of the true neighbours.
 //!
-//! Each trial query is searched far past any rule, noting its progress and where its top ten
+//! Stored rows stand in for queries. Each is searched far past any rule, noting its progress and where its top ten
 //! turned up. Any rule can then be judged by arithmetic alone.
 
 use rayon::prelude::*;
@@ -38,9 +38,7 @@ const CAUTION: f32 = 5.5;
 pub(crate) struct Calibration {
     /// Stored rows that are yet to stand in for queries.
     rows: Vec<Row>,
-    real: Vec<Vec<f32>>,
-    /// The trials of the stored rows, and of the real queries.
-    trials: [Vec<Trial>; 2],
+    trials: Vec<Trial>,
 }
 
 #[derive(Debug)]
@@ -54,12 +52,12 @@ struct Trial {
 impl Calibration {
     /// One that takes many steps, and wastes little speed on doubt.
     pub fn full(part: Part<'_>) -> Calibration {
-        Calibration::of(part, (part.records.count() / 16).min(2048), part.watch.take_recent())
+        Calibration::of(part, (part.records.count() / 16).min(2048))
     }
 
     /// A wider rule, from few trials and at once.
     pub fn hasty(part: Part<'_>) -> Rule {
-        let mut calibration = Calibration::of(part, 160, Vec::new());
+        let mut calibration = Calibration::of(part, 160);
         loop {
             if let Some(rule) = calibration.step(part) {
                 return rule;
@@ -67,53 +65,46 @@ impl Calibration {
         }
     }
 
-    fn of(part: Part<'_>, trials: usize, real: Vec<Vec<f32>>) -> Calibration {
+    fn of(part: Part<'_>, trials: usize) -> Calibration {
         let live = (0..part.records.end()).filter(|&row| part.records.is_live(row));
         // An odd stride is less likely to fall in step with the order that rows came in.
         let rows = live.step_by((part.records.count() / trials) | 1).collect();
-        Calibration { rows, real, trials: Default::default() }
+        Calibration { rows, trials: Vec::new() }
     }
 
     /// Runs a few trials, and gives the rule after the last.
     pub fn step(&mut self, part: Part<'_>) -> Option<Rule> {
         const TRIALS: usize = 24;
-        if !self.rows.is_empty() {
-            let rows = self.rows.split_off(self.rows.len().saturating_sub(TRIALS));
-            let points = Points::of_rows(part.records, &rows);
-            let run = |(at, &row)| Trial::run(part, points.get(at), Some(row));
-            self.trials[0].par_extend(rows.par_iter().enumerate().map(run));
-        } else if !self.real.is_empty() {
-            let points = self.real.split_off(self.real.len().saturating_sub(TRIALS));
-            self.trials[1].par_extend(points.par_iter().map(|point| Trial::run(part, point, None)));
-        } else {
+        if self.rows.is_empty() {
             return Some(self.choose(part));
         }
+        let rows = self.rows.split_off(self.rows.len().saturating_sub(TRIALS));
+        let points = Points::of_rows(part.records, &rows);
+        let run = |(at, &row)| Trial::run(part, points.get(at), row);
+        self.trials.par_extend(rows.par_iter().enumerate().map(run));
         None
     }
 
     fn choose(&self, part: Part<'_>) -> Rule {
-        let samples = || self.trials.iter().filter(|trials| trials.len() >= 32);
-        let target = |trials: &[Trial], share: f32| {
-            share + (1.0 - share) * CAUTION / (trials.len() as f32).sqrt()
-        };
+        let trials = &self.trials;
         let meets = |share: f32, reach: f32, cap: f32, depth: f32| {
-            let limits = Limits { reach, cap, depth: depth as usize };
-            samples().all(|trials| limits.judge(trials).0 >= target(trials, share))
+            let target = share + (1.0 - share) * CAUTION / (trials.len() as f32).sqrt();
+            Limits { reach, cap, depth: depth as usize }.judge(trials).0 >= target
         };
         let (rows, any) = (part.firsts.max(1) as f32, f32::INFINITY);
         let depth = least(32.0, rows.max(64.0), |depth| meets(1.0 - SCORING_LOSS, any, any, depth));
         let cap = SLACK * least(256.0, 4.0 * rows, |cap| meets(TARGET, any, cap, depth));
         let reach = least(LEAST_REACH, 1e4, |reach| meets(TARGET, reach, cap, depth));
         let limits = Limits { reach, cap, depth: depth as usize };
-        let outcomes = || samples().map(|trials| limits.judge(trials));
-        let least_gap = limits.least_gap(samples().flatten());
+        let ((recall, forgone), least_gap) = (limits.judge(trials), limits.least_gap(trials));
+        let depth = least_gap.map_or(u32::MAX, |_| depth as u32);
         Rule {
             reach,
             least_gap: least_gap.unwrap_or(SAFE_GAP),
             cap: cap / rows,
-            depth: least_gap.map_or(u32::MAX, |_| depth as u32),
-            forgone: outcomes().map(|outcome| outcome.1).fold(0.0, f32::max),
-            recall: outcomes().map(|outcome| outcome.0).fold(1.0, f32::min),
+            depth,
+            forgone,
+            recall,
         }
     }
 }
@@ -143,8 +134,8 @@ impl Limits {
 
     /// [`Rule::least_gap`]: one that only about one trial in 200 would have ended under. Trials
     /// in bursts say nothing of a query that is in none, so if most were there is no telling.
-    fn least_gap<'a>(&self, trials: impl Iterator<Item = &'a Trial>) -> Option<f32> {
-        let stops: Vec<&Progress> = trials.filter_map(|trial| self.stop(trial)).collect();
+    fn least_gap(&self, trials: &[Trial]) -> Option<f32> {
+        let stops: Vec<&Progress> = trials.iter().filter_map(|trial| self.stop(trial)).collect();
         let mut gaps: Vec<f32> =
             stops.iter().filter(|stop| !stop.in_burst).map(|stop| stop.gap).collect();
         gaps.sort_by(f32::total_cmp);
@@ -194,13 +185,13 @@ impl Brake for Recorder {
 
 impl Trial {
     /// Searches for `point`, as if the row that it is `itself` weren't stored.
-    fn run(part: Part<'_>, point: &[f32], itself: Option<Row>) -> Trial {
+    fn run(part: Part<'_>, point: &[f32], itself: Row) -> Trial {
         let least = (part.firsts as u32 / 16).max(1 << 15);
         let (mut recorder, mut work) =
             (Recorder { progress: Vec::new(), least, last_late: 0 }, Work::default());
         let best = Searcher::with(|searcher| {
             let task = Task { parts: &[part], point, k: K, selections: None };
-            let wanted = |_, row| Some(row) != itself && part.records.is_live(row);
+            let wanted = |_, row| row != itself && part.records.is_live(row);
             searcher.scan(task, wanted, &mut recorder, &mut work);
             searcher.rescorer.best().to_vec()
         });

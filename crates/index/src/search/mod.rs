@@ -143,7 +143,7 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
             None => {
                 let mut brake = Ruled::new(&parts, k);
                 searcher.scan(task, |part, row| records(part).is_live(row), &mut brake, &mut work);
-                brake.finish(query.point);
+                brake.finish();
             }
             Some(_) if wanted <= FEW_MATCHES => searcher.score_all(task, |_, _| true, &mut work),
             Some(selections) => searcher.scan(

@@ -108,9 +108,9 @@ impl<'a> Ruled<'a> {
     }
 
     /// Notes how the search went.
-    pub fn finish(self, point: &[f32]) {
+    pub fn finish(self) {
         if let Some(Part { rule: Some(rule), watch, .. }) = largest(self.parts) {
-            watch.note(point, self.forgone, rule.forgone);
+            watch.note(self.overrun, self.forgone, rule.forgone);
         }
     }
 

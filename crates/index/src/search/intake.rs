@@ -46,7 +46,7 @@ pub(super) struct Intake<'a> {
     pub pool: &'a mut Pool,
     pub near: &'a mut Vec<Near>,
     pub part: u32,
-    /// [`super::Part::doubt`].
+    /// [`super::rule::Brake::doubt`], which may grow as the scan goes on.
     pub doubt: f32,
     /// Codes so far, or under a filter those that match.
     pub scanned: u32,
@@ -69,8 +69,10 @@ impl Intake<'_> {
                 && keep(row)
             {
                 let error = scale * lens.error;
-                let candidate = Candidate { bound, error, found_at: *scanned, part: *part, row };
-                pool.offer(candidate, bound + (*doubt + LUCK) * error);
+                let estimate = bound + *doubt * error;
+                let candidate =
+                    Candidate { bound, estimate, error, found_at: *scanned, part: *part, row };
+                pool.offer(candidate, estimate + LUCK * error);
             }
         }
     }

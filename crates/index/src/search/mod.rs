@@ -91,13 +91,6 @@ pub(crate) struct Part<'a> {
 }
 
 impl Part<'_> {
-    /// How many standard errors a row's bound lies under its estimate. The more candidates one-bit
-    /// codes leave, the nearer to the kth the true neighbours are, and the likelier to be missed.
-    fn doubt(&self) -> f32 {
-        let depth = self.rule.map_or(f32::MAX, |rule| rule.depth as f32 * self.watch.stretch());
-        (2.0 + (depth / 32.0).ln() / 4.0).min(2.8)
-    }
-
     fn leaves(&self) -> usize {
         self.branches.iter().map(|branch| branch.leaves.len()).sum()
     }
@@ -221,13 +214,13 @@ impl Searcher {
             let (part, route) = (parts[number], &mut routes[number]);
             let selection = selections.map(|selections| &selections[number]);
             let intake =
-                Intake { pool, near, part: number as u32, doubt: part.doubt(), scanned: 0 };
+                Intake { pool, near, part: number as u32, doubt: brake.doubt(), scanned: 0 };
             let best_rank = order[0].score();
             Walk { part, selection, aim, route, intake, best_rank, paging }
                 .run(wanted, brake, work);
         }
         rescorer.start(parts, point);
-        pool.close();
+        pool.close(brake.doubt());
         // Seldom are more candidates needed than the first batch, so the rest aren't even sorted.
         let mut batch = brake.depth().saturating_mul(3) / 2;
         while let Some(finalists) = pool.next_finalists(batch, wanted) {
@@ -256,7 +249,14 @@ impl Searcher {
                 Some(selections) => &mut selections[part as usize].rows(),
                 None => &mut (0..records.end()).filter(|&row| records.is_live(row)),
             };
-            let candidate = |row| Candidate { bound: f32::MIN, error: 0.0, found_at: 0, part, row };
+            let candidate = |row| Candidate {
+                bound: f32::MIN,
+                estimate: 0.0,
+                error: 0.0,
+                found_at: 0,
+                part,
+                row,
+            };
             let mut candidates = rows.filter(|&row| wanted(part, row)).map(candidate).peekable();
             while candidates.peek().is_some() {
                 let batch: Vec<Candidate> = candidates.by_ref().take(1024).collect();

@@ -44,7 +44,8 @@ fn flip(bits: i32) -> i32 {
 pub(super) struct Candidate {
     /// The distance that it is unlikely to be under.
     pub bound: f32,
-    /// The standard error of the estimate that the bound was made from.
+    /// The distance that its one-bit code gives, and the standard error of that.
+    pub estimate: f32,
     pub error: f32,
     /// How many of its part's codes had been scanned before its leaf.
     pub found_at: u32,
@@ -183,13 +184,15 @@ impl Pool {
         })
     }
 
-    /// Ends the offers. The candidates that are still within the limit are the finalists.
-    pub fn close(&mut self) {
+    /// Ends the offers. The finalists are those whose bounds, at the final `doubt`, are within the
+    /// limit.
+    pub fn close(&mut self, doubt: f32) {
         let Pool { candidates, queue, limit, .. } = self;
         // Whether one is kept is a toss-up, so it is counted, not branched on.
         queue.resize(candidates.len(), Scored(0));
         let mut kept = 0;
-        for (at, candidate) in candidates.iter().enumerate() {
+        for (at, candidate) in candidates.iter_mut().enumerate() {
+            candidate.bound = candidate.estimate - doubt * candidate.error;
             queue[kept] = Scored::new(candidate.bound, at);
             kept += usize::from(candidate.bound <= *limit);
         }

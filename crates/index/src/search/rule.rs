@@ -36,6 +36,10 @@ pub(super) const STILL_FINDING: f32 = 0.3;
 /// Fewer than one trial in a hundred scans this many times the cap.
 const OUTLIER: f32 = 1.5;
 
+/// A search that has scanned this many times the cap has neighbours all over the index. A lull
+/// there is luck, so only its gap can end it.
+const HOPELESS: f32 = 8.0;
+
 impl Progress {
     /// The greatest [`Rule::reach`] that stops here, under a cap of `cap`.
     #[inline]
@@ -68,6 +72,12 @@ pub(super) trait Brake {
     /// About how many candidates it will let be scored.
     fn depth(&self) -> usize {
         usize::MAX
+    }
+
+    /// How many standard errors a row's bound lies under its estimate. The more candidates one-bit
+    /// codes leave, the nearer to the kth the true neighbours are, and the likelier to be missed.
+    fn doubt(&self) -> f32 {
+        (2.0 + (self.depth() as f32 / 32.0).ln() / 4.0).min(2.8)
     }
 
     /// Whether to skip the rest of a part's leaves.
@@ -116,7 +126,8 @@ impl<'a> Ruled<'a> {
 
     fn forgo(&mut self, late: f32) -> bool {
         // A query that ran far past the cap is lost to p99 already, so it may as well be right.
-        let ends = late < STILL_FINDING * (OUTLIER * self.stretch / self.overrun).clamp(0.2, 1.0);
+        let ends =
+            self.overrun < HOPELESS && late < STILL_FINDING * (OUTLIER / self.overrun).min(1.0);
         self.forgone += if ends { late } else { 0.0 };
         ends
     }

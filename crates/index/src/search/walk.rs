@@ -64,6 +64,7 @@ impl<'a> Walk<'a> {
                 if now.is_some_and(|now| brake.ends_scan(self.intake.part, now)) {
                     break;
                 }
+                self.intake.doubt = brake.doubt();
             }
 
             while self.paging

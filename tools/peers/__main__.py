@@ -31,6 +31,10 @@ def main() -> None:
     parser.add_argument("--page", type=Path, default=Path("docs/peers.md"))
     args = parser.parse_args()
 
+    # The OpenBLAS in Faiss's wheel takes a processor newer than itself for one of 2004.
+    if "avx512f" in Path("/proc/cpuinfo").read_text():
+        os.environ.setdefault("OPENBLAS_CORETYPE", "SkylakeX")
+
     ours = Cellsync(args.binary.resolve())
     for name in args.sets:
         dataset = Dataset(name, args.data, args.cache)

@@ -6,16 +6,15 @@
 //! A slow store makes even a queue that fits too long: devices give up before they are answered.
 //! So a slow confirmation cuts the limit, which then grows back by itself.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The most uploads that one device may have open on a node. A cut one lingers for a while.
-const MAX_DEVICE_UPLOADS: usize = 8;
-/// Too little for a frame. A device that only asks how far it has got is answered whatever the load.
+use crate::gate::Tally;
+
+/// Too little for a frame. A device that only asks how far it has got is always answered.
 const TINY_BYTES: usize = 256;
 /// A confirmation that takes longer halves the limit. Devices wait 10 s.
 const SLOW: Duration = Duration::from_secs(5);
@@ -32,17 +31,15 @@ pub(crate) struct Budget {
 #[derive(Default)]
 struct Held {
     bytes: usize,
+    by_region: Tally,
     /// When the limit was last cut, and to what.
     cut: Option<(Instant, usize)>,
-    region_bytes: BTreeMap<String, usize>,
-    device_uploads: BTreeMap<String, usize>,
 }
 
 /// One request's share. It is given back when this is dropped.
 pub(crate) struct Share {
     budget: Arc<Budget>,
     region: String,
-    device: Option<String>,
     /// What it was let in with, and keeps to the end.
     reserved: usize,
     bytes: usize,
@@ -53,33 +50,20 @@ impl Budget {
         Arc::new(Budget { capacity, held: Mutex::default() })
     }
 
-    /// Lets in a write that expects to hold `bytes`, if its region and any device have room.
-    pub fn admit(
-        self: &Arc<Self>,
-        region: &str,
-        device: Option<&str>,
-        bytes: usize,
-    ) -> Option<Share> {
+    /// Lets in a write that expects to hold `bytes`, if its region has room.
+    pub fn admit(self: &Arc<Self>, region: &str, bytes: usize) -> Option<Share> {
         let mut held = self.held.lock();
-        let uploads = device.and_then(|device| held.device_uploads.get(device));
-        let fits = bytes <= TINY_BYTES || self.has_room(&held, region);
-        if !fits || uploads >= Some(&MAX_DEVICE_UPLOADS) {
-            return None;
-        }
-        if let Some(device) = device {
-            adjust(&mut held.device_uploads, device, 0, 1);
-        }
-        let (region, device) = (region.into(), device.map(String::from));
-        let mut share = Share { budget: self.clone(), region, device, reserved: bytes, bytes: 0 };
-        share.resize(&mut held, bytes);
-        Some(share)
+        (bytes <= TINY_BYTES || self.has_room(&held, region)).then(|| {
+            held.change(region, 0, bytes);
+            Share { budget: self.clone(), region: region.into(), reserved: bytes, bytes }
+        })
     }
 
     /// Notes how long a write waited to be confirmed.
     pub fn confirmed_after(&self, wait: Duration) {
         let mut held = self.held.lock();
         if wait > SLOW && held.cut.is_none_or(|(at, _)| at.elapsed() > BETWEEN_CUTS) {
-            let limit = self.limit(&held).min(2 * held.bytes) / 2;
+            let limit = held.bytes.min(self.limit(&held) / 2);
             held.cut = Some((Instant::now(), limit.max(self.capacity / DEEPEST_CUT)));
         }
     }
@@ -90,7 +74,7 @@ impl Budget {
     }
 
     fn has_room(&self, held: &Held, region: &str) -> bool {
-        held.region_bytes.get(region).unwrap_or(&0) + held.bytes < self.limit(held)
+        held.by_region.get(region) + held.bytes < self.limit(held)
     }
 
     fn limit(&self, held: &Held) -> usize {
@@ -101,37 +85,24 @@ impl Budget {
     }
 }
 
+impl Held {
+    fn change(&mut self, region: &str, from: usize, to: usize) {
+        self.bytes = self.bytes - from + to;
+        self.by_region.adjust(region, from, to);
+    }
+}
+
 impl Share {
     /// Records that the request now holds `bytes`, and says whether there is room for more.
     pub fn hold(&mut self, bytes: usize) -> bool {
-        let budget = self.budget.clone();
-        let mut held = budget.held.lock();
-        self.resize(&mut held, bytes.max(self.reserved));
-        bytes < self.reserved || budget.has_room(&held, &self.region)
-    }
-
-    fn resize(&mut self, held: &mut Held, bytes: usize) {
-        held.bytes = held.bytes - self.bytes + bytes;
-        adjust(&mut held.region_bytes, &self.region, self.bytes, bytes);
-        self.bytes = bytes;
+        let (mut held, counted) = (self.budget.held.lock(), bytes.max(self.reserved));
+        held.change(&self.region, std::mem::replace(&mut self.bytes, counted), counted);
+        bytes < self.reserved || self.budget.has_room(&held, &self.region)
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.reserved = 0;
-        self.hold(0);
-        if let Some(device) = &self.device {
-            adjust(&mut self.budget.held.lock().device_uploads, device, 1, 0);
-        }
-    }
-}
-
-fn adjust(counts: &mut BTreeMap<String, usize>, name: &str, less: usize, more: usize) {
-    match counts.get_mut(name) {
-        Some(count) if *count + more == less => _ = counts.remove(name),
-        Some(count) => *count = *count + more - less,
-        None if more > 0 => _ = counts.insert(name.into(), more),
-        None => {}
+        self.budget.held.lock().change(&self.region, self.bytes, 0);
     }
 }

@@ -16,6 +16,7 @@ use crate::budget::Budget;
 use crate::cluster::Cluster;
 use crate::context::Context;
 use crate::control::{Control, Edit};
+use crate::gate::Gate;
 use crate::health::HealthBoard;
 use crate::log::Log;
 use crate::publisher::Publisher;
@@ -25,6 +26,7 @@ use crate::{Error, Peers, Result};
 
 /// More would only take the processors from the commits and heartbeats.
 const COMPUTING_REQUESTS: usize = 8;
+const FEED_PAGES: usize = 16;
 
 /// One node's state. All of it is a cache of the store.
 pub(crate) struct Cloud {
@@ -32,6 +34,11 @@ pub(crate) struct Cloud {
     pub control: Log<Control>,
     pub cluster: Cluster,
     pub budget: Arc<Budget>,
+    /// By device. Those who ask with keys count as one, with the empty name.
+    pub requests: Gate,
+    pub uploads: Gate,
+    /// Turns to put together a page of a feed, which takes tens of megabytes.
+    pub feed_pages: Semaphore,
     pub health: HealthBoard,
     /// The hash of the admin key that the node was started with.
     pub startup_key: Digest,
@@ -57,6 +64,9 @@ impl Cloud {
             control: Log::new(context.clone(), Path::from("control")),
             cluster: Cluster::new(context.clone(), peers),
             budget: Budget::new(context.tuning.write_buffer_bytes),
+            requests: Gate::default(),
+            uploads: Gate::default(),
+            feed_pages: Semaphore::new(FEED_PAGES),
             health: HealthBoard::new(context.clone()),
             startup_key: Digest::of(key.expose().as_bytes()),
             context,

@@ -9,6 +9,7 @@ mod context;
 mod control;
 mod epochs;
 mod error;
+mod gate;
 mod health;
 mod history;
 mod http;

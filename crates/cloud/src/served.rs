@@ -116,7 +116,10 @@ impl Served {
         }
         let (served, (sender, outcome)) = (self.clone(), oneshot::channel());
         self.context.spawn(async move {
-            let published = served.publication.publish(&served.replay, version).await;
+            // As a task of its own, so that even a panic ends the flight.
+            let (publication, replay) = (served.publication.clone(), served.replay.clone());
+            let publish = async move { publication.publish(&replay, version).await };
+            let published = served.context.detach(publish).await.flatten();
             served.flight.lock().take();
             _ = sender.send(published);
         });

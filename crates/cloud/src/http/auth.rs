@@ -15,10 +15,14 @@ use crate::api::Role;
 use crate::cloud::Cloud;
 use crate::cluster::PEER_KEY;
 use crate::control::{Control, Device};
+use crate::gate::{Gate, Pass};
 use crate::log::Tip;
 
 /// A node that is cut off from the store says so after this long, and its clients try another.
 const STORE_PATIENCE: Duration = Duration::from_secs(4);
+/// The most requests that a node works on at once for one device, and for all keys together.
+const MAX_DEVICE_REQUESTS: usize = 32;
+const MAX_KEY_REQUESTS: usize = 2048;
 
 /// What a route asks of its callers.
 #[derive(Clone, Copy)]
@@ -48,6 +52,12 @@ impl Access {
     /// The record of the device that asks.
     pub fn enrolment(&self) -> &Device {
         &self.control().devices[&self.device]
+    }
+
+    /// Counts the request at `gate`, unless its caller has `limit` there already.
+    pub fn pass(&self, gate: &Gate, limit: usize) -> Answer<Pass> {
+        let busy = || ApiError::overloaded(format!("{limit} such requests are under way already"));
+        gate.enter(&self.device, limit).ok_or_else(busy)
     }
 
     /// Checks a request against everything that was revoked before it arrived.
@@ -97,8 +107,10 @@ pub(super) async fn guard(
     mut request: Request,
     next: Next,
 ) -> Response {
-    match Access::fresh(&cloud, need, request.headers()).await {
-        Ok(access) => {
+    let limit = if matches!(need, Need::Token) { MAX_DEVICE_REQUESTS } else { MAX_KEY_REQUESTS };
+    let access = Access::fresh(&cloud, need, request.headers()).await;
+    match access.and_then(|access| Ok((access.pass(&cloud.requests, limit)?, access))) {
+        Ok((_pass, access)) => {
             request.extensions_mut().insert(access);
             next.run(request).await
         }

@@ -51,7 +51,7 @@ pub(super) async fn stage(
     RegionName(region): RegionName,
     request: Request,
 ) -> Answer<Response> {
-    let _share = match admit(&cloud, &region, None, ImportPart::MAX_BYTES) {
+    let _share = match admit(&cloud, &region, ImportPart::MAX_BYTES) {
         Ok(share) => share,
         Err(error) => return Ok(refuse(request, error).await),
     };

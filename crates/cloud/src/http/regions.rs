@@ -131,6 +131,7 @@ pub(super) async fn captures(
     }
     let after: Option<Cursor> =
         after.filter(|text| !text.is_empty()).map(|t| t.parse()).transpose()?;
+    let _turn = cloud.feed_pages.acquire().await;
     let (page, next) = match existing(&cloud, access.control(), &region)? {
         Some(served) => served.replay.feed(after, limit).await?,
         None => (Vec::new(), after.unwrap_or_default()),

@@ -40,9 +40,7 @@ pub(super) async fn relay(
     let admit =
         Access::likely(&cloud, need, request.headers()).await.and_then(|_| match declared {
             Some(bytes) if bytes <= SMALL_BYTES as u64 || bytes > limit as u64 => Ok(None),
-            bytes => {
-                admit(&cloud, &region, None, bytes.map_or(limit, |bytes| bytes as usize)).map(Some)
-            }
+            bytes => admit(&cloud, &region, bytes.map_or(limit, |bytes| bytes as usize)).map(Some),
         });
     let _share = match admit {
         Ok(share) => share,
@@ -83,13 +81,8 @@ pub(super) async fn forward(
 }
 
 /// A share of the node's memory for a write, or the refusal that says to come back.
-pub(super) fn admit(
-    cloud: &Cloud,
-    region: &str,
-    device: Option<&str>,
-    bytes: usize,
-) -> Answer<Share> {
-    cloud.budget.admit(region, device, bytes).ok_or_else(|| {
+pub(super) fn admit(cloud: &Cloud, region: &str, bytes: usize) -> Answer<Share> {
+    cloud.budget.admit(region, bytes).ok_or_else(|| {
         let [spread] = cloud.context.host.random();
         let message = format!("this node has all the writes to {region} that it can hold");
         ApiError::overloaded(message).retry_after(1 + u32::from(spread % 4))

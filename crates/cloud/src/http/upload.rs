@@ -26,8 +26,11 @@ use super::sync::reply;
 use super::{Answer, RegionName, Shared, refuse};
 use crate::budget::Share;
 use crate::cloud::Cloud;
+use crate::gate::Pass;
 use crate::region::Upload;
 
+/// The most uploads that one device may have open on a node. A cut one lingers for a while.
+const MAX_OPEN: usize = 8;
 /// A body that sends nothing for this long counts as cut.
 const STALL: Duration = Duration::from_secs(30);
 /// So does one that takes this long, however it trickles.
@@ -43,14 +46,16 @@ pub(super) async fn upload(
     // Uploads that were let in with nothing would all want their memory a few seconds later.
     let declared = request.body().size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
     let reserve = declared.min(cloud.context.tuning.upload_reserve_bytes);
-    let access = Access::likely(&cloud, Need::Token, request.headers()).await;
-    let share =
-        match access.and_then(|access| admit(&cloud, &region, Some(&access.device), reserve)) {
-            Ok(share) => share,
-            Err(error) => return Ok(refuse(request, error).await),
-        };
+    let admitted =
+        Access::likely(&cloud, Need::Token, request.headers()).await.and_then(|access| {
+            Ok((access.pass(&cloud.uploads, MAX_OPEN)?, admit(&cloud, &region, reserve)?))
+        });
+    let (pass, share) = match admitted {
+        Ok(admitted) => admitted,
+        Err(error) => return Ok(refuse(request, error).await),
+    };
     let (parts, body) = request.into_parts();
-    let receiver = Receiver { cloud: cloud.clone(), region, parts };
+    let receiver = Receiver { cloud: cloud.clone(), region, parts, _pass: pass };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
     cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, share)))).await?
 }
@@ -59,6 +64,7 @@ struct Receiver {
     cloud: Arc<Cloud>,
     region: String,
     parts: Parts,
+    _pass: Pass,
 }
 
 impl Receiver {

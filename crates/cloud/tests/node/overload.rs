@@ -129,3 +129,17 @@ async fn five_times_the_load_that_the_store_can_take_still_gets_most_of_it_confi
     let (best, overloaded) = (confirmed_by(40).await, confirmed_by(200).await);
     assert!(best > 5000 && overloaded >= best * 8 / 10, "{overloaded} against {best}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn requests_past_the_limit_are_refused_at_once_and_change_nothing() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["first"]).await;
+    *node.link.write_delay.lock() = seconds(1);
+    let write = async |n: u32| {
+        node.ask("POST /v1/regions/north/changes", upserts(&[&n.to_string()])).await.0
+    };
+    let statuses = join_all((0..2100).map(write)).await;
+    let count = |status| statuses.iter().filter(|&&other| other == status).count();
+    assert_eq!((count(200), count(429)), (2048, 52));
+    assert_eq!(node.region("north").await.1, 2049);
+}

@@ -1,0 +1,52 @@
+//! Limits how many requests each caller has under way, so that no one of them fills a queue.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+/// Amounts by name. It holds only those above zero.
+#[derive(Default)]
+pub(crate) struct Tally(BTreeMap<String, usize>);
+
+impl Tally {
+    pub fn get(&self, name: &str) -> usize {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
+    pub fn adjust(&mut self, name: &str, less: usize, more: usize) {
+        match self.0.get_mut(name) {
+            Some(amount) if *amount + more == less => _ = self.0.remove(name),
+            Some(amount) => *amount = *amount + more - less,
+            None if more > 0 => _ = self.0.insert(name.into(), more),
+            None => {}
+        }
+    }
+}
+
+/// Counts each caller's requests of one kind.
+#[derive(Clone, Default)]
+pub(crate) struct Gate(Arc<Mutex<Tally>>);
+
+/// One request that is under way, until this is dropped.
+pub(crate) struct Pass {
+    gate: Gate,
+    caller: String,
+}
+
+impl Gate {
+    /// Lets a request in, unless its caller has `limit` under way.
+    pub fn enter(&self, caller: &str, limit: usize) -> Option<Pass> {
+        let mut open = self.0.lock();
+        (open.get(caller) < limit).then(|| {
+            open.adjust(caller, 0, 1);
+            Pass { gate: self.clone(), caller: caller.into() }
+        })
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        self.gate.0.lock().adjust(&self.caller, 1, 0);
+    }
+}

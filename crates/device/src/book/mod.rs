@@ -11,7 +11,7 @@ mod uploads;
 
 use std::ops::Range;
 
-use cellsync_codec::Key;
+use cellsync_codec::{CellSum, Key};
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,8 @@ pub struct Book {
     last: u64,
     /// What `last` was when the ledger was last saved.
     saved: u64,
-    live: usize,
+    /// The count and sum of the live captures' keys.
+    live: CellSum,
     /// The keys of captures that have stopped being live, until [`Book::take_ended`].
     ended: Vec<Key>,
     /// Bytes of the log that may have become free since [`Book::forget`].
@@ -105,7 +106,8 @@ impl Book {
 
     fn index_keys(&mut self) {
         self.newest = HashTable::with_capacity(self.slots.len());
-        self.live = self.slots.iter().filter(|slot| slot.fate == Fate::Live).count();
+        self.live = CellSum::default();
+        self.slots.iter().filter(|slot| slot.is_live()).for_each(|slot| self.live.add(slot.key.0));
         (0..self.slots.len()).for_each(|position| self.make_newest(position));
     }
 
@@ -130,7 +132,9 @@ impl Book {
         }
         self.slots.push(line.into());
         self.last = line.number;
-        self.live += usize::from(!line.is_delete);
+        if !line.is_delete {
+            self.live.add(line.key.0);
+        }
         self.make_newest(self.slots.len() - 1);
     }
 
@@ -140,10 +144,11 @@ impl Book {
             return;
         }
         if slot.fate == Fate::Live {
-            self.live -= 1;
+            self.live.remove(slot.key.0);
             self.ended.push(slot.key);
+        } else if fate == Fate::Live {
+            self.live.add(slot.key.0);
         }
-        self.live += usize::from(fate == Fate::Live);
         self.loose_bytes += slot.place.bytes();
         slot.fate = fate;
         self.fates_changed = true;
@@ -162,7 +167,17 @@ impl Book {
 
     /// How many captures are live.
     pub fn live(&self) -> usize {
-        self.live
+        self.live.count as usize
+    }
+
+    /// The count and sum of the keys of the live captures up to `number`.
+    pub fn live_upto(&self, number: u64) -> CellSum {
+        let mut live = self.live;
+        self.after(number)
+            .iter()
+            .filter(|slot| slot.is_live())
+            .for_each(|slot| live.remove(slot.key.0));
+        live
     }
 
     pub fn ledger(&self) -> &Ledger {

@@ -72,12 +72,12 @@ impl Book {
     pub fn evictable(&self, held: u64) -> usize {
         let held = held.min(self.ledger.confirmed);
         let refused = self.refusals().filter(|(slot, ..)| slot.is_live() && slot.number <= held);
-        self.live - self.live_after(held).count() - refused.count()
+        self.live_upto(held).count as usize - refused.count()
     }
 
     /// Keeps only the newest `keep` live captures among those up to `held`.
     pub fn evict(&mut self, held: u64, keep: u64) {
-        if self.live as u64 <= keep {
+        if self.live() as u64 <= keep {
             return;
         }
         let mut excess = (self.evictable(held) as u64).saturating_sub(keep);

@@ -1,8 +1,9 @@
 //! Keeping the index of captures equal to the book's live captures.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cellsync_codec::Key;
+use cellsync_codec::{CellSum, Key};
 use cellsync_index::{Index, Original, Snapshot};
 use cellsync_protocol::{StreamId, split_capture_id};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,8 @@ struct Note {
     folded: u64,
     /// That write's stream. It tells this log from another copy's that has the same numbers.
     stream: Option<StreamId>,
+    /// The keys that it should hold.
+    keys: CellSum,
 }
 
 impl Note {
@@ -35,7 +38,12 @@ impl Note {
         Note {
             folded,
             stream: book.slot(folded).and_then(|slot| book.name(slot)).map(|n| n.stream),
+            keys: book.live_upto(folded),
         }
+    }
+
+    fn of(snapshot: &Snapshot) -> Result<Note> {
+        Ok(sealed::unseal::<Note>(snapshot.note(), 0)?.unwrap_or_default().0)
     }
 }
 
@@ -44,7 +52,7 @@ pub fn open_index(context: &Context, region: &str, book: &Book) -> Result<(Index
     let (disk, dir) = (&context.host.disk, context.folder.captures_index(region));
     let open = || Ok(Index::open(disk.clone(), &dir, context.space.clone())?);
     let index = context.room.insist(|| context.compute(open))?;
-    let note = sealed::unseal::<Note>(index.snapshot().note(), 0)?.unwrap_or_default().0;
+    let note = Note::of(&index.snapshot())?;
     let stream = Note::at(book, note.folded).stream;
     if note.folded <= book.last() && (stream.is_none() || stream == note.stream) {
         return Ok((index, note.folded));
@@ -61,10 +69,27 @@ impl State {
         let State { book, captures, .. } = self;
         captures.snapshot = index.snapshot().without(captures.stale.iter().copied());
         captures.is_busy = index.is_busy();
-        let expected = book.live() - book.live_after(captures.folded).count();
+        let expected = book.live_upto(captures.folded).count as usize;
         if captures.snapshot.count() + captures.missing.len() != expected {
             self.compare_index(index.snapshot());
         }
+    }
+
+    /// Shows an index that has just been opened. Usually only later writes have made any of it
+    /// stale, and then its note adds up without a look at its keys.
+    fn recover_index(&mut self, whole: Snapshot) -> Result<()> {
+        let State { book, captures, .. } = self;
+        let mut keys = Note::of(&whole)?.keys;
+        let is_whole = whole.count() == keys.count as usize;
+        let later: BTreeSet<_> = book.after(captures.folded).iter().map(|slot| slot.key).collect();
+        captures.stale = later.into_iter().filter(|&key| whole.contains(key)).collect();
+        captures.stale.iter().for_each(|key| keys.remove(key.0));
+        if is_whole && keys == book.live_upto(captures.folded) {
+            captures.snapshot = whole.without(captures.stale.iter().copied());
+        } else {
+            self.compare_index(whole);
+        }
+        Ok(())
     }
 
     /// Works out what the index lacks, and what it has too much.
@@ -111,7 +136,7 @@ impl Region {
     pub(super) fn recover_captures(&self) -> Result<()> {
         let mut index = self.index.lock();
         let mut state = self.state();
-        state.compare_index(index.snapshot());
+        state.recover_index(index.snapshot())?;
         let State { book, captures, .. } = &*state;
         let waiting: Vec<_> =
             captures.missing.iter().copied().chain(book.live_after(captures.folded)).collect();
@@ -143,9 +168,11 @@ impl Region {
         if !is_due(&self.state()) {
             return Ok(());
         }
+        // A plain index that is being filled has no searches to spare, so it gets every core.
+        let folded =
+            if self.context.is_plain { self.fold_here(&mut index) } else { self.fold(&mut index) };
         // A long tail only slows searches down.
-        self.fold(&mut index)
-            .or_else(|error| if self.state().has_backlog() { Err(error) } else { Ok(()) })
+        folded.or_else(|error| if self.state().has_backlog() { Err(error) } else { Ok(()) })
     }
 
     pub(super) fn tend_captures(&self) -> Result<()> {
@@ -180,8 +207,12 @@ impl Region {
         outcome
     }
 
-    /// Brings the index up to date with the book, in one commit.
     fn fold(&self, index: &mut Index) -> Result<()> {
+        self.context.compute(|| self.fold_here(index))
+    }
+
+    /// Brings the index up to date with the book, in one commit.
+    fn fold_here(&self, index: &mut Index) -> Result<()> {
         let mut state = self.state();
         state.drop_ended();
         let State { book, captures, .. } = &*state;
@@ -194,11 +225,10 @@ impl Region {
         numbers.extend(book.live_after(captures.folded));
         drop(state);
 
-        let outcome = self.context.compute(|| self.commit(index, &stale, &numbers, &note));
+        let outcome = self.commit(index, &stale, &numbers, &note);
         // Removing needs no room, and is what frees some.
         let has_removed = outcome.is_ok()
-            || (!stale.is_empty()
-                && self.context.compute(|| self.commit(index, &stale, &[], &old_note)).is_ok());
+            || (!stale.is_empty() && self.commit(index, &stale, &[], &old_note).is_ok());
         let state = &mut *self.state();
         let captures = &mut state.captures;
         if has_removed {

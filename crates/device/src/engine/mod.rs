@@ -1,5 +1,6 @@
 //! A device with no threads of its own.
 
+mod seed;
 mod upkeep;
 mod writes;
 

@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_protocol::{
-    Health, MAX_ERROR_BYTES, Next, Poll, PollReply, Resource, Route, Step, WireError, check_name,
-    routes, seal,
+    Health, MAX_ERROR_BYTES, Next, Poll, PollReply, Route, Step, WireError, check_name, routes,
+    seal,
 };
-use cellsync_replica::{Bundle, Download, Sink, Source};
+use cellsync_replica::{Download, Source};
 use tokio::sync::OwnedMutexGuard;
 
 use super::failure::{Attempt, Failure};
-use super::link::{Link, Request};
+use super::link::Request;
+use super::remote::Remote;
 use super::{Cloud, Lane};
-use crate::context::Context;
 use crate::engine::Activity;
 use crate::region::{Region, Standing};
 use crate::{Engine, Error, Result};
@@ -225,94 +225,8 @@ impl Engine {
         }
         Ok(())
     }
-
-    /// Installs a bundle's version of a region, unless the device is already as far. Call it before
-    /// any sync. A region whose writes may have reached the cloud needs receipts that a bundle
-    /// lacks: it is seeded only if it has no version yet, and claims one only after its next sync.
-    pub async fn seed(&self, bundle: &Bundle) -> Result<()> {
-        if bundle.collection() != self.collection() {
-            return Err(Error::Mismatch("the bundle is of another collection".into()));
-        }
-        let regions = self.0.regions.load_full();
-        let Some(region) =
-            regions.assigned().iter().find(|region| *region.name == *bundle.region())
-        else {
-            let name = bundle.region();
-            return Err(Error::Mismatch(format!(
-                "the bundle is of region {name}, which is not this device's"
-            )));
-        };
-        let (step, standing) = (bundle.step(), region.standing()?);
-        let needs_receipts = {
-            let book = &region.state().book;
-            book.ledger().offered && book.expects_receipts()
-        };
-        if standing
-            .manifest
-            .is_some_and(|held| needs_receipts || held.version >= step.target.version)
-        {
-            return Ok(());
-        }
-        if !needs_receipts {
-            region.state().book.edit_ledger().seeded = Some(step.target.version);
-            region.save_ledger()?;
-        }
-        let mut download = region.begin(step.clone())?;
-        loop {
-            self.0.context.room.admit(0)?;
-            let part = download.next(bundle).await?;
-            let is_last = part.is_last();
-            region.install(&step, part, false)??;
-            if is_last {
-                return Ok(());
-            }
-        }
-    }
 }
 
 fn held(turn: &mut Option<Turn>) -> &mut Lane<Downloads> {
     turn.as_mut().expect("a turn is lent out only during an await")
-}
-
-/// A region's resources in the cloud.
-struct Remote<'a> {
-    link: &'a Link,
-    region: &'a str,
-    context: &'a Context,
-}
-
-#[async_trait::async_trait]
-impl Source for Remote<'_> {
-    async fn read(
-        &self,
-        resource: &Resource,
-        offset: u64,
-        sink: &mut Sink<'_>,
-    ) -> cellsync_replica::Result<()> {
-        let request = match resource {
-            Resource::Pack(digest) => Request {
-                path: routes::pack(self.region, *digest),
-                skip: offset,
-                ..Request::default()
-            },
-            _ => Request {
-                nonce: Some(hex::encode(self.context.host.random::<8>())),
-                ..Request::post(routes::fetch(self.region, offset), seal(resource))
-            },
-        };
-        // The replica's own errors must reach it as they are.
-        let mut refusal = None;
-        let read = self.link.download(request, |bytes| {
-            self.context.room.admit(bytes.len() as u64)?;
-            sink(bytes).map_err(|error| {
-                refusal = Some(error);
-                Failure::Gone
-            })
-        });
-        match read.await {
-            Ok(()) => Ok(()),
-            Err(Failure::Gone) => Err(refusal.unwrap_or(cellsync_replica::Error::Gone)),
-            Err(failure) => Err(cellsync_replica::Error::Source(Box::new(failure))),
-        }
-    }
 }

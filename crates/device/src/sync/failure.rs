@@ -61,6 +61,12 @@ impl Failure {
         matches!(self, Failure::Cut(_)) && bytes > 0
     }
 
+    /// Whether the cloud itself has found fault with what was asked.
+    pub fn rejects_request(&self) -> bool {
+        let Failure::Status { status, message: Some(_), .. } = self else { return false };
+        matches!(*status, StatusCode::NOT_FOUND | StatusCode::CONFLICT)
+    }
+
     pub fn retry_after(&self) -> Option<Duration> {
         if let Failure::Status { retry_after, .. } = self { *retry_after } else { None }
     }

@@ -96,7 +96,11 @@ impl Run {
     async fn converge(&mut self) -> Result<()> {
         self.cluster.heal().await?;
         self.tablets.iter_mut().for_each(Tablet::heal);
-        sleep(SETTLING).await;
+        for _ in 0..SETTLING.as_secs() {
+            sleep(Duration::from_secs(1)).await;
+            // Damage may come to light only now, and a forgetful tablet doesn't report it for long.
+            self.tablets.iter_mut().for_each(Tablet::read_damage_reports);
+        }
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {
@@ -192,7 +196,7 @@ impl Run {
             let engine = running(tablet)?;
             engine.sync(SyncOptions::within(SYNC_TIME)).await?;
             let (contents, status) = tablet.contents(&engine)?;
-            tablet.has_reported_damage |= !status.damage.is_empty();
+            tablet.read_damage_reports();
             let mut lost = Vec::new();
             for &region in &tablet.regions {
                 ensure!(status.versions[region] > issued, "a restore reused a version");

@@ -35,7 +35,7 @@ pub(crate) struct Tablet {
     pub bruised: bool,
     /// The capture log has been damaged.
     pub scarred: bool,
-    pub has_reported_damage: bool,
+    has_reported_damage: bool,
     pub token: String,
     disk: Arc<MemoryDisk>,
     has_opened: bool,
@@ -248,6 +248,12 @@ impl Tablet {
     /// Whether a write that failed had the disk to blame. Nothing else excuses it.
     pub fn excuses(&self, error: &cellsync::Error) -> bool {
         error.kind() == ErrorKind::Storage || error.kind() == ErrorKind::DiskFull
+    }
+
+    pub fn read_damage_reports(&mut self) {
+        let running = self.running.as_ref().filter(|_| self.scarred);
+        self.has_reported_damage |=
+            running.is_some_and(|(engine, _)| !engine.status().damage.is_empty());
     }
 
     /// Checks the tablet's own among `lost` ids. One flipped bit excuses one, if it was reported.

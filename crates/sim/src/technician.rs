@@ -209,7 +209,7 @@ impl Tablet {
     pub fn look(&mut self, engine: &Engine) -> Result<Contents> {
         let (contents, status) = self.contents(engine).with_context(|| self.name.clone())?;
         let Status { versions, count, pending, complete, last_error, .. } = &status;
-        self.has_reported_damage |= !status.damage.is_empty();
+        self.read_damage_reports();
         let name = &self.name;
         self.world.fate.note(format_args!(
             "{name} is at {versions:?}: {count} records, {pending} pending, complete: {complete}, {last_error:?}"

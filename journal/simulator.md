@@ -1,0 +1,86 @@
+# A simulator that sees only what clients see
+
+## Problem
+
+The promises are about versions: a search at version V has exactly V's records. But a client is often
+not told which version its write made. A capture's upload isn't, and a write that timed out may land
+half a minute later, or never. A checker needs the truth from somewhere.
+
+## Options
+
+1. **Read the log.** A fault-free reader of the store would give each write's exact version. But it
+   would use the code under test to decode the log, it would race garbage collection, and a write
+   logged twice would look like the truth.
+2. **A witness record in each batch,** to show whether the batch landed. It does nothing for captures.
+3. **Bounds on each write's version, narrowed by every answer** (chosen). Clients write to an id only
+   when they are sure to come last, so each id has one chain of writes. A batch shares one pair of
+   bounds. Atomicity, agreement between tablets and no going back then need no checks of their own:
+   breaking any makes some bounds empty. A search with k above the count shows a whole view, and a
+   tablet makes one after each action.
+
+A seed takes about 0.14 core-seconds with debug assertions on.
+
+## Bugs that it found
+
+| Bug | Seeds | Fix |
+| --- | --- | --- |
+| A repeated reply to an earlier fetch passed for this one's receipts, and deleted captures came back | 1 in 25 | fetches echo a nonce |
+| Such a reply, of the wrong kind, stayed in staging and failed every later sync | 1 in 50 | staging is cleared when it makes no sense |
+| A bit flipped in a staged header made every resume ask past the end, for good | 1 in 2,500 | a resumed download that is refused starts afresh |
+| An import was confirmed after a jump of the calendar had let its parts be collected | 1 in 6,000 | it fails with 503 |
+| A disk restored from a backup believed that it had never uploaded, and skipped its receipts | 1 in 2,500 | receipts are fetched whenever there are writes |
+| A torn write of one copy of the ledger, and a flipped bit in the other, revived deleted captures | 1 in 5,000 | two good copies at all times |
+| With no index and a full disk, captures weren't searched | 1 in 5,000 | they are searched from the log |
+| Power loss undid the removal of a region that the tablet had left, and showed its old version as complete | 1 in 500 | the removal is synced |
+| A damaged leaf and a full disk kept the tablet from opening | 1 in 2,000 | repairs wait in memory |
+| An old index beside a current log showed records that the tablet had deleted | 1 in 200 | a replica that is behind its receipts shows nothing |
+| A bit flipped in a key table kept a deleted capture from being hidden | 1 in 3,500 | lookups are exact under damage |
+| Recall was 0.945 on 62 records in bursts | 1 in 6,500 | small groups get finer codes |
+| Reading the feed from its start could answer 410 during a collection | 1 in 300 | it starts again from the new floor |
+
+Fuzzing found one more: a cell table with an absurd count made a replica list its batches until it
+ran out of memory.
+
+## Wrong guesses
+
+- A record missing from a search with k = 1,000 looked like a fault in the leaves. It was the import
+  whose parts had expired.
+- The region that came back after a power loss was put down to the simulator's own unsynced removal
+  of the index folder. Syncing that changed nothing, because the fault was the device's. It did remove
+  a fault worth playing, an old index beside a current log. A review caught that, and once it was put
+  back as a fault of its own it found another bug.
+- One flipped bit in a capture log first excused all of that tablet's captures. The same review called
+  that weaker than the promise. Now it excuses one, and only if the tablet reported it.
+
+## Planted bugs
+
+Each was planted alone, and the seeds were played in order until one failed.
+
+| Planted bug | Caught by | Seeds | Core-seconds |
+| --- | --- | ---: | ---: |
+| An add skips its fsync | model: a capture is missing | 1 | 1 |
+| A new log segment's name isn't synced | model: a deleted capture is back | 4 | 1 |
+| A stream's name repeats after a reopen | model: an overwritten record is back | 1 | 1 |
+| An index commit skips its volumes' fsync | model: a held capture is missing | 82 | 12 |
+| The index's journal skips its fsync | model: a deleted record is back | 14 | 2 |
+| A pack's removals are skipped, and the manifest isn't checked | model | 1 | under 1 |
+| Merging packs loses a delete, and the manifest isn't checked | model | 1 | under 1 |
+| Compaction drops live keys | `verify` of the folder | 2 | 1 |
+| The cloud logs a frame's repeated writes | feed: a capture twice | 77 | 11 |
+| Archived marks are forgotten | feed: a capture twice | 39 | 5 |
+| Request ids are ignored | model: a write at two versions | 2 | 1 |
+| A read joins one that began before it | set-up: writers never see the end of the log | 1 | under 1 |
+| `Touched` receipts are ignored | model: a deleted capture is returned | 1 | 1 |
+| `Touched` also ends a later add of the key | model: a capture is missing | 1 | 1 |
+| A local delete retires on confirmation | model: a deleted capture is returned | 1 | under 1 |
+| Receipts aren't saved before their version is installed | model | 24 | 4 |
+| A poll's nonce isn't checked | a sync claims a version that misses a write | 106 | 15 |
+| A fork is told by version numbers alone | missed at first; now the restore check | 6 | 1 |
+| No check of the floor after a create | **not by 2,000 seeds**; by a staged test | | |
+
+The fork was missed because a restored store never wrote on past the tablets' versions. Now it does.
+
+The floor needs a writer to sleep through a takeover, a retention and a collection, and then to wake
+before its store call and its client have both timed out. Shorter retentions and longer timeouts
+didn't get there in 2,000 seeds. `a_paused_writer_confirms_nothing_in_a_slot_that_was_collected`
+stages exactly that pause, and fails in 0.04 s with the check removed.

@@ -62,6 +62,20 @@ fn the_first_commit_is_atomic() {
 }
 
 #[test]
+fn a_commit_that_an_open_has_shown_survives_a_power_loss() {
+    for (seed, point) in (0..8).flat_map(|seed| (0..50).map(move |point| (seed, point))) {
+        let disk = MemoryDisk::new(seed);
+        let mut index = open(&disk);
+        disk.inject(point, Fault::Kill);
+        let _ = Model::default().apply(&mut index, Change::inserting(5), 0);
+        disk.restart();
+        let shown = open(&disk).snapshot().count();
+        disk.lose_power();
+        assert_eq!(open(&disk).snapshot().count(), shown);
+    }
+}
+
+#[test]
 fn an_insert_is_atomic() {
     let start = used_disk(900);
     sweep_change(&start, Change::inserting(1));

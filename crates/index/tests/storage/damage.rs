@@ -134,6 +134,32 @@ fn a_damaged_key_table_hides_no_record_and_loses_none() {
 }
 
 #[test]
+fn copying_a_damaged_blob_does_not_hide_the_damage() {
+    // The next insert merges the newest record's fragment.
+    let (disk, before) = used_disk(100);
+    let mut model = before.clone();
+    model.apply(&mut open(&disk), Change::inserting(2), 0).unwrap();
+    flip_in(
+        &disk,
+        model.records.keys().find(|id| !before.records.contains_key(*id)).unwrap().as_bytes(),
+    );
+    let mut index = open(&disk);
+    model.apply(&mut index, Change::inserting(3), 1).unwrap();
+    assert_eq!(recover(&disk, index, &model), 1);
+
+    // Small commits soon have the key table's volume compacted.
+    let (disk, mut model) = (MemoryDisk::new(0), Model::default());
+    model.apply(&mut open(&disk), Change::inserting(700), 0).unwrap();
+    flip_in(&disk, &Key::of(model.records.keys().next().unwrap()).0.to_le_bytes());
+    let mut index = open(&disk);
+    for seed in 1..40 {
+        model.apply(&mut index, Change::inserting(1), seed).unwrap();
+        settle(&mut index).unwrap();
+    }
+    assert_eq!(recover(&disk, index, &model), 0);
+}
+
+#[test]
 fn no_harm_to_one_journal_loses_a_commit() {
     let (base, model) = used_disk(40);
     for (path, size) in files_named(&base, "journal") {

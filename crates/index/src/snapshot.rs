@@ -35,7 +35,8 @@ impl Snapshot {
         self.records.sums()
     }
 
-    /// Every record's place, in [`Member`] order. It reads no record.
+    /// Every record's place, in [`Member`] order. It reads no record, unless the key table is
+    /// damaged. Damage hides no record that a search could return, but may show its cell as 0.
     pub fn members(&self) -> impl Iterator<Item = Member> {
         self.records.members()
     }

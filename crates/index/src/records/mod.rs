@@ -32,7 +32,7 @@ use crate::{Error, Result};
 use cells::Cells;
 use column::Column;
 pub(crate) use draft::Draft;
-use keys::Keys;
+use keys::{Entry, Keys};
 use pages::{BLOCK_ROWS, Pages};
 use segments::Segments;
 
@@ -257,17 +257,30 @@ impl Records {
         &self.sums
     }
 
-    /// The live rows' places in order, but for those that damage hides.
+    /// The place of every row that a search can return, in order. An unreadable cell shows as 0.
     pub fn members(&self) -> impl Iterator<Item = Member> {
-        let cells = self.cells.by_block();
-        if cells.contains(&None) || !self.keys.is_intact(drop) {
+        let (cells, are_keys_intact) = (self.cells.by_block(), self.keys.is_intact(drop));
+        if cells.contains(&None) || !are_keys_intact {
             self.note_damage();
         }
-        self.keys.iter().filter(|entry| self.is_live(entry.row)).filter_map(move |entry| {
-            let block = (*cells.get((entry.row / BLOCK_ROWS) as usize)?)?;
-            let cell = *block.get((entry.row % BLOCK_ROWS) as usize)?;
-            Some(Member { key: Key(entry.key), digest: entry.digest, cell })
+        let listed = are_keys_intact.then(|| self.keys.iter()).into_iter().flatten();
+        let scanned = if are_keys_intact { Vec::new() } else { self.entries_from_pages() };
+        listed.filter(|entry| self.is_live(entry.row)).chain(scanned).map(move |entry| {
+            let block = cells.get((entry.row / BLOCK_ROWS) as usize).copied().flatten();
+            let cell = block.and_then(|block| block.get((entry.row % BLOCK_ROWS) as usize));
+            Member { key: Key(entry.key), digest: entry.digest, cell: cell.copied().unwrap_or(0) }
         })
+    }
+
+    /// What the key table should hold.
+    fn entries_from_pages(&self) -> Vec<Entry> {
+        let entry = |row| {
+            let (record, digest) = self.with_digest(row)?;
+            Some(Entry { key: record.key().0, digest, row })
+        };
+        let mut entries: Vec<_> = self.live_among(0..self.end()).filter_map(entry).collect();
+        entries.sort_unstable();
+        entries
     }
 
     /// The live rows that have any of these keys.

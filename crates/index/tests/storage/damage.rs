@@ -1,5 +1,6 @@
 //! Flipped bits, cut files and missing files, in every kind of file.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -100,7 +101,10 @@ fn scribbled_volumes_give_no_panic_and_no_record_that_was_not_stored() {
                 assert_eq!((hit.record.code, hit.record.payload), (stored.code, &*stored.payload));
             }
         }
-        assert!(snapshot.members().count() <= model.records.len());
+        // Callers hide records by this list, so it must have all that can be read.
+        let listed: BTreeSet<_> = snapshot.members().map(|member| member.key).collect();
+        let unlisted = model.records.keys().filter(|id| !listed.contains(&Key::of(id)));
+        assert!(unlisted.take(20).all(|id| snapshot.get(id).is_none()));
         if round % 5 == 0 {
             recover(&disk, index, &model);
         }

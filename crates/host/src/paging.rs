@@ -12,7 +12,7 @@ const PATIENCE_ROUNDS: u32 = 8;
 
 /// Starts loading mapped bytes from the disk, and returns at once. It costs a system call.
 pub fn fetch(bytes: &[u8]) {
-    bytes.chunks(REQUEST_BYTES).for_each(|piece| advise_memory(piece, libc::MADV_WILLNEED));
+    bytes.chunks(REQUEST_BYTES).for_each(|piece| _ = advise_memory(piece, libc::MADV_WILLNEED));
 }
 
 /// Tells one thread whether [`fetch`] is worth its cost, from whether it has waited on the disk.

@@ -10,9 +10,10 @@ use std::path::Path;
 use memmap2::MmapOptions;
 use rustix::fs::{Advice, fadvise};
 
-// Not every C library defines these yet.
+// The bindings to some C libraries, such as Android's, lack these.
 const MADV_POPULATE_READ: i32 = 22;
 const MADV_COLLAPSE: i32 = 25;
+const RUSAGE_THREAD: i32 = 1;
 
 /// Stops a read from loading more than it asks for.
 pub fn read_sparingly(file: &fs::File) {
@@ -31,14 +32,13 @@ pub fn load_huge(file: &fs::File, range: Range<u64>) -> io::Result<()> {
     // SAFETY: the range is inside the file and unchanging, like any that `File::map` hands out.
     let mapping = unsafe { MmapOptions::new().offset(range.start).len(len).map(file)? };
     // This advice can't be on the mapping that searches use: each fault would read 2 MB.
-    mapping.advise(memmap2::Advice::HugePage)?;
-    mapping.advise(memmap2::Advice::Random)?;
-    mapping.advise(memmap2::Advice::PopulateRead)
+    let advice = [libc::MADV_HUGEPAGE, libc::MADV_RANDOM, MADV_POPULATE_READ];
+    advice.into_iter().try_for_each(|advice| super::advise_memory(&mapping, advice))
 }
 
 /// Copies mapped small pages into huge ones.
 pub fn collapse(bytes: &[u8]) {
-    super::advise_memory(bytes, MADV_COLLAPSE);
+    let _ = super::advise_memory(bytes, MADV_COLLAPSE);
 }
 
 /// Says whether the `bytes` mapped from `offset` are all cached, and if so moves them to the list
@@ -48,7 +48,7 @@ pub fn touch(file: &fs::File, offset: u64, bytes: &[u8]) -> bool {
     // The first use marks a page, and the second promotes it.
     for _ in 0..if is_cached { 2 } else { 0 } {
         // Populating counts as a use of small pages only, and one read as a use of a huge one.
-        super::advise_memory(bytes, MADV_POPULATE_READ);
+        let _ = super::advise_memory(bytes, MADV_POPULATE_READ);
         let _ = file.read_at(&mut [0], offset);
     }
     is_cached
@@ -69,7 +69,7 @@ pub fn blocks_read() -> i64 {
     // SAFETY: all zeros are a valid `rusage`, and the call writes only to it.
     unsafe {
         let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+        libc::getrusage(RUSAGE_THREAD, &mut usage);
         usage.ru_inblock as _
     }
 }

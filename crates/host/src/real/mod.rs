@@ -240,10 +240,11 @@ fn pages_of(bytes: &[u8]) -> (*mut libc::c_void, usize) {
 
 /// Gives advice that changes no byte, about the pages that `bytes` lie in.
 #[allow(unsafe_code)]
-pub(crate) fn advise_memory(bytes: &[u8], advice: i32) {
+pub(crate) fn advise_memory(bytes: &[u8], advice: i32) -> io::Result<()> {
     let (start, len) = pages_of(bytes);
     // SAFETY: the pages are mapped for as long as `bytes` lives, and keep their content.
-    unsafe { libc::madvise(start, len, advice) };
+    let failed = unsafe { libc::madvise(start, len, advice) } != 0;
+    if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
 fn view_len(end: u64) -> io::Result<usize> {

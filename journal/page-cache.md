@@ -1,0 +1,54 @@
+# Keeping searches out of the disk
+
+## The problem
+A full tablet has about 930 MB of files that searches read, under a cap of 1 GB. One page from the disk takes longer
+than a whole search, so p99 holds only if nearly nothing is evicted. All runs are `storage search` on 2M text
+vectors, on a machine with a load of 40 to 110, so bytes read are the better guide.
+
+## Huge pages
+`search_bench` on one core, p50 / p99 in µs, three runs in turn.
+
+| Pages | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| small | 140 / 396 | 127 / 334 | 138 / 360 |
+| huge for leaves | 112 / 308 | 109 / 319 | 120 / 321 |
+| huge for records too | 107 / 278 | 131 / 358 | 115 / 307 |
+
+About 15%. Writes give huge pages only if they are 2 MB and aligned, and a commit's are not. `MADV_HUGEPAGE` on the
+searches' mapping makes each fault read 4 MB. So upkeep loads cold extents through a short-lived second mapping
+(1 ms each), and turns freshly written ones huge with `MADV_COLLAPSE` (up to 14 ms each). Volumes at first stopped
+just short of 16 MB, which left an eighth of them in small pages. They now stop just past it.
+
+## What gets evicted
+I assumed that the kernel keeps the pages in use. With `MADV_RANDOM` it doesn't: since Linux 6.3 it ignores reads
+through such a mapping, and evicts the oldest pages first. Without that advice, each fault reads around itself, 8 MB
+on this machine.
+
+Beside commits, under a cap of 1,000 MiB that left about 60 MB to spare:
+
+| Design | Read, a search | p99 |
+| --- | --- | --- |
+| random advice | 182 KB | 20 ms |
+| no advice, so the kernel sees use | 685 KB (7,900 at 950 MiB) | 12 ms |
+| random advice, and each commit touches the hot extents (`9a76ba2`) | 21 KB | 6.4 ms |
+| touching after every 4 MB of other reads and writes (at 990 MiB) | 31 KB | 14 ms |
+| that, and evicting the tables as they are read (`6f7f3d7`) | 0 | 0.36 ms |
+
+The fourth row was a wrong guess: I expected touching to send the key table's pages out first. It didn't. My reading
+is that they are promoted too when they fault back in, but I didn't confirm it. What worked was not to reach the cap.
+Removals read most of the 40 MB table, so the writer drops it as it goes, and finds a key by interpolation, in one page.
+
+A second, lasting mapping that the kernel would watch was not built: it doubles the resident size that tools report.
+
+## Under 256 MB
+| Design | p99 alone | p99 beside commits |
+| --- | --- | --- |
+| warm the leaves that fit | 6.8 ms | 18 ms |
+| warm nothing (`bb884da`) | 8.2 ms | 7.1 ms |
+
+Searches evicted the warmed pages within seconds, and each commit loaded them again. Both runs have searches asking
+for their pages in batches. They know when to from the thread's own count of blocks read, which also covers a cold
+start and a camera app, where a look at the control group would not.
+
+A search still reads about 800 KB, because record pages that are used once push leaves out. Dropping them after use
+might halve that. It is not built.

@@ -75,6 +75,16 @@ impl Ledger {
         self.fates.iter().map(|(count, _)| count).sum()
     }
 
+    /// Whether a write was no longer kept when this was saved.
+    pub fn has_forgotten(&self, number: u64) -> bool {
+        let mut end = 0;
+        let run = self.fates.iter().find(|(count, _)| {
+            end += count;
+            number <= end
+        });
+        run.is_some_and(|(_, fate)| fate.is_none())
+    }
+
     fn push_fates(&mut self, count: u64, fate: Option<Fate>) {
         match self.fates.last_mut() {
             Some((run, last)) if *last == fate => *run += count,

@@ -17,7 +17,7 @@ use cellsync_protocol::{StreamId, capture_id};
 use serde::{Deserialize, Serialize};
 
 pub use append::Appender;
-pub use scan::Contents;
+pub use scan::{Contents, Known};
 
 use crate::Result;
 use crate::sealed::{self, ALIGN, if_found};

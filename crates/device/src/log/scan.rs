@@ -11,6 +11,8 @@ use crate::sealed::{self, ALIGN};
 
 /// The unit in which a power loss drops unsynced bytes.
 const SECTOR_BYTES: usize = 512;
+/// More than the longest vector, payload and names take.
+const MAX_ENTRY_BYTES: usize = 21 << 10;
 
 /// What a folder holds, apart from its lines.
 #[derive(Debug, Default)]
@@ -26,6 +28,15 @@ pub struct Contents {
     ends_cleanly: bool,
 }
 
+/// What is known of a log before it is read.
+#[derive(Clone, Copy)]
+pub struct Known<'a> {
+    /// The writes up to this one have been synced.
+    pub durable: u64,
+    /// Whether a write is no longer needed.
+    pub is_forgotten: &'a dyn Fn(u64) -> bool,
+}
+
 /// An intact entry, less its content.
 struct Seen {
     line: Line,
@@ -34,11 +45,11 @@ struct Seen {
 }
 
 impl Log {
-    /// Passes each write's line to `take`, by rising number, and changes nothing. Writes up to
-    /// `durable` are known to have been synced. Unless `thorough`, it trusts the summaries.
+    /// Passes each write's line to `take`, by rising number, and changes nothing. Unless `thorough`,
+    /// it trusts the summaries.
     pub fn load(
         &self,
-        durable: u64,
+        known: Known<'_>,
         thorough: bool,
         mut take: impl FnMut(Line),
     ) -> Result<Contents> {
@@ -62,7 +73,7 @@ impl Log {
                 _ => self.scan(
                     &file.map(0..segment.size)?,
                     segment.first..end,
-                    durable,
+                    known,
                     &mut contents,
                 )?,
             };
@@ -107,9 +118,12 @@ impl Log {
         &self,
         bytes: &[u8],
         numbers: Range<u64>,
-        mut durable: u64,
+        known: Known<'_>,
         contents: &mut Contents,
     ) -> Result<Summary> {
+        // The next segment began after the last write that was synced, or that an open accepted.
+        let mut durable =
+            if numbers.end == u64::MAX { known.durable } else { numbers.end.saturating_sub(1) };
         let mut seen = Vec::new();
         // Each unreadable stretch, and how many entries come before it.
         let mut gaps: Vec<(Range<usize>, usize)> = Vec::new();
@@ -140,6 +154,10 @@ impl Log {
                 break;
             }
             ends_in_damage = gap.end == bytes.len();
+            if (known.is_forgotten)(missing) {
+                // It may be a torn call, and the segment that cut it off has since been trimmed.
+                continue;
+            }
             contents.damage.push(format!(
                 "the capture log of region {} has {} damaged bytes from write {missing} on",
                 self.region,
@@ -147,10 +165,11 @@ impl Log {
             ));
         }
         if let Some(&Seen { line, call_end, .. }) = seen[..kept].last()
-            && call_end > line.number.max(durable)
+            && (durable + 1..call_end).contains(&line.number)
             && !ends_in_damage
         {
-            kept = seen[..kept].partition_point(|seen| seen.call_end < call_end);
+            kept = seen[..kept]
+                .partition_point(|seen| seen.call_end < call_end || seen.line.number <= durable);
         }
         contents.ends_cleanly = gaps.is_empty() && kept == seen.len();
         seen.truncate(kept);
@@ -176,16 +195,23 @@ fn parse(name: &str) -> Option<Segment> {
     })
 }
 
-/// Whether a power loss could have left this unreadable stretch: it ends early, or has a sector
-/// that was never written.
+/// Whether a power loss could have left the first entry of this unreadable stretch: it ends early,
+/// or has a sector that was never written.
 fn looks_torn(bytes: &[u8], gap: &Range<usize>) -> bool {
     let stretch = &bytes[gap.clone()];
+    let mut lengths = (0..=stretch.len().min(MAX_ENTRY_BYTES)).step_by(ALIGN);
+    if lengths.any(|len| sealed::checked_body(&stretch[..len], gap.start as u64).is_some()) {
+        // Only its magic or its length is wrong.
+        return false;
+    }
+    let entry = match sealed::claimed_len(stretch) {
+        Some(len) if len > stretch.len() && gap.end == bytes.len() => return true,
+        Some(len) if (2 * ALIGN..=stretch.len()).contains(&len) => &stretch[..len],
+        _ if stretch.len() < ALIGN => return true,
+        _ => stretch,
+    };
     let to_boundary = gap.start.next_multiple_of(SECTOR_BYTES) - gap.start;
-    let (head, rest) = stretch.split_at(to_boundary.min(stretch.len()));
-    let mut sectors = [head].into_iter().chain(rest.chunks(SECTOR_BYTES));
+    let (head, rest) = entry.split_at(to_boundary.min(entry.len()));
     let is_blank = |sector: &[u8]| !sector.is_empty() && sector.iter().all(|&byte| byte == 0);
-    let is_cut = gap.end == bytes.len()
-        && sealed::claimed_len(stretch).map_or(stretch.len() < ALIGN, |len| len > stretch.len())
-        && sealed::checked_body(stretch, gap.start as u64).is_none();
-    is_cut || stretch.ends_with(&[0]) || sectors.any(is_blank)
+    entry.ends_with(&[0]) || is_blank(head) || rest.chunks(SECTOR_BYTES).any(is_blank)
 }

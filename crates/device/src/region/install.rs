@@ -6,6 +6,7 @@ use cellsync_codec::Key;
 use cellsync_protocol::{Manifest, Position, Route, Step};
 use cellsync_replica::{Download, Part, Replica};
 
+use super::open::remove_replica;
 use super::{Records, Region, State};
 use crate::book::{Hiding, Staged};
 use crate::{Error, Result};
@@ -53,10 +54,14 @@ impl Region {
     /// Gives the region a replica, if it has none.
     pub fn join(&self) -> Result<()> {
         let mut replica = self.replica.lock();
-        if replica.is_none() {
+        if replica.is_none() || self.state().book.ledger().has_left {
+            // Leaving may have failed part of the way.
+            *replica = None;
+            remove_replica(&self.context, &self.name)?;
             let (context, dir) = (&self.context, self.context.folder.replica(&self.name));
             let opened = Replica::open(context.host.disk.clone(), &dir, context.space.clone())?;
             self.show_replica(replica.insert(opened));
+            self.save_ledger()?;
         }
         Ok(())
     }
@@ -72,7 +77,7 @@ impl Region {
         drop(state);
         self.save_ledger()?;
         *replica = None;
-        Ok(self.context.host.disk.remove_dir_all(&self.context.folder.replica(&self.name))?)
+        remove_replica(&self.context, &self.name)
     }
 
     /// Whether [`Region::leave`] would change anything.

@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use super::{Captures, Region, State, fold, trim::Chores, write::Writes};
 use crate::book::{Book, Ledger};
 use crate::context::{Context, Folder, REPLICA};
-use crate::log::{Appender, Contents, Log, Stream};
+use crate::log::{Appender, Contents, Known, Log, Stream};
 use crate::sealed::if_found;
 use crate::twins::Twins;
 use crate::{Error, Result};
@@ -21,8 +21,10 @@ use crate::{Error, Result};
 fn load(log: &Log, thorough: bool) -> Result<(Book, Contents, Twins)> {
     let (twins, stored) = Twins::open::<Ledger>(log.disk.clone(), &log.dir, "ledger")?;
     let durable = stored.as_ref().map_or(0, Ledger::written);
+    let is_forgotten = |number| stored.as_ref().is_some_and(|ledger| ledger.has_forgotten(number));
+    let known = Known { durable, is_forgotten: &is_forgotten };
     let mut slots = Vec::new();
-    let mut contents = log.load(durable, thorough, |line| slots.push(line.into()))?;
+    let mut contents = log.load(known, thorough, |line| slots.push(line.into()))?;
     let ledger = match stored {
         Some(ledger) => ledger,
         _ if slots.is_empty() => Ledger::default(),
@@ -50,6 +52,13 @@ fn log_of(host: &Host, folder: &Folder, device: &str, region: &str) -> Log {
 
 fn index_names(host: &Host, folder: &Folder, region: &str) -> Result<Vec<String>> {
     Ok(if_found(host.disk.list(&folder.indexes(region)))?.unwrap_or_default())
+}
+
+/// Removes a replica durably, so that it can't come back after the region is joined again.
+pub(super) fn remove_replica(Context { host, folder, .. }: &Context, region: &str) -> Result<()> {
+    host.disk.remove_dir_all(&folder.replica(region))?;
+    if_found(host.disk.sync_dir(&folder.indexes(region)))?;
+    Ok(())
 }
 
 /// Reads all of a region's files without changing them, and describes each fault.
@@ -104,8 +113,8 @@ impl Region {
         let appender = Appender::new(stream, context.room.insist(|| log.secure(&contents))?);
         contents.damage.into_iter().for_each(|damage| book.report_damage(damage));
 
-        if book.ledger().has_left && !is_assigned {
-            host.disk.remove_dir_all(&folder.replica(name))?;
+        if book.ledger().has_left {
+            remove_replica(&context, name)?;
         }
         let has_replica = index_names(host, folder, name)?.iter().any(|name| name == REPLICA);
         let open_replica =

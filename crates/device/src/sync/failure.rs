@@ -63,8 +63,12 @@ impl Failure {
 
     /// Whether the cloud itself has found fault with what was asked.
     pub fn rejects_request(&self) -> bool {
-        let Failure::Status { status, message: Some(_), .. } = self else { return false };
-        matches!(*status, StatusCode::NOT_FOUND | StatusCode::CONFLICT)
+        match self {
+            Failure::Status { status, message: Some(_), .. } => {
+                matches!(*status, StatusCode::NOT_FOUND | StatusCode::CONFLICT)
+            }
+            failure => matches!(failure, Failure::Lasting(Error::Unauthorized(_))),
+        }
     }
 
     pub fn retry_after(&self) -> Option<Duration> {
@@ -103,7 +107,7 @@ pub struct Backoff {
 impl Backoff {
     /// Starts the pauses again from the shortest.
     pub fn relax(&mut self) {
-        self.failures = 0;
+        *self = Backoff::default();
     }
 
     pub async fn pause(&mut self, host: &Host, failure: &Failure) {

@@ -85,11 +85,25 @@ fn any_flipped_bit_of_the_log_is_reported_and_costs_one_capture() {
         let disk = original.copy(1);
         disk.flip_bit(&segment, bit).unwrap();
         assert_eq!(verify(&disk).len(), 1, "bit {bit}");
-        for _ in 0..2 {
+        for reopenings in 0..3 {
             let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
-            assert_eq!(found(&engine).len(), 6, "bit {bit}");
+            add(&engine, [100 + reopenings]).unwrap();
+            assert_eq!(found(&engine).len() as u64, 7 + reopenings, "bit {bit}");
             assert!(engine.status().last_error.unwrap().contains("damaged"));
         }
+    }
+}
+
+#[test]
+fn a_flipped_bit_just_before_a_torn_call_is_still_damage() {
+    let (original, segment, sizes) = three_calls();
+    for (byte, end) in (sizes[0]..sizes[1]).flat_map(|byte| [(byte, sizes[1] + 20), (byte, 4096)]) {
+        let disk = original.copy(1);
+        let file = disk.open(&segment).unwrap();
+        file.set_size(sizes[1] + 20).and_then(|()| file.set_size(end)).unwrap();
+        disk.flip_bit(&segment, 8 * byte).unwrap();
+        let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+        assert_eq!((found(&engine), engine.status().damage.len()), (set(0..3), 1), "byte {byte}");
     }
 }
 

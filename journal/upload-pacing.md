@@ -1,0 +1,46 @@
+# How large an upload should be
+
+15,000 captures must drain over 200 kbps within their raw time, 921 s, with ids, payloads and cuts. Packing the
+floats leaves 20.9 MB, or 836 s. So round trips and cuts may cost 10% together.
+
+The figures are from `three_days_of_captures_drain_within_their_raw_time_through_cuts` in
+`crates/cloud/tests/field_faults`, with one value changed at a time: a real device and node on a virtual clock, a
+round trip of 200 ms, no HTTP or TCP overhead. Its cuts come at fixed intervals, so the waste depends a little on
+where they fall in a frame.
+
+## Requests
+
+The link idles for a round trip after each request. Two requests in flight would hide that, but the second's frames
+depend on the first's, and may reach another node first. Long requests get nearly as much with no new states, because the
+cloud keeps the whole frames of a request that is cut.
+
+| A request lasts | 1 s | 2 s | 8 s | 30 s |
+| --- | --- | --- | --- | --- |
+| no cuts | 1,027 s | 913 s | 857 s | 842 s |
+| a cut every 30 s | 1,044 s | 925 s | 869 s | 857 s |
+
+8 s won. A link that goes silent is noticed only when the request is overdue, after twice its expected time plus 10 s.
+At 30 s, one silent cut would cost more than the longer requests save in the whole drain.
+
+The size follows the measured speed, from 64 KB up to 2 MB. If a cut request turns out to have delivered nothing, a
+proxy is probably passing on only whole bodies, and the size halves.
+
+## Frames
+
+A cut wastes the frame in flight, and small frames pack worse.
+
+| Writes in a frame | 4 | 8 | 16 | 64 |
+| --- | --- | --- | --- | --- |
+| bytes, no cuts | 21.15 MB | 20.90 MB | 20.78 MB | 20.69 MB |
+| bytes, a cut every 30 s | 21.21 MB | 20.99 MB | 21.30 MB | 21.96 MB |
+| time, a cut every 30 s | 878 s | 869 s | 882 s | 903 s |
+
+8 won. With it, a cut every 10 s gives 907 s. A cut every 5 s gives 928 s, which misses: each cut costs half a frame, a
+pause and a round trip to ask for the marks.
+
+## Wrong guesses
+
+- Sent bytes were counted when the reply came. A sync with a budget of 20 KB then moved over 40 KB, since a download
+  used the same bytes meanwhile. They are now counted when the request starts.
+- An upload's error was cleared by the next upload. But a receipt can confirm a write whose reply was lost, and then
+  there is no next upload, so the status showed the error for good.

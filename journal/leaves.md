@@ -39,13 +39,17 @@ survivors saves 40% of the bytes, and spends most of that on scattered reads.
 Leaves hang from branches of about 128, which are coded just as leaves are. That gives one scan
 routine, a blob small enough to rewrite on a split, and local centres, without which the leaves of
 a hot topic all get the same signs. It isn't free. Estimating every leaf would lower the cap from
-24,000 codes to 22,000, but took 148 µs at the median against 113. Measuring 380 centres and not 96
+24,000 codes to 22,000, but took 148 µs at the median against about 115. Measuring 380 centres and not 96
 changed nothing. Branches of 64 scanned about 5% less and double the centres that every query
 measures.
 
 Branches were first ranked with the same allowance for spread as leaves, while rows were placed by
 distance alone. One new record in 700 was then missed by a search for its own vector. Both now open
 branches by distance, and the three nearest leaves keep that order.
+
+Other tries, all within 5% and so not kept: leaves of 64 rows at 100,000 (30% fewer codes, 60 / 94 µs for
+63 / 100); placing rows with twice the routing (4% fewer codes, a quarter more time to regroup); second
+copies only in the first 40 leaves (as many codes, in more leaves).
 
 Under dot, a leaf's mean spread hid a few long vectors among many short ones: recall was 0.79 with
 log-normal lengths, straight after adds. A leaf now has its greatest radius, is made anew when a

@@ -30,8 +30,8 @@ One core, random 12 KB runs of a 230 MB array, GB/s:
 | the next four runs, a line of each in turn | 22.1 | 19.5 |
 
 I had guessed that non-temporal loads would help, by keeping the routing tables in cache. They halve the
-bandwidth. Prefetching to the first-level cache made no difference in the real search. The fourth row
-won: it is the simplest, and wastes only one leaf when the search stops.
+bandwidth. Prefetching to the first-level cache made no difference in the real search. Nor did touching the leaf after
+next early. The fourth row won: it is the simplest, and wastes only one leaf when the search stops.
 
 ## Around the kernel
 

@@ -43,13 +43,31 @@ running estimate of what the caps cost.
 
 The first design lifted the caps outright while a moving average was high. With a threshold low enough
 to be safe it fired on ordinary queries too (p99 162,000 codes for 25,000), and the hardest 15% took
-1,930,000 codes at p99. It is in f06e8b7, and went in the commit that added `search/watch.rs`. The
-second keeps a debt with a dead zone, and stretches the caps smoothly: ordinary queries never leave
-the dead zone, and the hard ones took 50,000 / 91,000 codes for 0.959.
+1,930,000 codes at p99. It is in f06e8b7, and f2715e7 removed it. The second keeps a debt with a dead
+zone, and stretches the caps smoothly: ordinary queries stay in the dead zone, and the hard ones took
+46,000 / 149,000 codes for 0.966. The price is that an answer can depend on the queries before it.
 
-The price is that an answer can depend on the queries before it, and that queries with no near
-neighbours anywhere scan most of the index. For random directions on 2M text nothing cheaper reached
-0.95.
+The debt alone was not enough, twice. When 2% to 10% of queries were about topics that the index hardly
+had, each lost about half, too few to run up a debt: a simulated year fell to 0.927. And for random
+directions on 2M text, where the codes alone give 0.970:
+
+| A search that has overrun its cap ends | Recall |
+| --- | --- |
+| when *late* is under 0.3, with the debt's usual allowance | 0.946 |
+| … with an allowance that shrinks as the caps stretch | 0.966 |
+| when *late* is under a threshold that falls to 0.06 | 0.962 |
+| … that falls to nothing | 0.947 |
+| as that, but past 8 times the cap only by its gap (chosen) | 0.970 |
+
+The fourth row surprised me. A stricter test did worse, because a stop at *late* = 0 adds no debt, so
+the caps never stretched, and a lull by luck ended the scan. Such queries now scan every first copy.
+That holds the promise and misses the latency target by far; nothing cheaper that I tried did both.
+
+Calibrating on recent hard queries was built too, and 3c2164c removed it. A spell of far queries left a
+rule that would slow ordinary ones until the next calibration, and searching made the index busy.
+
+A second index of 200,000 captures took its own full cap, for 1.7 times the codes at p99. A part's cap now
+goes by the cube root of its share of the best rows.
 
 ## Scoring
 
@@ -59,5 +77,8 @@ calibrated, and applies only while few of the best came late and the next bound 
 
 ## Filters
 
-Calibration has never seen a filter's matches, so a filtered search uses *late* alone, counted over
-matching rows, with no cap. Under 12,000 matches it scores them all.
+Calibration has never seen a filter's matches. The first rule stopped once one leader in twenty was late,
+after 640 matches: recall was 0.96 for random matches and 0.93 for those of one topic, since it stopped
+at the first lull. Now a search first meets as many matches as an index of that size would need, and
+then wants no late leader at all, relenting with the leaves visited: 0.956 to 0.99, and a lower p99,
+because hard queries are no longer unbounded. Up to 30,000 matches are all scored.

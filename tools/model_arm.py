@@ -69,7 +69,7 @@ def cycles(instructions: list[str]) -> int:
     command = ["llvm-mca-19", "-mtriple=aarch64", "-mcpu=cortex-a55", "-iterations=1"]
     command += ["-all-views=0", "-summary-view"]
     source = "\n".join(instructions) + "\n"
-    report = subprocess.run(command, input=source, capture_output=True, text=True, check=True)
+    report = subprocess.run(command, input=source, stdout=subprocess.PIPE, text=True, check=True)
     branches = sum(text.startswith(("b.", "cb", "tbz", "tbnz")) for text in instructions)
     scheduled = int(re.findall(r"Total Cycles:\s+(\d+)", report.stdout)[0])
     return scheduled + round(branches * CYCLES_PER_BRANCH)

@@ -103,6 +103,9 @@ impl Part<'_> {
     }
 }
 
+/// How many candidates are first read from the disk together. More would often be read in vain.
+const PAGED_BATCH: usize = 32;
+
 /// An index of no more rows is taken to be in memory: asking costs a system call.
 const RESIDENT_ROWS: usize = 150_000;
 
@@ -222,10 +225,10 @@ impl Searcher {
         rescorer.start(parts, point);
         pool.close(brake.doubt());
         // Seldom are more candidates needed than the first batch, so the rest aren't even sorted.
-        let mut batch = brake.depth().saturating_mul(3) / 2;
+        let mut batch = if paging { PAGED_BATCH } else { brake.depth().saturating_mul(3) / 2 };
         while let Some(finalists) = pool.next_finalists(batch, wanted) {
             if paging {
-                rescore::fetch(parts, &finalists[..finalists.len().min(batch / 2)]);
+                rescore::fetch(parts, finalists);
             }
             if !rescorer.score(
                 parts,
@@ -236,7 +239,7 @@ impl Searcher {
             ) {
                 break;
             }
-            batch = batch.saturating_mul(4);
+            batch = batch.saturating_add(batch / 4);
         }
     }
 

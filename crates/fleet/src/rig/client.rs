@@ -24,6 +24,7 @@ use crate::history::{
     Stored, Time, fingerprint,
 };
 
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The `k` of every search.
 const TOP: usize = 10;
@@ -307,7 +308,7 @@ fn agent(timeout: Duration) -> ureq::Agent {
         .http_status_as_error(false)
         .max_idle_connections_per_host(8)
         .max_idle_age(Duration::from_secs(4))
-        .timeout_connect(Some(timeout))
+        .timeout_connect(Some(timeout.min(CONNECT_TIMEOUT)))
         .timeout_per_read(Some(timeout))
         .timeout_per_write(Some(timeout));
     config.build().new_agent()

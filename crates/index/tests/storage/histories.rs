@@ -17,6 +17,10 @@ fn run(seed: u64, possible_faults: &[Fault]) {
         if let Some(&fault) = possible_faults.choose(rng).filter(|_| rng.random_ratio(1, 3)) {
             disk.inject(rng.random_range(0..30), fault);
         }
+        if !possible_faults.is_empty() && rng.random_ratio(1, 6) {
+            let capacity = disk.used_bytes() + rng.random_range(0..40_000);
+            disk.set_capacity(rng.random_ratio(1, 3).then_some(capacity));
+        }
         match rng.random_range(0..10) {
             0..6 => {
                 let mut next = model.clone();
@@ -44,6 +48,7 @@ fn run(seed: u64, possible_faults: &[Fault]) {
         model.check(&index.snapshot());
     }
     old.iter().for_each(|(snapshot, model)| model.check(snapshot));
+    disk.set_capacity(None);
     disk.lose_power();
     settle(&mut open(&disk)).unwrap();
     assert_eq!(faults(&disk), [""; 0]);
@@ -55,7 +60,7 @@ fn an_index_follows_a_plain_map() {
 }
 
 #[test]
-fn an_index_follows_a_plain_map_through_crashes_and_failed_writes() {
+fn an_index_follows_a_plain_map_through_crashes_failed_writes_and_full_disks() {
     let faults = [Fault::PowerLoss, Fault::Kill, Fault::Error, Fault::SyncError];
     (100..140).for_each(|seed| run(seed, &faults));
 }

@@ -35,7 +35,9 @@ Doubling the weight of small balls took bursts of 30 from 0.981 to 0.991, and 4,
 from 0.979 to 0.986, still under 315 bytes. Pairs were then overpaid, at 516 bytes for 0.997; they
 now take 455 for 0.994. Up to 128 dimensions every value gets one more bit, which took 64
 dimensions from 0.979 to 0.988 for 8 bytes. A region's first 256 records get up to two more: the
-simulator found one region of 62, in 6,500 seeds, whose few queries came to 0.945.
+simulator found one region of 62, in 6,500 seeds, whose few queries came to 0.945. Then one
+of 45, in 100,000 seeds, came to 0.925, probably with a burst split between the captures and the
+region, where neither encoder sees it. The first 64 now get four.
 
 ## Anchors
 

@@ -2,9 +2,9 @@
 
 /// Up to this width a bit is cheap, and even a featureless crowd shows contrast: all get one more.
 const NARROW: usize = 256;
-/// Fewer points than this are a region's first. They cost little, and each miss counts for much, so
-/// they get one more bit, and two if under half as many.
-const FEW: usize = 256;
+/// The bits that a group of fewer than so many points gets on top. These are a region's first: they
+/// cost little, each miss counts for much, and their nearest may lie in another index.
+const FEW: [(usize, u8); 3] = [(64, 4), (128, 2), (256, 1)];
 /// A region of this many values has over 450 MB of codes: 1.4M records of 384.
 const LEAN_VALUES: u64 = 1 << 29;
 /// How much more error its codes may have. Embeddings lie near the step from 7 bits to 6, so this
@@ -24,8 +24,8 @@ pub struct Budget {
 impl Budget {
     /// What tolerances are divided by, in a group of `count` points.
     pub(super) fn fineness(self, width: usize, count: usize) -> f32 {
-        let cheap_bits = [width <= NARROW, count < FEW, count < FEW / 2].map(u8::from);
-        let fineness = (1 << (self.extra_bits.min(16) + cheap_bits.iter().sum::<u8>())) as f32;
+        let few = FEW.iter().find(|&&(limit, _)| count < limit).map_or(0, |&(_, bits)| bits);
+        let fineness = (1 << (self.extra_bits.min(16) + few + u8::from(width <= NARROW))) as f32;
         if self.records >= LEAN_VALUES / width as u64 { fineness / THRIFT } else { fineness }
     }
 }

@@ -230,18 +230,24 @@ fn an_exact_match_scores_one_under_cosine() {
 fn readings_show_the_loss_that_held_out_queries_suffer() {
     let (vectors, queries) = sample(&[0.0; DIM], &[(70, 1.0), (30, 0.02)]);
     let fine = Region::of(Metric::Cosine, &vectors);
-    // Coded apart from most of its burst, a point gets too few bits.
+    // Coded among strangers and apart from most of its burst, a point gets too few bits.
+    let strangers = nested(&[0.0; DIM], &[(250, 1.0)], &mut seeded(6)).concat();
     let mut coarse = Region::of(Metric::Cosine, &vectors);
     for (points, codes) in coarse.points.chunks(20).zip(coarse.codes.chunks_mut(20)) {
-        let mut encoded = encode_group(&coarse.anchors, 1 << 20, &[], &points.concat());
+        let mut encoded = encode_group(
+            &coarse.anchors,
+            1 << 20,
+            &[],
+            &[&points.concat()[..], &strangers].concat(),
+        );
         encoded.renumber(coarse.anchors.iter().last().map_or(0, |(id, _)| id + 1));
         encoded
             .anchors
             .into_iter()
             .for_each(|(id, anchor)| coarse.anchors.insert(id, anchor).unwrap());
-        codes.clone_from_slice(&encoded.codes);
+        codes.clone_from_slice(&encoded.codes[..points.len()]);
     }
-    for (region, expected) in [(fine, 0.002..0.02), (coarse, 0.05..0.09)] {
+    for (region, expected) in [(fine, 0.002..0.02), (coarse, 0.1..0.5)] {
         let codes = Vec::from_iter(region.codes.iter().map(Vec::as_slice));
         let own = region.points[..100].concat();
         let groups = region.points.chunks(500).zip(codes.chunks(500));

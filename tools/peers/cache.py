@@ -25,6 +25,7 @@ def build_seconds(engine: Engine, dataset: Dataset, threads: int) -> float:
     if not note.exists():
         log(f"{dataset.name}: building {engine.name}")
         shutil.rmtree(folder, ignore_errors=True)
+        folder.with_suffix(".recalls").unlink(missing_ok=True)
         folder.mkdir(parents=True)
         base = dataset.base()
         start = time.perf_counter()

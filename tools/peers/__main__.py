@@ -22,7 +22,9 @@ from .tablet import Cellsync
 def main() -> None:
     cores = os.sched_getaffinity(0)
     parser = argparse.ArgumentParser(prog="python -m tools.peers", description=__doc__)
-    parser.add_argument("--sets", nargs="+", choices=SIZES, default=list(SIZES))
+    parser.add_argument(
+        "--sets", nargs="*", choices=SIZES, default=list(SIZES), help="to time anew"
+    )
     parser.add_argument("--data", type=Path, default=Path("data"), help="the real sets' folder")
     parser.add_argument("--cache", type=Path, default=Path("data/peers"), help="needs 20 GB")
     parser.add_argument("--binary", type=Path, default=Path("target/release/cellsync"))

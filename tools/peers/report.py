@@ -26,16 +26,20 @@ def reached(point: Point) -> bool:
 
 
 def summary_row(name: str, points: list[Point]) -> list[object]:
-    ours, *rivals = (point for point in points if point["goal"] == "equal")
-    row: list[object] = [name, f"{ours['recall']:.3f}"]
-    for figure in ("p50_us", "p99_us"):
-        timed = [(median(p[figure]), p["engine"]) for p in rivals if reached(p)]
-        row.append(f"{median(ours[figure]):.0f}")
-        if timed:
-            best, engine = min(timed)
-            row += [f"{best:.0f} ({engine})", f"**{median(ours[figure]) / best:.2f}**"]
-        else:
+    ours, *rivals = points
+    figures = ("p50_us", "p99_us")
+    times = " / ".join(f"{median(ours[figure]):,.0f}" for figure in figures)
+    row: list[object] = [name, f"{ours['recall']:.3f}", times]
+    for goal in ("equal", "promised"):
+        able = [point for point in rivals if point["goal"] == goal and reached(point)]
+        if not able:
             row += ["none reaches it", ""]
+            continue
+        best = [min((median(p[figure]), p["engine"]) for p in able) for figure in figures]
+        engines = " / ".join(dict.fromkeys(engine for _, engine in best))
+        ratios = (median(ours[f]) / time for f, (time, _) in zip(figures, best, strict=True))
+        row.append(f"{' / '.join(f'{time:,.0f}' for time, _ in best)} ({engines})")
+        row.append(f"**{' / '.join(f'{ratio:.2f}' for ratio in ratios)}**")
     return row
 
 
@@ -66,7 +70,7 @@ def cost_row(engine: str, cost: dict[str, float]) -> list[object]:
 def markdown(results: Results) -> str:
     parts = [
         table(
-            "Set | Recall | p50 µs | Best peer | Ratio | p99 µs | Best peer | Ratio",
+            "Set | Recall | p50 / p99 µs | Best peer at that recall | Ratio | At only 0.95 | Ratio",
             (summary_row(name, result["points"]) for name, result in results.items()),
         ),
         "![Recall against latency](peers.png)\n",

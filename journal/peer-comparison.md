@@ -1,0 +1,21 @@
+# Comparing with the peers fairly
+
+**Problem.** A ratio means something only if the other side got its best. Each of these would have flattered cellsync.
+
+**Faiss was running matrix code from 2004.** An IVF-PQ build at 2M had not finished after half an hour. A profile put 88%
+of it in `sgemm_kernel_PRESCOTT`: the OpenBLAS 0.3.15 in Faiss's wheel doesn't know Emerald Rapids, and falls back to
+SSE3. The same call rotates each query in the IVF indexes. The command now sets `OPENBLAS_CORETYPE`. I had blamed the
+machine's load, and reniced the build before I profiled it.
+
+**Equal recall can be unfair.** To fit a tablet the peers keep 8 bits a value, which caps their recall: USearch at 0.953 on
+text and 0.81 on clusters, ScaNN at 0.954 on clusters. Near its cap a peer's time climbs steeply. On 2M clusters Faiss's
+HNSW needs efSearch 77 for 0.95 and 640 for 0.972. So the summary also sets cellsync, at its own higher recall, against the
+best peer at only 0.95.
+
+**Tuning cost more than building.** The first tuner bisected every refinement depth for seven recalls, up to 2,048 probes,
+and spent twelve minutes on three and a half peers. It now tunes for the two recalls in the tables, starts from the deepest
+refinement and stops at the first that falls short, and draws the plot's curve from multiples of the tuned effort. Recalls
+are saved beside each index.
+
+**The binding is not the cost.** A search from Python takes 2 µs more than the library reports, from k = 1 to 100. The
+query is copied, so that the GIL can be released, and nothing else is converted until it is read.

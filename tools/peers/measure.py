@@ -158,7 +158,8 @@ def compare(ours: Engine, bench: Bench) -> dict[str, Any]:
     for peer in rivals:
         log(f"{dataset.name}: tuning {peer.name}")
         for goal, target, setting in Tuner(peer, bench).settings(our_recall):
-            point = {"goal": goal, "target": target, "setting": peer.describe(setting)}
+            point: dict[str, Any] = {"goal": goal, "target": target}
+            point["setting"] = peer.describe(setting)
             runs.append((peer, setting, point))
 
     log(f"{dataset.name}: timing")

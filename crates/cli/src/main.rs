@@ -61,14 +61,14 @@ enum Command {
     /// List, create and revoke the cloud's keys
     Keys(admin::Keys),
     /// Run the shift-change benchmark on stand-in tablets
-    Fleet(cellsync_fleet::FleetArgs),
+    Fleet(Box<cellsync_fleet::FleetArgs>),
 }
 
 impl Command {
     fn run(self) -> Result<()> {
         match self {
             Command::Demo(args) => cellsync_fleet::demo(args),
-            Command::Fleet(args) => cellsync_fleet::fleet(args),
+            Command::Fleet(args) => cellsync_fleet::fleet(*args),
             Command::Eval(args) => run(args.run()),
             Command::Cloud(args) => run(args.run()),
             Command::Cluster(args) => run(args.run()),

@@ -28,7 +28,7 @@ pub struct Download {
 pub(crate) enum Progress {
     /// The snapshot is let go once it has been compared, as it pins files that upkeep has replaced.
     Begun {
-        base: Snapshot,
+        base: Box<Snapshot>,
         regrouped: bool,
     },
     Planned {

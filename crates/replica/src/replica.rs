@@ -117,7 +117,7 @@ impl Replica {
         let parent = self.dir.join(STAGING_DIR);
         let staging = Staging::open(self.disk.clone(), parent, step.target.digest())?;
         let regrouped = self.note.epoch != step.target.epoch || step.restored;
-        let progress = Progress::Begun { base: self.index.snapshot(), regrouped };
+        let progress = Progress::Begun { base: Box::new(self.index.snapshot()), regrouped };
         Ok(Download { step, staging, from: self.version(), progress })
     }
 

@@ -59,3 +59,20 @@ fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened
     let prefix = object_store::path::Path::from_url_path(url.path())?;
     Ok(Arc::new(PrefixStore::new(bucket.build()?, prefix)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Opening sends no request, whatever it decides.
+    #[test]
+    fn s3_without_keys_is_refused() {
+        let url = Url::parse("s3://bucket/prefix").unwrap();
+        let keyless = AmazonS3Builder::new().with_endpoint("https://127.0.0.1:1");
+        let refusal = s3(&url, keyless.clone(), false).unwrap_err().to_string();
+        assert!(refusal.contains("AWS_ACCESS_KEY_ID"), "{refusal}");
+        assert!(
+            s3(&url, keyless.with_access_key_id("a").with_secret_access_key("b"), false).is_ok()
+        );
+    }
+}

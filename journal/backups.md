@@ -1,0 +1,38 @@
+# Backups, restores and erasure
+
+## Which version a restore jumps to
+
+It must be above every version of a history that is lost, which by definition can't be read.
+
+- **A fixed jump,** or a counter of restores, is in the backup too. Restoring the same backup twice
+  gives the same numbers twice.
+- **A random jump** isn't ordered.
+- **Asking the tablets** misses those that are offline.
+- **The time** in milliseconds, times 1,024, is ordered, and stays under 2^53 until 2248.
+
+We take the highest of the time, the backup's version plus 2^32, what tablets have reported, and
+`--above`. Only a wrong clock on a second restore, with no tablet heard from, needs the operator.
+
+## A plain copy isn't a backup
+
+The plan was to tell operators to use any copying tool. But a tool walks names in its own order, and
+can copy a region's log before a later edition of it. New writes would then fill slots that the
+publisher believes it has read, and never be published. `cellsync backup` copies what refers before
+what is referred to, and starts a region again if its floor moves meanwhile. `restore` refuses a copy
+whose editions are ahead of its log.
+
+## One retention for the log
+
+Erasing a deleted record's bytes and keeping the feed could have had a retention each. That needs
+bodies to be rewritten, or stored apart by kind. With one retention, a slot is simply deleted once it
+is old and published. The price is that a held capture that nobody promotes is gone after 30 days,
+and that a deleted record lingers as long.
+
+The oldest slot to keep is found by reading forward. Bisection would be quicker, but one slot from a
+node whose clock was in the past would make all before it look old.
+
+## An import that was confirmed and empty
+
+The simulator jumped a calendar, staged parts expired between an import's check and its log entry,
+and the import answered 200 with none of its records. The log holds only the parts' names, so it
+can't confirm an import alone. The answer now waits until the publisher has shown that it took them.

@@ -4,7 +4,8 @@
 //! half, two a third each, and there is always room for the next.
 //!
 //! A slow store makes even a queue that fits too long: devices give up before they are answered.
-//! So a slow confirmation cuts the limit, which then grows back by itself.
+//! So the limit halves while most confirmations are slow, and doubles while most are quick. A few
+//! slow ones, from one busy region or one lost node, change nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,12 +17,15 @@ use crate::gate::Tally;
 
 /// Too little for a frame. A device that only asks how far it has got is always answered.
 const TINY_BYTES: usize = 256;
-/// A confirmation that takes longer halves the limit. Devices wait 10 s.
+/// Devices wait 10 s for a confirmation.
 const SLOW: Duration = Duration::from_secs(5);
-const BETWEEN_CUTS: Duration = Duration::from_secs(3);
+const QUICK: Duration = Duration::from_secs(2);
+/// How long confirmations are counted before the limit is judged.
+const ROUND: Duration = Duration::from_secs(3);
+/// How fast the limit grows when they are neither, or there are none.
 const DOUBLES_IN: Duration = Duration::from_secs(20);
 /// The limit never falls under the capacity over this.
-const DEEPEST_CUT: usize = 64;
+const DEEPEST_CUT: usize = 16;
 
 pub(crate) struct Budget {
     capacity: usize,
@@ -32,8 +36,17 @@ pub(crate) struct Budget {
 struct Held {
     bytes: usize,
     by_region: Tally,
-    /// When the limit was last cut, and to what.
-    cut: Option<(Instant, usize)>,
+    /// When the limit was last set, and to what.
+    limit: Option<(Instant, usize)>,
+    round: Option<Round>,
+}
+
+/// Confirmations since `began`.
+struct Round {
+    began: Instant,
+    all: u32,
+    quick: u32,
+    slow: u32,
 }
 
 /// One request's share. It is given back when this is dropped.
@@ -62,10 +75,20 @@ impl Budget {
     /// Notes how long a write waited to be confirmed.
     pub fn confirmed_after(&self, wait: Duration) {
         let mut held = self.held.lock();
-        if wait > SLOW && held.cut.is_none_or(|(at, _)| at.elapsed() > BETWEEN_CUTS) {
-            let limit = held.bytes.min(self.limit(&held) / 2);
-            held.cut = Some((Instant::now(), limit.max(self.capacity / DEEPEST_CUT)));
-        }
+        let began = Instant::now();
+        let round = held.round.get_or_insert(Round { began, all: 0, quick: 0, slow: 0 });
+        round.all += 1;
+        round.quick += u32::from(wait < QUICK);
+        round.slow += u32::from(wait > SLOW);
+        let Some(round) = held.round.take_if(|round| round.began.elapsed() >= ROUND) else {
+            return;
+        };
+        let limit = match self.limit(&held) {
+            limit if 2 * round.slow > round.all => held.bytes.min(limit / 2),
+            limit if 4 * round.quick > 3 * round.all => limit.saturating_mul(2),
+            limit => limit,
+        };
+        held.limit = Some((Instant::now(), limit.max(self.capacity / DEEPEST_CUT)));
     }
 
     /// The bytes that all writes hold now.
@@ -81,7 +104,7 @@ impl Budget {
         let regrown = |(at, bytes): (Instant, usize)| {
             (bytes as f64 * at.elapsed().div_duration_f64(DOUBLES_IN).exp2()) as usize
         };
-        held.cut.map_or(usize::MAX, regrown).min(self.capacity)
+        held.limit.map_or(usize::MAX, regrown).min(self.capacity)
     }
 }
 
@@ -104,5 +127,27 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.budget.held.lock().change(&self.region, self.bytes, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The limit after `seconds` in which `slow` of every ten confirmations were.
+    async fn limit_after(budget: &Budget, seconds: u32, slow: u32) -> usize {
+        for tenth in 0..10 * seconds {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            budget.confirmed_after(if tenth % 10 < slow { 2 * SLOW } else { QUICK / 2 });
+        }
+        budget.limit(&budget.held.lock())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_general_slowness_cuts_the_limit_and_it_soon_recovers() {
+        let budget = Budget::new(1 << 30);
+        assert_eq!(limit_after(&budget, 60, 4).await, 1 << 30);
+        assert!(limit_after(&budget, 60, 9).await < 1 << 27);
+        assert_eq!(limit_after(&budget, 21, 2).await, 1 << 30);
     }
 }

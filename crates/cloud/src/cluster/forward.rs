@@ -20,13 +20,23 @@ pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
 /// A node that still beats is out of reach once it has answered nothing at all for this long.
 const BEATS_OF_SILENCE: u32 = 7;
 
+/// What came of passing a request on.
+#[derive(Default)]
+pub(crate) struct Forwarded {
+    /// The writer's. There is none if this node should do the work.
+    pub answer: Option<Response<Bytes>>,
+    /// Some copy of the request went unanswered, and may take effect.
+    pub in_doubt: bool,
+}
+
 impl Cluster {
-    /// The answer of `region`'s writer. There is none if this node should do the work.
-    pub async fn forward(&self, region: &str, request: &Request<Bytes>) -> Option<Response<Bytes>> {
+    /// Passes a request to `region`'s writer, or to the next if that is lost.
+    pub async fn forward(&self, region: &str, request: &Request<Bytes>) -> Forwarded {
+        let mut unanswered = 0;
         while let Some(peer) = self.writer(region) {
             let answer = tokio::select! {
                 biased;
-                answer = self.deliver(&peer, request) => answer,
+                answer = self.deliver(&peer, request, &mut unanswered) => answer,
                 () = self.until_lost(&peer) => None,
             };
             if let Some(answer) = answer {
@@ -35,21 +45,24 @@ impl Cluster {
                     peer.pulse.lock().missed_beats = 0;
                 }
                 self.context.metrics.forwards.inc();
-                return Some(answer);
+                return Forwarded { answer: Some(answer), in_doubt: unanswered > 0 };
             }
             if !std::mem::replace(&mut peer.pulse.lock().suspect, true) {
                 self.context.metrics.failovers.inc();
                 tracing::warn!(node = peer.card.url, "a node doesn't answer; its regions move on");
             }
         }
-        None
+        Forwarded { answer: None, in_doubt: unanswered > 0 }
     }
 
     /// Asks `region`'s writer to publish its head, and says whether another node has done so.
     pub async fn ask_to_publish(&self, region: &str) -> bool {
         let request = Request::post(format!("/peer/v1/regions/{region}/publish"));
         let request = request.body(Bytes::new()).expect("a region's name is safe in a path");
-        self.forward(region, &request).await.is_some_and(|answer| answer.status().is_success())
+        self.forward(region, &request)
+            .await
+            .answer
+            .is_some_and(|answer| answer.status().is_success())
     }
 
     /// Whether a request's [`PEER_KEY`] is this node's.
@@ -70,12 +83,21 @@ impl Cluster {
     }
 
     /// Sends a request until it is answered, or the peer proves not to be at its address.
-    async fn deliver(&self, peer: &Peer, request: &Request<Bytes>) -> Option<Response<Bytes>> {
+    async fn deliver(
+        &self,
+        peer: &Peer,
+        request: &Request<Bytes>,
+        unanswered: &mut u32,
+    ) -> Option<Response<Bytes>> {
         let mut pause = self.context.tuning.heartbeat_interval / 16;
         loop {
+            *unanswered += 1;
             match self.send(peer, request.clone()).await {
                 Err(error) if error.kind() != ErrorKind::ConnectionRefused => sleep(pause).await,
-                outcome => return outcome.ok(),
+                outcome => {
+                    *unanswered -= u32::from(outcome.is_ok());
+                    return outcome.ok();
+                }
             }
             pause = (2 * pause).min(self.context.tuning.heartbeat_interval);
         }

@@ -25,7 +25,7 @@ use crate::context::Context;
 use crate::log::Coalesced;
 use crate::store::Store;
 use crate::{Error, Peers, Result};
-pub(crate) use forward::PEER_KEY;
+pub(crate) use forward::{Forwarded, PEER_KEY};
 
 const FOLDER: &str = "nodes";
 const BEATS_TO_DEATH: u32 = 5;

@@ -6,7 +6,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, TRANSFER_ENCODING};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use super::{Answer, RegionName, Shared, refuse};
 use crate::api::{IDEMPOTENCY_KEY, Role};
 use crate::budget::Share;
 use crate::cloud::Cloud;
-use crate::cluster::PEER_KEY;
+use crate::cluster::{Forwarded, PEER_KEY};
 use crate::region::Ticket;
 
 /// [`Ticket::since_slot`], as the first node that had the request saw it.
@@ -48,10 +48,22 @@ pub(super) async fn relay(
     };
     let (parts, body) = request.into_parts();
     let body = read_body(body, limit).await?;
-    match forward(&cloud, &region, &parts, || body.clone()).await {
-        Some(answer) => Ok(answer.map(Body::from)),
-        None => Ok(next.run(Request::from_parts(parts, body.into())).await),
+    let Forwarded { answer, in_doubt } = forward(&cloud, &region, &parts, || body.clone()).await;
+    let answer = match answer {
+        Some(answer) => answer.map(Body::from),
+        None => next.run(Request::from_parts(parts, body.into())).await,
+    };
+    let writes = matches!(need, Need::Role(Role::Admin));
+    if writes && in_doubt && answer.status().is_client_error() {
+        Err(unknown_outcome())
+    } else {
+        Ok(answer)
     }
+}
+
+/// Stands in for a refusal, which would promise that nothing has changed.
+pub(super) fn unknown_outcome() -> ApiError {
+    ApiError::unavailable("the write was refused, but an earlier copy of it may have taken effect")
 }
 
 /// The writer's answer to a request, unless this node should serve it.
@@ -60,24 +72,24 @@ pub(super) async fn forward(
     region: &str,
     parts: &Parts,
     body: impl FnOnce() -> Bytes,
-) -> Option<Response<Bytes>> {
+) -> Forwarded {
     if parts.headers.contains_key(PEER_KEY) || cloud.cluster.writer(region).is_none() {
-        return None;
+        return Forwarded::default();
     }
-    let mut request = Request::new(body());
-    *request.method_mut() = parts.method.clone();
-    *request.uri_mut() = parts.uri.path_and_query()?.clone().into();
+    let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
+    let mut request = Request::builder().method(&parts.method).uri(path);
     for name in [AUTHORIZATION.as_str(), IDEMPOTENCY_KEY, SINCE_SLOT, routes::NONCE_HEADER] {
         if let Some(value) = parts.headers.get(name) {
-            request
-                .headers_mut()
-                .insert(HeaderName::from_bytes(name.as_bytes()).ok()?, value.clone());
+            request = request.header(name, value);
         }
     }
-    let mut answer = cloud.cluster.forward(region, &request).await?;
-    answer.headers_mut().remove(CONNECTION);
-    answer.headers_mut().remove(TRANSFER_ENCODING);
-    Some(answer)
+    let request = request.body(body()).expect("its parts come from a request");
+    let mut forwarded = cloud.cluster.forward(region, &request).await;
+    if let Some(answer) = &mut forwarded.answer {
+        answer.headers_mut().remove(CONNECTION);
+        answer.headers_mut().remove(TRANSFER_ENCODING);
+    }
+    forwarded
 }
 
 /// A share of the node's memory for a write, or the refusal that says to come back.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
 use bytes::{Bytes, BytesMut};
@@ -21,11 +20,12 @@ use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::auth::{Access, Need};
-use super::relay::{admit, forward};
+use super::relay::{admit, forward, unknown_outcome};
 use super::sync::reply;
 use super::{Answer, RegionName, Shared, refuse};
 use crate::budget::Share;
 use crate::cloud::Cloud;
+use crate::cluster::Forwarded;
 use crate::gate::Pass;
 use crate::region::Upload;
 
@@ -79,9 +79,12 @@ impl Receiver {
                 break Err(ApiError::invalid(envelopes.end.clone().unwrap_or(WireError::Cut)));
             };
             if !frames.is_empty() || (envelopes.end.is_some() && logged.is_none()) {
-                let began = Instant::now();
+                let (began, has_frames) = (Instant::now(), !frames.is_empty());
                 let answer = self.log(head, frames).await;
-                self.cloud.budget.confirmed_after(began.elapsed());
+                // A query or a refusal is quick however slow the store is.
+                if has_frames && (answer.is_ok() || began.elapsed() > OVERLOADED) {
+                    self.cloud.budget.confirmed_after(began.elapsed());
+                }
                 match answer {
                     Ok(answer) if answer.refused.is_some() || began.elapsed() > OVERLOADED => {
                         break Ok(answer);
@@ -103,13 +106,18 @@ impl Receiver {
     /// Has the region's writer log a chunk, as an upload of its own.
     async fn log(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<UploadReply> {
         let whole = || [std::slice::from_ref(head), &frames].concat().concat().into();
-        let Some(answer) = forward(&self.cloud, &self.region, &self.parts, whole).await else {
-            return self.log_here(head, frames).await;
+        let Forwarded { answer, in_doubt } =
+            forward(&self.cloud, &self.region, &self.parts, whole).await;
+        let outcome = match answer {
+            None => self.log_here(head, frames).await,
+            Some(answer) if answer.status().is_success() => {
+                open(answer.body()).map_err(ApiError::internal)
+            }
+            Some(answer) => Err(relayed_error(&answer)),
         };
-        if answer.status() == StatusCode::OK {
-            return open(answer.body()).map_err(ApiError::internal);
-        }
-        Err(relayed_error(&answer))
+        outcome.map_err(|error| {
+            if in_doubt && error.status.is_client_error() { unknown_outcome() } else { error }
+        })
     }
 
     async fn log_here(&self, head: &[u8], frames: Vec<Bytes>) -> Answer<UploadReply> {

@@ -115,7 +115,9 @@ impl Store {
     }
 
     async fn read(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
-        let expected = range.as_ref().map_or(0, |range| range.end - range.start);
+        // A short range is mostly longer than its object, and cheap to read twice.
+        let asked = range.as_ref().map_or(0, |range| range.end - range.start);
+        let expected = if asked > SHORT_BYTES { asked } else { 0 };
         let read = || async {
             let options = GetOptions::default().with_range(range.clone());
             self.objects.get_opts(path, options).await?.bytes().await

@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep};
 /// An answer is quick if it takes less. Heartbeats get several quick answers in this time, so as
 /// long without one is an outage.
 const QUICK: Duration = Duration::from_secs(2);
-/// The share that a busy store still gives one call.
-const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
+/// The share that a swamped store still gives one call.
+const SLOWEST_BYTES_PER_S: u64 = 1 << 10;
 
 #[derive(Clone, Debug)]
 pub(super) struct Progress(watch::Sender<QuickAnswers>);

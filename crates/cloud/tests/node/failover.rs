@@ -69,6 +69,16 @@ async fn a_writer_that_is_only_slow_keeps_its_regions() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_is_not_said_to_be_refused_while_a_copy_of_it_is_unanswered() {
+    let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
+    writer.deaf.send_replace(true);
+    for status in [503, 400] {
+        let import = other.ask("POST /v1/regions/north/import", json!({"parts": ["0".repeat(32)]}));
+        assert_eq!(import.await.0, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_copy_of_a_write_is_refused_once_its_id_is_forgotten() {
     let [writer, other, _] = writer_first(&Cluster::new(Tuning::tiny())).await;
     writer.deaf.send_replace(true);

@@ -152,7 +152,7 @@ fn damage_shows_as_incomplete_and_repair_fetches_only_what_was_lost() {
     let mut partial_losses = 0;
     for ((path, size), place) in files.flat_map(|file| std::iter::repeat(file).zip(0..20)) {
         let disk = whole.copy(place);
-        disk.flip_bit(&path, 8 * size * place / 20 + 3);
+        disk.flip_bit(&path, 8 * size * place / 20 + 3).unwrap();
         let mut replica = open(&disk);
         while !replica.scrub(u64::MAX).unwrap() {}
         let lost = 3000 - replica.view().snapshot.count();

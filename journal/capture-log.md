@@ -60,6 +60,7 @@ doubled that. Two steps of the first version cost far more than reading the summ
 
 A plain index of 2M generated vectors opened in 922 ms with the walk, and one of 1M real ones in 170 to 410 ms without
 it. Both were single folders on a machine with three times more work than cores, so they show the scale and no more.
+With 200,000 real vectors, killed during adds, three opens took 20 to 21 ms and left 11 MB of heap.
 
 ## The tail
 

@@ -1,5 +1,6 @@
 //! A real device, on a real disk, used from several threads.
 
+use std::io::{Read, Write};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
@@ -84,4 +85,26 @@ fn a_sync_ends_at_its_timeout_its_cancellation_or_a_close() {
     });
     assert_eq!(device.search(&vector(0), 1).unwrap_err().kind(), ErrorKind::Closed);
     Device::open(&folder, options).unwrap();
+}
+
+#[test]
+fn a_redirect_is_not_followed() {
+    let (portal, options) = silent_cloud();
+    let (elsewhere, Options { cloud: target, .. }) = silent_cloud();
+    let folder = tempfile::tempdir().unwrap();
+    let device = Device::open(&folder, options).unwrap();
+    let (mut connection, _) = portal.accept().unwrap();
+    assert!(connection.read(&mut [0; 4096]).unwrap() > 0);
+    let head =
+        format!("HTTP/1.1 307 Moved\r\nlocation: {}\r\ncontent-length: 0\r\n\r\n", target[0]);
+    connection.write_all(head.as_bytes()).unwrap();
+    let error = loop {
+        match device.status().unwrap().last_error {
+            Some(error) => break error,
+            None => thread::sleep(Duration::from_millis(5)),
+        }
+    };
+    assert!(error.contains("307"), "{error}");
+    elsewhere.set_nonblocking(true).unwrap();
+    assert!(elsewhere.accept().is_err());
 }

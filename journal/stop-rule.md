@@ -64,7 +64,8 @@ the caps never stretched, and a lull by luck ended the scan. Such queries now sc
 That holds the promise and misses the latency target by far; nothing cheaper that I tried did both.
 
 Calibrating on recent hard queries was built too, and 3c2164c removed it. A spell of far queries left a
-rule that would slow ordinary ones until the next calibration, and searching made the index busy.
+rule that would slow ordinary ones until the next calibration, and searching made the index busy. A
+simulated year that still had it saw its median double against a fresh build's, probably for that reason.
 
 A second index of 200,000 captures took its own full cap, for 1.7 times the codes at p99. A part's cap now
 goes by the cube root of its share of the best rows.

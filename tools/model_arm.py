@@ -68,6 +68,8 @@ def cycles(instructions: list[str]) -> int:
     """Schedule the instructions on the modelled core."""
     command = ["llvm-mca-19", "-mtriple=aarch64", "-mcpu=cortex-a55", "-iterations=1"]
     command += ["-all-views=0", "-summary-view"]
+    # It has no timing for atomic instructions, of which a query has a handful.
+    command += ["-skip-unsupported-instructions=lack-sched"]
     source = "\n".join(instructions) + "\n"
     report = subprocess.run(command, input=source, stdout=subprocess.PIPE, text=True, check=True)
     branches = sum(text.startswith(("b.", "cb", "tbz", "tbnz")) for text in instructions)
@@ -81,7 +83,7 @@ def memory_ms(printed: str) -> float:
         int(re.findall(rf"{name} (\d+)", printed)[-1]) for name in ("leaves", "scanned", "rescored")
     )
     # Routing estimates and measures at most this many leaves, having ranked up to twice as many.
-    estimated, measured = 2048 + 80 * leaves, 128 + 16 + 3 * leaves
+    estimated, measured = 2048 + 64 * leaves, 128 + 16 + 3 * leaves
     size = 56 * scanned + 52 * estimated + 448 * measured + 640 * rescored
     misses = 2 * leaves + 2 * measured + 4 * rescored
     return size / BYTES_PER_MS + misses * MISS_MS

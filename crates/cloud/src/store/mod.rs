@@ -36,14 +36,14 @@ pub(crate) struct Store {
     objects: Arc<dyn ObjectStore>,
     timeout: Duration,
     metrics: Arc<Metrics>,
-    progress: Progress,
+    progress: Arc<Progress>,
     /// For short calls, and for long ones.
     turns: Arc<[Semaphore; 2]>,
 }
 
 impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
-        Store { objects, timeout, metrics, progress: Progress::new(), turns: turns() }
+        Store { objects, timeout, metrics, progress: Arc::new(Progress::new()), turns: turns() }
     }
 
     /// The same store, for calls that mustn't wait for the others.

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 /// An answer is quick if it takes less. Heartbeats get several quick answers in this time, so as
@@ -15,10 +16,14 @@ const QUICK: Duration = Duration::from_secs(2);
 /// The share that a swamped store still gives one call.
 const SLOWEST_BYTES_PER_S: u64 = 1 << 10;
 
-#[derive(Clone, Debug)]
-pub(super) struct Progress(watch::Sender<QuickAnswers>);
-
 #[derive(Debug)]
+pub(super) struct Progress {
+    answers: Mutex<QuickAnswers>,
+    /// Not a `watch` channel: that wakes its waiters in a random order, which no seed replays.
+    changed: Notify,
+}
+
+#[derive(Clone, Copy, Debug)]
 struct QuickAnswers {
     last: Instant,
     first_after_outage: Instant,
@@ -27,18 +32,18 @@ struct QuickAnswers {
 impl Progress {
     pub fn new() -> Progress {
         let now = Instant::now();
-        Progress(watch::Sender::new(QuickAnswers { last: now, first_after_outage: now }))
+        let answers = Mutex::new(QuickAnswers { last: now, first_after_outage: now });
+        Progress { answers, changed: Notify::new() }
     }
 
     /// Notes the success of a call that `began` then.
     pub fn answered(&self, began: Instant) {
         if began.elapsed() < QUICK {
-            self.0.send_modify(|answers| {
-                let now = Instant::now();
-                if now - std::mem::replace(&mut answers.last, now) >= QUICK {
-                    answers.first_after_outage = now;
-                }
-            });
+            let (mut answers, now) = (self.answers.lock(), Instant::now());
+            if now - std::mem::replace(&mut answers.last, now) >= QUICK {
+                answers.first_after_outage = now;
+            }
+            self.changed.notify_waiters();
         }
     }
 
@@ -48,8 +53,13 @@ impl Progress {
         let began = Instant::now();
         let due = began + QUICK + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
         sleep(QUICK).await;
-        let passed =
-            |answers: &QuickAnswers| answers.first_after_outage > began || answers.last > due;
-        _ = self.0.subscribe().wait_for(passed).await;
+        loop {
+            let changed = self.changed.notified();
+            let answers = *self.answers.lock();
+            if answers.first_after_outage > began || answers.last > due {
+                return;
+            }
+            changed.await;
+        }
     }
 }

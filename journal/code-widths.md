@@ -84,3 +84,6 @@ their slack.
 Finer shells in the histogram, added on the way, exposed a weakness that coarse ones had hidden: at
 192 dimensions a featureless crowd shows enough contrast by chance to lose a bit (0.9745). The extra
 bit for narrow points now reaches to 256.
+
+The same step serves the other way for a tablet's own captures. Far queries on 20,000 captured text
+vectors had 0.945 straight after the last add. A fifth less error gives 0.954, and 0.965 once settled.

@@ -11,11 +11,15 @@ const LEAN_VALUES: u64 = 1 << 29;
 /// saves them 20 bytes. Featureless clusters, which need the seventh bit, lie well above it.
 const THRIFT: f32 = 1.085;
 
+/// How much less error codes have outside a region. They cross no link, so they can take that step
+/// the other way, which helps queries from afar.
+const LUXURY: f32 = 1.25;
+
 /// What a group's region can afford, and what it needs.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Budget {
     /// The region's records, with all that are being added. Codes get leaner once those nearly
-    /// fill a tablet's memory.
+    /// fill a tablet's memory. It is 0 for codes of no region, such as a tablet's own captures.
     pub records: u64,
     /// More bits for every value. Each one halves the loss of recall.
     pub extra_bits: u8,
@@ -26,6 +30,10 @@ impl Budget {
     pub(super) fn fineness(self, width: usize, count: usize) -> f32 {
         let few = FEW.iter().find(|&&(limit, _)| count < limit).map_or(0, |&(_, bits)| bits);
         let fineness = (1 << (self.extra_bits.min(16) + few + u8::from(width <= NARROW))) as f32;
-        if self.records >= LEAN_VALUES / width as u64 { fineness / THRIFT } else { fineness }
+        match self.records {
+            0 => fineness * LUXURY,
+            records if records >= LEAN_VALUES / width as u64 => fineness / THRIFT,
+            _ => fineness,
+        }
     }
 }

@@ -16,7 +16,9 @@ are from `cellsync fleet` on separate machines with Ceph.
    up, and pings queued with everything else: 973 failovers of live nodes, 671 of them by one node
    whose own link was full. 10,000 of 58,000 commits lost their race, and 78 GB was written to keep 55.
 3. **Wait while it shows any sign of life** (chosen). Any answer to any request counts, and a success
-   counts as a heartbeat. Only a refused connection is believed at once. A pause now costs about 3 s.
+   counts as a heartbeat. Only a refused connection is believed at once. On loopback Ceph, the longest write
+   over 20 regions then took 0.11 to 0.14 s after a kill, and 2.6 to 3.1 s after a pause (three runs each).
+   With 40,000 clients each node failed over once, for the one node that was destroyed.
 
 Heartbeats are counted in the observer's own successful beats, so a store that stalls for everyone
 kills nobody. A node that was never seen to beat gets no requests: a test cloud on a copy of the
@@ -43,10 +45,19 @@ the timeouts that tablets saw in the second minute:
 | Cap alone | 13,984 (0) | 13,104 (201) | 9,584 (456) | 7,760 (317) |
 | Cut to 2/3 of what is held after a wait of 3 s | 12,560 (0) | 11,392 (0) | 11,616 (13) | 11,920 (12) |
 | Cut by a fifth after 5 s | 13,984 (0) | 13,456 (182) | 9,840 (98) | 7,728 (58) |
-| **Halve after 5 s** | 13,232 (5) | 12,944 (4) | 11,184 (0) | 11,120 (0) |
+| Halve after 5 s | 13,232 (5) | 12,944 (4) | 11,184 (0) | 11,120 (0) |
 
-With the cap alone, commits outgrew the store's own deadline and failed whole. Halving costs 5% at
-full load, and keeps 80% of the best rate at five and at ten times that.
+With the cap alone, commits outgrew the store's own deadline and failed whole. Halving after any wait
+of 5 s looked best (554906e), and **was wrong on a real cluster.** With 40,000 clients some confirmation
+is always slow, from the busiest region or a full link, so every node kept halving: 213 MB/s and
+354,000 refusals, where the cap alone had taken 550 to 780 MB/s. The test has too few regions to show that.
+
+Now the limit halves only when most of a round's confirmations are slow, and doubles while most are
+quick (75efdb2). That alone failed the test, and ten variants of the rule didn't mend it. Most of the
+loss was elsewhere: slow commits were still being repeated, on the guess that a busy store gives each
+16 KB/s. With that guess at 1 KB/s, the four loads log 13,584, 15,296, 11,904 and 9,056, and 200 tablets
+log 12,976. So about four fifths of the best rate is kept at five times the load, but only three
+fifths at eleven times, probably because the first burst is let in before any confirmation is slow.
 
 The first try at cutting confirmed *nothing* at ten times the load. Uploads were let in holding no
 bytes, so hundreds passed whenever there was room for one, and a tablet that only asked for its marks

@@ -63,8 +63,8 @@ impl Replay {
     /// There are none only at the end.
     pub async fn feed(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
         match self.page(after, limit).await {
-            // A collection overtook the read, so the oldest that is kept is now another.
-            Err(Error::Gone(_)) if after.is_none() => self.page(None, limit).await,
+            // A collection may have overtaken the read, and taken nothing that it needs.
+            Err(Error::Gone(_)) => self.page(after, limit).await,
             page => page,
         }
     }
@@ -102,10 +102,9 @@ impl Replay {
         if head.slot == 0 {
             return Ok((cursor, Vec::new()));
         }
-        let slot = match self.slot(cursor.slot.max(1)).await {
-            Err(Error::Gone(_)) => self.slot(self.region.log.floor().await?.min(head.slot)).await?,
-            slot => slot?,
-        };
+        // By the store's floor, as this node may still remember slots that were collected.
+        let floor = self.region.log.floor().await?;
+        let slot = self.slot(floor.max(cursor.slot).min(head.slot)).await?;
         let here = |passed| Cursor::new(passed, slot.number, slot.digest);
         let kept_from = slot.entry.captures;
         match after {

@@ -69,11 +69,15 @@ async fn a_cursor_never_skips_captures_silently() {
     tablet.capture(&restored, 3).await;
     assert_eq!(page(&restored, &end, 1).await.0, 410);
 
+    let remembering = cluster.start_idle().await;
+    assert_eq!(remembering.captured("north").await, ["t/1"]);
     wait(300).await;
     tablet.capture(&node, 2).await;
     assert_eq!(page(&node, &start, 1).await.0, 410);
     assert_eq!(ids(&page(&node, &end, 5).await.1["captures"]), ["t/2"]);
-    assert_eq!(node.captured("north").await, ["t/2"]);
+    for node in [node, remembering] {
+        assert_eq!(node.captured("north").await, ["t/2"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

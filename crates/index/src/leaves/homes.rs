@@ -48,7 +48,7 @@ struct Finder {
 impl Finder {
     fn find(&mut self, branches: &[Arc<Branch>], point: &[f32], seconds: bool) -> Homes {
         let depth = if seconds {
-            Depth { ranked: 24, measured: 48, estimated: 4096 }
+            Depth::PLACING
         } else {
             Depth { ranked: 1, measured: 12, estimated: 1536 }
         };

@@ -55,6 +55,12 @@ pub(crate) struct Depth {
     pub estimated: usize,
 }
 
+impl Depth {
+    /// How far a record's leaves are looked for. A query looks at least as far, or it could miss a
+    /// record that lies right at it.
+    pub const PLACING: Depth = Depth { ranked: 24, measured: 48, estimated: 4096 };
+}
+
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(crate) struct Route {

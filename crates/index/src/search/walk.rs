@@ -22,7 +22,11 @@ const PAGED_AHEAD: usize = 24;
 
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
-    Depth { ranked: leaves, measured: 16 + 4 * leaves / 3, estimated: 2048 + 32 * leaves }
+    Depth {
+        ranked: leaves,
+        measured: (16 + 4 * leaves / 3).max(Depth::PLACING.measured),
+        estimated: (2048 + 32 * leaves).max(Depth::PLACING.estimated),
+    }
 }
 
 /// One part's share of a search.

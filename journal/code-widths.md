@@ -61,7 +61,7 @@ reach 0.991, with 0.46 codes replaced for each record.
 ## What it can't see
 
 A cell of 1,000 can't tell a cluster of 1,000 from a slice of 2M points with no structure. The
-first gets 0.985 and the second about 0.97. `Reading` measures that from the whole region.
+first gets 0.985. The second gets 0.978 at 100,000 points, and by the model about 0.97 at 2M. `Reading` measures that from the whole region.
 
 ## Leaner codes for a full tablet
 

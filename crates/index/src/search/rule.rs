@@ -40,6 +40,11 @@ const OUTLIER: f32 = 1.5;
 /// there is luck, so only its gap can end it.
 const HOPELESS: f32 = 8.0;
 
+/// Near-duplicates share their signs, so one unlucky estimate loses them all. Among this few rows
+/// they can be most of the answers, and bounds that are [`SURE`] cost next to nothing.
+const FEW_ROWS: usize = 1024;
+const SURE: f32 = 5.0;
+
 impl Progress {
     /// The greatest [`Rule::reach`] that stops here, under a cap of `cap`.
     #[inline]
@@ -74,10 +79,9 @@ pub(super) trait Brake {
         usize::MAX
     }
 
-    /// How many standard errors a row's bound lies under its estimate. The more candidates one-bit
-    /// codes leave, the nearer to the kth the true neighbours are, and the likelier to be missed.
+    /// How many standard errors a row's bound lies under its estimate.
     fn doubt(&self) -> f32 {
-        (2.0 + (self.depth() as f32 / 32.0).ln() / 4.0).min(2.8)
+        doubt_at(self.depth())
     }
 
     /// Whether to skip the rest of a part's leaves.
@@ -87,6 +91,12 @@ pub(super) trait Brake {
     fn ends_scoring(&mut self, _scored: usize, _best: &[Best]) -> bool {
         false
     }
+}
+
+/// The more candidates one-bit codes leave, the nearer to the kth the true neighbours are, and the
+/// likelier to be missed.
+fn doubt_at(depth: usize) -> f32 {
+    (2.0 + (depth as f32 / 32.0).ln() / 4.0).min(2.8)
 }
 
 /// The share of `best` that came from the second half of the `scored` candidates.
@@ -138,6 +148,11 @@ fn largest<'a>(parts: &'a [Part<'a>]) -> Option<&'a Part<'a>> {
 }
 
 impl Brake for Ruled<'_> {
+    fn doubt(&self) -> f32 {
+        let is_small = self.parts.iter().all(|part| part.firsts <= FEW_ROWS);
+        if is_small { SURE } else { doubt_at(self.depth()) }
+    }
+
     fn depth(&self) -> usize {
         (self.depth * self.stretch.max(self.overrun)) as usize
     }

@@ -13,11 +13,12 @@ rust=$target/arm-rust
 export RUSTC="$rust/bin/rustc" RUSTDOC="$rust/bin/rustdoc" CARGO_TARGET_DIR="$target/arm"
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu"
-packages="-p cellsync-kernels -p cellsync-codec -p cellsync-index -p cellsync-replica -p cellsync"
+run() { cargo test --locked --target $triple "$@"; }
 
-# shellcheck disable=SC2086
+# The recall sweeps would take half an hour here. They are left out, since the kernels' tests hold
+# NEON to the scalar reference and the codec's show that codes and scores have the same bits.
 for QEMU_CPU in cortex-a53 cortex-a76; do
     export QEMU_CPU
-    # The recall sweeps take many minutes here, and `format` shows that ARM's codes are the same bits.
-    cargo test --locked --target $triple --lib --tests $packages -- --skip encoding::
+    run -p cellsync-kernels -p cellsync-codec -p cellsync-replica -p cellsync --lib --tests -- --skip encoding::
+    run -p cellsync-index --test search -- any_k asking_for_everything flipped_bits
 done

@@ -91,33 +91,33 @@ pub fn observe(shift: &Shift) -> Result<Observed> {
     let reconnected = rig.clock.now();
     let over = AtomicBool::new(false);
     let tablets = std::thread::scope(|scope| {
-        let office = scope.spawn(|| keep_changing(shift, &over));
+        scope.spawn(|| keep_changing(shift, &over));
         let journeys = for_each(&technicians, usize::MAX, |_, technician| {
             technician.reconnect(heads[technician.member.region], &bar)
         });
         over.store(true, Relaxed);
-        office.join().expect("the back office doesn't panic").and(journeys)
+        journeys
     })?;
     Ok(Observed { idle, reconnected, tablets })
 }
 
 /// The back office doesn't stop for a shift change: it inserts a record, and deletes its last.
-fn keep_changing(shift: &Shift, over: &AtomicBool) -> Result<()> {
+fn keep_changing(shift: &Shift, over: &AtomicBool) {
     let clock = shift.rig.clock;
     for round in 0.. {
         let due = clock.now() + CHANGE_EVERY;
         while clock.now() < due {
             std::thread::sleep(STATUS_EVERY);
             if over.load(Relaxed) {
-                return Ok(());
+                return;
             }
         }
         for region in &shift.regions {
             let row = region.spare.start + round;
-            region.write(&[row], &[insert(row - 1, 0).id])?;
+            // The cloud may refuse writes, and that is no reason to lose the tablets' histories.
+            region.office.change(vec![insert(row, 0)], vec![insert(row - 1, 0).id]).ok();
         }
     }
-    Ok(())
 }
 
 struct Technician<'a> {

@@ -33,6 +33,10 @@ The first full-size run passed recall at 0.967 and failed on probes: 4 of about 
 capture's own vector missed it. The 20,000-record demo and twelve seeds of the fault test had passed. A mean
 recall can't see a 1% loss of captures, which are under 1% of the records.
 
+Probes of the region's own records still fail on generated vectors at 2M: 56 of about 4,500, and 32 once a query
+was routed as deeply as a record is placed. The check was left as it is. Letting a share of probes miss would also
+let through a version that lacks a few records, which is what they are there to catch.
+
 ## Generated vectors
 
 Round blobs are far easier to route than embeddings, and a benchmark on them would reward the wrong

@@ -20,7 +20,7 @@ const CHUNK_BYTES: usize = 3 << 20;
 const MAX_CHUNK_GROWTH: usize = 32;
 /// An open puts up to this many tails' worth of captures in the tail, rather than wait for a fold.
 const TAILS_AT_OPEN: usize = 8;
-/// The most that an open puts in the tail if the index can't take it.
+/// The most that is put in the tail when the index can't take it.
 const MAX_TAIL_BYTES: usize = 32 << 20;
 
 /// What each commit of the index says about itself.
@@ -138,22 +138,39 @@ impl Region {
         let mut state = self.state();
         state.recover_index(index.snapshot())?;
         let State { book, captures, .. } = &*state;
-        let waiting: Vec<_> =
-            captures.missing.iter().copied().chain(book.live_after(captures.folded)).collect();
         let fits_tail = captures.missing.is_empty()
-            && waiting.len() <= TAILS_AT_OPEN * self.context.tuning.max_tail_records;
+            && book.live_after(captures.folded).count()
+                <= TAILS_AT_OPEN * self.context.tuning.max_tail_records;
         drop(state);
         let failed =
             |error: &_| tracing::warn!(%error, "the index of captures can't be rebuilt yet");
         // Searching the newest beats not opening, and answers say that they are incomplete.
         if fits_tail || self.fold(&mut index).inspect_err(failed).is_err() {
-            let newest = waiting.len().saturating_sub(MAX_TAIL_BYTES / self.point_bytes());
-            let tail = self.originals(&waiting[newest..])?.into_iter().map(Arc::new).collect();
-            let state = &mut *self.state();
-            state.captures.tail = tail;
-            state.captures.is_behind = state.has_backlog();
+            self.fill_tail()?;
         }
         self.publish(&mut self.state());
+        Ok(())
+    }
+
+    /// Puts the newest captures that the index lacks in the tail. The caller holds the index.
+    fn fill_tail(&self) -> Result<()> {
+        let state = self.state();
+        let State { book, captures, .. } = &*state;
+        let mut waiting: Vec<_> =
+            captures.missing.iter().copied().chain(book.live_after(captures.folded)).collect();
+        waiting.drain(..waiting.len().saturating_sub(MAX_TAIL_BYTES / self.point_bytes()));
+        let in_tail: BTreeSet<_> = captures.tail.iter().map(|fresh| fresh.number).collect();
+        waiting.retain(|number| !in_tail.contains(number));
+        drop(state);
+
+        let originals = self.originals(&waiting)?;
+        let state = &mut *self.state();
+        // A delete may have come while they were being read.
+        let live = originals.into_iter().filter(|fresh| state.book.is_live(fresh.number));
+        state.captures.tail.extend(live.map(Arc::new));
+        state.captures.tail.sort_by_key(|fresh| fresh.number);
+        state.captures.is_behind = state.has_backlog();
+        self.publish(state);
         Ok(())
     }
 
@@ -171,8 +188,11 @@ impl Region {
         // A plain index that is being filled has no searches to spare, so it gets every core.
         let folded =
             if self.context.is_plain { self.fold_here(&mut index) } else { self.fold(&mut index) };
-        // A long tail only slows searches down.
-        folded.or_else(|error| if self.state().has_backlog() { Err(error) } else { Ok(()) })
+        // The adds are saved already, and a long tail only slows searches down.
+        folded.or_else(|error| {
+            self.fill_tail()?;
+            if self.state().has_backlog() { Err(error) } else { Ok(()) }
+        })
     }
 
     pub(super) fn tend_captures(&self) -> Result<()> {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::{Engine, Error, SyncOptions};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::office::{Feed, Office};
@@ -96,11 +96,8 @@ impl Run {
     async fn converge(&mut self) -> Result<()> {
         self.cluster.heal().await?;
         self.tablets.iter_mut().for_each(Tablet::heal);
-        for _ in 0..SETTLING.as_secs() {
-            sleep(Duration::from_secs(1)).await;
-            // Damage may come to light only now, and a forgetful tablet doesn't report it for long.
-            self.tablets.iter_mut().for_each(Tablet::read_damage_reports);
-        }
+        _ = timeout(SETTLING, join_all(self.tablets.iter_mut().map(Tablet::watch_for_damage)))
+            .await;
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {

@@ -1,6 +1,7 @@
 //! A tablet's machine, and what befalls it.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -254,6 +255,14 @@ impl Tablet {
         let running = self.running.as_ref().filter(|_| self.scarred);
         self.has_reported_damage |=
             running.is_some_and(|(engine, _)| !engine.status().damage.is_empty());
+    }
+
+    /// Damage comes to light during an upload, and a forgetful tablet doesn't report it for long.
+    pub async fn watch_for_damage(&mut self) -> Infallible {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            self.read_damage_reports();
+        }
     }
 
     /// Checks the tablet's own among `lost` ids. One flipped bit excuses one, if it was reported.

@@ -159,7 +159,11 @@ impl Tablet {
         time: Duration,
     ) -> Result<cellsync::Result<Status>> {
         let sent = REGIONS.map(|region| (region, self.world.model(region).sent()));
-        let outcome = engine.sync(SyncOptions::within(time)).await;
+        let outcome = tokio::select! {
+            biased;
+            outcome = engine.sync(SyncOptions::within(time)) => outcome,
+            never = self.watch_for_damage() => match never {},
+        };
         let summary = outcome.as_ref().map(|status| &status.versions);
         self.world.fate.note(format_args!("{} syncs: {summary:?}", self.name));
         match &outcome {

@@ -190,6 +190,7 @@ impl Tablet {
         for _ in 0..2 {
             while !engine.scrub(4096)? {}
         }
+        self.read_damage_reports();
         while engine.maintain()? {}
         self.bruised = false;
         Ok(())

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytemuck::Pod;
 use bytes::Bytes;
 use cellsync_codec::kmeans::{self, Centroids};
-use cellsync_codec::{Anchors, Cell, Metric, Record, Space, encode_group};
+use cellsync_codec::{Anchors, Budget, Cell, Metric, Record, Space, encode_group_within};
 use cellsync_host::Host;
 use cellsync_index::Index;
 use rayon::prelude::*;
@@ -94,8 +94,10 @@ impl Corpus {
     ) -> Result<Duration> {
         let (none, mut next_anchor, mut spent) =
             (Anchors::new(self.space.clone()), 0, Duration::ZERO);
+        let added: usize = cells.iter().map(|(_, rows)| rows.len()).sum();
+        let budget = Budget { records: (index.snapshot().count() + added) as u64, extra_bits: 0 };
         for cells in cells.chunks(cells.len().div_ceil(40).max(8)) {
-            let encode = |rows| Ok(encode_group(&none, 0, &[], &self.points(rows)?));
+            let encode = |rows| Ok(encode_group_within(&none, 0, &[], &self.points(rows)?, budget));
             let encoded =
                 cells.par_iter().map(|(_, rows)| encode(rows)).collect::<Result<Vec<_>>>()?;
             let started = Instant::now();

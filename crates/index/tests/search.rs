@@ -482,3 +482,14 @@ fn recall_holds_for_new_scenes_among_stored_bursts() {
     }
     model.assert_recall(&source.around(&subjects, 300, 0.7));
 }
+
+/// Its other frames are in leaves of their own, and only those have exact estimates.
+#[test]
+fn frames_of_a_burst_in_wide_leaves_do_not_shut_out_the_rest() {
+    let mut source = Source::new();
+    let scene = source.blob(1, DIM);
+    let mut model = Model::of(Metric::Cosine, &source.blob(600, DIM));
+    model.add(&source.around(&scene, 40, 0.002));
+    model.add(&source.around(&scene, 4200, 0.002));
+    model.assert_recall(&source.around(&scene, 200, 1.0));
+}

@@ -112,6 +112,9 @@ const RESIDENT_ROWS: usize = 150_000;
 /// A filter with no more matches than this has them all scored, which takes up to 3 ms.
 const FEW_MATCHES: usize = 30_000;
 
+/// Hits that are within this many standard errors of each other are near-duplicates.
+const BUNCHED: f32 = 0.1;
+
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
     let parts: Vec<Part<'a>> = parts.iter().map(|part| part.leaves.part(&part.records)).collect();
@@ -196,6 +199,27 @@ impl Searcher {
         brake: &mut impl Brake,
         work: &mut Work,
     ) {
+        self.scan_once(task, f32::MIN, &wanted, brake, work);
+        // Near-duplicates in a wide leaf share one error. If it flatters them, they pull the limit
+        // under their own distance, and shut out nearer rows whose estimates are exact.
+        if let best @ [first, ..] = self.rescorer.best()
+            && let Some(last) = best.last()
+            && last.distance > self.pool.limit()
+            && last.distance - first.distance < BUNCHED * self.pool.error()
+        {
+            self.scan_once(task, last.distance, &wanted, brake, work);
+        }
+    }
+
+    /// One pass of [`Searcher::scan`], which considers every row that may be as near as `floor`.
+    fn scan_once(
+        &mut self,
+        task: Task<'_>,
+        floor: f32,
+        wanted: impl Fn(u32, Row) -> bool,
+        brake: &mut impl Brake,
+        work: &mut Work,
+    ) {
         let Searcher { aim, routes, order, near, pool, rescorer, paging } = self;
         let Task { parts, point, k, selections } = task;
         let branches = parts.iter().flat_map(|part| part.branches);
@@ -212,7 +236,7 @@ impl Searcher {
         order.sort_unstable();
 
         let wanted = |candidate: &Candidate| wanted(candidate.part, candidate.row);
-        pool.start(k);
+        pool.start(k, floor);
         for number in order.iter().map(|part| part.index()) {
             let (part, route) = (parts[number], &mut routes[number]);
             let selection = selections.map(|selections| &selections[number]);

@@ -92,6 +92,8 @@ pub(super) struct Pool {
     leaders: Vec<Scored>,
     /// The estimate that a row must beat to lead. It is infinite until there are enough leaders.
     limit: f32,
+    /// The least that the limit may become.
+    floor: f32,
     /// Every row whose bound was within the limit of its day, wanted or not, and maybe twice.
     candidates: Vec<Candidate>,
     /// Positions in `candidates`, by estimate or by bound.
@@ -102,11 +104,11 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    /// Starts a search for the top `k`.
-    pub fn start(&mut self, k: usize) {
+    /// Starts a search for the top `k`, whose limit stays at `floor` or above.
+    pub fn start(&mut self, k: usize, floor: f32) {
         self.k = k.max(10);
         (self.settle_at, self.error) = (2 * self.k, 0.0);
-        self.limit = f32::INFINITY;
+        (self.limit, self.floor) = (f32::INFINITY, floor);
         self.leaders.clear();
         self.candidates.clear();
         self.queue.clear();
@@ -122,6 +124,11 @@ impl Pool {
     #[inline]
     pub fn limit(&self) -> f32 {
         self.limit
+    }
+
+    /// The greatest standard error of any row that has led.
+    pub fn error(&self) -> f32 {
+        self.error
     }
 
     /// Takes a row whose bound is within the limit.
@@ -170,6 +177,7 @@ impl Pool {
         if let Some(last) = self.leaders.get(2 * self.k - 1) {
             self.limit = self.limit.min(last.score());
         }
+        self.limit = self.limit.max(self.floor);
         let kept = self.leaders.partition_point(|leader| leader.score() <= self.limit);
         self.leaders.truncate(kept.max(self.k));
         self.settle_at = self.leaders.len() + 1 + self.k / 4;

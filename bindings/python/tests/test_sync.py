@@ -83,6 +83,8 @@ def test_a_sync_can_be_stopped(cloud: Cloud, tmp_path: Path, vectors: Floats) ->
             threading.Timer(0.1, cancel.set).start()
             with pytest.raises(cellsync.SyncStoppedError):
                 device.sync(cancel=cancel)
+            # A process that is started in the background inherits an ignored SIGINT.
+            signal.signal(signal.SIGINT, signal.default_int_handler)
             threading.Timer(0.5, signal.raise_signal, [signal.SIGINT]).start()
             with pytest.raises(KeyboardInterrupt):
                 device.sync()

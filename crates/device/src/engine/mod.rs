@@ -128,8 +128,13 @@ impl Engine {
         let (mut twins, stored) = Twins::open(host.disk.clone(), dir, IDENTITY)?;
         let (space, identity) = resolve(stored.clone())?;
         let room = Room::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
-        if !twins.agree() || stored.as_ref() != Some(&identity) {
-            room.insist(|| twins.save(&identity))?;
+        let is_stored = stored.as_ref() == Some(&identity);
+        if !is_stored || !twins.agree() {
+            match room.insist(|| twins.save(&identity)) {
+                // The second copy can wait for room, and searches can't.
+                Err(Error::DiskFull) if is_stored => {}
+                outcome => outcome?,
+            }
         }
 
         let mut names = logged_regions(&host, &folder)?;

@@ -25,7 +25,8 @@ pub(super) fn depth(leaves: usize) -> Depth {
     Depth {
         ranked: leaves,
         measured: (16 + 4 * leaves / 3).max(Depth::PLACING.measured),
-        estimated: (2048 + 32 * leaves).max(Depth::PLACING.estimated),
+        // Twice as many, because branches' centres go on moving after a row has been placed.
+        estimated: (2048 + 32 * leaves).max(2 * Depth::PLACING.estimated),
     }
 }
 

@@ -34,9 +34,20 @@ A seed takes about 0.14 core-seconds with debug assertions on.
 | Power loss undid the removal of a region that the tablet had left, and showed its old version as complete | 1 in 500 | the removal is synced |
 | A damaged leaf and a full disk kept the tablet from opening | 1 in 2,000 | repairs wait in memory |
 | An old index beside a current log showed records that the tablet had deleted | 1 in 200 | a replica that is behind its receipts shows nothing |
-| A bit flipped in a key table kept a deleted capture from being hidden | 1 in 3,500 | lookups are exact under damage |
+| A bit flipped in a key table kept a deleted capture from being hidden | 1 in 3,500 | the list of keys is rebuilt from the records |
 | Recall was 0.945 on 62 records in bursts | 1 in 6,500 | small groups get finer codes |
 | Reading the feed from its start could answer 410 during a collection | 1 in 300 | it starts again from the new floor |
+| A flipped bit in the log's last entry took the intact captures of its call with it | 1 in 10,000 | that entry's number isn't reused |
+| After a leave that failed half way, a tablet that rejoined showed its old replica | 1 in 100,000 | joining starts from an empty one |
+| An import answered 400 after a forward, with no answer, had logged it | 1 in 100,000 | such a refusal becomes 503 |
+| One node said that a feed's start was collected, and another served it again from memory | 1 in 25,000 | a read from the start checks the floor |
+| One unlucky estimate dropped a whole burst among 28 records, for a recall of 0.945 | 1 in 2,000 to 100,000, by build | wider bounds over few rows |
+| A torn second copy of the identity and a full disk kept the tablet from opening | 1 in 100,000 | that copy waits for room |
+| A `watch` channel woke its waiters in a random order, so seeds didn't replay | | `Notify` |
+
+Four runs of 100,000 seeds failed 43, 7, 1 and 0 times. Between the second and the third, the simulator
+also began to read a tablet's damage reports during syncs and scrubs: with a retention of five seconds,
+a report could come and go between two looks.
 
 Fuzzing found one more: a cell table with an absurd count made a replica list its batches until it
 ran out of memory.

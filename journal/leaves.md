@@ -72,7 +72,8 @@ turn, one run each, on EPYC machines:
 | every leaf estimated, and all the others too | 13 | 0.968 |
 
 My first guess, that wide leaves rank too late, was wrong: most misses lay in branches that were never
-opened. The rest have another cause, which no wider routing removes and which isn't yet known.
+opened. Two more runs of the chosen setting missed 13 and 14, so the 5 was partly luck. The rest have another
+cause, which no wider routing removes and which isn't yet known.
 
 ## Building
 

@@ -12,6 +12,10 @@ pub const CONTENT_TYPE: &str = "application/x-cellsync";
 /// say what was asked for, so an earlier reply could otherwise pass for this one.
 pub const NONCE_HEADER: &str = "cellsync-nonce";
 
+/// A header of the reply to a [`poll`], an [`upload`] or a [`fetch`]: the URL of the node that writes
+/// the region. A device that was given that URL saves the cloud a hop by going there next.
+pub const WRITER_HEADER: &str = "cellsync-writer";
+
 /// `POST` a [`crate::Poll`] here.
 pub fn poll(region: &str) -> String {
     format!("/sync/v1/regions/{region}/poll")

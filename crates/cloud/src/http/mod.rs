@@ -49,6 +49,8 @@ pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
         let route = at_writer(Need::Role(Role::Admin), route);
         route.route_layer(from_fn_with_state(cloud.clone(), relay::stamp))
     };
+    let hinted =
+        |route: Route| route.route_layer(from_fn_with_state(cloud.clone(), relay::name_writer));
     let (read, admin) = (Need::Role(Role::ReadOnly), Need::Role(Role::Admin));
 
     let routes = [
@@ -76,10 +78,10 @@ pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
         ("/v1/devices/{name}", here(admin, put(devices::reassign).delete(devices::revoke))),
         ("/v1/keys", here(admin, get(keys::list).post(keys::create))),
         ("/v1/keys/{key_id}", here(admin, delete(keys::revoke))),
-        ("/sync/v1/regions/{region}/poll", at_writer(Need::Token, post(sync::poll))),
-        ("/sync/v1/regions/{region}/fetch", at_writer(Need::Token, post(sync::fetch))),
+        ("/sync/v1/regions/{region}/poll", hinted(at_writer(Need::Token, post(sync::poll)))),
+        ("/sync/v1/regions/{region}/fetch", hinted(at_writer(Need::Token, post(sync::fetch)))),
         ("/sync/v1/regions/{region}/packs/{digest}", here(Need::Token, get(sync::pack))),
-        ("/sync/v1/regions/{region}/upload", post(upload::upload)),
+        ("/sync/v1/regions/{region}/upload", hinted(post(upload::upload))),
         ("/peer/v1/regions/{region}/publish", here(Need::Peer, post(regions::publish))),
     ];
     let router =

@@ -6,7 +6,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, TRANSFER_ENCODING};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
@@ -59,6 +59,22 @@ pub(super) async fn relay(
     } else {
         Ok(answer)
     }
+}
+
+/// Tells a device which node writes its region. Relayed bytes cross the nodes' links twice as often.
+pub(super) async fn name_writer(
+    State(cloud): Shared,
+    RegionName(region): RegionName,
+    request: Request,
+    next: Next,
+) -> Response {
+    let mut response = next.run(request).await;
+    if response.status() != StatusCode::UNAUTHORIZED
+        && let Ok(url) = cloud.cluster.writer_url(&region).try_into()
+    {
+        response.headers_mut().insert(routes::WRITER_HEADER, url);
+    }
+    response
 }
 
 /// Stands in for a refusal, which would promise that nothing has changed.

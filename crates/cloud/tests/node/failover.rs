@@ -1,6 +1,7 @@
 //! Nodes that die, pause and lose touch, and stores that answer ambiguously.
 
 use cellsync_cloud::Tuning;
+use cellsync_protocol::routes::WRITER_HEADER;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -28,6 +29,26 @@ async fn a_region_has_one_writer_whichever_node_is_asked() {
     }
     let commits = join_all(nodes.iter().map(|node| node.metric("cellsync_commits_total"))).await;
     assert_eq!(commits, [7.0, 0.0, 0.0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_is_told_which_node_writes_its_region_and_a_stranger_is_not() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = writer_first(&cluster).await;
+    let tablet = Tablet::enroll(&nodes[0], "t", "north").await;
+    let hint = async |tablet: &Tablet, node| {
+        let answer = tablet.send(node, Tablet::body(&[1], &[])).await;
+        answer.headers().get(WRITER_HEADER).map(|url| url.to_str().unwrap().to_owned())
+    };
+    for node in &nodes {
+        assert_eq!(hint(&tablet, node).await.as_ref(), Some(&nodes[0].url));
+    }
+    assert_eq!(hint(&Tablet { token: "wrong".into(), ..tablet.clone() }, &nodes[1]).await, None);
+
+    cluster.kill(&nodes[0]);
+    let heir = hint(&tablet, &nodes[1]).await.unwrap();
+    assert_ne!(heir, nodes[0].url);
+    assert_eq!(hint(&tablet, &nodes[2]).await, Some(heir));
 }
 
 #[tokio::test(start_paused = true)]

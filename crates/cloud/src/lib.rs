@@ -1,37 +1,36 @@
 //! A cloud node. It holds only caches: the truth is in an object store.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `store` | the object store, reduced to the calls that are relied on |
+//! | `context`, `admission` | what all parts share, and the limits on what is let in |
+//! | `log` | a hash-chained log on the store, which any node may append to |
+//! | `control` | the log of the collection, devices and keys |
+//! | `region` | a region's log, which orders and confirms its writes |
+//! | `publisher` | turns that log into versions that devices download |
+//! | `cluster` | which nodes are alive, and which writes each region |
+//! | `node` | all of the above as one node, with its duties |
+//! | `http`, [`api`] | its routes, their JSON bodies, and a client |
+//! | `serve` | a node as a process: real stores, sockets and TLS |
 
+mod admission;
 pub mod api;
-mod backup;
-mod budget;
-mod cloud;
 mod cluster;
 mod context;
 mod control;
-mod epochs;
 mod error;
-mod gate;
-mod health;
-mod history;
 mod http;
 mod log;
-mod metrics;
 mod node;
-mod pacer;
-mod probe;
 mod publisher;
 mod region;
-mod repair;
 mod serve;
-mod served;
-mod status;
 mod store;
-mod stored;
-mod tuning;
-mod upkeep;
 
 pub use api::{Client, ClientError};
+pub use cluster::Peers;
+pub use context::Tuning;
 pub use error::{Error, Result};
-pub use node::{Node, NodeParts, Peers};
+pub use node::{Node, NodeParts};
 pub use publisher::{ImportPart, PublishTuning};
 pub use serve::{Config, StoreAt, Tls, serve};
-pub use tuning::Tuning;

@@ -20,6 +20,14 @@ pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
 /// A node that still beats is out of reach once it has answered nothing at all for this long.
 const BEATS_OF_SILENCE: u32 = 7;
 
+/// Carries requests to the other nodes of a cluster.
+#[async_trait::async_trait]
+pub trait Peers: Send + Sync {
+    /// Sends `request`, whose URI is a path, to the node at `url`. It need have no deadline.
+    /// `ConnectionRefused` says that the node is gone. After any other error it is tried again.
+    async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>>;
+}
+
 /// What came of passing a request on.
 #[derive(Default)]
 pub(crate) struct Forwarded {

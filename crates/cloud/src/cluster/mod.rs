@@ -24,7 +24,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::context::Context;
 use crate::log::Coalesced;
 use crate::store::Store;
-use crate::{Error, Peers, Result};
+use crate::{Error, Result};
+pub use forward::Peers;
 pub(crate) use forward::{Forwarded, PEER_KEY};
 
 const FOLDER: &str = "nodes";

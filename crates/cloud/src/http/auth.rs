@@ -11,12 +11,12 @@ use cellsync_protocol::{Digest, Token};
 use cellsync_server::{ApiError, bearer};
 
 use super::{Answer, refuse};
+use crate::admission::{Gate, Pass};
 use crate::api::Role;
-use crate::cloud::Cloud;
 use crate::cluster::PEER_KEY;
 use crate::control::{Control, Device};
-use crate::gate::{Gate, Pass};
 use crate::log::Tip;
+use crate::node::Cloud;
 
 /// A node that is cut off from the store says so after this long, and its clients try another.
 const STORE_PATIENCE: Duration = Duration::from_secs(4);

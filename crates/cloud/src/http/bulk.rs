@@ -22,8 +22,8 @@ use super::relay::{admit, ticket};
 use super::{Answer, RegionName, Shared, refuse};
 use crate::api::{Import, Imported, Record, Staged};
 use crate::control::Control;
-use crate::history::Given;
-use crate::served::Served;
+use crate::node::Served;
+use crate::region::history::Given;
 use crate::{Error, ImportPart};
 
 /// The most parts of one import. That is about a terabyte.

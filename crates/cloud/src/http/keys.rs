@@ -14,8 +14,8 @@ use super::relay::idempotency_key;
 use super::{Answer, Shared};
 use crate::Error;
 use crate::api::{KeyInfo, KeyRequest, Keys, NewKey};
-use crate::cloud::Cloud;
 use crate::control::{Control, Edit};
+use crate::node::Cloud;
 
 /// The secret that a request issues. It follows from the caller's key and `Idempotency-Key`, so a
 /// request that is sent again gets the same secret although the cloud stores none.

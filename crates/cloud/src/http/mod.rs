@@ -28,9 +28,9 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::api::Role;
-use crate::cloud::Cloud;
 use crate::cluster::PEER_KEY;
 use crate::context::stopped;
+use crate::node::Cloud;
 use auth::Need;
 
 /// A handler's result.

@@ -23,11 +23,10 @@ use super::auth::Access;
 use super::relay::ticket;
 use super::{Answer, RegionName, Shared};
 use crate::api::{Captures, Changes, Record, RegionInfo, RegionSettings, Written};
-use crate::cloud::Cloud;
 use crate::control::Control;
-use crate::history::Given;
+use crate::node::{Cloud, Served};
+use crate::region::history::Given;
 use crate::region::{Batch, Cursor, Write, fault};
-use crate::served::Served;
 
 const DEFAULT_PAGE: usize = 1000;
 

@@ -15,10 +15,10 @@ use cellsync_server::{ApiError, MAX_BODY_BYTES, read_body};
 
 use super::auth::{Access, Need, promptly};
 use super::{Answer, RegionName, Shared, refuse};
+use crate::admission::Share;
 use crate::api::{IDEMPOTENCY_KEY, Role};
-use crate::budget::Share;
-use crate::cloud::Cloud;
 use crate::cluster::{Forwarded, PEER_KEY};
+use crate::node::Cloud;
 use crate::region::Ticket;
 
 /// [`Ticket::since_slot`], as the first node that had the request saw it.

@@ -19,8 +19,8 @@ use serde::Deserialize;
 
 use super::auth::Access;
 use super::{Answer, RegionName, Shared};
-use crate::cloud::Cloud;
-use crate::health::Report;
+use crate::node::Cloud;
+use crate::node::health::Report;
 
 /// How long a poll waits for the head to be published. That usually saves it a second poll.
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);

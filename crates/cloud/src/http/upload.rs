@@ -23,10 +23,9 @@ use super::auth::{Access, Need};
 use super::relay::{admit, forward, unknown_outcome};
 use super::sync::reply;
 use super::{Answer, RegionName, Shared, refuse};
-use crate::budget::Share;
-use crate::cloud::Cloud;
+use crate::admission::{Pass, Share};
 use crate::cluster::Forwarded;
-use crate::gate::Pass;
+use crate::node::Cloud;
 use crate::region::Upload;
 
 /// The most uploads that one device may have open on a node. A cut one lingers for a while.

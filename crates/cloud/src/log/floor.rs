@@ -7,8 +7,8 @@
 use object_store::path::Path;
 use parking_lot::Mutex;
 
-use crate::store::{Store, numbered};
-use crate::{Result, stored};
+use crate::Result;
+use crate::store::{Store, numbered, stored};
 
 pub(crate) struct Floor {
     store: Store,

@@ -29,7 +29,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::{Error, Result, stored};
+use crate::store::stored;
+use crate::{Error, Result};
 pub(crate) use body::{Body, Piece};
 pub(crate) use coalesce::Coalesced;
 pub(crate) use floor::Floor;

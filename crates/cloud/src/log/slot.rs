@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use super::body::{Body, Piece};
 use crate::context::Context;
-use crate::store::{Store, numbered};
-use crate::{Error, Result, stored};
+use crate::store::{Store, numbered, stored};
+use crate::{Error, Result};
 
 /// The first read of a slot. A longer entry takes a second.
 const FIRST_READ_BYTES: u64 = 16 << 10;

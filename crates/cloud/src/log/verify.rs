@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 
 use super::{Log, Piece, State, Tip};
-use crate::store::numbered;
-use crate::{Error, Result, stored};
+use crate::store::{numbered, stored};
+use crate::{Error, Result};
 
 const PARALLEL_SLOTS: usize = 4;
 

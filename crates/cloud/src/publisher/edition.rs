@@ -5,8 +5,8 @@ use cellsync_protocol::Manifest;
 use serde::{Deserialize, Serialize};
 
 use super::storage::{Extent, Tree};
-use crate::history::Given;
 use crate::log::State;
+use crate::region::history::Given;
 
 /// How long a pack counts towards a region's rate of change.
 const FADE_MS: f64 = 6.0 * 3_600_000.0;

@@ -9,8 +9,8 @@ use super::Publication;
 use super::draft::Draft;
 use super::edition::Edition;
 use super::outline::Outline;
-use crate::history::{Change, Commit, History};
 use crate::log::{Body, Tip};
+use crate::region::history::{Change, Commit, History};
 use crate::{Error, Result};
 
 /// A region needs its first epoch once it has records for this many cells.

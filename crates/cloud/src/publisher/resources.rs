@@ -14,7 +14,7 @@ use super::edition::{Coded, Edition, IdHash, Link, Original, Place};
 use super::outline::Outline;
 use super::storage::{Entry, Scan, decode, decode_each, encode_onto};
 use super::{Publication, ledger};
-use crate::history::Given;
+use crate::region::history::Given;
 use crate::{Error, Result};
 
 /// The most members that a request for several cells may list.

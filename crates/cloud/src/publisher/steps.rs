@@ -11,7 +11,8 @@ use object_store::path::Path;
 use super::edition::{Edition, Link};
 use super::storage::decode;
 use super::{Publication, ledger};
-use crate::{Error, Result, stored};
+use crate::store::stored;
+use crate::{Error, Result};
 
 /// How much of the list of links one step looks ahead.
 const LINK_BYTES: usize = 1 << 20;

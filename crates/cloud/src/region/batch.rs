@@ -8,7 +8,7 @@ use cellsync_protocol::{RecordError, check_id, check_payload};
 use serde::{Deserialize, Serialize};
 
 use crate::api::Changes;
-use crate::history::{Change, Given};
+use crate::region::history::{Change, Given};
 use crate::{Error, Result};
 
 /// Checked [`Changes`], encoded.

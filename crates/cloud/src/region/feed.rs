@@ -11,8 +11,8 @@ use futures::future::try_join_all;
 use super::replay::{WINDOW, captures};
 use super::state::Entry;
 use super::{Head, Replay};
-use crate::history::Given;
 use crate::log::Slot;
+use crate::region::history::Given;
 use crate::{Error, Result};
 
 /// The most vector values in a page, whatever its limit.

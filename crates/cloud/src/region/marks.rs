@@ -13,8 +13,8 @@ use object_store::path::Path;
 
 use super::state::RegionState;
 use super::{Head, Region, Write};
-use crate::store::numbered;
-use crate::{Result, stored};
+use crate::Result;
+use crate::store::{numbered, stored};
 
 /// All of a device's marks as of one slot. The default is that of a device that has no archive.
 #[derive(Default)]

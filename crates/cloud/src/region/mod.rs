@@ -8,6 +8,7 @@
 mod batch;
 mod commit;
 mod feed;
+pub(crate) mod history;
 mod marks;
 mod replay;
 mod retention;

@@ -10,9 +10,10 @@ use futures::future::try_join_all;
 
 use super::state::{Entry, Op, Run};
 use super::{Batch, Region};
-use crate::history::{Change, Commit, Given, History};
 use crate::log::Slot;
-use crate::{Error, Result, stored};
+use crate::region::history::{Change, Commit, Given, History};
+use crate::store::stored;
+use crate::{Error, Result};
 
 /// Slots that are read at once.
 pub(super) const WINDOW: u64 = 16;

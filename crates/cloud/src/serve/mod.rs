@@ -15,7 +15,7 @@ use cellsync_host::Host;
 use cellsync_server::Key;
 use url::Url;
 
-use crate::metrics::Metrics;
+use crate::context::Metrics;
 use crate::store::Store;
 use crate::{Error, Node, NodeParts, Result, Tuning};
 pub use offline::StoreAt;

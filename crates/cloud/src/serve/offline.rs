@@ -8,9 +8,9 @@ use cellsync_server::Key;
 use super::sockets::HttpPeers;
 use super::stores;
 use crate::api::{Restore, Restored, Verified};
-use crate::cloud::Cloud;
 use crate::context::Context;
-use crate::{Error, Result, Tuning, backup};
+use crate::node::{Cloud, back_up};
+use crate::{Error, Result, Tuning};
 
 /// Where a store is, as in [`Config`](super::Config).
 #[derive(Clone, Copy, Debug)]
@@ -27,8 +27,7 @@ impl StoreAt<'_> {
     pub async fn back_up(self, to: StoreAt<'_>, progress: &(dyn Fn(u64) + Sync)) -> Result<()> {
         let from = self.context().await?;
         let to = stores::open(to.location, to.instance_credentials)?;
-        backup::copy(&from, &Context::new("backup", Host::real(), to, Tuning::default()), progress)
-            .await
+        back_up(&from, &Context::new("backup", Host::real(), to, Tuning::default()), progress).await
     }
 
     /// Does what [`Client::restore`](crate::Client::restore) does, before any node has started.

@@ -12,8 +12,8 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::store::Store;
-use crate::{Error, Result, stored};
+use crate::store::{Store, stored};
+use crate::{Error, Result};
 
 /// What a node serves, and the authority that its peers are checked against.
 pub(super) struct Identity {

@@ -3,7 +3,9 @@
 //! Each has a deadline, and one that seems [stuck](Progress) is sent again. So any write may land
 //! twice, as it may through the S3 client's own retries.
 
+mod probe;
 mod progress;
+pub(crate) mod stored;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,8 +20,9 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use crate::metrics::Metrics;
-use crate::{Error, Result, stored};
+use crate::context::Metrics;
+use crate::{Error, Result};
+pub(crate) use probe::probe;
 use progress::Progress;
 
 /// The objects that S3 lists in one call.

@@ -9,11 +9,11 @@ use rayon::prelude::*;
 use super::Draft;
 use super::encode::Fresh;
 use crate::Result;
-use crate::history::{Change, Commit};
 use crate::publisher::edition::{Coded, IdHash, Original, Place};
 use crate::publisher::import::{Parts, Staged};
 use crate::publisher::outline::{Router, project};
 use crate::publisher::storage::{Entry, RunWriter, Spill, Tree, decode, encode};
+use crate::region::history::{Change, Commit};
 
 /// About the largest record, for sizing batches of them.
 const LARGE_RECORD_BYTES: usize = 4096;

@@ -12,7 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Cache;
 use crate::publisher::Shared;
-use crate::{Error, Result, stored};
+use crate::store::stored;
+use crate::{Error, Result};
 
 /// Starts every blob. Its last byte is the format.
 const HEADER: &[u8] = b"CSPB\x01";

@@ -22,7 +22,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{ImportPart, Publication, PublishTuning, Publisher, Training};
 use crate::context::Context;
-use crate::history::{Change, Commit, Given, History};
+use crate::region::history::{Change, Commit, Given, History};
 use crate::{Error, Result, Tuning};
 
 const REGION: &str = "north";

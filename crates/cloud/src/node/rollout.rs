@@ -1,21 +1,18 @@
-//! Moving regions to a new epoch, and importing, which may need one first.
+//! Moving regions to a new epoch.
 
 use std::sync::Arc;
 
-use cellsync_protocol::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::api::{Imported, Retrained};
-use crate::cloud::Cloud;
+use super::Cloud;
+use crate::Result;
+use crate::api::Retrained;
 use crate::control::Control;
 use crate::publisher::Training;
-use crate::region::{Ticket, Write};
-use crate::{Error, Result};
+use crate::region::Write;
 
 /// Regions that one node publishes at once during a retrain.
 const PARALLEL_REGIONS: usize = 4;
-/// How often an import is checked again because the region changed meanwhile.
-const IMPORT_CHECKS: usize = 3;
 
 impl Cloud {
     /// Trains the next epoch, and returns once every region has published it.
@@ -56,54 +53,6 @@ impl Cloud {
             log.write(Write::Epoch(epoch)).await?;
         }
         Ok(())
-    }
-
-    /// Makes staged `parts` one version of `region`, and publishes it.
-    pub async fn import(
-        &self,
-        control: &Control,
-        region: &str,
-        ticket: Ticket,
-        parts: Vec<Digest>,
-        overwrite: bool,
-    ) -> Result<Imported> {
-        let version = self.log_import(control, region, ticket, &parts, overwrite).await?;
-        let served = self.served(control, region)?;
-        let count = served.publish(version).await?.manifest.count;
-        // The log holds only the parts' names, so an import is confirmed by its publication.
-        if !served.publication.accepts(&parts).await? {
-            return Err(Error::Unavailable("the import's parts expired meanwhile".into()));
-        }
-        Ok(Imported { version, count })
-    }
-
-    async fn log_import(
-        &self,
-        control: &Control,
-        region: &str,
-        ticket: Ticket,
-        parts: &[Digest],
-        overwrite: bool,
-    ) -> Result<u64> {
-        let (vectors, served) = (self.vectors(control)?, self.served(control, region)?);
-        for _ in 0..IMPORT_CHECKS {
-            let (head, _) = served.catch_up().await?;
-            if let Err(error) = served.publication.check_import(parts, overwrite).await {
-                // What it collides with may be an earlier copy of this very request.
-                return served.log().head().await?.state.answer_to(ticket.request).ok_or(error);
-            }
-            let control = self.prepare(control, region, None).await?;
-            let regions: Vec<String> = control.regions.iter().cloned().collect();
-            let epoch = vectors.publisher.epoch_for_import(&regions, region, parts).await?;
-            self.follow_epoch(region, epoch).await?;
-
-            let checked_at = (!overwrite).then_some(head.state.version);
-            let write = Write::Import { ticket, parts: parts.into(), checked_at };
-            if let Some(version) = served.log().submit(write).await?.version {
-                return Ok(version);
-            }
-        }
-        Err(Error::Unavailable(format!("{region} keeps changing while the import is checked")))
     }
 
     /// Has each region's writer publish its head, on `epoch` if there is one.

@@ -1,28 +1,30 @@
 //! A node, apart from its sockets.
 
+mod backup;
+mod cloud;
+pub(crate) mod health;
+mod import;
+mod repair;
+mod rollout;
+mod served;
+mod status;
+mod upkeep;
+
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::http::{Request, Response};
-use bytes::Bytes;
 use cellsync_host::{Host, Lock};
 use cellsync_server::Key;
 use futures::FutureExt;
 use object_store::ObjectStore;
 
-use crate::cloud::Cloud;
 use crate::context::Context;
-use crate::probe::probe;
-use crate::{Error, Result, Tuning};
-
-/// Carries requests to the other nodes of a cluster.
-#[async_trait::async_trait]
-pub trait Peers: Send + Sync {
-    /// Sends `request`, whose URI is a path, to the node at `url`. It need have no deadline.
-    /// `ConnectionRefused` says that the node is gone. After any other error it is tried again.
-    async fn send(&self, url: &str, request: Request<Bytes>) -> std::io::Result<Response<Bytes>>;
-}
+use crate::store::probe;
+use crate::{Error, Peers, Result, Tuning};
+pub(crate) use backup::back_up;
+pub(crate) use cloud::{Cloud, Vectors};
+pub(crate) use served::Served;
 
 /// What a [`Node`] is made of.
 pub struct NodeParts {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use tokio::time::sleep;
 
+use super::Cloud;
 use crate::Result;
-use crate::cloud::Cloud;
 use crate::control::Control;
 
 /// The duties that concern no one region go to the writer of this name, which no region can have.

@@ -12,16 +12,15 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::budget::Budget;
+use super::Served;
+use super::health::HealthBoard;
+use crate::admission::{Budget, Gate};
 use crate::cluster::Cluster;
 use crate::context::Context;
 use crate::control::{Control, Edit};
-use crate::gate::Gate;
-use crate::health::HealthBoard;
 use crate::log::Log;
 use crate::publisher::Publisher;
 use crate::region::Region;
-use crate::served::Served;
 use crate::{Error, Peers, Result};
 
 /// More would only take the processors from the commits and heartbeats.

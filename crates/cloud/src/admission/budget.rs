@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::gate::Tally;
+use super::gate::Tally;
 
 /// Too little for a frame. A device that only asks how far it has got is always answered.
 const TINY_BYTES: usize = 256;

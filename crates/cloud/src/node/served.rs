@@ -10,8 +10,8 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::Vectors;
 use crate::Result;
-use crate::cloud::Vectors;
 use crate::context::{Context, stopped};
 use crate::publisher::{Publication, Published};
 use crate::region::{Head, Region, Replay};

@@ -1,5 +1,8 @@
 //! What every part of a node shares.
 
+mod metrics;
+mod tuning;
+
 use std::sync::Arc;
 
 use cellsync_host::Host;
@@ -8,10 +11,11 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::metrics::Metrics;
-use crate::pacer::Pacer;
+use crate::admission::Pacer;
 use crate::store::Store;
-use crate::{Error, Result, Tuning};
+use crate::{Error, Result};
+pub(crate) use metrics::Metrics;
+pub use tuning::Tuning;
 
 /// A node's surroundings, and the owner of its tasks.
 #[derive(Debug)]

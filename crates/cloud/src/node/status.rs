@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::Cloud;
+use super::health::{Report, Reports};
 use crate::Result;
 use crate::api::{Condition, DeviceStatus, NodeStatus, RegionStatus, Status};
-use crate::cloud::Cloud;
 use crate::control::{Control, Device};
-use crate::health::{Report, Reports};
 
 const PARALLEL_REGIONS: usize = 32;
 const DAY_MS: u64 = 24 * 3600 * 1000;

@@ -20,7 +20,7 @@ const PARALLEL_COPIES: usize = 8;
 const ATTEMPTS: usize = 5;
 
 /// Copies all that a store can't do without to an empty one.
-pub(crate) async fn copy(
+pub(crate) async fn back_up(
     from: &Arc<Context>,
     to: &Context,
     progress: &(dyn Fn(u64) + Sync),

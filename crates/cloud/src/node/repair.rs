@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Cloud;
 use crate::api::{Restore, Restored, Verified};
-use crate::cloud::Cloud;
 use crate::control::Control;
 use crate::region::Write;
 use crate::{Error, Result};

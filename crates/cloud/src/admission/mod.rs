@@ -1,0 +1,9 @@
+//! What a node lets in and when, so that overload costs time and no caller starves another.
+
+mod budget;
+mod gate;
+mod pacer;
+
+pub(crate) use budget::{Budget, Share};
+pub(crate) use gate::{Gate, Pass};
+pub(crate) use pacer::Pacer;

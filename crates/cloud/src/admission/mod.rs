@@ -3,7 +3,9 @@
 mod budget;
 mod gate;
 mod pacer;
+mod throttle;
 
 pub(crate) use budget::{Budget, Share};
 pub(crate) use gate::{Gate, Pass};
 pub(crate) use pacer::Pacer;
+pub(crate) use throttle::Throttle;

@@ -11,7 +11,7 @@ use cellsync_protocol::{Digest, Token};
 use cellsync_server::{ApiError, bearer};
 
 use super::{Answer, refuse};
-use crate::admission::{Gate, Pass};
+use crate::admission::{Gate, Pass, Throttle};
 use crate::api::Role;
 use crate::cluster::PEER_KEY;
 use crate::control::{Control, Device};
@@ -54,8 +54,15 @@ impl Access {
         &self.control().devices[&self.device]
     }
 
-    /// Counts the request at `gate`, unless its caller has `limit` there already.
-    pub fn pass(&self, gate: &Gate, limit: usize) -> Answer<Pass> {
+    /// Counts the request at `gate`, unless its caller has `limit` there already, or is a device
+    /// that asks too often.
+    pub fn pass(&self, cloud: &Cloud, gate: &Gate, limit: usize) -> Answer<Pass> {
+        if !self.device.is_empty() && !cloud.throttle.allows(&self.device) {
+            let rate = Throttle::PER_SECOND;
+            return Err(ApiError::overloaded(format!(
+                "a device may make {rate} requests a second"
+            )));
+        }
         let busy = || ApiError::overloaded(format!("{limit} such requests are under way already"));
         gate.enter(&self.device, limit).ok_or_else(busy)
     }
@@ -109,7 +116,7 @@ pub(super) async fn guard(
 ) -> Response {
     let limit = if matches!(need, Need::Token) { MAX_DEVICE_REQUESTS } else { MAX_KEY_REQUESTS };
     let access = Access::fresh(&cloud, need, request.headers()).await;
-    match access.and_then(|access| Ok((access.pass(&cloud.requests, limit)?, access))) {
+    match access.and_then(|access| Ok((access.pass(&cloud, &cloud.requests, limit)?, access))) {
         Ok((_pass, access)) => {
             request.extensions_mut().insert(access);
             next.run(request).await

@@ -47,7 +47,7 @@ pub(super) async fn upload(
     let reserve = declared.min(cloud.context.tuning.upload_reserve_bytes);
     let admitted =
         Access::likely(&cloud, Need::Token, request.headers()).await.and_then(|access| {
-            Ok((access.pass(&cloud.uploads, MAX_OPEN)?, admit(&cloud, &region, reserve)?))
+            Ok((access.pass(&cloud, &cloud.uploads, MAX_OPEN)?, admit(&cloud, &region, reserve)?))
         });
     let (pass, share) = match admitted {
         Ok(admitted) => admitted,

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::Served;
 use super::health::HealthBoard;
-use crate::admission::{Budget, Gate};
+use crate::admission::{Budget, Gate, Throttle};
 use crate::cluster::Cluster;
 use crate::context::Context;
 use crate::control::{Control, Edit};
@@ -36,6 +36,7 @@ pub(crate) struct Cloud {
     /// By device. Those who ask with keys count as one, with the empty name.
     pub requests: Gate,
     pub uploads: Gate,
+    pub throttle: Throttle,
     /// Turns to put together a page of a feed, which takes tens of megabytes.
     pub feed_pages: Semaphore,
     pub health: HealthBoard,
@@ -65,6 +66,7 @@ impl Cloud {
             budget: Budget::new(context.tuning.write_buffer_bytes),
             requests: Gate::default(),
             uploads: Gate::default(),
+            throttle: Throttle::default(),
             feed_pages: Semaphore::new(FEED_PAGES),
             health: HealthBoard::new(context.clone()),
             startup_key: Digest::of(key.expose().as_bytes()),

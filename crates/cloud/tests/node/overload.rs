@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Poll, open};
+use cellsync_protocol::{Digest, Poll, open, routes};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -57,6 +57,24 @@ async fn one_device_cannot_hold_many_uploads_open() {
     let (answers, ()) = tokio::join!(join_all((0..20).map(hang)), other.capture(&node, 1));
     assert_eq!(answers.iter().filter(|answer| answer.status() == 429).count(), 12);
     greedy.capture(&node, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_runaway_device_is_held_to_its_rate_and_the_others_are_not() {
+    let node = Cluster::lone().await;
+    let (runaway, other) =
+        (Tablet::enroll(&node, "a", "north").await, Tablet::enroll(&node, "b", "north").await);
+    let fetch = format!("GET {}", routes::pack("north", Digest::default()));
+    let let_in = async |tablet: &Tablet| {
+        let (node, mut count) = (node.with_key(&tablet.token), 0);
+        while node.send_bytes(&fetch, ()).await.status() != 429 {
+            count += 1;
+        }
+        count
+    };
+    assert_eq!(let_in(&runaway).await, 2000);
+    wait(1).await;
+    assert_eq!((let_in(&runaway).await, let_in(&other).await), (200, 2000));
 }
 
 #[tokio::test(start_paused = true)]

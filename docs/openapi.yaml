@@ -110,6 +110,10 @@ paths:
       parameters:
         - {name: after, in: query, schema: {type: string}, description: An earlier page's `next`.}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - name: encoding
+          in: query
+          schema: {enum: [float, base64], default: float}
+          description: With `base64`, each `vector` is one string of little-endian float32.
       responses:
         "200":
           description: At the end, an empty list and the same cursor.
@@ -120,7 +124,12 @@ paths:
                 additionalProperties: false
                 required: [captures, next]
                 properties:
-                  captures: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  captures:
+                    type: array
+                    items:
+                      anyOf:
+                        - {$ref: "#/components/schemas/Record"}
+                        - {type: object, properties: {vector: {type: string, contentEncoding: base64}}}
                   next: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/records/{id}:

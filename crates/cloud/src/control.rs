@@ -158,7 +158,7 @@ impl Control {
         }
         if !device.is_revoked() && !asked.replace {
             return Err(Error::Conflict(format!(
-                "the device {name} is enrolled already; replace its token to get a new one"
+                "the device {name} is enrolled already: ask for a new token with --replace"
             )));
         }
         if !asked.regions.is_empty() || device.regions.is_empty() {

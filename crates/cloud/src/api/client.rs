@@ -127,7 +127,8 @@ impl Client {
         limit: usize,
     ) -> Result<Captures> {
         let after = after.map(|cursor| format!("&after={}", escape(cursor))).unwrap_or_default();
-        self.get(&region_path(region, &format!("/captures?limit={limit}{after}"))).await
+        let path = region_path(region, &format!("/captures?encoding=base64&limit={limit}{after}"));
+        Ok(self.get::<Captures<Base64>>(&path).await?.map(|vector| vector.0))
     }
 
     /// A record as it was given, if the region has it.

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use super::auth::Access;
 use super::relay::ticket;
 use super::{Answer, RegionName, Shared};
-use crate::api::{Captures, Changes, Record, RegionInfo, RegionSettings, Written};
+use crate::api::{Base64, Captures, Changes, Record, RegionInfo, RegionSettings, Written};
 use crate::control::Control;
 use crate::node::{Cloud, Served};
 use crate::region::history::Given;
@@ -115,6 +115,16 @@ pub(super) async fn change(
 pub(super) struct Page {
     after: Option<String>,
     limit: Option<usize>,
+    #[serde(default)]
+    encoding: Encoding,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Encoding {
+    #[default]
+    Float,
+    Base64,
 }
 
 pub(super) async fn captures(
@@ -123,7 +133,7 @@ pub(super) async fn captures(
     RegionName(region): RegionName,
     page: Result<Query<Page>, QueryRejection>,
 ) -> Answer<Response> {
-    let Query(Page { after, limit }) = page?;
+    let Query(Page { after, limit, encoding }) = page?;
     let limit = limit.unwrap_or(DEFAULT_PAGE);
     if !(1..=MAX_RECORDS).contains(&limit) {
         return Err(ApiError::invalid(format!("limit is {limit}, but must be 1 to {MAX_RECORDS}")));
@@ -137,7 +147,11 @@ pub(super) async fn captures(
     };
     let captures =
         Captures { captures: page.into_iter().map(Record::from).collect(), next: next.to_string() };
-    Ok(cloud.compute(move || Json(captures).into_response()).await)
+    let encode = move || match encoding {
+        Encoding::Float => Json(captures).into_response(),
+        Encoding::Base64 => Json(captures.map(Base64)).into_response(),
+    };
+    Ok(cloud.compute(encode).await)
 }
 
 pub(super) async fn record(

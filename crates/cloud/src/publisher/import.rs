@@ -220,7 +220,7 @@ impl Publication {
             {
                 let id = self.staged_id(&staged, taken).await?;
                 return Err(Error::Conflict(format!(
-                    "the import would overwrite the record {id:?}"
+                    "the import would overwrite the record {id:?}: give other ids, or ask for that with --overwrite"
                 )));
             }
         }

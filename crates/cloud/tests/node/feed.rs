@@ -1,5 +1,6 @@
 //! The captures feed.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use cellsync_cloud::Tuning;
 use serde_json::{Value, json};
 
@@ -8,6 +9,16 @@ use crate::rig::*;
 async fn page(node: &Member, after: &Value, limit: usize) -> (u16, Value) {
     let after = after.as_str().map(|cursor| format!("&after={cursor}")).unwrap_or_default();
     node.ask(&format!("GET /v1/regions/north/captures?limit={limit}{after}"), Value::Null).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn vectors_can_come_as_base64() {
+    let node = Cluster::lone().await;
+    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    let page = node.get("/v1/regions/north/captures?encoding=base64").await;
+    let bytes = BASE64_STANDARD.decode(page["captures"][0]["vector"].as_str().unwrap()).unwrap();
+    assert_eq!(bytes, Vec::from_iter(vector("1").into_iter().flat_map(f32::to_le_bytes)));
+    assert_eq!(node.ask("GET /v1/regions/north/captures?encoding=hex", Value::Null).await.0, 400);
 }
 
 #[tokio::test(start_paused = true)]

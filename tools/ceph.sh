@@ -4,6 +4,7 @@
 #   tools/ceph.sh install PROGRAMS                   unpack Ceph and its libraries into a folder
 #   tools/ceph.sh start PROGRAMS DATA                one of each daemon, on free loopback ports
 #   tools/ceph.sh start PROGRAMS DATA HOST,HOST,.. I run on every host at once, with I its place from 0
+#   tools/ceph.sh gateway PROGRAMS DATA HOST,HOST,.. only a gateway to those hosts, on loopback
 #   tools/ceph.sh stop DATA
 #
 # `start` prints the variables that point cellsync at the bucket: eval "$(tools/ceph.sh start ...)".
@@ -13,8 +14,8 @@
 # and up, and 7480. Set the same AWS_SECRET_ACCESS_KEY on all. Ceph's own daemons don't authenticate
 # each other here, so use only a private test network.
 #
-# CEPH_DISK (default 4G, a sparse file), CEPH_MEMORY (1500M), CEPH_PGS (8) and CEPH_COPIES (3, or the
-# number of hosts) size it.
+# CEPH_DISK (default 4G, a sparse file), CEPH_MEMORY (1500M) and CEPH_COPIES (3, or the number of
+# hosts) size it.
 set -euo pipefail
 
 readonly BUCKET=cellsync ACCESS_KEY=cellsync-test
@@ -78,8 +79,6 @@ configure() {
 [global]
 fsid = $fsid
 mon_host = ${monitors[*]}
-public_addr = $address
-cluster_addr = $address
 auth_cluster_required = none
 auth_service_required = none
 auth_client_required = none
@@ -101,7 +100,7 @@ bluestore_block_size = ${CEPH_DISK:-4G}
 osd_memory_target = ${CEPH_MEMORY:-1500M}
 osd_pool_default_size = $copies
 osd_pool_default_min_size = $((copies / 2 + 1))
-osd_pool_default_pg_num = ${CEPH_PGS:-8}
+osd_pool_default_pg_num = 8
 osd_pool_default_pg_autoscale_mode = off
 mon_max_pg_per_osd = 2000
 rgw_data = $data/rgw
@@ -121,6 +120,10 @@ mon_client_ping_timeout = 3
 mon_client_hunt_interval = 1
 osd_recovery_sleep_hdd = 0
 osd_max_backfills = 4
+
+[osd]
+public_addr = $address
+cluster_addr = $address
 CONF
 }
 
@@ -157,6 +160,18 @@ all_disks_are_up() {
     ceph osd stat | grep " ${#hosts[@]} up"
 }
 
+# One full disk stops all writes, and hashing alone fills some a third faster than the mean.
+make_data_pool() {
+    local pool=default.rgw.buckets.data groups=8
+    while ((groups < 16 * ${#hosts[@]})); do groups=$((groups * 2)); done
+    ceph osd set-require-min-compat-client luminous &&
+        ceph osd pool create "$pool" "$groups" &&
+        ceph osd getmap -o "$data/osdmap" &&
+        run osdmaptool "$data/osdmap" --upmap "$data/moves" --upmap-pool "$pool" \
+            --upmap-deviation 1 --upmap-max 10000 &&
+        sed 's/^ceph //' "$data/moves" | ceph
+}
+
 make_user() {
     run radosgw-admin user info --uid test >/dev/null ||
         run radosgw-admin user create --uid test --display-name test \
@@ -169,7 +184,8 @@ make_bucket() {
         --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "http://$address:$s3_port/$BUCKET"
 }
 
-start() {
+# Takes PROGRAMS DATA [HOST,HOST,.. [I]], and writes the configuration.
+prepare() {
     mkdir -p "$2"
     programs=$(realpath "$1") data=$(realpath "$2") index=${4:-0}
     triple=$(uname -m)-linux-gnu
@@ -182,17 +198,33 @@ start() {
             (umask 077 && echo "$(free_port) $(free_port) $(</proc/sys/kernel/random/uuid)" >"$data/chosen")
         read -r monitor_port s3_port secret <"$data/chosen"
     fi
-    address=$(address_of "${hosts[index]}")
+    if (($# == 4)); then address=$(address_of "${hosts[index]}"); else address=127.0.0.1; fi
     monitors=()
     for host in "${hosts[@]:0:3}"; do monitors+=("[v2:$(address_of "$host"):$monitor_port]"); done
     fsid=$(md5sum <<<"${monitors[*]}" | sed -E 's/(.{8})(.{4})(.{4})(.{4})(.{12}).*/\1-\2-\3-\4-\5/')
-
     configure
+}
+
+start() {
+    prepare "$@"
     ((index >= ${#monitors[@]})) || start_monitor
     start_disk
-    [[ -e $data/joined ]] || await all_disks_are_up
     # The first host makes the gateway's pools. Gateways that race to do so can disagree about them.
-    if ((index == 0)); then await make_user; else await user_pool_exists; fi
+    if ((index == 0)) && [[ ! -e $data/joined ]]; then
+        await all_disks_are_up
+        await make_data_pool
+        await make_user
+    fi
+    start_gateway
+}
+
+gateway() {
+    prepare "$@"
+    start_gateway
+}
+
+start_gateway() {
+    await user_pool_exists
     daemon radosgw -n "client.rgw.r$index"
     await make_bucket
     touch "$data/joined"
@@ -214,6 +246,6 @@ stop() {
 }
 
 case "${1:-}:$#" in
-install:2 | start:3 | start:5 | stop:2) "$@" ;;
+install:2 | start:3 | start:5 | gateway:4 | stop:2) "$@" ;;
 *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

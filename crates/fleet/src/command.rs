@@ -7,7 +7,7 @@ use clap::Parser;
 
 use crate::outcome::Outcome;
 use crate::shift::{self, plan::Plan};
-use crate::{faults, load};
+use crate::{corpus, faults, load};
 
 /// The demo, as flags of `cellsync fleet`.
 const DEMO: &str = "fleet --tablets 4 --regions 2 --mode mixed --nodes 2 --vectors 20000 \
@@ -30,6 +30,8 @@ enum Other {
     Faults(faults::Plan),
     /// Load the cloud with thousands of light clients, and look for every capture afterwards
     Load(load::Plan),
+    /// Import, change and retrain full regions, and measure what the nodes spend
+    Corpus(corpus::Plan),
     /// Show saved results, and join those of a run's parts
     Report {
         /// Files written by --json
@@ -60,6 +62,7 @@ pub fn fleet(args: FleetArgs) -> Result<()> {
         }
         Some(Other::Faults(plan)) => (Outcome::Faults(faults::run(&plan)?), plan.site.json, None),
         Some(Other::Load(plan)) => (Outcome::Load(load::run(&plan)?), plan.site.json, None),
+        Some(Other::Corpus(plan)) => (Outcome::Corpus(corpus::run(&plan)?), plan.site.json, None),
         Some(Other::Report { files, json, html }) => {
             let mut outcome = Outcome::read(&files[0])?;
             files[1..].iter().try_for_each(|file| outcome.merge(Outcome::read(file)?))?;

@@ -6,6 +6,7 @@
 
 pub mod check;
 mod command;
+mod corpus;
 pub mod data;
 mod faults;
 mod flags;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::Verdicts;
 use crate::report::Report;
-use crate::{faults, load};
+use crate::{corpus, faults, load};
 
 /// The version of the JSON form.
 const FORMAT: u32 = 1;
@@ -21,6 +21,7 @@ pub enum Outcome {
     ShiftChange(Report),
     Faults(faults::Results),
     Load(load::Results),
+    Corpus(corpus::Results),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +56,7 @@ impl Outcome {
             Outcome::ShiftChange(report) => (report, &report.verdicts),
             Outcome::Faults(results) => (results, &results.verdicts),
             Outcome::Load(results) => (results, &results.verdicts),
+            Outcome::Corpus(results) => (results, &results.verdicts),
         };
         print!("{text}");
         if let Some(path) = json {

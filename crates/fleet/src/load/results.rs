@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::client::Setback;
 use crate::check::Verdicts;
-use crate::report::{Latencies, Table, row, verdict_table};
+use crate::report::{Latencies, Table, row, verdict_table, wait_table};
 
 /// Seconds in a row of the printed timeline.
 const SPELL: usize = 5;
@@ -92,16 +92,10 @@ impl fmt::Display for Results {
         timeline.extend(spells.map(|(start, seconds)| line(format!("from {start} s"), seconds)));
         timeline.push(line("the whole run".into(), &self.seconds));
 
-        let line = |name: &str, times: &Latencies| {
-            let [p50, p99, worst] =
-                [0.5, 0.99, 1.0].map(|share| HumanCount(times.micros(share) / 1000));
-            row([&name, &HumanCount(times.count()), &p50, &p99, &worst])
-        };
-        let waits = Table(vec![
-            row([&"Milliseconds", &"count", &"p50", &"p99", &"worst"]),
-            line("an upload's confirmation", &self.confirmations),
-            line("a poll", &self.polls),
-            line("a client's drain", &self.drained),
+        let waits = wait_table([
+            ("an upload's confirmation", &self.confirmations),
+            ("a poll", &self.polls),
+            ("a client's drain", &self.drained),
         ]);
         writeln!(f, "\nClients {}, regions {}, nodes {}", self.clients, self.regions, self.nodes)?;
         write!(f, "\n{}\n{waits}\n{}", Table(timeline), verdict_table(&self.verdicts))

@@ -14,7 +14,7 @@ use crate::check::Verdicts;
 use crate::link::{Quality, Usage};
 use crate::rig::Footprint;
 pub use latency::{Latencies, Searches};
-pub use summary::{Table, row, verdict_table};
+pub use summary::{Table, row, verdict_table, wait_table};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {

@@ -42,6 +42,16 @@ pub fn verdict_table(verdicts: &Verdicts) -> Table {
     Table([row([&"Promise", &"checks", &"verdict"])].into_iter().chain(rows).collect())
 }
 
+pub fn wait_table<const N: usize>(waits: [(&str, &Latencies); N]) -> Table {
+    let rows = waits.map(|(name, times)| {
+        let [p50, p99, worst] =
+            [0.5, 0.99, 1.0].map(|share| HumanCount(times.micros(share) / 1000));
+        row([&name, &HumanCount(times.count()), &p50, &p99, &worst])
+    });
+    let head = row([&"Milliseconds", &"count", &"p50", &"p99", &"worst"]);
+    Table([head].into_iter().chain(rows).collect())
+}
+
 impl Report {
     /// What was run, in a few sentences.
     pub fn description(&self) -> Vec<String> {
@@ -126,9 +136,9 @@ impl Report {
 
     fn latency_table(&self) -> Table {
         let line = |name: &str, times: &Latencies, recall: &str| {
-            let [median, tail, worst] =
-                [0.5, 0.99, 1.0].map(|share| HumanCount(times.micros(share)));
-            row([&name, &HumanCount(times.count()), &median, &tail, &worst, &recall])
+            let [p50, p99, p999, worst] =
+                [0.5, 0.99, 0.999, 1.0].map(|share| HumanCount(times.micros(share)));
+            row([&name, &HumanCount(times.count()), &p50, &p99, &p999, &worst, &recall])
         };
         let phase = |name: &str, searches: &Searches| {
             [
@@ -140,8 +150,15 @@ impl Report {
                 line("  over HTTP, from when due", &searches.wait, ""),
             ]
         };
-        let mut rows =
-            vec![row([&"Microseconds", &"count", &"p50", &"p99", &"worst", &"recall@10"])];
+        let mut rows = vec![row([
+            &"Microseconds",
+            &"count",
+            &"p50",
+            &"p99",
+            &"p99.9",
+            &"worst",
+            &"recall@10",
+        ])];
         rows.extend(phase("idle", &self.idle));
         rows.extend(phase("until caught up", &self.catching_up));
         rows.extend(phase("whole shift change", &self.shift));

@@ -301,6 +301,16 @@ pub fn is_ready(address: SocketAddr) -> bool {
     answer.is_ok_and(|response| response.status().is_success())
 }
 
+/// A node's page of metrics.
+pub fn metrics(node: SocketAddr, key: &str) -> Result<String, ureq::Error> {
+    let request = agent(Duration::from_secs(60)).get(format!("http://{node}/metrics"));
+    let mut response = request.header("authorization", format!("Bearer {key}")).call()?;
+    match response.status() {
+        status if status.is_success() => response.body_mut().read_to_string(),
+        status => Err(ureq::Error::StatusCode(status.as_u16())),
+    }
+}
+
 fn agent(timeout: Duration) -> ureq::Agent {
     // An overall timeout would cost a thread for each request.
     let config = ureq::Agent::config_builder()

@@ -13,6 +13,7 @@ use cellsync_server::Vector;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::client::metrics;
 use super::{Client, Confinement, Recorder, Rig, Server, for_each, random_key};
 use crate::data::Vectors;
 use crate::flags::Part;
@@ -126,6 +127,12 @@ impl<'a> Cloud<'a> {
         }
     }
 
+    /// Each node's page of metrics.
+    pub fn metrics(&self) -> Result<Vec<String>> {
+        let read = |&node| metrics(node, &self.key).context("can't read a node's metrics");
+        self.addresses.iter().map(read).collect()
+    }
+
     /// Waits until every part has called this for `stage`. Each leaves a record in one
     /// small region, so they need no other way to reach each other.
     pub fn meet(&self, stage: &str, part: Part) -> Result<()> {
@@ -152,6 +159,8 @@ impl<'a> Cloud<'a> {
 
     fn import(&self, region: &Recorder, rows: Range<u64>) -> Result<()> {
         let (runtime, name) = (&self.rig.runtime, &region.region);
+        let nodes = urls(&self.nodes_for(name));
+        let admin = cellsync_cloud::Client::new(&nodes, self.key.parse()?, None)?;
         let count = rows.end - rows.start;
         let bar = self.rig.begin(format_args!("importing {count} vectors into {name}"), count);
         let starts = Vec::from_iter(rows.clone().step_by(IMPORT_ROWS as usize));
@@ -162,14 +171,14 @@ impl<'a> Cloud<'a> {
                 part.push(&(row - rows.start).to_string(), "", &region.vectors.row(row));
                 if part.is_full() || row + 1 == end {
                     let body = std::mem::replace(&mut part, ImportPart::new()).finish();
-                    staged.push(runtime.block_on(self.admin.stage(name, body))?);
+                    staged.push(runtime.block_on(admin.stage(name, body))?);
                 }
             }
             bar.inc(end - start);
             Ok(staged)
         })?;
         let import = Import { parts: parts.concat(), overwrite: false };
-        Ok(runtime.block_on(self.admin.import(name, &import)).map(drop)?)
+        Ok(runtime.block_on(admin.import(name, &import)).map(drop)?)
     }
 }
 

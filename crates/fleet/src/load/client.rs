@@ -1,9 +1,8 @@
 //! A light client: the requests of a tablet that is draining, with no index and no disk behind them.
 
-use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,14 +12,15 @@ use cellsync_protocol::{
     UploadReply, Write, open, routes, seal,
 };
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, interval, sleep};
 
 use super::Results;
+use super::route::{Network, Route, Setback};
 use crate::history::{Call, Party, Record, Status, Time};
 use crate::rig::Recorder;
 use crate::traffic::capture;
@@ -29,15 +29,16 @@ use crate::traffic::capture;
 const FRAME_WRITES: usize = 8;
 const UPLOAD_WRITES: usize = 144;
 const POLL_EVERY: Duration = Duration::from_secs(5);
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+const SENTRY_EVERY: Duration = Duration::from_millis(500);
 
 /// What all the clients share.
 pub struct Conditions {
-    pub http: reqwest::Client,
-    pub nodes: Vec<SocketAddr>,
-    pub bytes_per_second: f64,
+    pub network: Network,
     pub began: Time,
     pub limit: Duration,
+    /// Whether only sentries are left.
+    pub drained: AtomicBool,
     pub results: Mutex<Results>,
     pub bar: ProgressBar,
 }
@@ -48,110 +49,148 @@ pub struct LightClient {
     pub party: Party,
     pub name: String,
     pub token: String,
-}
-
-/// Why an exchange must be tried again.
-pub enum Setback {
-    Refused { retry_after: Duration },
-    Failed,
+    /// What it captures.
+    pub rows: Range<u64>,
+    pub stream: StreamId,
 }
 
 impl LightClient {
-    /// Uploads the captures `rows`, and polls meanwhile.
-    pub async fn run(
-        self,
-        rows: Range<u64>,
-        delay: Duration,
-        mut random: ChaCha8Rng,
-    ) -> Result<()> {
+    /// Uploads all its captures, and polls meanwhile.
+    pub async fn drain(self, delay: Duration, mut random: ChaCha8Rng) -> Result<()> {
         sleep(delay).await;
+        let route = Route::new(&self.conditions.network, &self.token, random.random());
         let (started, for_polls) = (Instant::now(), ChaCha8Rng::from_rng(&mut random));
         tokio::select! {
-            uploaded = self.upload(rows, random) => uploaded?,
-            () = self.poll_forever(for_polls) => {}
+            uploaded = self.upload(&route, random) => uploaded?,
+            () = self.poll_forever(&route, for_polls) => {}
         }
         self.conditions.results.lock().drained.add(started.elapsed());
         Ok(())
     }
 
-    async fn upload(&self, rows: Range<u64>, mut random: ChaCha8Rng) -> Result<()> {
-        let Conditions { began, limit, results, bar, .. } = &*self.conditions;
-        let (clock, path) = (self.recorder.clock, routes::upload(&self.recorder.region));
-        let (stream, mut node) = (StreamId(random.random()), random.random::<u32>() as usize);
+    /// Times how long its region takes to confirm a write. A tablet can't, as it waits patiently
+    /// on a node that has gone silent. This offers a new capture to each node in turn, with all
+    /// that are unconfirmed, and waits for no answer before the next.
+    pub async fn stand_sentry(self, delay: Duration, mut random: ChaCha8Rng) -> Result<()> {
+        sleep(delay).await;
+        let Conditions { network, drained, results, .. } = &*self.conditions;
+        let (mut frames, mut dues, mut confirmed) = (Vec::new(), Vec::new(), 0);
+        let (mut ticks, mut offers) = (interval(SENTRY_EVERY), FuturesUnordered::new());
+        let mut node: u32 = random.random();
+        while !drained.load(Relaxed) || confirmed < frames.len() {
+            tokio::select! {
+                _ = ticks.tick() => {
+                    self.check_time()?;
+                    if !drained.load(Relaxed) {
+                        frames.extend(self.capture(frames.len()..frames.len() + 1));
+                        dues.push(self.elapsed());
+                    }
+                    node = node.wrapping_add(1);
+                    let route = Route::new(network, &self.token, node);
+                    let (unconfirmed, sent) = (frames[confirmed..].to_vec(), frames.len());
+                    let (client, nonce) = (&self, random.random());
+                    offers.push(async move {
+                        client.offer(&route, nonce, unconfirmed, confirmed..sent).await
+                    });
+                }
+                Some(outcome) = offers.next() => {
+                    let mark = outcome?.unwrap_or(0).max(confirmed);
+                    for &due in &dues[confirmed..mark] {
+                        results.lock().confirm_sentry(due, self.elapsed() - due);
+                    }
+                    confirmed = mark;
+                }
+            }
+        }
+        self.record(Call::Status(Ok(Status::default())));
+        Ok(())
+    }
+
+    async fn upload(&self, route: &Route<'_>, mut random: ChaCha8Rng) -> Result<()> {
+        let Conditions { network, results, bar, .. } = &*self.conditions;
+        let total = (self.rows.end - self.rows.start) as usize;
         // Tablets that sent equal uploads would all finish them at the same moments.
         let mut size = FRAME_WRITES * random.random_range(1..=UPLOAD_WRITES / FRAME_WRITES);
-        let mut next = rows.start;
-        while next < rows.end {
-            let batch =
-                next..rows.end.min(next + std::mem::replace(&mut size, UPLOAD_WRITES) as u64);
-            let records = Vec::from_iter(batch.clone().map(|row| capture(&self.name, row)));
-            let head = UploadHead { nonce: random.random(), streams: vec![stream] };
-            let frames = records.chunks(FRAME_WRITES).map(|records| {
-                self.frame(Position { stream, seq: records[0].row - rows.start + 1 }, records)
-            });
-            let body = Vec::from_iter([seal(&head)].into_iter().chain(frames).map(Bytes::from));
-            let answer = Ok(records.iter().map(|record| record.id.clone()).collect());
-            self.recorder.record(
-                self.party,
-                clock.now(),
-                clock.now(),
-                Call::Add { records, answer },
-            );
-
-            let bytes = body.iter().map(Bytes::len).sum();
-            let due = Instant::now() + self.time_to_send(bytes);
-            loop {
-                ensure!(clock.now() < *began + *limit, "{} didn't drain in time", self.name);
-                let setback = match self.exchange(&mut node, &path, &body).await {
-                    Ok(reply) => {
-                        let reply: UploadReply = open(&reply)?;
-                        let (logged, sent) = (next - rows.start, batch.end - rows.start);
-                        let fits =
-                            matches!(reply.marks[..], [mark] if (logged..=sent).contains(&mark));
-                        let right = fits && reply.nonce == head.nonce && reply.refused.is_none();
-                        ensure!(right, "{} sent {sent} captures, and got {reply:?}", self.name);
-                        if reply.marks == [sent] {
-                            break;
-                        }
-                        // A busy node may take only the first frames.
-                        Setback::Refused { retry_after: Duration::from_secs(1) }
+        let (mut confirmed, mut knows_mark) = (0, false);
+        while confirmed < total {
+            let sent = total.min(confirmed + std::mem::replace(&mut size, UPLOAD_WRITES));
+            let frames = self.capture(confirmed..sent);
+            let bytes = frames.iter().map(Bytes::len).sum();
+            let (first, due) = (confirmed, Instant::now() + network.time_to_send(bytes));
+            while confirmed < sent {
+                self.check_time()?;
+                // At the start and after a setback it asks what the cloud has, and sends nothing.
+                let skipped = (confirmed - first) / FRAME_WRITES;
+                let frames = if knows_mark { frames[skipped..].to_vec() } else { Vec::new() };
+                match self.offer(route, random.random(), frames, confirmed..sent).await? {
+                    Ok(mark) => (confirmed, knows_mark) = (mark, true),
+                    Err(setback) => {
+                        knows_mark = false;
+                        self.back_off(setback, &mut random).await;
                     }
-                    Err(setback) => setback,
-                };
-                self.back_off(setback, &mut random).await;
+                }
             }
-            let status = Status { pending: 0, ..Status::default() };
-            self.recorder.record(self.party, clock.now(), clock.now(), Call::Status(Ok(status)));
-            results.lock().confirm(clock.now() - *began, batch.end - next, bytes, due.elapsed());
-            bar.inc(batch.end - next);
-            next = batch.end;
+            // Nothing is pending.
+            self.record(Call::Status(Ok(Status::default())));
+            results.lock().confirm(self.elapsed(), (sent - first) as u64, bytes, due.elapsed());
+            bar.inc((sent - first) as u64);
         }
         Ok(())
     }
 
-    fn frame(&self, first: Position, records: &[Record]) -> Vec<u8> {
+    /// Sends frames, and gives how many captures the cloud has logged. That must be no fewer than
+    /// it had confirmed.
+    async fn offer(
+        &self,
+        route: &Route<'_>,
+        nonce: [u8; 8],
+        mut frames: Vec<Bytes>,
+        unconfirmed: Range<usize>,
+    ) -> Result<Result<usize, Setback>> {
+        frames.insert(0, seal(&UploadHead { nonce, streams: vec![self.stream] }).into());
+        let reply: UploadReply = match route.post(&routes::upload(self.region()), frames).await {
+            Ok(reply) => open(&reply)?,
+            Err(setback) => return Ok(Err(setback)),
+        };
+        let fits = matches!(reply.marks[..], [mark] if mark >= unconfirmed.start as u64);
+        let right = fits && reply.nonce == nonce && reply.refused.is_none();
+        ensure!(right, "{} had {unconfirmed:?} unconfirmed, and got {reply:?}", self.name);
+        Ok(Ok(unconfirmed.end.min(reply.marks[0] as usize)))
+    }
+
+    /// Makes the captures that have these places in its stream, and gives their frames.
+    fn capture(&self, places: Range<usize>) -> Vec<Bytes> {
+        let rows = places.map(|place| self.rows.start + place as u64);
+        let records = Vec::from_iter(rows.map(|row| capture(&self.name, row)));
+        let frames = records.chunks(FRAME_WRITES).map(|records| self.frame(records)).collect();
+        let answer = Ok(records.iter().map(|record| record.id.clone()).collect());
+        self.record(Call::Add { records, answer });
+        frames
+    }
+
+    fn frame(&self, records: &[Record]) -> Bytes {
+        let first = Position { stream: self.stream, seq: records[0].row - self.rows.start + 1 };
         let values = records.iter().flat_map(|record| self.recorder.vectors.row(record.row));
         let writes = records.iter().map(|record| Write {
             key: record.id[self.name.len() + 1..].to_owned(),
             action: Action::Add { payload: record.payload.clone() },
         });
-        seal(&Frame {
+        let frame = Frame {
             first,
             after: (first.seq > 1).then(|| Position { seq: first.seq - 1, ..first }),
             writes: writes.collect(),
             vectors: PackedVectors::pack(&Vec::from_iter(values), Dtype::F32),
-        })
+        };
+        seal(&frame).into()
     }
 
     /// Polls like a tablet that is in step. It claims each version without downloading it.
-    async fn poll_forever(&self, mut random: ChaCha8Rng) {
-        let (path, mut node) =
-            (routes::poll(&self.recorder.region), random.random::<u32>() as usize);
-        let mut poll = Poll::default();
+    async fn poll_forever(&self, route: &Route<'_>, mut random: ChaCha8Rng) {
+        let (path, mut poll) = (routes::poll(self.region()), Poll::default());
         loop {
             poll.nonce = random.random();
             let sent = Instant::now();
-            let reply = self.exchange(&mut node, &path, &[seal(&poll).into()]).await;
+            let reply = route.post(&path, vec![seal(&poll).into()]).await;
             match reply.and_then(|reply| open::<PollReply>(&reply).map_err(|_| Setback::Failed)) {
                 Ok(reply) => {
                     self.conditions.results.lock().polls.add(sent.elapsed());
@@ -166,49 +205,8 @@ impl LightClient {
         }
     }
 
-    /// Sends a body piece by piece at the link's rate. After a setback it moves to the next node.
-    async fn exchange(
-        &self,
-        node: &mut usize,
-        path: &str,
-        body: &[Bytes],
-    ) -> Result<Bytes, Setback> {
-        let Conditions { http, nodes, .. } = &*self.conditions;
-        let (began, mut bytes) = (Instant::now(), 0);
-        let schedule = Vec::from_iter(body.iter().map(|piece| {
-            bytes += piece.len();
-            (began + self.time_to_send(bytes), piece.clone())
-        }));
-        let pieces = futures::stream::iter(schedule).then(|(due, piece)| async move {
-            sleep_until(due).await;
-            Ok::<_, Infallible>(piece)
-        });
-        let request = (http.post(format!("http://{}{path}", nodes[*node % nodes.len()])))
-            .bearer_auth(&self.token)
-            .header(CONTENT_TYPE, "application/x-cellsync")
-            .header(CONTENT_LENGTH, bytes)
-            .timeout(self.time_to_send(bytes) + STALL_TIMEOUT)
-            .body(reqwest::Body::wrap_stream(pieces));
-        let outcome = match request.send().await {
-            Ok(reply) if reply.status().is_success() => {
-                reply.bytes().await.map_err(|_| Setback::Failed)
-            }
-            Ok(reply) => {
-                let seconds =
-                    reply.headers().get(RETRY_AFTER).and_then(|s| s.to_str().ok()?.parse().ok());
-                let refused =
-                    |seconds| Setback::Refused { retry_after: Duration::from_secs(seconds) };
-                Err(seconds.map_or(Setback::Failed, refused))
-            }
-            Err(_) => Err(Setback::Failed),
-        };
-        *node += usize::from(outcome.is_err());
-        outcome
-    }
-
     async fn back_off(&self, setback: Setback, random: &mut ChaCha8Rng) {
-        let Conditions { began, results, .. } = &*self.conditions;
-        results.lock().suffer(self.recorder.clock.now() - *began, &setback);
+        self.conditions.results.lock().suffer(self.elapsed(), &setback);
         let least = match setback {
             Setback::Refused { retry_after } => retry_after,
             Setback::Failed => Duration::from_millis(250),
@@ -216,7 +214,21 @@ impl LightClient {
         sleep(least.mul_f64(random.random_range(1.0..2.0))).await;
     }
 
-    fn time_to_send(&self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.conditions.bytes_per_second)
+    fn check_time(&self) -> Result<()> {
+        ensure!(self.elapsed() < self.conditions.limit, "{} didn't drain in time", self.name);
+        Ok(())
+    }
+
+    fn record(&self, call: Call) {
+        let now = self.recorder.clock.now();
+        self.recorder.record(self.party, now, now, call);
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.recorder.clock.now() - self.conditions.began
+    }
+
+    fn region(&self) -> &str {
+        &self.recorder.region
     }
 }

@@ -3,11 +3,14 @@
 
 mod client;
 mod results;
+mod route;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
+use cellsync_protocol::StreamId;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::task::JoinSet;
@@ -19,6 +22,7 @@ use crate::rig::{Cloud, Rig, for_each};
 use crate::traffic::{Rows, audit, random, uneven_homes};
 use client::{Conditions, LightClient};
 pub use results::Results;
+use route::Network;
 
 /// The clients start within this time of each other.
 const RAMP: Duration = Duration::from_secs(3);
@@ -82,7 +86,9 @@ fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
     })?;
 
     rig.say(format_args!("enrolling {} clients", plan.clients));
-    let homes = uneven_homes(plan.clients, plan.regions);
+    // The last ones are the regions' sentries.
+    let homes =
+        [uneven_homes(plan.clients, plan.regions), Vec::from_iter(0..plan.regions)].concat();
     let devices = Vec::from_iter(homes.iter().enumerate().map(|(index, &home)| {
         let name = format!("{}{}", plan.site.prefix, plan.part.name("client", index));
         (name, offices[home].recorder.region.clone())
@@ -93,24 +99,33 @@ fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
     let news = format_args!("uploading {} captures each, at {} kbps", plan.captures, plan.kbps);
     let bar = rig.begin(news, (plan.clients * plan.captures) as u64);
     let conditions = Arc::new(Conditions {
-        http: reqwest::Client::builder().no_proxy().build()?,
-        nodes: cloud.addresses.clone(),
-        bytes_per_second: plan.kbps as f64 * 125.0,
+        network: Network {
+            http: reqwest::Client::builder().no_proxy().build()?,
+            urls: cloud.urls.clone(),
+            bytes_per_second: plan.kbps as f64 * 125.0,
+        },
         began: rig.clock.now(),
         limit: Duration::from_secs(plan.limit_s.into()),
-        results: Mutex::new(Results::new(plan.clients, plan.regions, cloud.addresses.len())),
+        drained: AtomicBool::new(false),
+        results: Mutex::new(Results::new(plan.clients, plan.regions, cloud.urls.len())),
         bar,
     });
-    let mut clients = JoinSet::new();
+    let (mut clients, mut sentries) = (JoinSet::new(), JoinSet::new());
     for (((name, _), token), home) in devices.into_iter().zip(tokens).zip(homes) {
-        let (recorder, rows) = (offices[home].recorder.clone(), rows.take(plan.captures as u64));
-        let party = recorder.enter_tablet(&name);
-        let mut random = random(plan.seed, rows.start);
-        let delay = RAMP.mul_f64(random.random());
-        let client = LightClient { conditions: conditions.clone(), recorder, party, name, token };
-        clients.spawn_on(client.run(rows, delay, random), rig.runtime.handle());
+        let drains = clients.len() < plan.clients;
+        let rows = rows.take(if drains { plan.captures as u64 } else { Rows::PLENTY });
+        let (conditions, recorder) = (conditions.clone(), offices[home].recorder.clone());
+        let (party, mut random) = (recorder.enter_tablet(&name), random(plan.seed, rows.start));
+        let (stream, delay) = (StreamId(random.random()), RAMP.mul_f64(random.random()));
+        let client = LightClient { conditions, recorder, party, name, token, rows, stream };
+        match drains {
+            true => clients.spawn_on(client.drain(delay, random), rig.runtime.handle()),
+            false => sentries.spawn_on(client.stand_sentry(delay, random), rig.runtime.handle()),
+        };
     }
-    let outcomes = rig.runtime.block_on(clients.join_all());
+    let mut outcomes = rig.runtime.block_on(clients.join_all());
+    conditions.drained.store(true, Relaxed);
+    outcomes.extend(rig.runtime.block_on(sentries.join_all()));
     conditions.bar.finish_and_clear();
     let mut results = std::mem::take(&mut *conditions.results.lock());
     for outcome in outcomes {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use indicatif::{DecimalBytes, HumanCount};
 use serde::{Deserialize, Serialize};
 
-use super::client::Setback;
+use super::route::Setback;
 use crate::check::Verdicts;
 use crate::report::{Latencies, Table, row, verdict_table, wait_table};
 
@@ -20,6 +20,8 @@ pub struct Results {
     nodes: usize,
     /// From when an upload's last byte was first due to leave until it was confirmed.
     confirmations: Latencies,
+    /// From when a sentry's capture was due until it was confirmed.
+    sentries: Latencies,
     pub(super) polls: Latencies,
     pub(super) drained: Latencies,
     seconds: Vec<Tally>,
@@ -32,6 +34,8 @@ struct Tally {
     bytes: u64,
     refused: u64,
     failed: u64,
+    /// Among the sentries' captures that were due in that time.
+    longest_wait: Duration,
 }
 
 impl Tally {
@@ -41,6 +45,7 @@ impl Tally {
             bytes: self.bytes + other.bytes,
             refused: self.refused + other.refused,
             failed: self.failed + other.failed,
+            longest_wait: self.longest_wait.max(other.longest_wait),
         }
     }
 }
@@ -55,6 +60,11 @@ impl Results {
         self.count(at.as_secs(), &Tally { captures, bytes: bytes as u64, ..Tally::default() });
     }
 
+    pub(super) fn confirm_sentry(&mut self, due: Duration, wait: Duration) {
+        self.sentries.add(wait);
+        self.count(due.as_secs(), &Tally { longest_wait: wait, ..Tally::default() });
+    }
+
     pub(super) fn suffer(&mut self, at: Duration, setback: &Setback) {
         let refused = u64::from(matches!(setback, Setback::Refused { .. }));
         self.count(at.as_secs(), &Tally { refused, failed: 1 - refused, ..Tally::default() });
@@ -65,6 +75,7 @@ impl Results {
         self.clients += other.clients;
         self.regions += other.regions;
         self.confirmations.merge(&other.confirmations);
+        self.sentries.merge(&other.sentries);
         self.polls.merge(&other.polls);
         self.drained.merge(&other.drained);
         (0..).zip(&other.seconds).for_each(|(second, tally)| self.count(second, tally));
@@ -84,16 +95,25 @@ impl fmt::Display for Results {
             let sum = seconds.iter().fold(Tally::default(), Tally::plus);
             let rate = |total| total / seconds.len().max(1) as u64;
             let (captures, bytes) = (HumanCount(rate(sum.captures)), DecimalBytes(rate(sum.bytes)));
-            row([&name, &captures, &bytes, &HumanCount(sum.refused), &HumanCount(sum.failed)])
+            let [refused, failed] = [sum.refused, sum.failed].map(HumanCount);
+            let wait = format!("{:.1} s", sum.longest_wait.as_secs_f64());
+            row([&name, &captures, &bytes, &refused, &failed, &wait])
         };
-        let mut timeline =
-            vec![row([&"Confirmed", &"captures/s", &"bytes/s", &"refused", &"failed"])];
+        let mut timeline = vec![row([
+            &"Confirmed",
+            &"captures/s",
+            &"bytes/s",
+            &"refused",
+            &"failed",
+            &"a sentry's longest wait",
+        ])];
         let spells = (0..).step_by(SPELL).zip(self.seconds.chunks(SPELL));
         timeline.extend(spells.map(|(start, seconds)| line(format!("from {start} s"), seconds)));
         timeline.push(line("the whole run".into(), &self.seconds));
 
         let waits = wait_table([
             ("an upload's confirmation", &self.confirmations),
+            ("a sentry's capture", &self.sentries),
             ("a poll", &self.polls),
             ("a client's drain", &self.drained),
         ]);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -121,26 +122,32 @@ impl Client {
     pub fn feed(&self, cursor: &mut Cursor) -> Answer<Vec<Stored>> {
         #[derive(Deserialize)]
         struct Page {
-            captures: Vec<Incoming>,
+            captures: Vec<Incoming<String>>,
             next: Value,
         }
         let after = cursor.after.as_ref().map_or(String::new(), |after| format!("&after={after}"));
-        let path = self.region_path(&format!("/captures?limit={FEED_PAGE}{after}"));
+        let path = self.region_path(&format!("/captures?limit={FEED_PAGE}&encoding=base64{after}"));
         let skipped = cursor.skipped;
         let call = || {
             let page: Page = self.ask(Method::GET, &path, &[])?;
             let next = page.next.as_str().map_or_else(|| page.next.to_string(), escape);
-            *cursor = Cursor { after: Some(next), skipped: skipped + page.captures.len() };
-            Ok(page.captures.into_iter().map(Stored::from).collect())
+            let captures = page.captures.into_iter().map(|capture| {
+                let bytes = BASE64_STANDARD.decode(&capture.vector);
+                let bytes = bytes.map_err(|error| Failure::Malformed(error.to_string()))?;
+                Ok(stored(capture.id, &bytemuck::pod_collect_to_vec(&bytes), capture.payload))
+            });
+            let captures = captures.collect::<Answer<Vec<_>>>()?;
+            *cursor = Cursor { after: Some(next), skipped: skipped + captures.len() };
+            Ok(captures)
         };
         self.recorded(call, |answer| Call::Feed { skipped, answer })
     }
 
     pub fn read(&self, id: &str) -> Answer<Option<Stored>> {
         let path = self.region_path(&format!("/records/{}", escape(id)));
-        let call = || match self.ask::<Incoming>(Method::GET, &path, &[]) {
+        let call = || match self.ask::<Incoming<Vec<f32>>>(Method::GET, &path, &[]) {
             Err(Failure::Status(404, _)) => Ok(None),
-            other => other.map(|record| Some(record.into())),
+            other => other.map(|record| Some(stored(record.id, &record.vector, record.payload))),
         };
         self.recorded(call, |answer| Call::Read { id: id.to_owned(), answer })
     }
@@ -352,16 +359,14 @@ enum Name<'a> {
 }
 
 #[derive(Deserialize)]
-struct Incoming {
+struct Incoming<V> {
     id: String,
-    vector: Vec<f32>,
+    vector: V,
     payload: Option<Value>,
 }
 
-impl From<Incoming> for Stored {
-    fn from(Incoming { id, vector, payload }: Incoming) -> Stored {
-        Stored { id, vector: fingerprint(&vector), payload: payload_text(payload) }
-    }
+fn stored(id: String, vector: &[f32], payload: Option<Value>) -> Stored {
+    Stored { id, vector: fingerprint(vector), payload: payload_text(payload) }
 }
 
 #[derive(Deserialize)]

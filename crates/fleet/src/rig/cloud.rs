@@ -31,6 +31,8 @@ pub struct Cloud<'a> {
     rig: &'a Rig,
     /// The nodes that the run started, if any.
     pub nodes: Vec<Node>,
+    /// As the nodes name each other.
+    pub urls: Vec<String>,
     pub addresses: Vec<SocketAddr>,
     pub admin: cellsync_cloud::Client,
     key: String,
@@ -45,23 +47,25 @@ pub struct Node {
 impl<'a> Cloud<'a> {
     /// Starts `nodes` nodes, unless the site names running ones, and sets the collection up.
     pub fn open(rig: &'a Rig, nodes: usize, dim: usize) -> Result<Cloud<'a>> {
-        let (key, nodes, addresses): (_, _, Vec<_>) = if rig.site.cloud.is_empty() {
+        let (key, nodes, urls): (_, _, Vec<_>) = if rig.site.cloud.is_empty() {
             let key = random_key()?;
             let nodes =
                 for_each(&vec![(); nodes], nodes, |index, ()| Node::start(rig, index, &key))?;
-            let addresses = nodes.iter().map(|node| node.server.address).collect();
-            (key, nodes, addresses)
+            let urls = nodes.iter().map(|node| urls(&[node.server.address])).collect();
+            (key, nodes, urls)
         } else {
             let key =
                 std::env::var("CELLSYNC_ADMIN_KEY").context("--cloud needs CELLSYNC_ADMIN_KEY")?;
-            (key, Vec::new(), rig.site.cloud.iter().map(|url| resolve(url)).collect::<Result<_>>()?)
+            let urls = rig.site.cloud.iter().map(|url| url.trim_end_matches('/').to_owned());
+            (key, Vec::new(), urls.collect())
         };
-        let admin = cellsync_cloud::Client::new(&urls(&addresses), key.parse()?, None)?;
+        let addresses = urls.iter().map(|url| resolve(url)).collect::<Result<_>>()?;
+        let admin = cellsync_cloud::Client::new(&urls.join(","), key.parse()?, None)?;
         let collection = CollectionSettings { dim: Some(dim), ..CollectionSettings::default() };
         rig.runtime
             .block_on(admin.put_collection(&collection))
             .context("can't set the collection")?;
-        Ok(Cloud { rig, nodes, addresses, admin, key, dim })
+        Ok(Cloud { rig, nodes, urls, addresses, admin, key, dim })
     }
 
     /// Makes a region of the rows `imported`, and gives the client of its back office.

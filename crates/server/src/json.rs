@@ -98,7 +98,8 @@ fn record_name(text: &str, path: &Path) -> Option<String> {
         .find_map(|field| Some(format!(" ({field} {:.130})", record.get(*field)?.get())))
 }
 
-/// Copies JSON text, with each stretch between string literals written by `rewrite`.
+/// Copies JSON text, with each stretch between string literals written by `rewrite`. Needless
+/// `\u` escapes, which many clients write and which double a text's size, become characters.
 pub(crate) fn outside_strings(mut text: &str, rewrite: impl Fn(&str, &mut String)) -> String {
     let mut out = String::with_capacity(text.len());
     while let Some(open) = text.find('"') {
@@ -110,7 +111,11 @@ pub(crate) fn outside_strings(mut text: &str, rewrite: impl Fn(&str, &mut String
             closes
         });
         let end = length.map_or(text.len(), |length| open + length + 2);
-        out.push_str(&text[open..end]);
+        let literal = &text[open..end];
+        match literal.contains("\\u").then(|| serde_json::from_str::<String>(literal)) {
+            Some(Ok(string)) => out.push_str(&serde_json::Value::String(string).to_string()),
+            _ => out.push_str(literal),
+        }
         text = &text[end..];
     }
     rewrite(text, &mut out);

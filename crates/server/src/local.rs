@@ -44,7 +44,7 @@ struct Local {
 /// The routes of a device that is open and ready. All but `/healthz` need `key`.
 pub fn device_router(device: Arc<Device>, key: Key) -> Router {
     let routes = Router::new()
-        .route("/healthz", get(async || Json(json!({"ok": true}))))
+        .route("/healthz", get(async || Json(json!({"status": "ok"}))))
         .route("/v1/search", post(search))
         .route("/v1/add", post(add))
         .route("/v1/delete", post(delete))

@@ -57,7 +57,7 @@ impl<'de> Deserialize<'de> for Vector {
     }
 }
 
-/// A payload's JSON text as given, less the white space between tokens. `null` is the empty text.
+/// A payload's JSON text as given, less white space and needless escapes. `null` is the empty text.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Payload(pub String);
 

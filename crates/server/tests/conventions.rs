@@ -63,13 +63,15 @@ fn a_body_that_is_not_the_request_is_refused() {
 }
 
 #[test]
-fn a_payload_loses_only_its_white_space() {
+fn a_payload_loses_only_white_space_and_needless_escapes() {
     let body = r#"{"id": "a", "vector": [], "payload": {"z": [1.50, 123456789012345678901234567890],
         "a b": " \" \\", "c": null}}"#;
     let Record { id, vector, payload } = parse(body.as_bytes()).unwrap();
     let compact = r#"{"z":[1.50,123456789012345678901234567890],"a b":" \" \\","c":null}"#;
     assert_eq!((&*id, vector.0.len(), &*payload.0), ("a", 0, compact));
     assert_eq!(serde_json::to_string(&payload).unwrap(), compact);
+    let escaped = serde_json::from_str::<Payload>(r#"["\u65e5\u0022\\u0041", "\ud800"]"#).unwrap();
+    assert_eq!(escaped.0, r#"["日\"\\u0041","\ud800"]"#);
     assert_eq!(serde_json::from_str::<Payload>("null").unwrap(), Payload::default());
 }
 

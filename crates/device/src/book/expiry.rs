@@ -11,6 +11,8 @@ use super::{Book, Fate, Slot};
 const LONGEST_GAP: u32 = 7;
 /// How finely the times of confirmations are remembered, as a share of the retention.
 const STAMPS: u32 = 32;
+/// How long the status lists damage.
+const DAMAGE_LISTED: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A clock of the book's own, and when writes were confirmed by it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,7 +50,7 @@ impl Book {
             self.ledger_changed = true;
         }
         let is_old = |then: u64| now - then > millis(retention) + gap;
-        ledger.damage.retain(|&(then, _)| !is_old(then));
+        ledger.damage.retain(|&(then, _)| now - then <= millis(DAMAGE_LISTED) + gap);
         let old = ages.stamps.partition_point(|&(_, then)| is_old(then));
         let Some((number, _)) = ages.stamps.drain(..old).next_back() else { return false };
         ages.expired = number;

@@ -2,6 +2,7 @@
 
 use cellsync_replica::Bundle;
 
+use crate::region::Region;
 use crate::{Engine, Error, Result};
 
 impl Engine {
@@ -24,7 +25,7 @@ impl Engine {
         let (step, standing) = (bundle.step(), region.standing()?);
         let needs_receipts = {
             let book = &region.state().book;
-            book.ledger().offered && book.expects_receipts()
+            (book.ledger().offered || book.ledger().confirmed > 0) && book.expects_receipts()
         };
         let held = standing.manifest.map(|manifest| manifest.version);
         if held >= Some(step.target.version) || (held.is_some() && needs_receipts) {
@@ -34,14 +35,28 @@ impl Engine {
             region.state().book.edit_ledger().seeded = Some(step.target.version);
             region.save_ledger()?;
         }
+        if self.install_bundle(region, bundle).await?.is_err() {
+            // The replica may have damage that nothing has found yet.
+            while !region.scrub_replica(u64::MAX)? {}
+            self.install_bundle(region, bundle).await??;
+        }
+        Ok(())
+    }
+
+    async fn install_bundle(
+        &self,
+        region: &Region,
+        bundle: &Bundle,
+    ) -> Result<cellsync_replica::Result<()>> {
+        let step = bundle.step();
         let mut download = region.begin(step.clone())?;
         loop {
             self.0.context.room.admit(0)?;
             let part = download.next(bundle).await?;
             let is_last = part.is_last();
-            region.install(&step, part, false)??;
-            if is_last {
-                return Ok(());
+            let outcome = region.install(&step, part, false)?;
+            if is_last || outcome.is_err() {
+                return Ok(outcome);
             }
         }
     }

@@ -18,7 +18,7 @@ const SCRUBS: [fn(&Region, u64) -> Result<bool>; 3] =
 impl Engine {
     /// One short step of upkeep. Returns whether there is more.
     pub fn maintain(&self) -> Result<bool> {
-        let Inner { context, regions, .. } = &*self.0;
+        let Inner { context, regions, identity, .. } = &*self.0;
         let regions = regions.load_full();
         let mut outcome = Ok(());
         for region in &regions.all {
@@ -30,6 +30,10 @@ impl Engine {
         let log_bytes = regions.all.iter().map(|region| region.state().log_bytes()).max();
         outcome
             .and(context.room.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0))))?;
+        let (twins, identity) = &mut *identity.lock();
+        if !twins.agree() && !context.room.is_short() {
+            twins.save(identity)?;
+        }
         Ok(regions.all.iter().any(|region| region.is_busy()))
     }
 

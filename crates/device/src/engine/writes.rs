@@ -71,9 +71,25 @@ impl Engine {
     pub fn delete(&self, ids: &[impl AsRef<str>]) -> Result<()> {
         let checked = ids.iter().enumerate().map(|(index, id)| self.delete_of(index, id.as_ref()));
         let batch = self.distinct(checked.collect::<Result<_>>()?)?;
-        for (rank, region) in self.0.regions.load_full().all.iter().enumerate() {
-            let applies = |delete: &&Write<'_>| rank == 0 || region.has_capture(delete.hash);
-            let deletes: Vec<_> = batch.iter().filter(applies).copied().collect();
+        let (regions, view) = (self.0.regions.load_full(), self.0.context.board.load());
+        let mut plan = vec![(&regions.all[0], batch.clone())];
+        for region in &regions.all[1..] {
+            let is_searched =
+                |id: &str| view.region(&region.name).is_some_and(|v| v.get(id).is_some());
+            let id = |delete: &Write<'_>| ids[delete.index].as_ref();
+            let mut deletes = batch.clone();
+            deletes.retain(|delete| region.has_capture(delete.hash) || is_searched(id(delete)));
+            if let Some(delete) = deletes.first().filter(|_| region.state().book.last() == 0) {
+                return Err(Error::Invalid(format!(
+                    "record {}: {:?} is in region {}, which this device doesn't write to",
+                    delete.index,
+                    id(delete),
+                    region.name
+                )));
+            }
+            plan.push((region, deletes));
+        }
+        for (region, deletes) in plan {
             self.0.context.room.insist(|| region.write(&deletes))?;
         }
         Ok(())

@@ -148,7 +148,6 @@ impl Region {
         if fits_tail || self.fold(&mut index).inspect_err(failed).is_err() {
             self.fill_tail()?;
         }
-        self.publish(&mut self.state());
         Ok(())
     }
 

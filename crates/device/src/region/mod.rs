@@ -22,12 +22,12 @@ pub use install::Standing;
 pub use open::verify;
 pub use write::{Holding, Write};
 
-use crate::Result;
 use crate::book::{Book, Ledger, Skip};
 use crate::context::Context;
 use crate::log::{Log, Original, Segment};
 use crate::twins::Twins;
 use crate::view::{Fresh, RegionView};
+use crate::{Error, Result};
 
 #[derive(Debug)]
 pub struct Region {
@@ -148,6 +148,14 @@ impl Region {
         let ledger = state.book.ledger_to_save();
         drop(state);
         self.context.room.insist(|| twins.save(&ledger))
+    }
+
+    /// For work that a full disk must not stop. Upkeep tries again.
+    pub fn save_ledger_if_room(&self) -> Result<()> {
+        match self.save_ledger() {
+            Err(Error::DiskFull) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Reads writes by rising number. One that is no longer kept comes back as `None`. So does one

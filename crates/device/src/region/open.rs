@@ -10,12 +10,12 @@ use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex};
 
 use super::{Captures, Region, State, fold, trim::Chores, write::Writes};
+use crate::Result;
 use crate::book::{Book, Ledger};
 use crate::context::{Context, Folder, REPLICA};
 use crate::log::{Appender, Contents, Known, Log, Stream};
 use crate::sealed::if_found;
 use crate::twins::Twins;
-use crate::{Error, Result};
 
 /// Reads a log and its ledger, changing nothing. Damage is described in the contents.
 fn load(log: &Log, thorough: bool) -> Result<(Book, Contents, Twins)> {
@@ -152,9 +152,7 @@ impl Region {
         };
         region.replica.lock().iter().for_each(|replica| region.show_replica(replica));
         region.recover_captures()?;
-        match region.save_ledger() {
-            Ok(()) | Err(Error::DiskFull) => Ok(region),
-            Err(error) => Err(error),
-        }
+        region.save_ledger_if_room()?;
+        Ok(region)
     }
 }

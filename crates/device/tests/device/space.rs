@@ -1,7 +1,7 @@
 //! A disk that fills up, and files that must not grow for ever.
 
 use cellsync::{Capture, ErrorKind, Metric, Options, Tuning};
-use cellsync_host::MemoryDisk;
+use cellsync_host::{Disk, MemoryDisk};
 
 use crate::fixture::*;
 
@@ -37,6 +37,23 @@ fn a_full_disk_refuses_adds_until_a_delete_frees_space() {
         add(&engine, 1000..1010).unwrap();
         assert_eq!(found(&engine), set((0..count).step_by(3).chain(1000..1010)));
     }
+}
+
+#[test]
+fn an_identity_that_lacks_its_second_copy_opens_on_a_full_disk_and_gets_it_later() {
+    let disk = MemoryDisk::new(1);
+    add(&open(&disk, &plain(tiny())).unwrap(), 0..2).unwrap();
+    disk.remove_file(&files(&disk, "identity.b")[0].0).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let engine = open(&disk, &plain(tiny())).unwrap();
+    _ = finish_upkeep(&engine);
+    assert_eq!(found(&engine), set(0..2));
+
+    disk.set_capacity(None);
+    finish_upkeep(&engine).unwrap();
+    drop(engine);
+    disk.remove_file(&files(&disk, "identity.a")[0].0).unwrap();
+    assert_eq!(found(&open(&disk, &Options::default()).unwrap()), set(0..2));
 }
 
 #[test]

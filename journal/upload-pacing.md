@@ -25,6 +25,28 @@ At 30 s, one silent cut would cost more than the longer requests save in the who
 The size follows the measured speed, from 64 KB up to 2 MB. If a cut request turns out to have delivered nothing, a
 proxy is probably passing on only whole bodies, and the size halves.
 
+## Followers
+
+On a real cluster a confirmation takes 0.45 s on top of the round trip, so 106 requests idle for more than the
+whole margin. 1,000 tablets missed their raw time by 4%, and the choice above was made again.
+
+Requests of a minute would do, with a question to the cloud every few seconds to notice a silent cut. That was dropped
+on paper: a killed process's socket goes on sending what it has buffered, so after a crash a minute of data would
+cross the link twice. Instead a second request starts as the first one's last byte leaves. Its frames wait in the
+node for 4 s anyway, and by then those ahead are logged. If they aren't, it is skipped, so only a link that has
+just been punctual gets followers.
+
+| A follower starts | No cuts | A cut every 30 s | Sent twice |
+| --- | --- | --- | --- |
+| never | 857 s | 869 s | 0.4% |
+| 1.5 s before the expected reply | 847 s | 887 s | 3.4% |
+| a measured round trip and 0.3 s before it | 846 s | 858 s | 0.4% |
+| that, and a reply's delay isn't taken for slowness | 841 s | 853 s | 0.4% |
+
+A fixed lead overlaps the two bodies, and a cut of the first one's connection in that time wastes all of the second.
+With the right lead, every other request still had none: its speed was measured with the reply's delay, so the reply
+came before the follower was due. When the link's speed keeps changing two- or threefold, followers waste up to a tenth.
+
 ## Frames
 
 A cut wastes the frame in flight, and small frames pack worse.

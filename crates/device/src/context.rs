@@ -1,6 +1,7 @@
 //! What all of a device's regions share.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync_codec::Space;
 use cellsync_host::Host;
@@ -26,6 +27,8 @@ pub struct Context {
     pub room: Room,
     /// Where heavy computation runs, if not on the caller's thread.
     pub pool: Option<ThreadPool>,
+    /// Set by each such computation, which may leave the allocator with much free memory.
+    pub has_computed: AtomicBool,
     pub upkeep_is_due: Notify,
     pub upload_is_due: Notify,
 }
@@ -33,10 +36,12 @@ pub struct Context {
 impl Context {
     /// Runs work on an index. Take locks outside it: a pool thread that waits picks up other work.
     pub fn compute<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        match &self.pool {
+        let outcome = match &self.pool {
             Some(pool) => pool.install(work),
             None => work(),
-        }
+        };
+        self.has_computed.store(true, Relaxed);
+        outcome
     }
 }
 

@@ -1,8 +1,10 @@
 //! An [`Engine`] on the real machine, with the threads that drive it.
 
+use std::error::Error as _;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::engine::Activity;
 use crate::{
     Capture, Engine, Error, Found, HttpTransport, Options, Record, Result, Search, Status,
     SyncOptions,
@@ -24,6 +27,7 @@ use crate::{
 
 /// Background computation gets half the cores, within these bounds.
 const POOL_THREADS: (usize, usize) = (2, 8);
+const TRIM_INTERVAL: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_PANIC: Duration = Duration::from_secs(30);
 
 /// One tablet's index. Share it between threads: no call waits for the network but a sync, and a
@@ -40,10 +44,20 @@ pub struct Device {
 impl Device {
     /// Opens a device's folder, or creates it. It doesn't wait for the cloud.
     ///
-    /// With a token, it tells glibc to hand freed blocks of over 1 MiB back to the system, for the
-    /// whole process. That halves a tablet's heap.
+    /// With a token, it has glibc hand freed memory back to the system, for the whole process.
+    /// That halves a tablet's heap.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Device> {
         let transport = Arc::new(HttpTransport::new(options.ca_certificate.as_deref())?);
+        let is_https = |url: &String| url.trim().to_lowercase().starts_with("https:");
+        if cfg!(target_os = "android")
+            && options.ca_certificate.is_none()
+            && options.cloud.iter().any(is_https)
+        {
+            // The system's certificates can be reached only through Java.
+            return Err(Error::Invalid(
+                "on Android, an https:// cloud needs ca_certificate".into(),
+            ));
+        }
         if options.token.is_some() {
             cellsync_host::return_freed_memory();
         }
@@ -57,7 +71,15 @@ impl Device {
         let engine =
             Engine::open_with(Host::real(), transport, dir.as_ref(), &options, Some(pool))?;
         if let Some(path) = &options.seed {
-            seed(&engine, path)?;
+            // An app may name a bundle at every open, long after the stick has gone.
+            let is_empty = engine.status().count == 0;
+            match seed(&engine, path) {
+                Err(error) if !is_empty => {
+                    let region = &engine.0.regions.load().all[0];
+                    engine.report(Activity::Download, region, Some(error.to_string()));
+                }
+                outcome => outcome?,
+            }
         }
 
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -67,6 +89,9 @@ impl Device {
             .build()?;
         let (handle, closing) = (runtime.handle().clone(), CancellationToken::new());
         runtime.spawn(supervise(engine.clone(), |engine| engine.maintain_forever().boxed()));
+        if options.token.is_some() {
+            runtime.spawn(supervise(engine.clone(), |engine| trim_heap_forever(engine).boxed()));
+        }
         if options.auto_sync {
             runtime.spawn(supervise(engine.clone(), |engine| engine.upload_forever().boxed()));
             runtime.spawn(supervise(engine.clone(), |engine| engine.download_forever().boxed()));
@@ -186,6 +211,16 @@ async fn supervise(engine: Engine, run: fn(&Engine) -> BoxFuture<'_, ()>) {
     }
 }
 
+/// Gives back the memory that changes to the indexes have freed, which the page cache needs.
+async fn trim_heap_forever(engine: &Engine) {
+    loop {
+        tokio::time::sleep(TRIM_INTERVAL).await;
+        if engine.0.context.has_computed.swap(false, Relaxed) {
+            engine.offload(|_| cellsync_host::trim_heap()).await;
+        }
+    }
+}
+
 fn seed(engine: &Engine, path: &Path) -> Result<()> {
     let unusable = |error: &dyn std::error::Error| {
         Error::Invalid(format!("the bundle {} is unusable: {error}", path.display()))
@@ -193,7 +228,11 @@ fn seed(engine: &Engine, path: &Path) -> Result<()> {
     let file = RealDisk::open_read_only(path).map_err(|error| unusable(&error))?;
     let bytes = file.size().and_then(|size| file.map(0..size)).map_err(|error| unusable(&error))?;
     let size = bytes.len() as u64;
-    block_on(engine.seed(&Bundle::open(bytes).map_err(|error| unusable(&error))?))?;
+    block_on(
+        engine.seed(
+            &Bundle::open(bytes).map_err(|error| unusable(error.source().unwrap_or(&error)))?,
+        ),
+    )?;
     drop(file);
     // Now that nothing maps it, its pages can make way for the index's.
     RealDisk::open_read_only(path)?.advise(0..size, Advice::Passed);

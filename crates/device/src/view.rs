@@ -177,21 +177,26 @@ impl Board {
 
     /// Replaces one region's part of the view.
     pub fn publish(&self, region: RegionView) {
+        self.change(|regions| {
+            match regions.binary_search_by(|other| other.name.cmp(&region.name)) {
+                Ok(position) => regions[position] = region.into(),
+                Err(position) => regions.insert(position, region.into()),
+            }
+        });
+    }
+
+    /// Stops showing all other regions.
+    pub fn retain(&self, is_kept: impl Fn(&str) -> bool) {
+        self.change(|regions| regions.retain(|region| is_kept(&region.name)));
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Vec<Arc<RegionView>>)) {
         let mut replaced = self.replaced.lock();
         let old = self.current.load_full();
-        let (mut regions, mut versions) = (old.regions.clone(), old.versions.clone());
-        match (region.version, versions.get(&*region.name)) {
-            (Some((version, _)), held) if held != Some(&version) => {
-                Arc::make_mut(&mut versions).insert(region.name.to_string(), version);
-            }
-            (None, Some(_)) => _ = Arc::make_mut(&mut versions).remove(&*region.name),
-            _ => {}
-        }
-        match regions.binary_search_by(|other| other.name.cmp(&region.name)) {
-            Ok(position) => regions[position] = region.into(),
-            Err(position) => regions.insert(position, region.into()),
-        }
-        self.current.store(Arc::new(View { regions, versions }));
+        let mut regions = old.regions.clone();
+        change(&mut regions);
+        let versions = regions.iter().filter_map(|r| Some((r.name.to_string(), r.version?.0)));
+        self.current.store(Arc::new(View { versions: Arc::new(versions.collect()), regions }));
         replaced.push(old);
         if replaced.len() > MAX_REPLACED_VIEWS {
             drop(replaced);

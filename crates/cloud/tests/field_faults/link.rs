@@ -29,12 +29,16 @@ pub enum Fate {
     Ignored,
 }
 
+type Air = tokio::sync::Mutex<()>;
 type Meddler = dyn FnMut(&mut Request<Bytes>) -> Fate + Send;
 
 pub struct Link {
     pub node: Arc<Mutex<Router>>,
     /// The time that a byte takes, and a round trip.
     pub pace: Mutex<(Duration, Duration)>,
+    /// Held while a packet is in the air towards the node, so that requests share the link.
+    uplink: Arc<Air>,
+    downlink: Arc<Air>,
     meddler: Mutex<Box<Meddler>>,
     /// When each request was made, and to which URL.
     pub requests: Mutex<Vec<(Instant, String)>>,
@@ -54,6 +58,8 @@ impl Link {
         Arc::new(Link {
             node,
             pace,
+            uplink: Arc::default(),
+            downlink: Arc::default(),
             meddler: Mutex::new(Box::new(|_| Fate::Passes)),
             requests: Mutex::default(),
             opens: 0.into(),
@@ -93,14 +99,23 @@ fn reset() -> io::Error {
 }
 
 /// Passes the first `cut` bytes at `per_byte`, and then fails unless that was all.
-fn paced(bytes: Bytes, cut: usize, per_byte: Duration) -> impl Stream<Item = io::Result<Bytes>> {
+fn paced(
+    bytes: Bytes,
+    cut: usize,
+    per_byte: Duration,
+    air: Arc<Air>,
+) -> impl Stream<Item = io::Result<Bytes>> {
     let passed = bytes.slice(..cut.min(bytes.len()));
     let packets: Vec<_> =
         passed.chunks(PACKET_BYTES).map(|packet| Ok(passed.slice_ref(packet))).collect();
     let end = (cut < bytes.len()).then(|| Err(reset()));
-    stream::iter(packets.into_iter().chain(end)).and_then(move |packet| async move {
-        sleep(per_byte * packet.len() as u32).await;
-        Ok(packet)
+    stream::iter(packets.into_iter().chain(end)).and_then(move |packet| {
+        let turn = air.clone().lock_owned();
+        async move {
+            let _turn = turn.await;
+            sleep(per_byte * packet.len() as u32).await;
+            Ok(packet)
+        }
     })
 }
 
@@ -117,8 +132,9 @@ impl Transport for Link {
             Fate::Answered(reply) => return Ok(reply),
             Fate::Ignored => return std::future::pending().await,
         };
-        let request =
-            request.map(|body| axum::body::Body::from_stream(paced(body, request_cut, per_byte)));
+        let request = request.map(|body| {
+            axum::body::Body::from_stream(paced(body, request_cut, per_byte, self.uplink.clone()))
+        });
         let node = self.node.lock().clone();
         let Ok(reply) = tokio::spawn(node.oneshot(request)).await?;
         sleep(round_trip / 2).await;
@@ -127,6 +143,9 @@ impl Transport for Link {
         if reply_cut == 0 {
             return Err(reset());
         }
-        Ok(Response::from_parts(head, paced(body, reply_cut, per_byte).boxed()))
+        Ok(Response::from_parts(
+            head,
+            paced(body, reply_cut, per_byte, self.downlink.clone()).boxed(),
+        ))
     }
 }

@@ -195,7 +195,61 @@ async fn three_days_of_captures_drain_within_their_raw_time_through_cuts() {
     );
     assert!(seconds <= CAPTURES * 1536 / LINK_BYTES_PER_SECOND);
     assert!(carried * 100 <= needed * 102, "over 2% was sent again");
-    assert!(needed * 100 >= 95 * uncut_seconds * LINK_BYTES_PER_SECOND, "the link idled");
+    assert!(needed * 100 >= 99 * uncut_seconds * LINK_BYTES_PER_SECOND, "the link idled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapped_uploads_waste_little_on_lost_replies_or_a_link_that_changes_speed() {
+    const CAPTURES: u64 = 6_000;
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    tablet.add(0..CAPTURES);
+    let (steady, backup) = (tablet.copy(1), site.store.fork());
+    tablet.link.throttle();
+    let (link, mut uploads) = (Arc::downgrade(&tablet.link), 0);
+    tablet.link.meddle(move |request| {
+        uploads += u64::from(carries_writes(request));
+        let micros = [40, 40, 90, 30, 60][uploads as usize / 7 % 5];
+        link.upgrade().unwrap().pace.lock().0 = Duration::from_micros(micros);
+        if carries_writes(request) && uploads % 5 == 0 { Fate::ReplyCut(0) } else { Fate::Passes }
+    });
+    let sent = tablet.sync().await.sent_bytes;
+    assert_eq!(site.feed("r").await, Vec::from_iter(0..CAPTURES));
+
+    let mut site = site;
+    site.go_back_to(backup).await;
+    steady.link.heal();
+    let needed = steady.sync().await.sent_bytes;
+    assert!(sent * 100 <= needed * 110, "{sent} bytes were sent, of {needed} needed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_go_to_the_writer_only_if_its_url_was_given_and_works() {
+    let hosts_of_uploads = async |urls: &[&str], is_writer_reachable: bool| {
+        let site = Site::new("hold").await;
+        let cloud = urls.iter().map(|&url| url.to_owned()).collect();
+        let tablet = site.tablet().await.restart(|_, options| options.cloud = cloud);
+        let hosts = Arc::new(Mutex::new(Vec::new()));
+        let seen = hosts.clone();
+        tablet.link.meddle(move |request| {
+            let host = request.uri().host().unwrap();
+            seen.lock().extend(carries_writes(request).then(|| host.to_owned()));
+            if host == "node" && !is_writer_reachable { Fate::RequestCut(0) } else { Fate::Passes }
+        });
+        for number in 100..110 {
+            tablet.add([number]);
+            tablet.sync().await;
+        }
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..110));
+        hosts.lock().iter().filter(|host| *host == "node").count()
+    };
+    for urls in
+        [["https://node/", "https://a", "https://b"], ["https://a", "https://node", "https://b"]]
+    {
+        assert_eq!(hosts_of_uploads(&urls, true).await, 10);
+        assert!(hosts_of_uploads(&urls, false).await <= 1);
+    }
+    assert_eq!(hosts_of_uploads(&["https://a", "https://b"], true).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

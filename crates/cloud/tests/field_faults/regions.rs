@@ -1,9 +1,10 @@
 //! Tablets whose regions or tokens change.
 
 use cellsync::{Error, ErrorKind, Scope};
+use cellsync_host::Fault;
 use serde_json::{Value, json};
 
-use crate::link::Fate;
+use crate::link::{Fate, reply};
 use crate::site::*;
 
 #[tokio::test(start_paused = true)]
@@ -54,6 +55,92 @@ async fn a_reassigned_tablet_searches_the_old_region_until_the_new_is_complete()
     site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
     tablet.sync().await;
     assert_eq!(tablet.found(), set(0..50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_was_left_comes_back_empty_whatever_cut_the_leaving_short() {
+    let site = Site::new("hold").await;
+    site.insert("s", 500..520).await;
+    let original = site.tablet().await;
+    original.sync().await;
+    site.delete(&["r0"]).await;
+    let mut times_left = 0;
+    for fault in [Fault::Error, Fault::PowerLoss] {
+        for after in 0.. {
+            site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+            original.link.heal();
+            let mut tablet = original.copy(after);
+            // A retry within the sync would finish the leaving.
+            let disk = tablet.disk.clone();
+            let only_until_fault = move |_: &mut _| match disk.counters().faults {
+                0 => Fate::Passes,
+                _ => Fate::Ignored,
+            };
+            tablet.link.meddle(only_until_fault);
+            tablet.disk.inject(after, fault);
+            _ = tablet.try_sync(MINUTE).await;
+            if tablet.disk.counters().faults == 0 {
+                break;
+            }
+            if fault == Fault::PowerLoss {
+                tablet = tablet.restart(|_, _| {});
+            }
+            let has_left = !tablet.found().contains(&1);
+            times_left += usize::from(has_left);
+
+            site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
+            tablet.link.meddle(|request| {
+                if request.uri().path().ends_with("/poll") { Fate::Passes } else { Fate::Ignored }
+            });
+            tablet.try_sync(MINUTE).await.unwrap_err();
+            let found = tablet.found();
+            let has_returned = has_left && found.contains(&1);
+            assert!(!has_returned && !found.is_empty(), "{fault:?} after {after} changes");
+            tablet.link.heal();
+            tablet.sync().await;
+            assert_eq!(tablet.found(), set(1..50), "{fault:?} after {after} changes");
+        }
+    }
+    assert!(times_left > 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_is_forbidden_after_a_reassignment_leads_to_the_new_region() {
+    let site = Site::new("hold").await;
+    site.insert("s", 500..520).await;
+    let tablet = site.tablet().await;
+    tablet.link.meddle(|request| {
+        if request.uri().path().ends_with("/poll") { Fate::Passes } else { Fate::ReplyCut(0) }
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    let forbidden = r#"{"error": {"code": "forbidden", "message": "not your region"}}"#;
+    tablet.link.meddle(|request| {
+        let is_download = request.uri().path().ends_with("/r/fetch");
+        if is_download { Fate::Answered(reply(403, &[], forbidden)) } else { Fate::Passes }
+    });
+    assert!(tablet.sync().await.versions.keys().eq(["s"]));
+    assert_eq!(tablet.found(), set(500..520));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_reaches_the_region_that_has_its_id_or_is_refused() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    site.upsert("r", [("t/100".into(), 100)]).await;
+    site.upsert("other", [("t/200".into(), 200)]).await;
+    site.call("PUT", "devices/t", json!({"regions": ["s", "r", "other"]})).await;
+    tablet.sync().await;
+
+    assert_eq!(tablet.engine.delete(&["t/100", "t/200"]).unwrap_err().kind(), ErrorKind::Invalid);
+    assert_eq!(tablet.found(), set((0..50).chain([100, 200])));
+    tablet.engine.delete(&["t/100"]).unwrap();
+    assert_eq!(tablet.found(), set((0..50).chain([200])));
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain([200])));
+    assert_eq!(site.call("GET", "regions/r", Value::Null).await["count"], 50);
 }
 
 #[tokio::test(start_paused = true)]

@@ -151,6 +151,7 @@ impl Engine {
             board: Default::default(),
             room,
             pool,
+            has_computed: Default::default(),
             upkeep_is_due: Default::default(),
             upload_is_due: Default::default(),
         });
@@ -159,7 +160,7 @@ impl Engine {
             Region::open(context.clone(), name, i < assigned).map(Arc::new)
         };
         let all = names.iter().enumerate().map(open).collect::<Result<_>>()?;
-        Ok(Engine(Arc::new(Inner {
+        let engine = Engine(Arc::new(Inner {
             context,
             regions: ArcSwap::from_pointee(Regions { all, assigned }),
             cloud,
@@ -167,7 +168,9 @@ impl Engine {
             troubles: Mutex::default(),
             scrubbed_parts: Mutex::new(0),
             _lock,
-        })))
+        }));
+        engine.doubt_former_regions();
+        Ok(engine)
     }
 
     /// See [`crate::Device::verify`].
@@ -286,12 +289,15 @@ impl Engine {
         context.room.insist(|| twins.save(&assigned))?;
         *identity = assigned;
         let mut all = regions.load().all.clone();
-        for name in names {
+        let joined = names.iter().try_for_each(|name| {
             match all.iter().find(|region| *region.name == **name) {
-                Some(region) => region.join()?,
-                None => all.push(Arc::new(Region::open(context.clone(), name, true)?)),
+                Some(region) => region.join(),
+                None => Region::open(context.clone(), name, true).map(|new| all.push(new.into())),
             }
-        }
+        });
+        // Opening shows a region to searches, and nothing would ever finish or leave it.
+        let is_kept = |name: &str| regions.load().all.iter().any(|region| &*region.name == name);
+        joined.inspect_err(|_| context.board.retain(is_kept))?;
         let rank = |region: &Arc<Region>| names.iter().position(|name| **name == *region.name);
         all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
         all[names.len()..].iter().for_each(|former| self.report(Activity::Download, former, None));

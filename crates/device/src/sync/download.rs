@@ -101,6 +101,7 @@ impl Engine {
         {
             let names = reply.assigned.clone();
             self.offload_in(turn, region, move |engine, _| engine.assign(&names)).await?;
+            self.doubt_former_regions();
         }
         let PollReply { head, keep_captures, next, .. } = reply;
         let version = standing.manifest.as_ref().map(|manifest| manifest.version);
@@ -204,10 +205,14 @@ impl Engine {
                     return Err(error.into());
                 }
             };
+            let may_follow_restore = step.restored || step.route == Route::Compare;
             let (is_last, step) = (part.is_last(), step.clone());
             self.offload_in(turn, region, move |_, region| region.install(&step, part, true))
                 .await??;
             if is_last {
+                if may_follow_restore {
+                    self.doubt_former_regions();
+                }
                 return Ok(());
             }
         }

@@ -3,21 +3,22 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::{Message, Token, WireError, open, routes};
 use futures::StreamExt;
 use http::{HeaderValue, Method, StatusCode, header};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
-use url::{Host, Url};
 
 use super::failure::{Attempt, Failure};
 use super::transport::{Body, Transport};
-use crate::{Error, Options, Result};
+use super::urls::Urls;
+use crate::Options;
 
 /// A reply has stalled unless this much of it arrives in each stall timeout.
 const LEAST_PROGRESS_BYTES: usize = 256;
@@ -33,10 +34,7 @@ const STALE: WireError = WireError::Malformed("it doesn't answer this request");
 #[derive(Debug)]
 pub struct Link {
     transport: Arc<dyn Transport>,
-    /// Without a closing slash.
-    urls: Vec<String>,
-    /// How often the device has moved on to the next URL.
-    rotations: AtomicUsize,
+    urls: Mutex<Urls>,
     bearer: HeaderValue,
     stall_timeout: Duration,
     /// Stalls since the last whole reply.
@@ -59,6 +57,8 @@ pub struct Request {
     pub sending_time: Duration,
     /// For the reply to echo in a header, if its body doesn't show which request it answers.
     pub nonce: Option<String>,
+    /// Whether later requests should go to the node that the reply names as the writer.
+    pub seeks_writer: bool,
 }
 
 impl Request {
@@ -67,34 +67,10 @@ impl Request {
     }
 }
 
-/// Checks a cloud's URL, and returns it without a closing slash.
-pub fn base_url(text: &str, allow_http: bool) -> Result<String> {
-    let invalid = |why: &str| Error::Invalid(format!("the cloud's URL {text:?} {why}"));
-    let url =
-        Url::parse(text.trim()).map_err(|error| invalid(&format!("is malformed: {error}")))?;
-    let is_loopback = match url.host() {
-        Some(Host::Domain(name)) => name == "localhost",
-        Some(Host::Ipv4(address)) => address.is_loopback(),
-        Some(Host::Ipv6(address)) => address.is_loopback(),
-        None => false,
-    };
-    match url.scheme() {
-        _ if url.query().is_some() || url.fragment().is_some() || !url.username().is_empty() => {
-            Err(invalid("may have only a host, a port and a path"))
-        }
-        "http" if !is_loopback && !allow_http => {
-            Err(invalid("would show the token to the network: use https://, or allow plain HTTP"))
-        }
-        "http" | "https" => Ok(url.as_str().trim_end_matches('/').to_owned()),
-        _ => Err(invalid("must start with https://")),
-    }
-}
-
 impl Link {
     pub fn new(
         transport: Arc<dyn Transport>,
-        urls: Vec<String>,
-        first: usize,
+        urls: Urls,
         token: &Token,
         options: &Options,
     ) -> Link {
@@ -103,8 +79,7 @@ impl Link {
         bearer.set_sensitive(true);
         Link {
             transport,
-            urls,
-            rotations: first.into(),
+            urls: Mutex::new(urls),
             bearer,
             stall_timeout: options.tuning.stall_timeout,
             stalls: 0.into(),
@@ -115,12 +90,14 @@ impl Link {
     }
 
     pub fn url_count(&self) -> usize {
-        self.urls.len()
+        self.urls.lock().count()
     }
 
     /// Sends the next request to another URL.
     pub fn rotate(&self) {
-        self.rotations.fetch_add(1, Relaxed);
+        let mut urls = self.urls.lock();
+        let (_, visit) = urls.current();
+        urls.failed(visit, false);
     }
 
     /// Sends a request whose reply is one short message that echoes a nonce.
@@ -150,17 +127,24 @@ impl Link {
         request: Request,
         sink: impl FnMut(&[u8]) -> Attempt<()>,
     ) -> Attempt<()> {
-        let rotations = self.rotations.load(Relaxed);
-        let outcome = self.exchange(&self.urls[rotations % self.urls.len()], request, sink).await;
+        let ((url, visit), mut writer) = (self.urls.lock().current(), None);
+        let outcome = self.exchange(&url, request, &mut writer, sink).await;
+        let mut urls = self.urls.lock();
         match &outcome {
-            Ok(()) => self.stalls.store(0, Relaxed),
+            Ok(()) => {
+                self.stalls.store(0, Relaxed);
+                urls.answered(visit);
+            }
             Err(Failure::Local(_) | Failure::Gone) => {}
+            // Any other node would only pass the request on to the one that is too busy.
+            Err(Failure::Status { status: StatusCode::TOO_MANY_REQUESTS, .. })
+                if writer.as_ref() == Some(&url) => {}
             Err(failure) => {
                 self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
-                // The upload and the download may both fail there, and must not move on twice.
-                _ = self.rotations.compare_exchange(rotations, rotations + 1, Relaxed, Relaxed);
+                urls.failed(visit, matches!(failure, Failure::Cut(_)));
             }
         }
+        writer.inspect(|writer| urls.follow(writer));
         outcome
     }
 
@@ -168,9 +152,10 @@ impl Link {
         &self,
         url: &str,
         request: Request,
+        writer: &mut Option<String>,
         mut sink: impl FnMut(&[u8]) -> Attempt<()>,
     ) -> Attempt<()> {
-        let Request { path, body, skip, sending_time, nonce } = request;
+        let Request { path, body, skip, sending_time, nonce, seeks_writer } = request;
         let mut request = http::Request::builder()
             .method(if body.is_some() { Method::POST } else { Method::GET })
             .uri(format!("{url}{path}"))
@@ -192,6 +177,7 @@ impl Link {
         let (head, body) = reply.map_err(|_| Failure::Stalled)?.map_err(Failure::Cut)?.into_parts();
         let mut body = Paced { body, patience, deadline: Instant::now() + patience, progress: 0 };
         let text = |name: &str| head.headers.get(name).and_then(|value| value.to_str().ok());
+        *writer = text(routes::WRITER_HEADER).filter(|_| seeks_writer).map(str::to_owned);
         if !head.status.is_success() {
             let seconds =
                 text(header::RETRY_AFTER.as_str()).and_then(|seconds| seconds.trim().parse().ok());
@@ -224,7 +210,7 @@ impl Link {
 
     /// How long a request may go without progress.
     fn patience(&self) -> Duration {
-        let (stalls, urls) = (self.stalls.load(Relaxed), self.urls.len() as u32);
+        let (stalls, urls) = (self.stalls.load(Relaxed), self.url_count() as u32);
         // The first URL was picked blindly, so it gets less time if there are others to try.
         if urls > 1 && stalls < urls && self.received_bytes.load(Relaxed) == 0 {
             return self.stall_timeout / 2;

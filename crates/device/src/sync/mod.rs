@@ -6,10 +6,12 @@
 mod download;
 mod failure;
 mod link;
+mod pace;
 mod remote;
 mod session;
 pub mod transport;
 mod upload;
+mod urls;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::failure::{Attempt, Backoff, jitter};
 use self::link::Link;
+use self::urls::Urls;
 use crate::engine::Activity;
 use crate::region::Region;
 use crate::{Engine, Error, Options, Result, Transport};
@@ -32,10 +35,10 @@ const WAIT_PAUSE: Duration = Duration::from_millis(200);
 /// The cloud, and what is under way with it.
 #[derive(Debug)]
 pub(crate) struct Cloud {
-    link: Link,
+    link: Arc<Link>,
     uploads: tokio::sync::Mutex<Lane<upload::Uploads>>,
     downloads: Arc<tokio::sync::Mutex<Lane<download::Downloads>>>,
-    /// The regions of which a poll has said that the cloud lacks confirmed writes.
+    /// The regions whose confirmed writes the cloud may have lost.
     doubted: parking_lot::Mutex<BTreeSet<Arc<str>>>,
 }
 
@@ -62,7 +65,7 @@ impl Cloud {
         token: Option<&Token>,
         options: &Options,
     ) -> Result<Option<Cloud>> {
-        let urls = options.cloud.iter().map(|url| link::base_url(url, options.allow_http));
+        let urls = options.cloud.iter().map(|url| urls::base_url(url, options.allow_http));
         let urls = urls.collect::<Result<Vec<_>>>()?;
         match token {
             _ if urls.is_empty() => Ok(None),
@@ -70,7 +73,7 @@ impl Cloud {
             Some(token) => {
                 // Devices start at different URLs, which spreads their load.
                 let first = u16::from_le_bytes(host.random()).into();
-                let link = Link::new(transport, urls, first, token, options);
+                let link = Arc::new(Link::new(transport, Urls::new(urls, first), token, options));
                 let (uploads, downloads, doubted) = Default::default();
                 Ok(Some(Cloud { link, uploads, downloads, doubted }))
             }
@@ -129,6 +132,17 @@ impl Engine {
                 Some(failure) if !pause.is_zero() => backoff.pause(&context.host, &failure).await,
                 _ if !Arc::ptr_eq(&regions, &self.0.regions.load()) => {}
                 _ => sleep(jitter(&context.host, pause)).await,
+            }
+        }
+    }
+
+    /// Has the cloud asked whether it still has the writes to former regions. No poll would tell.
+    pub(crate) fn doubt_former_regions(&self) {
+        let Some(cloud) = &self.0.cloud else { return };
+        for region in self.0.regions.load().former() {
+            if region.state().book.last_confirmed().is_some() {
+                cloud.doubted.lock().insert(region.name.clone());
+                self.0.context.upload_is_due.notify_one();
             }
         }
     }

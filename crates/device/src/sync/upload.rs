@@ -1,67 +1,79 @@
-//! Sending a region's writes, one request at a time.
+//! Sending a region's writes.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cellsync_protocol::{
-    Action, Frame, MAX_FRAME_WRITES, MAX_UPLOAD_BYTES, PackedVectors, Refusal, StreamId,
-    UploadHead, UploadReply, WireError, Write, capture_id, routes, seal,
+    Action, Frame, MAX_FRAME_WRITES, PackedVectors, Position, Refusal, StreamId, UploadHead,
+    UploadReply, WireError, Write, capture_id, routes, seal,
 };
-use tokio::time::Instant;
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
+use tokio::time::{Instant, sleep_until};
 
+use super::Cloud;
 use super::failure::{Attempt, Failure};
 use super::link::Request;
-use super::{Cloud, Lane};
+use super::pace::Pace;
 use crate::book::Skip;
 use crate::context::Context;
 use crate::engine::Activity;
 use crate::region::Region;
-use crate::{Engine, Result};
-
-/// How long a request should take. The link idles for one round trip after each, which at 200 ms
-/// is 2.5% of it. A cut wastes no more of a long request than of a short one.
-const REQUEST_TIME: Duration = Duration::from_secs(8);
-/// A request has stalled once it has taken this many times as long as expected.
-const STALL_FACTOR: f64 = 2.0;
-/// The first guess of a link's speed, in bytes a second.
-const FIRST_SPEED: f64 = 8_000.0;
-const LEAST_SPEED: f64 = 250.0;
-/// How much one request may raise the guess.
-const MAX_SPEEDUP: f64 = 8.0;
-/// Leaves room under [`MAX_UPLOAD_BYTES`] for the last frame, which may run over.
-const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
+use crate::{Engine, Error, Result};
 
 /// What uploads remember between requests.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Uploads {
-    /// In bytes a second.
-    speed: f64,
+    pace: Pace,
     /// The regions whose marks are known, because their last request was answered.
     known: BTreeSet<Arc<str>>,
     /// The region of a request that was cut, and its last confirmed write before that.
     cut: Option<(Arc<str>, u64)>,
+    /// A request that set off before the last one was answered.
+    follower: Option<Flight>,
 }
 
-impl Default for Uploads {
-    fn default() -> Uploads {
-        Uploads { speed: FIRST_SPEED, known: BTreeSet::new(), cut: None }
-    }
-}
-
-impl Uploads {
-    fn slow_down(&mut self, ceiling: f64) {
-        self.speed = (self.speed / 2.0).clamp(LEAST_SPEED, ceiling);
-    }
-}
-
-/// A request that is ready to go.
-struct Upload {
+/// What a request carries.
+#[derive(Debug)]
+struct Cargo {
+    region: Arc<Region>,
     head: UploadHead,
-    body: Vec<u8>,
-    has_frames: bool,
+    bytes: usize,
+    /// The number and name of its last write, if it has any.
+    end: Option<(u64, Position)>,
     /// The last confirmed write when it was made.
     confirmed: u64,
+}
+
+/// A request that is under way.
+struct Flight {
+    cargo: Cargo,
+    reply: MaybeDone<BoxFuture<'static, Attempt<UploadReply>>>,
+}
+
+impl fmt::Debug for Flight {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.cargo.fmt(f)
+    }
+}
+
+impl Flight {
+    fn new(cloud: &Cloud, pace: &Pace, cargo: Cargo, body: Vec<u8>) -> Flight {
+        let request = Request {
+            sending_time: pace.time_allowed(cargo.bytes),
+            seeks_writer: true,
+            ..Request::post(routes::upload(&cargo.region.name), body)
+        };
+        let (link, nonce, streams) =
+            (cloud.link.clone(), cargo.head.nonce, cargo.head.streams.len());
+        let is_fresh =
+            move |reply: &UploadReply| reply.nonce == nonce && reply.marks.len() == streams;
+        Flight {
+            cargo,
+            reply: maybe_done(async move { link.ask(request, is_fresh).await }.boxed()),
+        }
+    }
 }
 
 impl Engine {
@@ -71,8 +83,8 @@ impl Engine {
             || region.state().book.unsent().next().is_some_and(|slot| slot.number <= last)
     }
 
-    /// Makes one request of about `max_bytes` at most: for the marks if they aren't known, or else
-    /// with the next writes.
+    /// Sees one request through: for the marks if they aren't known, or else with the next writes.
+    /// It sends about `max_bytes` at most.
     pub(super) async fn upload(
         &self,
         cloud: &Cloud,
@@ -85,7 +97,7 @@ impl Engine {
             return Ok(());
         }
         lane.wait().await;
-        let outcome = self.upload_in(cloud, &mut lane, region, max_bytes).await;
+        let outcome = self.upload_in(cloud, &mut lane.work, region, last, max_bytes).await;
         self.conclude(&mut lane, Activity::Upload, region, &outcome);
         outcome
     }
@@ -93,53 +105,103 @@ impl Engine {
     async fn upload_in(
         &self,
         cloud: &Cloud,
-        lane: &mut Lane<Uploads>,
+        uploads: &mut Uploads,
         region: &Arc<Region>,
+        last: u64,
         max_bytes: u64,
     ) -> Attempt<()> {
-        let uploads = &mut lane.work;
         // Unknown until the reply, also if this future is dropped.
-        let knows_marks =
-            uploads.known.remove(&region.name) && !cloud.doubted.lock().contains(&region.name);
-        let wanted = (uploads.speed * REQUEST_TIME.as_secs_f64()).min(max_bytes as f64) as usize;
-        let (bytes, source) =
-            (knows_marks.then_some(wanted.min(MAX_REQUEST_BYTES)), region.clone());
-        let Upload { head, body, has_frames, confirmed } =
-            self.offload(move |engine| prepare(&engine.0.context, &source, bytes)).await?;
-
-        let (size, started) = (body.len() as f64, Instant::now());
-        let sending_time = Duration::from_secs_f64(STALL_FACTOR * size / uploads.speed);
-        let request = Request { sending_time, ..Request::post(routes::upload(&region.name), body) };
-        let is_fresh = |reply: &UploadReply| {
-            reply.nonce == head.nonce && reply.marks.len() == head.streams.len()
-        };
-        let reply = match cloud.link.ask(request, is_fresh).await {
-            Ok(reply) => reply,
-            Err(failure) => {
-                match failure {
-                    Failure::Stalled if has_frames => uploads.slow_down(FIRST_SPEED),
-                    _ if has_frames => uploads.cut = Some((region.name.clone(), confirmed)),
-                    _ => {}
-                }
-                return Err(failure);
+        let was_known = uploads.known.remove(&region.name);
+        let is_doubted = cloud.doubted.lock().contains(&region.name);
+        let (knows_marks, full) = (was_known && !is_doubted, uploads.pace.request_bytes());
+        let is_usable = |flight: &Flight| Arc::ptr_eq(&flight.cargo.region, region) && !is_doubted;
+        let follower = uploads.follower.take().filter(is_usable);
+        let followed = follower.is_some();
+        let Flight { cargo, mut reply } = match follower {
+            Some(follower) => follower,
+            None => {
+                let bytes = knows_marks.then_some((full as u64).min(max_bytes) as usize);
+                let (cargo, body) = self.prepare(region, None, bytes).await?;
+                Flight::new(cloud, &uploads.pace, cargo, body)
             }
         };
-        let speed = size / started.elapsed().as_secs_f64().max(1e-3);
-        // A small request mostly measures the round trip.
-        if has_frames && (speed > uploads.speed || started.elapsed() > REQUEST_TIME / 2) {
-            uploads.speed = speed.clamp(LEAST_SPEED, uploads.speed * MAX_SPEEDUP);
-        }
 
+        let started = Instant::now();
+        // Other regions take turns with this one, and their requests would get in between.
+        let is_rival = |other: &Arc<Region>| {
+            !Arc::ptr_eq(other, region) && self.has_uploads(cloud, other, u64::MAX)
+        };
+        let wants_follower = knows_marks
+            && cargo.end.is_some_and(|(end, _)| end < last)
+            && max_bytes >= 2 * full as u64
+            && !self.0.regions.load().all.iter().any(is_rival);
+        let follow = async {
+            if let Some(delay) =
+                uploads.pace.follow_after(cargo.bytes, followed).filter(|_| wants_follower)
+            {
+                sleep_until(started + delay).await;
+                // A short one might reach the log first. An error will come again in its turn.
+                let next = self.prepare(region, cargo.end, Some(full)).await.ok();
+                if let Some((cargo, body)) = next.filter(|(cargo, _)| cargo.bytes >= full / 4) {
+                    let follower = Flight::new(cloud, &uploads.pace, cargo, body);
+                    (&mut uploads.follower.insert(follower).reply).await;
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! { biased; () = &mut reply => {} () = follow => {} }
+
+        match std::pin::Pin::new(&mut reply).take_output().expect("it has been awaited") {
+            Ok(reply) => {
+                if let Some((_, position)) = cargo.end {
+                    let mut marks = cargo.head.streams.iter().zip(&reply.marks);
+                    let is_whole =
+                        marks.any(|(id, &mark)| *id == position.stream && mark >= position.seq);
+                    uploads.pace.answered(cargo.bytes, started.elapsed(), followed, is_whole);
+                } else {
+                    uploads.pace.asked(started.elapsed());
+                }
+                self.take_reply(cloud, uploads, cargo, reply).await
+            }
+            // A cloud that has gone back to before the device had this region can't be asked.
+            Err(Failure::Lasting(Error::Unauthorized(_)))
+                if is_doubted && region.state().book.unsent().next().is_none() =>
+            {
+                cloud.doubted.lock().remove(&region.name);
+                Ok(())
+            }
+            Err(failure) => {
+                match failure {
+                    _ if cargo.end.is_none() => {}
+                    Failure::Stalled => {
+                        uploads.follower = None;
+                        uploads.pace.stalled();
+                    }
+                    // If only the reply was lost, the follower's will say so.
+                    _ => uploads.cut = Some((region.name.clone(), cargo.confirmed)),
+                }
+                Err(failure)
+            }
+        }
+    }
+
+    async fn take_reply(
+        &self,
+        cloud: &Cloud,
+        uploads: &mut Uploads,
+        Cargo { region, head, end, confirmed, .. }: Cargo,
+        UploadReply { marks, refused, .. }: UploadReply,
+    ) -> Attempt<()> {
         let (is_known, now_confirmed) = {
             let book = &mut region.state().book;
-            (book.take_marks(&head.streams, &reply.marks, confirmed), book.ledger().confirmed)
+            (book.take_marks(&head.streams, &marks, confirmed), book.ledger().confirmed)
         };
         if uploads.cut.take().is_some_and(|cut| cut == (region.name.clone(), now_confirmed)) {
             // Nothing of it arrived: perhaps a proxy passes on only whole bodies.
-            uploads.slow_down(MAX_REQUEST_BYTES as f64 / REQUEST_TIME.as_secs_f64());
+            uploads.pace.shorten();
         }
-        let is_stuck = has_frames && now_confirmed == confirmed && reply.refused.is_none();
-        if let Some(refusal) = reply.refused {
+        let is_stuck = end.is_some() && now_confirmed == confirmed && refused.is_none();
+        if let Some(refusal) = refused {
             let region = region.clone();
             self.offload(move |engine| step_over(&engine.0.context, &region, refusal)).await?;
         }
@@ -153,10 +215,26 @@ impl Engine {
             Ok(())
         }
     }
+
+    async fn prepare(
+        &self,
+        region: &Arc<Region>,
+        behind: Option<(u64, Position)>,
+        bytes: Option<usize>,
+    ) -> Result<(Cargo, Vec<u8>)> {
+        let region = region.clone();
+        self.offload(move |engine| prepare(&engine.0.context, region, behind, bytes)).await
+    }
 }
 
-/// Makes a request with at least one frame and about `bytes` in all, or with no frames.
-fn prepare(context: &Context, region: &Region, bytes: Option<usize>) -> Result<Upload> {
+/// Makes a request with at least one frame and about `bytes` in all, or with no frames. It starts
+/// after the write `behind`, or else after the last confirmed one.
+fn prepare(
+    context: &Context,
+    region: Arc<Region>,
+    behind: Option<(u64, Position)>,
+    bytes: Option<usize>,
+) -> Result<(Cargo, Vec<u8>)> {
     let offers = bytes.is_some() && !region.state().book.ledger().offered;
     if offers {
         region.state().book.edit_ledger().offered = true;
@@ -165,14 +243,16 @@ fn prepare(context: &Context, region: &Region, bytes: Option<usize>) -> Result<U
     }
     let state = region.state();
     let (streams, confirmed) = (state.book.streams_to_ask(), state.book.ledger().confirmed);
-    let mut after = state.book.last_confirmed().and_then(|slot| state.book.name(slot));
+    let last_confirmed = state.book.last_confirmed().and_then(|slot| state.book.name(slot));
+    let (mut sent, mut after) =
+        behind.map_or((confirmed, last_confirmed), |(n, name)| (n, Some(name)));
     drop(state);
 
     let head = UploadHead { nonce: context.host.random(), streams };
     let mut body = seal(&head);
-    let (head_bytes, mut sent) = (body.len(), confirmed);
-    while bytes.is_some_and(|bytes| body.len() == head_bytes || body.len() < bytes) {
-        let numbers = next_frame(context, region, sent, &head.streams);
+    let mut end = None;
+    while bytes.is_some_and(|bytes| end.is_none() || body.len() < bytes) {
+        let numbers = next_frame(context, &region, sent, &head.streams);
         let originals: Vec<_> = region.read(&numbers)?.into_iter().map_while(|read| read).collect();
         let first = numbers.first().and_then(|&number| {
             let book = &region.state().book;
@@ -196,10 +276,16 @@ fn prepare(context: &Context, region: &Region, bytes: Option<usize>) -> Result<U
         });
         let vectors = PackedVectors::pack(&values, context.collection.dtype);
         body.extend(seal(&Frame { first, after, writes: writes.collect(), vectors }));
-        after = Some(cellsync_protocol::Position { seq: first.seq + count - 1, ..first });
+        after = Some(Position { seq: first.seq + count - 1, ..first });
         sent = numbers[0] + count - 1;
+        end = after.map(|name| (sent, name));
     }
-    Ok(Upload { has_frames: body.len() > head_bytes, head, body, confirmed })
+    // Once a later write is logged, only the ledger tells that a damaged one wasn't.
+    let steps_over = region.state().book.ledger().skipped.range(confirmed + 1..).next().is_some();
+    if steps_over {
+        region.save_ledger_if_room()?;
+    }
+    Ok((Cargo { region, head, bytes: body.len(), end, confirmed }, body))
 }
 
 /// The numbers of the next consecutive writes after `sent`, if they are of one of `streams`.

@@ -54,6 +54,16 @@ pub fn return_freed_memory() {
     }
 }
 
+/// Gives the free pages inside the heap back too. It holds each of glibc's arenas for a moment.
+#[allow(unsafe_code)]
+pub fn trim_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: the call touches only free memory, under the allocator's own locks.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// The operating system's file system.
 #[derive(Clone, Copy, Debug)]
 pub struct RealDisk;

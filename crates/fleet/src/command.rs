@@ -7,7 +7,7 @@ use clap::Parser;
 
 use crate::outcome::Outcome;
 use crate::shift::{self, plan::Plan};
-use crate::{corpus, faults, load};
+use crate::{corpus, faults, load, share};
 
 /// The demo, as flags of `cellsync fleet`.
 const DEMO: &str = "fleet --tablets 4 --regions 2 --mode mixed --nodes 2 --vectors 20000 \
@@ -32,6 +32,8 @@ enum Other {
     Load(load::Plan),
     /// Import, change and retrain full regions, and measure what the nodes spend
     Corpus(corpus::Plan),
+    /// Find how many captures a day a region can share before a tablet falls behind
+    Share(share::Plan),
     /// Show saved results, and join those of a run's parts
     Report {
         /// Files written by --json
@@ -63,6 +65,7 @@ pub fn fleet(args: FleetArgs) -> Result<()> {
         Some(Other::Faults(plan)) => (Outcome::Faults(faults::run(&plan)?), plan.site.json, None),
         Some(Other::Load(plan)) => (Outcome::Load(load::run(&plan)?), plan.site.json, None),
         Some(Other::Corpus(plan)) => (Outcome::Corpus(corpus::run(&plan)?), plan.site.json, None),
+        Some(Other::Share(plan)) => (Outcome::Share(share::run(&plan)?), plan.site.json, None),
         Some(Other::Report { files, json, html }) => {
             let mut outcome = Outcome::read(&files[0])?;
             files[1..].iter().try_for_each(|file| outcome.merge(Outcome::read(file)?))?;

@@ -1,10 +1,13 @@
 //! The flags that several workloads take.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
 use clap::builder::RangedU64ValueParser;
+use clap::{ValueEnum, value_parser};
+
+use crate::data::{Clusters, Files, Shape, Vectors};
 
 /// Where a run happens.
 #[derive(Clone, Debug, clap::Args)]
@@ -25,6 +28,32 @@ pub struct Site {
     /// Also write the results to this file
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
+}
+
+/// Where a run's vectors come from.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Source {
+    /// Use real vectors, from a folder with base.npy and queries.npy [default: generated ones]
+    #[arg(long, value_name = "FOLDER", conflicts_with = "dim")]
+    pub data: Option<PathBuf>,
+    /// Values in a generated vector
+    #[arg(long, default_value_t = 384, value_parser = value_parser!(u16).range(2..=4096))]
+    dim: u16,
+}
+
+impl Source {
+    /// The vectors, and how many held-out queries go with them.
+    pub fn open(&self, seed: u64) -> Result<(Arc<dyn Vectors>, u64)> {
+        let Some(folder) = &self.data else {
+            return Ok((
+                Arc::new(Clusters::new(Shape::embeddings(self.dim.into()), seed)),
+                u64::MAX,
+            ));
+        };
+        let files = Files::open(folder)?;
+        let queries = files.query_rows();
+        Ok((Arc::new(files), queries))
+    }
 }
 
 /// What regions do with captures.

@@ -16,6 +16,7 @@ mod load;
 mod outcome;
 mod report;
 mod rig;
+mod share;
 mod shift;
 mod traffic;
 

@@ -45,6 +45,15 @@ pub struct Quality {
 }
 
 impl Quality {
+    /// A tablet's usual link.
+    pub const FIELD: Quality = Quality {
+        kbps: 200,
+        delay: Duration::from_millis(100),
+        cut_every: Some(Duration::from_secs(60)),
+        cut_for: Duration::from_secs(3),
+        lost_replies: 0.02,
+    };
+
     /// How long the link takes to carry some bytes.
     pub fn time_for(&self, bytes: u64) -> Duration {
         Duration::from_secs_f64(bytes as f64 / (f64::from(self.kbps) * 125.0))

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::Verdicts;
 use crate::report::Report;
-use crate::{corpus, faults, load};
+use crate::{corpus, faults, load, share};
 
 /// The version of the JSON form.
 const FORMAT: u32 = 1;
@@ -22,6 +22,7 @@ pub enum Outcome {
     Faults(faults::Results),
     Load(load::Results),
     Corpus(corpus::Results),
+    Share(share::Results),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +58,7 @@ impl Outcome {
             Outcome::Faults(results) => (results, &results.verdicts),
             Outcome::Load(results) => (results, &results.verdicts),
             Outcome::Corpus(results) => (results, &results.verdicts),
+            Outcome::Share(results) => (results, &results.verdicts),
         };
         print!("{text}");
         if let Some(path) = json {

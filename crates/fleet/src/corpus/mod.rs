@@ -13,8 +13,8 @@ use rand::RngExt;
 use rand_distr::Zipf;
 
 use crate::check::check;
-use crate::data::{Clusters, Shape, Vectors};
-use crate::flags::{Site, count};
+use crate::data::Vectors;
+use crate::flags::{Site, Source, count};
 use crate::history::Time;
 use crate::rig::{Client, Cloud, Rig, for_each};
 use crate::traffic::{Rows, arrivals, audit, insert, random};
@@ -35,9 +35,8 @@ pub struct Plan {
     /// Vectors in each region
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u64).range(100..1 << 24))]
     vectors: u64,
-    /// Values in a vector
-    #[arg(long, default_value_t = 384, value_parser = clap::value_parser!(u16).range(2..=4096))]
-    dim: u16,
+    #[command(flatten)]
+    source: Source,
     /// Inserts and deletes in an hour, each a write of its own. The first regions get the most
     #[arg(long, default_value_t = 30_000, value_parser = count())]
     changes_per_hour: usize,
@@ -69,15 +68,17 @@ pub fn run(plan: &Plan) -> Result<Results> {
 }
 
 fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
-    let cloud = Cloud::open(rig, plan.nodes, plan.dim.into())?;
-    let vectors = Arc::new(Clusters::new(Shape::embeddings(plan.dim.into()), plan.seed));
+    let (vectors, _) = plan.source.open(plan.seed)?;
+    let cloud = Cloud::open(rig, plan.nodes, vectors.dim())?;
     let mut results = Results { nodes: cloud.addresses.len(), ..Results::default() };
     let mut corpus = Corpus { plan, rig, cloud, vectors, rows: Rows(0), offices: Vec::new() };
     for &regions in &plan.regions {
         let size = Mutex::new(Size { vectors: regions as u64 * plan.vectors, ..Size::default() });
         let import = corpus.grow_to(regions, &size)?;
-        let rest = Duration::from_secs(plan.churn_s as u64) / 6;
-        let rest = corpus.measure("rest", || Ok(std::thread::sleep(rest)))?;
+        let rest = corpus.measure("rest", || {
+            std::thread::sleep(Duration::from_secs(plan.churn_s as u64) / 6);
+            Ok(())
+        })?;
         let churn = corpus.churn(&size)?;
         let retrain = corpus.measure("retrain", || corpus.cloud.retrain())?;
         results.sizes.push(Size { works: vec![import, rest, churn, retrain], ..size.into_inner() });

@@ -16,8 +16,7 @@ use rand::RngExt;
 use tokio::task::JoinSet;
 
 use crate::check::{Promise, check};
-use crate::data::{Clusters, Shape, Vectors};
-use crate::flags::{Mode, Part, Site, count};
+use crate::flags::{Mode, Part, Site, Source, count};
 use crate::rig::{Cloud, Rig, for_each};
 use crate::traffic::{Rows, audit, random, uneven_homes};
 use client::{Conditions, LightClient};
@@ -43,9 +42,8 @@ pub struct Plan {
     /// Vectors in each region at the start
     #[arg(long, default_value_t = 1_000)]
     vectors: u32,
-    /// Values in a vector
-    #[arg(long, default_value_t = 384, value_parser = clap::value_parser!(u16).range(2..=4096))]
-    dim: u16,
+    #[command(flatten)]
+    source: Source,
     /// What regions do with captures
     #[arg(long, value_enum, default_value_t = Mode::Hold)]
     mode: Mode,
@@ -75,9 +73,8 @@ pub fn run(plan: &Plan) -> Result<Results> {
 }
 
 fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
-    let cloud = Cloud::open(rig, plan.nodes, plan.dim.into())?;
-    let vectors = Clusters::new(Shape::embeddings(plan.dim.into()), plan.seed);
-    let vectors: Arc<dyn Vectors> = Arc::new(vectors);
+    let (vectors, _) = plan.source.open(plan.seed)?;
+    let cloud = Cloud::open(rig, plan.nodes, vectors.dim())?;
     let mut rows = Rows::of_part(plan.part);
     let imports = Vec::from_iter((0..plan.regions).map(|_| rows.take(plan.vectors.into())));
     let offices = for_each(&imports, THREADS, |index, imported| {

@@ -65,10 +65,10 @@ impl fmt::Display for Chart {
             let place = right - 90.0 * (self.lines.len() - 1 - number) as f64;
             write!(f, "{}", text(place, top - 16.0, "end", colour, &line.name))?;
             write!(f, r#"<polyline fill="none" stroke="{colour}" stroke-width="2" points=""#)?;
-            line.points
-                .iter()
-                .try_for_each(|point| write!(f, "{:.0},{:.0} ", x(point.0), y(point.1)))?;
-            writeln!(f, r#""/>"#)?;
+            let pixels = line.points.iter().map(|at| format!("{:.0},{:.0}", x(at.0), y(at.1)));
+            let mut pixels = Vec::from_iter(pixels);
+            pixels.dedup();
+            writeln!(f, r#"{}"/>"#, pixels.join(" "))?;
         }
         write!(f, "</svg>")
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::seq::index::sample;
 
-use crate::data::{Clusters, Files, Shape, Vectors};
+use crate::data::Vectors;
 use crate::link::Place;
 use crate::report::{Report, Setting};
 use crate::rig::{Client, Cloud, Confinement, MemoryCap, Rig, StandIn, allowed_cores, for_each};
@@ -58,24 +58,17 @@ struct Member {
 /// Runs a shift change and checks it.
 pub fn run(plan: &Plan) -> Result<Report> {
     plan.check()?;
-    let (vectors, queries): (Arc<dyn Vectors>, _) = match &plan.data {
-        Some(folder) => {
-            let files = Files::open(folder)?;
-            let queries = files.query_rows().min(QUERIES);
-            (Arc::new(files), queries)
-        }
-        None => (Arc::new(Clusters::new(Shape::embeddings(plan.dim.into()), plan.seed)), QUERIES),
-    };
+    let (vectors, queries) = plan.source.open(plan.seed)?;
     let rig = Rig::new(&plan.site)?;
     let cloud = Cloud::open(&rig, plan.nodes, vectors.dim())?;
-    let (regions, members) = (Vec::new(), Vec::new());
+    let (queries, regions, members) = (queries.min(QUERIES), Vec::new(), Vec::new());
     let mut shift = Shift { plan, rig: &rig, cloud, queries, regions, members };
     let observed = shift.live_through(&vectors);
     rig.shut_down()?;
     let observed = observed?;
     rig.say("checking every answer, and recall against exact search");
     let setting = Setting {
-        data: plan.data.as_ref().map_or("generated", |_| "real").to_owned(),
+        data: plan.source.data.as_ref().map_or("generated", |_| "real").to_owned(),
         dim: vectors.dim(),
         nodes: shift.cloud.addresses.len(),
         captures: plan.captures,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
 
-use crate::flags::{Mode, Part, Site, count, up_to};
+use crate::flags::{Mode, Part, Site, Source, count, up_to};
 use crate::link::Quality;
 
 /// A named set of defaults.
@@ -26,12 +26,8 @@ pub struct Plan {
     /// Decides the vectors, the changes, the traffic and the cuts
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Use real vectors, from a folder with base.npy and queries.npy [default: generated ones]
-    #[arg(long, value_name = "FOLDER", conflicts_with = "dim")]
-    pub data: Option<PathBuf>,
-    /// Values in a generated vector
-    #[arg(long, default_value_t = 384, value_parser = value_parser!(u16).range(2..=4096))]
-    pub dim: u16,
+    #[command(flatten)]
+    pub source: Source,
     /// Also write the results as one self-contained page
     #[arg(long, value_name = "FILE")]
     pub html: Option<PathBuf>,

@@ -11,13 +11,13 @@ use cellsync_protocol::{
     Action, Dtype, Frame, Next, PackedVectors, Poll, PollReply, Position, StreamId, UploadHead,
     UploadReply, Write, open, routes, seal,
 };
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::{Instant, interval, sleep};
+use tokio::time::{Instant, interval, sleep, sleep_until};
 
 use super::Results;
 use super::route::{Network, Route, Setback};
@@ -27,7 +27,7 @@ use crate::traffic::capture;
 
 // These are a tablet's own habits.
 const FRAME_WRITES: usize = 8;
-const UPLOAD_WRITES: usize = 144;
+const UPLOAD_FRAMES: usize = 18;
 const POLL_EVERY: Duration = Duration::from_secs(5);
 
 const SENTRY_EVERY: Duration = Duration::from_millis(500);
@@ -52,6 +52,15 @@ pub struct LightClient {
     /// What it captures.
     pub rows: Range<u64>,
     pub stream: StreamId,
+}
+
+/// The captures that a client has made, and that aren't confirmed yet.
+#[derive(Default)]
+struct Backlog {
+    confirmed: usize,
+    made: usize,
+    /// Each with when the upload that first had it was due to end.
+    frames: Vec<(Bytes, Instant)>,
 }
 
 impl LightClient {
@@ -107,35 +116,85 @@ impl LightClient {
     }
 
     async fn upload(&self, route: &Route<'_>, mut random: ChaCha8Rng) -> Result<()> {
-        let Conditions { network, results, bar, .. } = &*self.conditions;
-        let total = (self.rows.end - self.rows.start) as usize;
-        // Tablets that sent equal uploads would all finish them at the same moments.
-        let mut size = FRAME_WRITES * random.random_range(1..=UPLOAD_WRITES / FRAME_WRITES);
-        let (mut confirmed, mut knows_mark) = (0, false);
-        while confirmed < total {
-            let sent = total.min(confirmed + std::mem::replace(&mut size, UPLOAD_WRITES));
-            let frames = self.capture(confirmed..sent);
-            let bytes = frames.iter().map(Bytes::len).sum();
-            let (first, due) = (confirmed, Instant::now() + network.time_to_send(bytes));
-            while confirmed < sent {
-                self.check_time()?;
-                // At the start and after a setback it asks what the cloud has, and sends nothing.
-                let skipped = (confirmed - first) / FRAME_WRITES;
-                let frames = if knows_mark { frames[skipped..].to_vec() } else { Vec::new() };
-                match self.offer(route, random.random(), frames, confirmed..sent).await? {
-                    Ok(mark) => (confirmed, knows_mark) = (mark, true),
-                    Err(setback) => {
-                        knows_mark = false;
-                        self.back_off(setback, &mut random).await;
-                    }
-                }
-            }
-            // Nothing is pending.
-            self.record(Call::Status(Ok(Status::default())));
-            results.lock().confirm(self.elapsed(), (sent - first) as u64, bytes, due.elapsed());
-            bar.inc((sent - first) as u64);
+        let mut backlog = Backlog::default();
+        while let Err(setback) = self.send_backlog(route, &mut backlog, &mut random).await? {
+            self.check_time()?;
+            self.back_off(setback, &mut random).await;
         }
         Ok(())
+    }
+
+    /// Asks what the cloud has, and sends the rest. Once two uploads have gone well, each starts
+    /// as the last byte of the one before it leaves.
+    async fn send_backlog(
+        &self,
+        route: &Route<'_>,
+        backlog: &mut Backlog,
+        random: &mut ChaCha8Rng,
+    ) -> Result<Result<(), Setback>> {
+        let (network, total) = (&self.conditions.network, self.rows.clone().count());
+        let unconfirmed = backlog.confirmed..backlog.made;
+        match self.offer(route, random.random(), Vec::new(), unconfirmed).await? {
+            Ok(mark) => self.confirm(backlog, mark),
+            Err(setback) => return Ok(Err(setback)),
+        }
+        let (mut uploads, mut answered) = (FuturesOrdered::new(), 0);
+        let (mut sent, mut free_at) = (backlog.confirmed, Instant::now());
+        while backlog.confirmed < total {
+            let has_room = uploads.len() < if answered < 2 { 1 } else { 2 };
+            tokio::select! {
+                () = sleep_until(free_at), if has_room && sent < total => {
+                    // Tablets that sent equal uploads would all finish them at the same moments.
+                    let least = if sent == 0 { 1 } else { UPLOAD_FRAMES };
+                    let end = sent + FRAME_WRITES * random.random_range(least..=UPLOAD_FRAMES);
+                    let places = sent..total.min(end);
+                    let frames = self.frames(backlog, places.clone());
+                    let bytes = frames.iter().map(Bytes::len).sum();
+                    (sent, free_at) = (places.end, Instant::now() + network.time_to_send(bytes));
+                    let offer = self.offer(route, random.random(), frames, backlog.confirmed..sent);
+                    uploads.push_back(offer.map(move |outcome| (places.end, outcome)));
+                }
+                Some((end, outcome)) = uploads.next() => {
+                    match outcome? {
+                        Ok(mark) => self.confirm(backlog, mark),
+                        Err(setback) => return Ok(Err(setback)),
+                    }
+                    if backlog.confirmed < end {
+                        // A busy node may take only the first frames.
+                        return Ok(Err(Setback::Refused { retry_after: Duration::ZERO }));
+                    }
+                    answered += 1;
+                }
+            }
+        }
+        // Nothing is pending.
+        self.record(Call::Status(Ok(Status::default())));
+        Ok(Ok(()))
+    }
+
+    /// The frames of these places in its stream. Those that are new are about to leave.
+    fn frames(&self, backlog: &mut Backlog, places: Range<usize>) -> Vec<Bytes> {
+        let frame_of = |place: usize| (place - backlog.confirmed).div_ceil(FRAME_WRITES);
+        let wanted = frame_of(places.start)..frame_of(places.end);
+        if backlog.made < places.end {
+            let new = self.capture(backlog.made..places.end);
+            let bytes = new.iter().map(Bytes::len).sum();
+            let due = Instant::now() + self.conditions.network.time_to_send(bytes);
+            backlog.frames.extend(new.into_iter().map(|frame| (frame, due)));
+            backlog.made = places.end;
+        }
+        backlog.frames[wanted].iter().map(|(frame, _)| frame.clone()).collect()
+    }
+
+    fn confirm(&self, backlog: &mut Backlog, mark: usize) {
+        let captures = mark.saturating_sub(backlog.confirmed);
+        let frames = Vec::from_iter(backlog.frames.drain(..captures.div_ceil(FRAME_WRITES)));
+        let Some((_, due)) = frames.first() else { return };
+        let Conditions { results, bar, .. } = &*self.conditions;
+        let bytes = frames.iter().map(|(frame, _)| frame.len()).sum();
+        results.lock().confirm(self.elapsed(), captures as u64, bytes, due.elapsed());
+        bar.inc(captures as u64);
+        backlog.confirmed = mark;
     }
 
     /// Sends frames, and gives how many captures the cloud has logged. That must be no fewer than

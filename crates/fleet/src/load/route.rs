@@ -85,7 +85,7 @@ impl<'a> Route<'a> {
             .bearer_auth(self.token)
             .header(header::CONTENT_TYPE, CONTENT_TYPE)
             .header(header::CONTENT_LENGTH, bytes)
-            .timeout(network.time_to_send(bytes) + STALL_TIMEOUT);
+            .timeout(2 * network.time_to_send(bytes) + STALL_TIMEOUT);
         request.body(reqwest::Body::wrap_stream(pieces)).send().await
     }
 

@@ -4,10 +4,9 @@ use anyhow::Result;
 use cellsync_codec::{Metric, Space};
 use rayon::prelude::*;
 
-use crate::sets::DataSet;
+use super::sets::DataSet;
+use crate::TOP;
 
-/// The hits that recall counts.
-pub const TOP: usize = 10;
 /// Rows that a pass in single precision keeps for each query.
 const SHORTLIST: usize = 64;
 /// Rows that meet all the queries at a time, which fits a core's cache.
@@ -56,9 +55,9 @@ impl Judge<'_> {
 
     /// The recall of the `rows` found for a query. One that ties with the tenth, as a float32
     /// score, counts.
-    pub fn recall(&self, query: usize, rows: &[usize]) -> f64 {
+    pub fn recall(&self, query: usize, rows: &[u64]) -> f64 {
         let limit = self.tenths[query] + self.tenths[query].abs() * f64::from(f32::EPSILON);
-        let right = rows.iter().filter(|&&row| distance(self.set, query, row) <= limit);
+        let right = rows.iter().filter(|&&row| distance(self.set, query, row as usize) <= limit);
         right.count() as f64 / TOP.min(self.set.rows()) as f64
     }
 }

@@ -115,6 +115,16 @@ impl Size {
     }
 }
 
+impl Vectors for DataSet {
+    fn dim(&self) -> usize {
+        self.dim
+    }
+
+    fn fill(&self, row: u64, out: &mut [f32]) {
+        out.copy_from_slice(&self.vectors[row as usize * self.dim..][..self.dim]);
+    }
+}
+
 impl DataSet {
     /// How many vectors are stored.
     pub fn rows(&self) -> usize {

@@ -1,5 +1,4 @@
-//! Recall, speed and size on every kind of data, through a real cloud and tablet on default
-//! settings. It prints the table in `docs/recall.md`, and fails if a row breaks the promise.
+//! Recall, speed and size on every kind of data.
 
 mod judge;
 mod sets;
@@ -8,16 +7,14 @@ mod trial;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use clap::Parser;
 
 use sets::{DataSet, SYNTHETIC, Size};
 use trial::Route;
 
-const PROMISED_RECALL: f64 = 0.95;
+use crate::PROMISED_RECALL;
 
-/// Measures recall@10 on every kind of data
-#[derive(Parser)]
-struct Args {
+#[derive(clap::Args)]
+pub struct Plan {
     /// Only the sets whose names contain one of these
     names: Vec<String>,
     /// Records in a set
@@ -34,24 +31,23 @@ struct Args {
     route: Route,
 }
 
-fn main() -> Result<()> {
-    let args = Args::parse();
-    let size = Size { rows: args.rows, queries: args.queries };
+pub fn run(plan: &Plan) -> Result<()> {
+    let size = Size { rows: plan.rows, queries: plan.queries };
     println!("| Data | Records | Recall | Settled | p50, µs | p99, µs | Sent, B | Disk, B |");
     println!("| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |");
     let mut misses = Vec::new();
     let mut measure = |name: &str, make: &dyn Fn() -> Result<DataSet>| -> Result<()> {
-        if !args.names.is_empty() && !args.names.iter().any(|part| name.contains(part)) {
+        if !plan.names.is_empty() && !plan.names.iter().any(|part| name.contains(part)) {
             return Ok(());
         }
         let set = make()?;
-        let trial::Outcome { first_recall, settled_recall, p50, p99, sent_bytes, disk_bytes } =
-            trial::run(&set, args.route)?;
+        let trial::Outcome { first_recall, settled_recall, times, sent_bytes, disk_bytes } =
+            trial::run(&set, plan.route)?;
         let rows = set.rows() as u64;
         println!(
             "| {name} | {rows} | {first_recall:.3} | {settled_recall:.3} | {} | {} | {} | {} |",
-            p50.as_micros(),
-            p99.as_micros(),
+            times.p50_us,
+            times.p99_us,
             sent_bytes / rows,
             disk_bytes / rows,
         );
@@ -60,7 +56,7 @@ fn main() -> Result<()> {
         }
         Ok(())
     };
-    for folder in &args.real {
+    for folder in &plan.real {
         let name = folder.file_name().unwrap_or_default().display();
         measure(&format!("{name} (real)"), &|| size.of_files(folder))?;
         measure(&format!("{name}, far queries"), &|| {

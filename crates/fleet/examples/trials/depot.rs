@@ -1,0 +1,125 @@
+//! The cloud: one node in this process, with one region, and its back office.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use cellsync_cloud::api::{
+    CaptureMode, Changes, CollectionSettings, Enrolment, Import, Record, RegionSettings, Retrained,
+};
+use cellsync_cloud::{Client, Config, ImportPart, Tls, Tuning};
+use cellsync_codec::Metric;
+use cellsync_fleet::data::Vectors;
+use cellsync_server::{Key, MAX_RECORDS, Vector};
+use rayon::prelude::*;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+const REGION: &str = "region";
+/// The vectors in one part of an import, or in one change.
+const REQUEST_BYTES: usize = 8 << 20;
+const PARTS_AT_ONCE: usize = 8;
+
+/// A record's id is its row's number.
+pub struct Depot {
+    pub url: String,
+    office: Client,
+    runtime: Runtime,
+    folder: TempDir,
+}
+
+impl Depot {
+    pub fn start(dim: usize, metric: Metric, tuning: Tuning) -> Result<Depot> {
+        let folder = tempfile::Builder::new().prefix("cellsync-trial-").tempdir()?;
+        let store = folder.path().join("store");
+        let admin_key: Key =
+            format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?).parse()?;
+        let config = Config {
+            store: store.to_str().context("the folder's name is not text")?.into(),
+            instance_credentials: false,
+            listen: "127.0.0.1:0".into(),
+            advertise: None,
+            cache: folder.path().join("cache"),
+            admin_key: admin_key.clone(),
+            tls: Tls::Auto,
+            tuning,
+        };
+        let (runtime, (tell, told)) = (Runtime::new()?, std::sync::mpsc::channel());
+        let ready = move |url: &str| drop(tell.send(url.to_owned()));
+        let node = runtime.spawn(cellsync_cloud::serve(config, ready, std::future::pending()));
+        let Ok(url) = told.recv() else { bail!("the node ended: {:?}", runtime.block_on(node)?) };
+
+        let office = Client::new(&url, admin_key, None)?;
+        let collection = CollectionSettings { dim: Some(dim), metric, ..Default::default() };
+        runtime.block_on(office.put_collection(&collection))?;
+        runtime.block_on(office.put_region(REGION, &RegionSettings::default()))?;
+        Ok(Depot { url, office, runtime, folder })
+    }
+
+    /// Has each tablet go on searching up to `keep` of its captures, which join no region.
+    pub fn hold_captures(&self, keep: u64) -> Result<()> {
+        let settings =
+            RegionSettings { captures: Some(CaptureMode::Hold), keep_captures: Some(keep) };
+        self.runtime.block_on(self.office.put_region(REGION, &settings))?;
+        Ok(())
+    }
+
+    pub fn store(&self) -> PathBuf {
+        self.folder.path().join("store")
+    }
+
+    pub fn import(&self, vectors: &dyn Vectors, rows: &[u64]) -> Result<()> {
+        let build = |rows: &[u64]| {
+            let mut part = ImportPart::new();
+            rows.iter().for_each(|&row| part.push(&row.to_string(), "", &vectors.row(row)));
+            part.finish()
+        };
+        let (mut parts, part_rows) = (Vec::new(), request_rows(vectors));
+        for rows in rows.chunks(PARTS_AT_ONCE * part_rows) {
+            let bodies: Vec<_> = rows.par_chunks(part_rows).map(build).collect();
+            let staged = bodies.into_iter().map(|body| self.office.stage(REGION, body));
+            parts.extend(self.runtime.block_on(futures::future::try_join_all(staged))?);
+        }
+        self.runtime.block_on(self.office.import(REGION, &Import { parts, overwrite: false }))?;
+        Ok(())
+    }
+
+    /// A new tablet's token.
+    pub fn enroll(&self, name: &str) -> Result<String> {
+        let tablet = Enrolment { name: name.into(), regions: vec![REGION.into()], replace: false };
+        Ok(self.runtime.block_on(self.office.enroll(vec![tablet]))?.concat())
+    }
+
+    pub fn insert(&self, vectors: &dyn Vectors, rows: &[u64]) -> Result<()> {
+        let record = |&row: &u64| Record {
+            id: row.to_string(),
+            vector: Vector(vectors.row(row)),
+            payload: Default::default(),
+        };
+        rows.chunks(request_rows(vectors)).try_for_each(|rows| {
+            self.change(&Changes { upsert: rows.iter().map(record).collect(), delete: Vec::new() })
+        })
+    }
+
+    pub fn delete(&self, rows: &[u64]) -> Result<()> {
+        rows.chunks(MAX_RECORDS).try_for_each(|rows| {
+            let delete = rows.iter().map(u64::to_string).collect();
+            self.change(&Changes { upsert: Vec::new(), delete })
+        })
+    }
+
+    fn change(&self, changes: &Changes) -> Result<()> {
+        self.runtime.block_on(self.office.change(REGION, changes))?;
+        Ok(())
+    }
+
+    pub fn retrain(&self) -> Result<()> {
+        match self.runtime.block_on(self.office.retrain())? {
+            Retrained::Published { .. } => Ok(()),
+            other => bail!("a retrain made no new epoch: {other:?}"),
+        }
+    }
+}
+
+fn request_rows(vectors: &dyn Vectors) -> usize {
+    (REQUEST_BYTES / size_of::<f32>() / vectors.dim()).min(MAX_RECORDS)
+}

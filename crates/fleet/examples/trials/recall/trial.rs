@@ -1,0 +1,92 @@
+//! One data set's way onto a tablet, and the searches that follow.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use cellsync::{Capture, Device, Options, SyncOptions};
+use cellsync_cloud::Tuning;
+use cellsync_fleet::data::Vectors;
+
+use super::judge::Judge;
+use super::sets::DataSet;
+use crate::depot::Depot;
+use crate::exam::Times;
+use crate::tablet::{Answer, answer, settle};
+
+/// The most captures in one add.
+const ADD_ROWS: usize = 500;
+
+/// How the records reach the tablet.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Route {
+    /// The cloud imports each version, and the tablet syncs to it
+    Sync,
+    /// The tablet adds them itself, with no cloud
+    Capture,
+}
+
+pub struct Outcome {
+    /// Straight after the last record has arrived.
+    pub first_recall: f64,
+    /// Once maintenance has finished.
+    pub settled_recall: f64,
+    pub times: Times,
+    /// Over the link.
+    pub sent_bytes: u64,
+    /// In the tablet's index folder.
+    pub disk_bytes: u64,
+}
+
+pub fn run(set: &DataSet, route: Route) -> Result<Outcome> {
+    let (folder, judge) = (tempfile::tempdir()?, Judge::new(set)?);
+    let rows = Vec::from_iter(0..set.rows() as u64);
+    let versions = Vec::from_iter(rows.chunks(set.rows().div_ceil(set.versions)));
+    let pass = |device: &Device| -> Result<Vec<Answer>> {
+        set.queries.chunks(set.dim).map(|query| answer(device, query)).collect()
+    };
+    let recall = |answers: &[Answer]| {
+        let each =
+            answers.iter().enumerate().map(|(query, found)| judge.recall(query, &found.rows));
+        each.sum::<f64>() / answers.len() as f64
+    };
+    let (device, _depot) = match route {
+        Route::Sync => {
+            let depot = Depot::start(set.dim, set.metric, Tuning::default())?;
+            (sync(set, &versions, &depot, folder.path())?, Some(depot))
+        }
+        Route::Capture => (capture(set, &versions, folder.path())?, None),
+    };
+    let first_recall = recall(&pass(&device)?);
+    settle(&device)?;
+    let passes = [pass(&device)?, pass(&device)?, pass(&device)?];
+    let status = device.status()?;
+    ensure!(status.count == set.rows() as u64, "the tablet has {} records", status.count);
+    Ok(Outcome {
+        first_recall,
+        settled_recall: recall(&passes[0]),
+        times: Times::of(&passes),
+        sent_bytes: status.received_bytes,
+        disk_bytes: cellsync_fleet::disk_bytes(&folder.path().join("index")),
+    })
+}
+
+fn sync(set: &DataSet, versions: &[&[u64]], depot: &Depot, folder: &Path) -> Result<Device> {
+    let options = Options::synced(&depot.url, depot.enroll("tablet")?);
+    let device = Device::open(folder, Options { auto_sync: false, ..options })?;
+    for rows in versions {
+        depot.import(set, rows)?;
+        device.sync_with(SyncOptions::default())?;
+    }
+    Ok(device)
+}
+
+fn capture(set: &DataSet, versions: &[&[u64]], folder: &Path) -> Result<Device> {
+    let device = Device::open(folder, Options::embedded(set.dim, set.metric))?;
+    for rows in versions.iter().flat_map(|rows| rows.chunks(ADD_ROWS)) {
+        let made = Vec::from_iter(rows.iter().map(|&row| (row.to_string(), set.row(row))));
+        let captures =
+            made.iter().map(|(key, vector)| Capture { key: Some(key), ..Capture::new(vector) });
+        device.add(&Vec::from_iter(captures))?;
+    }
+    Ok(device)
+}

@@ -45,6 +45,13 @@ const STATE_BLOB: BlobId = BlobId { kind: STATE, number: 0 };
 /// With fewer rows, every search scans every leaf, and their arrangement doesn't matter.
 const SMALL_ROWS: usize = 2048;
 
+/// A regroup starts when one row in this many has come or gone. Rows on a new topic lie scattered
+/// until then, since no centre is theirs. It writes no more than the sweeps that it saves.
+const CHANGED_ONE_IN: usize = 10;
+
+/// It also starts when one row in this many is [`State::loose`].
+const LOOSE_ONE_IN: usize = 16;
+
 /// What is saved beside the tree. Moments are told by [`churn`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct State {
@@ -127,22 +134,19 @@ impl Leaves {
     fn needs_regroup(&self, records: &Records) -> bool {
         let State { regrouped_at, loose, .. } = self.state;
         let changed = churn(records).saturating_sub(regrouped_at) as usize;
-        records.count() >= SMALL_ROWS && (3 * changed).max(16 * loose) > records.count()
+        let wear = (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * loose);
+        records.count() >= SMALL_ROWS && wear > records.count()
     }
 
     fn needs_calibration(&self, records: &Records) -> bool {
-        let stale = 10 * self.changed_since_calibration(records) > records.count();
-        records.count() >= SMALL_ROWS && (stale || !self.state.settled)
+        records.count() >= SMALL_ROWS && !self.state.settled
     }
 
     /// Whether searches can't wait for a full calibration. Without any rule they are only slow.
     fn is_rule_outdated(&self, records: &Records) -> bool {
         let matters = self.state.rule.is_some() || records.count() >= 4 * SMALL_ROWS;
-        matters && 5 * self.changed_since_calibration(records) > records.count()
-    }
-
-    fn changed_since_calibration(&self, records: &Records) -> usize {
-        churn(records).saturating_sub(self.state.calibrated_at) as usize
+        let changed = churn(records).saturating_sub(self.state.calibrated_at) as usize;
+        matters && 5 * changed > records.count()
     }
 
     /// One short step of purging, merging, regrouping or calibrating.

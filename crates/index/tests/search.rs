@@ -7,6 +7,7 @@ use std::sync::Arc;
 use cellsync_codec::{Key, Metric, Record, Space, encode_group};
 use cellsync_host::MemoryDisk;
 use cellsync_index::{Filter, Found, Index, MAX_K, Query, Snapshot, search};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
@@ -492,4 +493,21 @@ fn frames_of_a_burst_in_wide_leaves_do_not_shut_out_the_rest() {
     model.add(&source.around(&scene, 40, 0.002));
     model.add(&source.around(&scene, 4200, 0.002));
     model.assert_recall(&source.around(&scene, 200, 1.0));
+}
+
+/// Some rows of the smallest topics end in leaves about other things, far down the ranking.
+#[test]
+fn every_record_of_many_small_topics_is_found_by_its_own_vector() {
+    let mut source = Source::new();
+    let mut vectors = Vec::new();
+    for (rank, topic) in source.blob(1500, DIM).into_iter().enumerate() {
+        vectors.extend(source.around(&[topic], 12 + 2000 / (rank + 1), 0.8));
+    }
+    vectors.shuffle(&mut source.0);
+    let (imported, later) = vectors.split_at(28_000);
+    let mut model = Model::of(Metric::Cosine, imported);
+    model.assert_finds(0..model.next_id);
+    model.settle();
+    later.chunks(500).for_each(|batch| model.add(batch));
+    model.assert_finds(0..model.next_id);
 }

@@ -48,6 +48,9 @@ struct Options {
     /// Count the pages that each query reads from the disk, as it does under a memory cap.
     #[arg(long)]
     count_pages: bool,
+    /// Instead, search for this many of the stored vectors, and list those that aren't found.
+    #[arg(long)]
+    own: Option<usize>,
     /// Run only the query with this number.
     #[arg(long)]
     query: Option<usize>,
@@ -83,6 +86,11 @@ fn main() -> Result<()> {
     println!("records: {}, estimated recall: {:?}", snapshot.count(), snapshot.estimated_recall());
     let heap = process_figure("status", "RssAnon")? / 1000;
     println!("disk: {} MB, heap: {heap} MB", disk_bytes(&options.index)? / 1_000_000);
+    if let Some(count) = options.own {
+        let missed = measure::missed_rows(&corpus, &snapshot, count, k)?;
+        println!("missed {} of {count}: {:?}", missed.len(), &missed[..missed.len().min(50)]);
+        return Ok(());
+    }
     let (pause, counts_pages) = (Duration::from_millis(options.pause_ms), options.count_pages);
     for _ in 0..options.passes {
         let outcome = Run { parts: &[&snapshot], queries, k, filter: None, pause, counts_pages }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use cellsync_codec::Space;
 use cellsync_index::{Filter, Found, Index, Query, Snapshot, Work, search};
+use rayon::prelude::*;
 
 use crate::corpus::Corpus;
 
@@ -97,6 +98,25 @@ fn spread<T: Ord + Debug>(mut values: Vec<T>) -> String {
     values.sort();
     let [p50, p99, p999] = [500, 990, 999].map(|rank| &values[values.len() * rank / 1000]);
     format!("{p50:.1?}/{p99:.1?}/{p999:.1?}")
+}
+
+/// Searches for the vectors of `count` stored rows, and returns those rows that are no hit although
+/// a clearly farther one is.
+pub fn missed_rows(
+    corpus: &Corpus,
+    snapshot: &Snapshot,
+    count: usize,
+    k: usize,
+) -> Result<Vec<usize>> {
+    let missed = |row: usize| -> Result<Option<usize>> {
+        let point = &corpus.project(corpus.vector(row))?;
+        let (hits, id) =
+            (search(&[snapshot], Query { point, k, filter: None }).hits, row.to_string());
+        let crowded = hits[k - 1].distance < corpus.space.distance(point, point) + 1e-3;
+        Ok((!crowded && hits.iter().all(|hit| hit.record.id != id)).then_some(row))
+    };
+    let rows = (0..count).into_par_iter().map(|at| at * corpus.base.rows / count);
+    rows.filter_map(|row| missed(row).transpose()).collect()
 }
 
 /// Finishes an index's upkeep, and says what that took.

@@ -4,7 +4,7 @@ use cellsync_codec::Metric;
 use cellsync_kernels::signs::{self, Sink, Table, Terms};
 use cellsync_kernels::{Isa, dense};
 
-use super::centre::{Centre, origin};
+use super::centre::{Centre, Shape, origin};
 
 /// The standard error of `<y, v>` for a unit vector `v`: `sqrt(1 - 2/π)`.
 const SIGN_ERROR: f32 = 0.603;
@@ -19,6 +19,9 @@ const WARINESS: f32 = 0.35;
 
 /// How much of its radius counts for a group under dot, where a wide one may hold a long point.
 const BOLDNESS: f32 = 0.2;
+
+/// How many times a record's squared distance from a centre that of a near copy may be.
+const NEAR_COPY: f32 = 1.02;
 
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
@@ -65,6 +68,10 @@ impl Aim {
         self.shared.fill(isa, point);
     }
 
+    pub fn is_query(&self) -> bool {
+        self.wariness > 0.0
+    }
+
     pub fn width(&self) -> usize {
         self.point.len()
     }
@@ -89,6 +96,21 @@ impl Aim {
             Metric::Dot => -product,
             _ => (self.square + centre.shape.square - 2.0 * product).max(0.0),
         }
+    }
+
+    /// The squared distance to a centre at this [`Aim::distance`], whatever the metric.
+    #[inline]
+    pub fn squared(&self, shape: &Shape, distance: f32) -> f32 {
+        match self.metric {
+            Metric::Dot => self.square + shape.square + 2.0 * distance,
+            _ => distance,
+        }
+    }
+
+    /// Whether the point may be one of a leaf's strays, or a near copy of one.
+    #[inline]
+    pub fn may_be_stray(&self, shape: &Shape, distance: f32) -> bool {
+        self.squared(shape, distance) < NEAR_COPY * shape.strays
     }
 
     /// The part of the point that codes have to estimate is `point - along * centre`: what is
@@ -145,15 +167,10 @@ impl Aim {
     /// Whether a neighbour as near as `limit` is a near-duplicate, on the scale of this group.
     #[inline]
     pub fn is_duplicate(&self, group: Seen<'_>, limit: f32) -> bool {
-        let (neighbour, centre) = match self.metric {
-            // The squared distances, if the neighbour is as long as the point.
-            Metric::Dot => (
-                2.0 * (self.square + limit),
-                self.square + group.centre.shape.square + 2.0 * group.distance,
-            ),
-            _ => (limit, group.distance),
-        };
-        neighbour < centre / 3.0
+        // Under dot, its squared distance is known only if it is as long as the point.
+        let neighbour =
+            if self.metric == Metric::Dot { 2.0 * (self.square + limit) } else { limit };
+        neighbour < self.squared(&group.centre.shape, group.distance) / 3.0
     }
 
     /// Prepares to scan a group's codes.

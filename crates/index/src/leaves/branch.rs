@@ -8,13 +8,13 @@
 //! | whole blocks | the codes of the leaves' centres, for squared distance |
 //! | as many again, under dot | the same, for the product |
 //! | a multiple of 64 each | the coordinates of its own centre, then of each leaf's |
-//! | 16 each | the [`Head`] of its own centre, then of each leaf's |
+//! | 20 each | the [`Head`] of its own centre, then of each leaf's |
 //! | 4 | how many leaves it has |
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cellsync_codec::{Metric, Space};
-use cellsync_kernels::signs::{LANES, block_bytes};
+use cellsync_kernels::signs::{Factors, LANES, block_bytes};
 
 use super::centre::{Centre, Encoder, Shape};
 use super::points::Points;
@@ -53,6 +53,16 @@ struct Head {
     shape: Shape,
 }
 
+/// What routing needs to know of a leaf that has strays.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Strays {
+    /// Its position in the branch.
+    pub leaf: u32,
+    pub shape: Shape,
+    /// The [`Factors::scale`] of its centre's code.
+    pub scale: f32,
+}
+
 /// Some leaves that lie near each other.
 #[derive(Clone, Debug)]
 pub(crate) struct Branch {
@@ -62,6 +72,7 @@ pub(crate) struct Branch {
     by_product: Bytes,
     /// Under dot, each leaf's radius.
     pub radii: Vec<f32>,
+    pub strays: Vec<Strays>,
     /// By rising number.
     pub leaves: Vec<Leaf>,
 }
@@ -117,7 +128,14 @@ impl Branch {
         let leaves: Vec<Leaf> = leaves.collect::<Option<_>>()?;
         let radii = leaves.iter().filter(|_| space.metric() == Metric::Dot);
         let radii = radii.map(|leaf| leaf.centre.shape.spread.sqrt()).collect();
-        Some(Branch { centre, number, by_distance, by_product, radii, leaves })
+        let searched = if space.metric() == Metric::Dot { &by_product } else { &by_distance };
+        let scales = searched
+            .chunks(block_bytes(space.width()))
+            .flat_map(|block| (0..LANES).map(|lane| Factors::read(block, lane).scale));
+        let all = (0..).zip(&heads[1..]).zip(scales);
+        let all = all.map(|((leaf, head), scale)| Strays { leaf, shape: head.shape, scale });
+        let strays = all.filter(|leaf| leaf.shape.strays >= 0.0).collect();
+        Some(Branch { centre, number, by_distance, by_product, radii, strays, leaves })
     }
 
     /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.

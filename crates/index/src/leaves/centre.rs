@@ -41,9 +41,14 @@ pub(crate) struct Shape {
     /// The mean squared distance of the members that it was made for. Under dot it is the greatest,
     /// since one long member outweighs any number of short ones.
     pub spread: f32,
+    /// The squared distance of the farthest member that may be nearer to several other leaves, or
+    /// [`Shape::NO_STRAYS`]. A query that is within this may be that member, so it scans the leaf.
+    pub strays: f32,
 }
 
 impl Shape {
+    pub const NO_STRAYS: f32 = -1.0;
+
     /// How many bytes the coordinates take.
     pub fn bytes(&self, width: usize) -> usize {
         if self.step == 0.0 { 4 * width } else { width }
@@ -59,27 +64,26 @@ pub(crate) struct Centre {
 }
 
 impl Centre {
-    /// The centre of `members`, which must not be empty.
+    /// The centre of `members`, which must not be empty. Any of them may be a stray.
     pub fn of<'a>(metric: Metric, members: impl Iterator<Item = &'a [f32]> + Clone) -> Centre {
         let isa = Isa::best();
         let (mean, count) = (kmeans::mean(members.clone()), members.clone().count() as f32);
         let squares = members.map(|member| dense::squared_distance(isa, member, &mean));
-        let spread = match metric {
-            Metric::Dot => squares.fold(0.0, f32::max),
-            _ => squares.map(|square| square / count).sum(),
-        };
+        let (usual, strays) =
+            squares.fold((0.0, 0.0), |(sum, most), one| (sum + one / count, one.max(most)));
+        let spread = if metric == Metric::Dot { strays } else { usual };
 
         let square = dense::dot(isa, &mean, &mean);
         if spread <= TIGHT * TIGHT * square {
             return Centre {
-                shape: Shape { step: 0.0, square, spread },
+                shape: Shape { step: 0.0, square, spread, strays },
                 coordinates: aligned(&mean),
             };
         }
         let mut bytes = vec![0; mean.len()];
         let step = dense::quantize(isa, &mean, origin(mean.len()), &mut bytes);
         let square = dense::dot_i8(isa, &bytes, &bytes) as f32 * step * step;
-        Centre { shape: Shape { step, square, spread }, coordinates: aligned(&bytes) }
+        Centre { shape: Shape { step, square, spread, strays }, coordinates: aligned(&bytes) }
     }
 
     /// The coordinates of a tight group's centre.

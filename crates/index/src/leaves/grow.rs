@@ -194,9 +194,9 @@ impl Tree {
         let mut fresh = Vec::new();
         for &place in places {
             for entries in self.entries(place, records, shelf)?.chunks(piece_len(self.width())) {
-                let batch = Batch::decode(entries, records);
-                for cluster in batch.clusters() {
-                    fresh.push(batch.sprout(&self.space, &cluster).store(self, shelf)?);
+                let (batch, old) = (Batch::decode(entries, records), &self.leaf(place).centre);
+                for sprout in batch.heirs(&self.space, old, &self.branches) {
+                    fresh.push(sprout.store(self, shelf)?);
                 }
             }
         }

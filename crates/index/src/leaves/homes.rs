@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::aim::Aim;
 use super::branch::Branch;
-use super::centre::Centre;
+use super::centre::{Centre, Shape};
 use super::points::THREAD_POINTS;
 use super::route::{Depth, Place, Route};
 
@@ -21,6 +21,13 @@ const SKEW: f32 = 1.5;
 /// A second copy is left out if its loss is this many times the first's distance: the point is so
 /// deep in its own leaf that its neighbours will look there anyway.
 const WORST_LOSS: f32 = 2.15;
+
+/// Enough to find the nearest leaves. A member that is farther from its own than from all of them
+/// is a stray.
+const NEAREST: Depth = Depth { ranked: 3, measured: 12 };
+
+/// Squared distances within this ratio are as good as equal.
+const SLIP: f32 = 1.02;
 
 /// Where a point belongs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,6 +46,26 @@ pub(super) fn find(branches: &[Arc<Branch>], points: &[&[f32]], seconds: bool) -
         .collect()
 }
 
+/// [`Shape::strays`] for a leaf with a `new` centre, whose `members` had an `old` one in `branches`.
+pub(super) fn strays<'a>(
+    branches: &[Arc<Branch>],
+    [old, new]: [&Centre; 2],
+    members: impl Iterator<Item = &'a [f32]>,
+) -> f32 {
+    let (mut finder, mut farthest) = (Finder::default(), Shape::NO_STRAYS);
+    for point in members {
+        finder.aim.at_record(point);
+        let [before, now] = [old, new].map(|centre| finder.aim.distance(centre));
+        if now > farthest && (now > SLIP * before || old.shape.strays >= 0.0) {
+            finder.rank(branches, NEAREST);
+            if finder.route.get(NEAREST.ranked - 1).is_some_and(|last| SLIP * last.distance < now) {
+                farthest = now;
+            }
+        }
+    }
+    farthest
+}
+
 #[derive(Default)]
 struct Finder {
     aim: Aim,
@@ -46,15 +73,14 @@ struct Finder {
 }
 
 impl Finder {
+    fn rank(&mut self, branches: &[Arc<Branch>], depth: Depth) {
+        self.route.start(branches, &mut self.aim);
+        self.route.deepen(branches, &self.aim, depth);
+    }
+
     fn find(&mut self, branches: &[Arc<Branch>], point: &[f32], seconds: bool) -> Homes {
-        let depth = if seconds {
-            Depth::PLACING
-        } else {
-            Depth { ranked: 1, measured: 12, estimated: 1536 }
-        };
         self.aim.at_record(point);
-        self.route.start(branches, &self.aim);
-        self.route.deepen(branches, &mut self.aim, depth);
+        self.rank(branches, if seconds { Depth::PLACING } else { NEAREST });
         // Only a damaged branch ranks nothing, and then any leaf will do until it is mended.
         let Some(first) = self.route.get(0) else {
             return Homes::default();

@@ -38,7 +38,7 @@ use crate::search::{Calibration, Part, Rule, Watch};
 use crate::shelf::{BlobId, Shelf};
 
 /// The version of the leaves' blobs. Those of any other are made again from the records.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 5;
 
 const STATE_BLOB: BlobId = BlobId { kind: STATE, number: 0 };
 

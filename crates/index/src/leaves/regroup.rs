@@ -4,13 +4,14 @@
 //! rounds are kept in memory. Only the last one writes leaves, beside the old ones that searches
 //! go on using, and its last step swaps them. A regroup that is interrupted starts again.
 
+use std::iter::repeat;
 use std::sync::Arc;
 
 use cellsync_codec::Space;
 use rayon::prelude::*;
 
 use super::branch::{Branch, Leaf};
-use super::centre::aligned;
+use super::centre::{Shape, aligned};
 use super::homes;
 use super::points::{Points, piece_len};
 use super::sheet::Entry;
@@ -117,13 +118,18 @@ impl Regroup {
             all.filter(|entry| records.is_live(entry.row)).collect()
         };
         let groups: Vec<Vec<Entry>> = members.iter().map(entries).collect();
-        let pieces = groups.iter().flat_map(|entries| entries.chunks(piece_len(tree.width()) / 4));
-        let pieces: Vec<&[Entry]> =
-            pieces.filter(|piece| last || piece.len() >= FEWEST_ROWS).collect();
-        let sprouts = |entries: &[Entry]| -> Vec<Sprout> {
+        let piece = piece_len(tree.width()) / 4;
+        let leaves = groups.iter().zip(&self.guide[self.members.len()].leaves);
+        let pieces = leaves.flat_map(|(entries, leaf)| entries.chunks(piece).zip(repeat(leaf)));
+        let pieces: Vec<(&[Entry], &Leaf)> =
+            pieces.filter(|(piece, _)| last || piece.len() >= FEWEST_ROWS).collect();
+        let sprouts = |(entries, old): (&[Entry], &Leaf)| -> Vec<Sprout> {
             let (batch, space) = (Batch::decode(entries, records), &tree.space);
             if last {
-                batch.clusters().iter().map(|cluster| batch.sprout(space, cluster)).collect()
+                // Every member was given to its nearest centre.
+                let mut old = old.centre.clone();
+                old.shape.strays = Shape::NO_STRAYS;
+                batch.heirs(space, &old, &self.guide)
             } else {
                 // Leave room for the second copies, so that the last round seldom has to split.
                 let clusters =

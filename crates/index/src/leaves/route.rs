@@ -1,8 +1,10 @@
 //! Ranking the leaves for a point, only as deep as the caller turns out to need.
 //!
-//! The branches' centres are all measured. The nearest branches are *opened*: their codes give an
-//! estimate for each of their leaves. The leaves with the best estimates are then measured.
+//! The branches' codes give an estimate for every leaf, and those with the best are then measured.
+//! No branch is skipped: a small topic's leaf can hang from any, and a record that is placed without
+//! seeing that leaf lands where no search for it would look.
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use cellsync_codec::Metric;
@@ -10,12 +12,15 @@ use cellsync_kernels::signs::{self, LANES};
 use cellsync_kernels::{Isa, prefetch};
 
 use super::aim::{Aim, Seen};
-use super::branch::{Branch, Leaf};
-use super::tree::BRANCH_LEAVES;
+use super::branch::{Branch, Leaf, Strays};
 use crate::search::Scored;
 
-/// How many of the nearest leaves are ranked by distance alone.
-const OWN_LEAVES: usize = 3;
+/// A record that is no stray was in one of its three nearest leaves when that leaf was made. This
+/// many leave room for the leaves that have been made since.
+const OWN_LEAVES: usize = 8;
+
+/// How many standard errors an estimate may be too high by, when strays are looked for.
+const SURE: f32 = 4.5;
 
 /// How many centres are being fetched while one is measured.
 const CENTRES_AHEAD: usize = 8;
@@ -51,57 +56,64 @@ pub(crate) struct Depth {
     pub ranked: usize,
     /// Leaves to measure for that.
     pub measured: usize,
-    /// Leaves to estimate for that.
-    pub estimated: usize,
 }
 
 impl Depth {
     /// How far a record's leaves are looked for. A query looks at least as far, or it could miss a
     /// record that lies right at it.
-    pub const PLACING: Depth = Depth { ranked: 24, measured: 48, estimated: 4096 };
+    pub const PLACING: Depth = Depth { ranked: 24, measured: 48 };
 }
 
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(crate) struct Route {
-    /// Each branch's distance, and its rank or infinity once it is opened.
-    distances: Vec<f32>,
-    closed: Vec<f32>,
-    /// An estimate for each lane of the opened branches, or infinity once its leaf is measured.
+    /// An estimate for each lane of the branches, or infinity once its leaf is measured.
     estimates: Vec<f32>,
     /// The first leaf of each block of `estimates`.
     blocks: Vec<Place>,
-    estimated: usize,
+    /// Positions in `estimates`: of leaves whose strays may lie at the point, and of those to measure.
+    doubtful: Vec<u32>,
     picked: Vec<u32>,
     measured: Vec<Stop>,
     /// Positions in `measured`, by rank. The first `ranked` are in their final order.
     order: Vec<Scored>,
     ranked: usize,
     asked: usize,
+    own: usize,
 }
 
 impl Route {
     /// Starts on a new point or tree, with no leaf ranked.
-    pub fn start(&mut self, branches: &[Arc<Branch>], aim: &Aim) {
-        for list in [&mut self.distances, &mut self.closed, &mut self.estimates] {
-            list.clear();
-        }
+    pub fn start(&mut self, branches: &[Arc<Branch>], aim: &mut Aim) {
+        self.estimates.clear();
         self.blocks.clear();
+        self.doubtful.clear();
         self.measured.clear();
         self.order.clear();
-        (self.estimated, self.ranked) = (0, 0);
-        for branch in branches {
-            let distance = aim.distance(&branch.centre);
-            self.distances.push(distance);
-            // Squared distance alone picks the same branches for a query as for a record there.
-            let bonus = if aim.metric() == Metric::Dot {
-                aim.boldness() * branch.centre.shape.spread.sqrt()
-            } else {
-                0.0
-            };
-            self.closed.push((distance - bonus).min(f32::MAX));
+        self.ranked = 0;
+        let metric = aim.metric();
+        for (at, branch) in (0..).zip(branches) {
+            let next = branches.get(at as usize + 1).map(|next| next.codes(metric));
+            let group = Seen { centre: &branch.centre, distance: aim.distance(&branch.centre) };
+            let blocks = [branch.codes(metric), next.unwrap_or_default()];
+            let start = self.estimates.len();
+            let lens = aim.lens(group);
+            lens.scan(blocks, 0.0, f32::INFINITY, &mut self.estimates);
+            let margin = SURE * lens.error;
+            for &Strays { leaf, shape, scale } in branch.strays.iter().filter(|_| aim.is_query()) {
+                let lane = start + leaf as usize;
+                if aim.may_be_stray(&shape, self.estimates[lane] - margin * scale) {
+                    self.doubtful.push(lane as u32);
+                }
+            }
+            if metric == Metric::Dot {
+                for (estimate, radius) in self.estimates[start..].iter_mut().zip(&branch.radii) {
+                    *estimate -= aim.boldness() * radius;
+                }
+            }
+            let firsts = (0..branch.leaves.len() as u32).step_by(LANES);
+            self.blocks.extend(firsts.map(|leaf| Place { branch: at, leaf }));
         }
-        self.closed.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
     }
 
     /// The leaf at a position, if that many have been ranked.
@@ -116,76 +128,67 @@ impl Route {
         self.asked
     }
 
-    /// Ranks more leaves, until there are `depth.ranked` or no more.
-    pub fn deepen(&mut self, branches: &[Arc<Branch>], aim: &mut Aim, depth: Depth) {
-        self.open(branches, aim, depth.estimated);
-        let known = self.measured.len();
-        self.measure(branches, aim, depth.measured);
-        // A point's own leaf was the nearest by distance when it was stored, and must not wait
-        // behind narrower ones.
-        if known == 0 {
-            let best = self.measured.iter().map(|stop| stop.rank).fold(f32::INFINITY, f32::min);
-            let nearest =
-                self.measured.iter().map(|stop| stop.distance).fold(f32::INFINITY, f32::min);
-            let by_distance = self.measured.iter().enumerate();
-            self.order.extend(by_distance.map(|(at, stop)| Scored::new(stop.distance, at)));
-            if self.order.len() > OWN_LEAVES {
-                self.order.select_nth_unstable(OWN_LEAVES);
-            }
-            for own in self.order.drain(..).take(OWN_LEAVES) {
-                let stop = &mut self.measured[own.index()];
-                stop.rank = stop.rank.min(best + (stop.distance - nearest));
+    /// Puts first the leaves that could hold a record that lies right at the point: the
+    /// nearest few, and any whose strays are as far out as the point.
+    pub fn rank_own(&mut self, branches: &[Arc<Branch>], aim: &Aim, depth: Depth) {
+        self.pick(depth.measured);
+        self.picked.append(&mut self.doubtful);
+        self.measure(branches, aim);
+        let shape = |stop: &Stop| &stop.place.of(branches).centre.shape;
+        let by_distance = self.measured.iter().map(|stop| aim.squared(shape(stop), stop.distance));
+        self.order.extend(by_distance.zip(0..).map(|(square, at)| Scored::new(square, at)));
+        self.ranked = OWN_LEAVES.min(self.order.len());
+        if self.ranked < self.order.len() {
+            self.order.select_nth_unstable(self.ranked);
+        }
+        for position in 0..self.order.len() {
+            let at = self.order[position].index();
+            let stop = &self.measured[at];
+            self.order[position] = Scored::new(stop.rank, at);
+            if position >= self.ranked && aim.may_be_stray(shape(stop), stop.distance) {
+                self.order.swap(position, self.ranked);
+                self.ranked += 1;
             }
         }
-        let fresh = self.measured.iter().enumerate().skip(known);
+        self.order[..self.ranked].sort_unstable();
+        self.own = self.ranked;
+        self.deepen(branches, aim, Depth { ranked: depth.ranked.max(self.own), measured: 0 });
+    }
+
+    /// How many leaves [`Route::rank_own`] put first.
+    #[inline]
+    pub fn own(&self) -> usize {
+        self.own
+    }
+
+    /// Ranks more leaves, until there are `depth.ranked` or no more.
+    pub fn deepen(&mut self, branches: &[Arc<Branch>], aim: &Aim, depth: Depth) {
+        self.pick(depth.measured.saturating_sub(self.measured.len()));
+        self.measure(branches, aim);
+        let fresh = self.measured.iter().enumerate().skip(self.order.len());
         self.order.extend(fresh.map(|(at, stop)| Scored::new(stop.rank, at)));
         self.order[self.ranked..].sort_unstable();
         self.asked = depth.ranked;
         self.ranked = depth.ranked.min(self.order.len());
     }
 
-    fn open(&mut self, branches: &[Arc<Branch>], aim: &mut Aim, leaves: usize) {
-        let metric = aim.metric();
-        while self.estimated < leaves {
-            let count = (leaves - self.estimated).div_ceil(BRANCH_LEAVES);
-            signs::smallest(Isa::best(), &self.closed, count, &mut self.picked);
-            if self.picked.is_empty() {
-                return;
-            }
-            for (turn, &at) in self.picked.iter().enumerate() {
-                let branch = &branches[at as usize];
-                let next =
-                    self.picked.get(turn + 1).map(|&next| branches[next as usize].codes(metric));
-                let group = Seen { centre: &branch.centre, distance: self.distances[at as usize] };
-                let blocks = [branch.codes(metric), next.unwrap_or_default()];
-                let start = self.estimates.len();
-                aim.lens(group).scan(blocks, 0.0, f32::INFINITY, &mut self.estimates);
-                if metric == Metric::Dot {
-                    for (estimate, radius) in self.estimates[start..].iter_mut().zip(&branch.radii)
-                    {
-                        *estimate -= aim.boldness() * radius;
-                    }
-                }
-                let firsts = (0..branch.leaves.len() as u32).step_by(LANES);
-                self.blocks.extend(firsts.map(|leaf| Place { branch: at, leaf }));
-                self.estimated += branch.leaves.len();
-                self.closed[at as usize] = f32::INFINITY;
-            }
+    fn pick(&mut self, leaves: usize) {
+        self.picked.clear();
+        if leaves > 0 {
+            signs::smallest(Isa::best(), &self.estimates, leaves, &mut self.picked);
         }
     }
 
-    fn measure(&mut self, branches: &[Arc<Branch>], aim: &Aim, leaves: usize) {
+    /// Measures those of the picked leaves that haven't been.
+    fn measure(&mut self, branches: &[Arc<Branch>], aim: &Aim) {
         let known = self.measured.len();
-        if leaves.min(self.estimated) <= known {
-            return;
-        }
-        signs::smallest(Isa::best(), &self.estimates, leaves - known, &mut self.picked);
         for at in self.picked.iter().map(|&at| at as usize) {
-            self.estimates[at] = f32::INFINITY;
+            let is_new = replace(&mut self.estimates[at], f32::INFINITY) < f32::INFINITY;
             let first = self.blocks[at / LANES];
             let place = Place { leaf: first.leaf + (at % LANES) as u32, ..first };
             // A damaged block can make an unused lane look used.
-            if let Some(leaf) = branches[place.branch as usize].leaves.get(place.leaf as usize) {
+            let leaf = branches[place.branch as usize].leaves.get(place.leaf as usize);
+            if let Some(leaf) = leaf.filter(|_| is_new) {
                 prefetch(std::slice::from_ref(&leaf.centre));
                 self.measured.push(Stop { rank: 0.0, distance: 0.0, place });
             }

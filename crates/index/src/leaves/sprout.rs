@@ -1,9 +1,12 @@
 //! Making new leaves out of entries.
 
+use std::sync::Arc;
+
 use cellsync_codec::Space;
 
-use super::branch::Leaf;
+use super::branch::{Branch, Leaf};
 use super::centre::{Centre, Encoder};
+use super::homes;
 use super::points::Points;
 use super::sheet::{self, Entry};
 use super::tree::{SHEETS, Tree};
@@ -43,7 +46,7 @@ impl<'a> Batch<'a> {
     }
 
     /// The positions of the entries, in as many clusters as they need leaves.
-    pub fn clusters(&self) -> Vec<Vec<usize>> {
+    fn clusters(&self) -> Vec<Vec<usize>> {
         let firsts = self.entries.iter().filter(|entry| entry.first).count();
         self.points.cluster(parts_for(firsts, self.entries.len()))
     }
@@ -60,6 +63,18 @@ impl<'a> Batch<'a> {
         let mut encoder = Encoder::new(&centre, space.width(), space.metric());
         let members = cluster.iter().map(|&at| (self.entries[at], self.points.get(at)));
         Sprout { blob: sheet::write(space.width(), &[], |_| true, &mut encoder, members), centre }
+    }
+
+    /// The leaves that succeed one in `branches`, which had these entries around its `old` centre.
+    pub fn heirs(&self, space: &Space, old: &Centre, branches: &[Arc<Branch>]) -> Vec<Sprout> {
+        let heir = |cluster: &Vec<usize>| {
+            let mut sprout = self.sprout(space, cluster);
+            let firsts = cluster.iter().filter(|&&at| self.entries[at].first);
+            let firsts = firsts.map(|&at| self.points.get(at));
+            sprout.centre.shape.strays = homes::strays(branches, [old, &sprout.centre], firsts);
+            sprout
+        };
+        self.clusters().iter().map(heir).collect()
     }
 }
 

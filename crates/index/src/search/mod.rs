@@ -230,7 +230,7 @@ impl Searcher {
         order.clear();
         for (number, (part, route)) in parts.iter().zip(&mut *routes).enumerate() {
             route.start(part.branches, aim);
-            route.deepen(part.branches, aim, walk::depth(part.first_leaves()));
+            route.rank_own(part.branches, aim, walk::depth(part.first_leaves()));
             order.extend(route.get(0).map(|first| Scored::new(first.rank, number)));
         }
         order.sort_unstable();

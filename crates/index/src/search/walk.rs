@@ -10,9 +10,6 @@ use super::{Part, Work};
 use crate::filter::Selection;
 use crate::leaves::{Aim, Depth, Leaf, Route, Seen, Sheet, Stop};
 
-/// Leaves that every part gets.
-const FEWEST_LEAVES: usize = 2;
-
 /// After one leaf in this many, a search reads only first copies. It may have to go through every
 /// leaf, and then second copies would double its work for nothing.
 const NEAR_ONE_IN: usize = 6;
@@ -22,12 +19,7 @@ const PAGED_AHEAD: usize = 24;
 
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
-    Depth {
-        ranked: leaves,
-        measured: (16 + 4 * leaves / 3).max(Depth::PLACING.measured),
-        // Twice as many, because branches' centres go on moving after a row has been placed.
-        estimated: (2048 + 32 * leaves).max(2 * Depth::PLACING.estimated),
-    }
+    Depth { ranked: leaves, measured: (16 + 4 * leaves / 3).max(Depth::PLACING.measured) }
 }
 
 /// One part's share of a search.
@@ -63,7 +55,7 @@ impl<'a> Walk<'a> {
             let Some(stop) = self.route.get(visit) else { break };
             let group =
                 Seen { centre: &stop.place.of(self.part.branches).centre, distance: stop.distance };
-            if visit >= FEWEST_LEAVES && self.intake.scanned >= ask_at {
+            if visit >= self.route.own() && self.intake.scanned >= ask_at {
                 ask_at = self.intake.scanned + self.intake.scanned / 32;
                 let now = self.progress(visit, stop, group, &mut unit);
                 if now.is_some_and(|now| brake.ends_scan(self.intake.part, now)) {

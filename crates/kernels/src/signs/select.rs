@@ -1,8 +1,16 @@
 //! Picking the smallest of many estimates, without a branch for each.
 
+use bytemuck::cast;
+
 use super::LANES;
 use crate::Isa;
 use crate::simd::{Simd, dispatch};
+
+/// Many values are first cut down to the least of each of this many groups for each one wanted.
+const GROUPS_EACH: usize = 8;
+
+/// The most vectors of such groups.
+const STRIPES: usize = 128;
 
 /// Replaces `positions` with those of the `count` smallest finite `values`, or of all if there are
 /// fewer, and perhaps of an eighth more. `values` has a multiple of [`LANES`], and no NaN.
@@ -10,7 +18,7 @@ pub fn smallest(isa: Isa, values: &[f32], count: usize, positions: &mut Vec<u32>
     assert!(values.len().is_multiple_of(LANES) && count > 0);
     let most = count + count / 8;
     positions.clear();
-    dispatch!(isa, pick(values: &[f32], count: usize, most: usize, positions: &mut Vec<u32>));
+    dispatch!(isa, pick(values: &[f32], count: usize, positions: &mut Vec<u32>));
     if positions.len() > most {
         let value = |at: &u32| values[*at as usize];
         positions.select_nth_unstable_by(count, |a, b| value(a).total_cmp(&value(b)));
@@ -19,33 +27,21 @@ pub fn smallest(isa: Isa, values: &[f32], count: usize, positions: &mut Vec<u32>
 }
 
 #[inline(always)]
-fn pick<S: Simd>(s: S, values: &[f32], count: usize, most: usize, positions: &mut Vec<u32>) {
+fn pick<S: Simd>(s: S, values: &[f32], count: usize, positions: &mut Vec<u32>) {
     let vectors = values.as_chunks::<LANES>().0;
-    // The least values of `count` groups bracket the threshold.
-    let (mut low, mut high) = (f32::MAX, f32::MIN);
-    let stripes = count.div_ceil(LANES);
-    for stripe in 0..stripes {
-        let mut least = s.splat(f32::MAX);
-        for vector in vectors.iter().skip(stripe).step_by(stripes) {
-            least = s.min(least, s.load(vector));
+    // Few of the smallest share a group, so the groups' least values give nearly their threshold.
+    let (mut groups, stripes) =
+        ([[f32::INFINITY; LANES]; STRIPES], GROUPS_EACH * count / LANES + 1);
+    let mut sample = vectors;
+    if stripes <= STRIPES && 2 * stripes <= vectors.len() {
+        for vectors in vectors.chunks(stripes) {
+            for (least, vector) in groups.iter_mut().zip(vectors) {
+                *least = cast(s.min(s.load(least), s.load(vector)));
+            }
         }
-        low = low.min(s.least(least));
-        high = high.max(-s.least(s.sub(s.splat(0.0), least)));
+        sample = &groups[..stripes];
     }
-    if high == f32::MAX {
-        high = greatest_finite(values);
-    }
-    for _ in 0..12 {
-        let middle = low / 2.0 + high / 2.0;
-        let mut under = 0;
-        for vector in vectors {
-            under += s.at_most(s.load(vector), s.splat(middle)).count_ones() as usize;
-        }
-        *(if under < count { &mut low } else { &mut high }) = middle;
-        if (count..=most).contains(&under) {
-            break;
-        }
-    }
+    let high = threshold(s, sample, count);
     for (first, four) in (0..).step_by(4 * LANES).zip(vectors.chunks(4)) {
         let mut bits = 0;
         for vector in four.iter().rev() {
@@ -58,13 +54,32 @@ fn pick<S: Simd>(s: S, values: &[f32], count: usize, most: usize, positions: &mu
     }
 }
 
+/// A finite number that `count` of the values are at most, and few more, or else all the finite.
 #[inline(always)]
-fn greatest_finite(values: &[f32]) -> f32 {
-    let mut greatest = [f32::MIN; LANES];
-    for vector in values.as_chunks::<LANES>().0 {
+fn threshold<S: Simd>(s: S, vectors: &[[f32; LANES]], count: usize) -> f32 {
+    let (mut least, mut greatest) = (s.splat(f32::MAX), [f32::MIN; LANES]);
+    for vector in vectors {
+        least = s.min(least, s.load(vector));
         for (greatest, &value) in greatest.iter_mut().zip(vector) {
             *greatest = if value > *greatest && value <= f32::MAX { value } else { *greatest };
         }
     }
-    greatest.into_iter().fold(f32::MIN, f32::max)
+    let (mut low, mut high) = (s.least(least), -s.least(s.sub(s.splat(0.0), s.load(&greatest))));
+    let mut threshold = f32::MAX;
+    for _ in 0..16 {
+        let middle = low / 2.0 + high / 2.0;
+        let mut under = 0;
+        for vector in vectors {
+            under += s.at_most(s.load(vector), s.splat(middle)).count_ones() as usize;
+        }
+        if under < count {
+            low = middle;
+        } else {
+            (high, threshold) = (middle, middle);
+        }
+        if (count..=count + count / 32).contains(&under) {
+            break;
+        }
+    }
+    threshold
 }

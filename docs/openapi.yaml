@@ -83,7 +83,11 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                upsert: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Record"}}
+                upsert:
+                  type: array
+                  maxItems: 10000
+                  items: {$ref: "#/components/schemas/Record"}
+                  description: Of two with one id, the later wins.
                 delete: {type: array, maxItems: 10000, items: {type: string}}
             example:
               upsert: [{id: pole-17, vector: [0.1, 0.7, 0.2, 0.4], payload: {kind: photo}}]

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutPayload;
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -28,8 +28,8 @@ use crate::{Error, Result};
 const FIRST_READ_BYTES: u64 = 16 << 10;
 /// The encoded size of the newest entries that stay in memory.
 const REMEMBERED_BYTES: u64 = 128 << 10;
-const CREATE_ATTEMPTS: usize = 3;
-const PARALLEL_DELETES: usize = 16;
+/// The pauses before each further try at a slot that is neither won nor lost.
+const CREATE_PAUSES_MS: [u64; 3] = [50, 200, 800];
 
 /// An entry in its place in the chain.
 #[derive(Debug, Serialize, Deserialize)]
@@ -109,7 +109,8 @@ impl<E: DeserializeOwned> Slots<E> {
         try_join_all((0..).zip(stripes).map(put)).await?;
         let path = numbered(&self.folder, slot.number);
         let mut failure = Error::Unavailable(format!("{path} can be neither created nor read"));
-        for _ in 0..CREATE_ATTEMPTS {
+        let mut pauses = CREATE_PAUSES_MS.map(Duration::from_millis).into_iter();
+        loop {
             match self.store.create(&path, bytes.clone()).await {
                 Ok(true) => return Ok(true),
                 Ok(false) => {}
@@ -119,15 +120,15 @@ impl<E: DeserializeOwned> Slots<E> {
             if let Some(stored) = self.get(slot.number).await? {
                 let won = stored.digest == slot.digest;
                 if !won {
-                    let delete =
-                        |at| async move { self.store.delete(&self.stripe(slot, at)).await };
                     // Any that stay are collected with the slot.
-                    _ = try_join_all((0..count).map(delete)).await;
+                    let stripes = (0..count).map(|at| self.stripe(slot, at));
+                    _ = self.store.delete_all(stripes.collect()).await;
                 }
                 return Ok(won);
             }
+            let Some(pause) = pauses.next() else { return Err(failure) };
+            tokio::time::sleep(pause).await;
         }
-        Err(failure)
     }
 
     pub async fn get(&self, number: u64) -> Result<Option<Arc<Slot<E>>>> {
@@ -196,12 +197,9 @@ impl<E: DeserializeOwned> Slots<E> {
         self.newest.lock().retain(|&number, _| number >= floor);
         let slot_of = |path: &Path| path.filename()?.split('-').next()?.parse::<u64>().ok();
         for folder in [&self.folder, &self.stripes] {
-            let paths = self.store.list(folder).await?.into_iter().map(|object| object.location);
-            let old: Vec<Path> =
-                paths.filter(|path| slot_of(path).is_some_and(|n| n < floor)).collect();
-            let deletes =
-                stream::iter(old).map(|path| async move { self.store.delete(&path).await });
-            deletes.buffered(PARALLEL_DELETES).try_collect::<()>().await?;
+            let is_old = |path: &Path| slot_of(path).is_some_and(|number| number < floor);
+            let old = self.store.list_where(folder, is_old).await?;
+            self.store.delete_all(old.into_iter().map(|object| object.location).collect()).await?;
         }
         Ok(())
     }

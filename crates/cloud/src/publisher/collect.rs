@@ -9,8 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellsync_protocol::Digest;
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::path::Path;
 
 use super::draft::Draft;
 use super::edition::{Edition, Link};
@@ -18,8 +16,6 @@ use super::import::Parts;
 use super::storage::{BlobId, decode};
 use super::{Publication, ledger};
 use crate::{Error, Result};
-
-const PARALLEL_DELETES: usize = 16;
 
 impl Publication {
     /// Compacts, erases and deletes what is due.
@@ -73,7 +69,7 @@ impl Publication {
         for run in trees.flat_map(|tree| tree.runs()).collect::<Vec<_>>() {
             run.blobs(&self.blobs, &mut needed).await?;
         }
-        let (mut doomed, mut has_waiting_parts) = (Vec::new(), false);
+        let (mut doomed, mut indexes, mut has_waiting_parts) = (Vec::new(), Vec::new(), false);
         for blob in self.blobs.list().await?.into_iter().filter(|blob| !needed.contains(blob)) {
             match blob {
                 BlobId::Edition { number, .. } if number > oldest.number => {}
@@ -81,10 +77,16 @@ impl Publication {
                 BlobId::Part(part) if Parts::staged_at(part) >= oldest.parts_from => {
                     has_waiting_parts = true
                 }
-                BlobId::Part(part) => doomed.extend([self.parts.path(part), self.blobs.path(blob)]),
+                BlobId::Part(part) => {
+                    indexes.push(self.parts.path(part));
+                    doomed.push(self.blobs.path(blob));
+                }
             }
         }
-        self.delete(doomed).await?;
+        // A part's index is found only by way of its blob, so it goes first.
+        let store = &self.blobs.shared.context.store;
+        store.delete_all(indexes).await?;
+        store.delete_all(doomed).await?;
         Ok(has_waiting_parts)
     }
 
@@ -104,17 +106,11 @@ impl Publication {
             .partition(|&(_, first)| {
                 self.has_lasted(first, self.blobs.shared.tuning.version_retention)
             });
-        self.delete(old.into_keys().map(|digest| self.pack_path(digest)).collect()).await?;
+        context.store.delete_all(old.into_keys().map(|digest| self.pack_path(digest)).collect()).await?;
         if young != seen {
             context.store.put_value(&notes, &young).await?;
         }
         Ok(())
-    }
-
-    async fn delete(&self, paths: Vec<Path>) -> Result<()> {
-        let store = &self.blobs.shared.context.store;
-        let deletes: Vec<_> = paths.iter().map(|path| store.delete(path)).collect();
-        stream::iter(deletes).buffered(PARALLEL_DELETES).try_collect().await
     }
 
     /// Commits an edition without old packs, parts and erased records, if there are any. A later

@@ -7,7 +7,7 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 use url::Url;
 
 use crate::{Error, Result};
@@ -52,6 +52,15 @@ fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened
                     or pass --instance-credentials to use the machine's own"
             .into());
     }
+    let setting = |key| builder.get_config_value(&key);
+    let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
+    let allow_http = setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
+    // The client would say only "builder error", at its first request.
+    if endpoint.is_some_and(|url| url.starts_with("http://"))
+        && allow_http.is_none_or(|allowed| allowed == "false")
+    {
+        return Err("its endpoint has no TLS: use https://, or set AWS_ALLOW_HTTP=true".into());
+    }
     // The default keeps trying for minutes. Callers here have deadlines, and retry by themselves.
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
     let retry = RetryConfig { backoff, max_retries: 3, retry_timeout: Duration::from_secs(10) };
@@ -66,13 +75,14 @@ mod tests {
 
     /// Opening sends no request, whatever it decides.
     #[test]
-    fn s3_without_keys_is_refused() {
+    fn s3_without_keys_or_tls_is_refused() {
         let url = Url::parse("s3://bucket/prefix").unwrap();
+        let refusal = |builder| s3(&url, builder, false).unwrap_err().to_string();
         let keyless = AmazonS3Builder::new().with_endpoint("https://127.0.0.1:1");
-        let refusal = s3(&url, keyless.clone(), false).unwrap_err().to_string();
-        assert!(refusal.contains("AWS_ACCESS_KEY_ID"), "{refusal}");
-        assert!(
-            s3(&url, keyless.with_access_key_id("a").with_secret_access_key("b"), false).is_ok()
-        );
+        assert!(refusal(keyless.clone()).contains("AWS_ACCESS_KEY_ID"));
+        let secure = keyless.with_access_key_id("a").with_secret_access_key("b");
+        let plain = secure.clone().with_endpoint("http://127.0.0.1:1");
+        assert!(refusal(plain.clone()).contains("AWS_ALLOW_HTTP"));
+        assert!([secure, plain.with_allow_http(true)].into_iter().all(|b| s3(&url, b, false).is_ok()));
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::Serialize;
@@ -27,6 +27,8 @@ use progress::Progress;
 
 /// The objects that S3 lists in one call.
 const LIST_PAGE: usize = 1000;
+/// The objects that are deleted in one call. S3 takes 1,000, but Ceph works through them one by one.
+const DELETE_BATCH: usize = 200;
 /// The most calls under way, of each size. Long ones have a queue of their own, so that they can't
 /// hold up the reads that every request starts with.
 const SHORT_CALLS: usize = 128;
@@ -80,7 +82,8 @@ impl Store {
     }
 
     /// Creates an object, and says whether the name was free. Only `true` is certain: a request
-    /// that was repeated finds its own write, and one that failed may yet land.
+    /// that was repeated finds its own write, one that failed may yet land, and S3 also says no
+    /// (409) while a rival is under way that may itself fail.
     pub async fn create(&self, path: &Path, bytes: impl Into<PutPayload>) -> Result<bool> {
         self.write("create", path, bytes.into(), PutMode::Create).await
     }
@@ -90,20 +93,41 @@ impl Store {
         self.call("delete", 0, || self.objects.delete(path).map(found)).await.map(drop)
     }
 
+    /// Removes many objects, in no particular order.
+    pub async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
+        for batch in paths.chunks(DELETE_BATCH) {
+            let outcomes = self.objects.delete_stream(stream::iter(batch.to_vec()).map(Ok).boxed());
+            self.timed("delete", outcomes.map(found).try_collect::<Vec<_>>()).await?;
+        }
+        Ok(())
+    }
+
     /// The objects under a folder, sorted by name.
     pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
+        self.list_where(folder, |_| true).await
+    }
+
+    /// The same, but only those that are `wanted`. The others take no memory.
+    pub async fn list_where(
+        &self,
+        folder: &Path,
+        wanted: impl Fn(&Path) -> bool,
+    ) -> Result<Vec<ObjectMeta>> {
         let start = || async {
             let mut listing = self.objects.list(Some(folder)).fuse();
             let page: Vec<_> = listing.by_ref().take(LIST_PAGE).try_collect().await?;
             Ok((page, listing))
         };
-        let (mut objects, mut listing) = self.call("list", 0, start).await?;
-        while !listing.is_done() {
-            let page = listing.by_ref().take(LIST_PAGE).try_collect::<Vec<_>>();
-            objects.extend(self.timed("list", page).await?);
+        let (mut page, mut listing) = self.call("list", 0, start).await?;
+        let mut objects = Vec::new();
+        loop {
+            objects.extend(page.into_iter().filter(|object| wanted(&object.location)));
+            if listing.is_done() {
+                objects.sort_by(|a, b| a.location.cmp(&b.location));
+                return Ok(objects);
+            }
+            page = self.timed("list", listing.by_ref().take(LIST_PAGE).try_collect()).await?;
         }
-        objects.sort_by(|a, b| a.location.cmp(&b.location));
-        Ok(objects)
     }
 
     /// Whether a folder has no object.

@@ -128,9 +128,10 @@ impl Cloud {
     where
         F: Future<Output = Result<()>>,
     {
-        // At a random point, so that even a node that is often restarted gets round to it.
+        // At a random point, so that even a node that is often restarted gets round to it. But not
+        // at once: a calendar that was wrong at boot is put right before anything expires by it.
         let [phase] = self.context.host.random();
-        sleep(pause * u32::from(phase) / 256).await;
+        sleep(pause * u32::from(phase.max(32)) / 256).await;
         loop {
             if let Err(error) = work().await {
                 self.context.metrics.upkeep_failures.inc();

@@ -27,6 +27,8 @@ use tls::Identity;
 const LEAVE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long requests under way then get to finish. An upload on a slow link takes about 8 s.
 const GRACE: Duration = Duration::from_secs(15);
+/// The start of 2026. A calendar before it was never set.
+const EARLIEST_UNIX_MS: u64 = 1_767_225_600_000;
 
 /// How a node runs.
 #[derive(Clone, Debug)]
@@ -84,6 +86,11 @@ pub async fn serve(
     let Config { store, instance_credentials, listen, advertise, cache, admin_key, tls, tuning } =
         config;
     cellsync_host::return_freed_memory();
+    let host = Host::real();
+    if host.clock.unix_ms() < EARLIEST_UNIX_MS {
+        // What it logged would seem to have passed its retention as soon as the clock was set.
+        return Err(Error::invalid("this machine's clock is not set"));
+    }
     let store = stores::open(&store, instance_credentials)?;
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
@@ -114,7 +121,7 @@ pub async fn serve(
     let ca_pem = identity.as_ref().and_then(|identity| identity.ca_pem.as_deref());
     let peers = Arc::new(HttpPeers::new(ca_pem).map_err(Error::invalid)?);
 
-    let (host, url) = (Host::real(), url.as_str().trim_end_matches('/').to_owned());
+    let url = url.as_str().trim_end_matches('/').to_owned();
     let parts = NodeParts { store, host, cache, url: url.clone(), admin_key, peers, tuning };
     let node = Node::start(parts).await?;
     tracing::info!(url, "serving");

@@ -15,6 +15,7 @@ use std::sync::Arc;
 pub use disk::{Advice, Disk, File, Lock};
 pub use memory::{Counters, Fault, MemoryDisk};
 pub use paging::{Paging, fetch};
+pub use real::system::heap_bytes;
 pub use real::{RealDisk, return_freed_memory, trim_heap};
 
 /// The calendar. It may jump either way, so no promise rests on it.

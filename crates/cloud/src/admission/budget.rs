@@ -1,4 +1,4 @@
-//! The memory that writes may hold on a node, shared fairly between regions.
+//! The memory that writes, or downloads, may hold on a node, shared fairly between regions.
 //!
 //! A region may take more only while it holds less than is still free. So one busy region can use
 //! half, two a third each, and there is always room for the next.
@@ -63,13 +63,18 @@ impl Budget {
         Arc::new(Budget { capacity, held: Mutex::default() })
     }
 
-    /// Lets in a write that expects to hold `bytes`, if its region has room.
+    /// Lets in a request that expects to hold `bytes`, if its region has room.
     pub fn admit(self: &Arc<Self>, region: &str, bytes: usize) -> Option<Share> {
         let mut held = self.held.lock();
         (bytes <= TINY_BYTES || self.has_room(&held, region)).then(|| {
             held.change(region, 0, bytes);
             Share { budget: self.clone(), region: region.into(), reserved: bytes, bytes }
         })
+    }
+
+    /// Whether a request of `region` would be let in now.
+    pub fn has_room_for(&self, region: &str) -> bool {
+        self.has_room(&self.held.lock(), region)
     }
 
     /// Notes how long a write waited to be confirmed.
@@ -91,7 +96,7 @@ impl Budget {
         held.limit = Some((Instant::now(), limit.max(self.capacity / DEEPEST_CUT)));
     }
 
-    /// The bytes that all writes hold now.
+    /// The bytes that all requests hold now.
     pub fn held_bytes(&self) -> usize {
         self.held.lock().bytes
     }

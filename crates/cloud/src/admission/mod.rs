@@ -2,10 +2,12 @@
 
 mod budget;
 mod gate;
+mod outbox;
 mod pacer;
 mod throttle;
 
 pub(crate) use budget::{Budget, Share};
 pub(crate) use gate::{Gate, Pass};
+pub(crate) use outbox::Outbox;
 pub(crate) use pacer::Pacer;
 pub(crate) use throttle::Throttle;

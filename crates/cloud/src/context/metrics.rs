@@ -51,6 +51,8 @@ metrics! {
     failovers: Counter = Counter::default(), "Times that this node gave up on another";
     upkeep_failures: Counter = Counter::default(), "Background duties that failed";
     write_buffer_bytes: Gauge = Gauge::default(), "Memory held by writes under way";
+    download_buffer_bytes: Gauge = Gauge::default(), "Memory held by devices' downloads under way";
+    heap_bytes: Gauge = Gauge::default(), "The process's anonymous resident memory, on Linux";
     nodes_up: Gauge = Gauge::default(), "Nodes whose heartbeat this one sees, itself included";
 }
 

@@ -41,6 +41,8 @@ pub struct Tuning {
     pub upload_reserve_bytes: usize,
     /// The bytes of writes that a node holds in memory before it refuses more.
     pub write_buffer_bytes: usize,
+    /// The same for devices' downloads.
+    pub download_buffer_bytes: usize,
     /// The publisher's own.
     pub publish: PublishTuning,
 }
@@ -65,6 +67,7 @@ impl Default for Tuning {
             upload_chunk_delay: Duration::from_secs(4),
             upload_reserve_bytes: 100_000,
             write_buffer_bytes: 1 << 30,
+            download_buffer_bytes: 512 << 20,
             publish: PublishTuning::default(),
         }
     }

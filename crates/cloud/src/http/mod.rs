@@ -5,6 +5,7 @@
 mod auth;
 mod bulk;
 mod devices;
+mod download;
 mod keys;
 mod operate;
 mod page;
@@ -79,8 +80,8 @@ pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
         ("/v1/keys", here(admin, get(keys::list).post(keys::create))),
         ("/v1/keys/{key_id}", here(admin, delete(keys::revoke))),
         ("/sync/v1/regions/{region}/poll", hinted(at_writer(Need::Token, post(sync::poll)))),
-        ("/sync/v1/regions/{region}/fetch", hinted(at_writer(Need::Token, post(sync::fetch)))),
-        ("/sync/v1/regions/{region}/packs/{digest}", here(Need::Token, get(sync::pack))),
+        ("/sync/v1/regions/{region}/fetch", hinted(here(Need::Token, post(download::fetch)))),
+        ("/sync/v1/regions/{region}/packs/{digest}", here(Need::Token, get(download::pack))),
         ("/sync/v1/regions/{region}/upload", hinted(post(upload::upload))),
         ("/peer/v1/regions/{region}/publish", here(Need::Peer, post(regions::publish))),
     ];

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, CONNECTION, TRANSFER_ENCODING};
+use axum::http::header::{AUTHORIZATION, CONNECTION, RETRY_AFTER, TRANSFER_ENCODING};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
 use cellsync_protocol::{Digest, routes};
-use cellsync_server::{ApiError, MAX_BODY_BYTES, read_body};
+use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, read_body};
 
 use super::auth::{Access, Need, promptly};
 use super::{Answer, RegionName, Shared, refuse};
@@ -24,7 +24,7 @@ use crate::region::Ticket;
 /// [`Ticket::since_slot`], as the first node that had the request saw it.
 const SINCE_SLOT: &str = "cellsync-since-slot";
 /// The longest body of a poll or a fetch.
-const MAX_SYNC_BYTES: usize = 256 << 10;
+pub(super) const MAX_SYNC_BYTES: usize = 256 << 10;
 /// A body up to this long is let in whatever the load, so that uploads never crowd out polls.
 const SMALL_BYTES: usize = 16 << 10;
 
@@ -94,7 +94,7 @@ pub(super) async fn forward(
     }
     let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
     let mut request = Request::builder().method(&parts.method).uri(path);
-    for name in [AUTHORIZATION.as_str(), IDEMPOTENCY_KEY, SINCE_SLOT, routes::NONCE_HEADER] {
+    for name in [AUTHORIZATION.as_str(), IDEMPOTENCY_KEY, SINCE_SLOT] {
         if let Some(value) = parts.headers.get(name) {
             request = request.header(name, value);
         }
@@ -108,13 +108,27 @@ pub(super) async fn forward(
     forwarded
 }
 
+/// The body of a writer's answer, or else its error.
+pub(super) fn relayed(answer: Response<Bytes>) -> Answer<Bytes> {
+    if answer.status().is_success() {
+        return Ok(answer.into_body());
+    }
+    let retry_after = answer.headers().get(RETRY_AFTER);
+    let retry_after_s = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
+    let message = serde_json::from_slice::<ErrorBody>(answer.body())
+        .map_or_else(|_| "the region's writer failed".into(), |body| body.error.message);
+    Err(ApiError { retry_after_s, ..ApiError::new(answer.status(), "relayed", message) })
+}
+
 /// A share of the node's memory for a write, or the refusal that says to come back.
 pub(super) fn admit(cloud: &Cloud, region: &str, bytes: usize) -> Answer<Share> {
-    cloud.budget.admit(region, bytes).ok_or_else(|| {
-        let [spread] = cloud.context.host.random();
-        let message = format!("this node has all the writes to {region} that it can hold");
-        ApiError::overloaded(message).retry_after(1 + u32::from(spread % 4))
-    })
+    cloud.budget.admit(region, bytes).ok_or_else(|| no_room(cloud, "writes to", region))
+}
+
+pub(super) fn no_room(cloud: &Cloud, kind: &str, region: &str) -> ApiError {
+    let [spread] = cloud.context.host.random();
+    let message = format!("this node has all the {kind} {region} that it can hold");
+    ApiError::overloaded(message).retry_after(1 + u32::from(spread % 4))
 }
 
 /// Gives a write what its [`Ticket`] is made of, so that every node that tries it has the same.

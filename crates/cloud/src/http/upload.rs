@@ -20,7 +20,7 @@ use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::auth::{Access, Need};
-use super::relay::{admit, forward, unknown_outcome};
+use super::relay::{admit, forward, relayed, unknown_outcome};
 use super::sync::reply;
 use super::{Answer, RegionName, Shared, refuse};
 use crate::admission::{Pass, Share};
@@ -109,10 +109,9 @@ impl Receiver {
             forward(&self.cloud, &self.region, &self.parts, whole).await;
         let outcome = match answer {
             None => self.log_here(head, frames).await,
-            Some(answer) if answer.status().is_success() => {
-                open(answer.body()).map_err(ApiError::internal)
+            Some(answer) => {
+                relayed(answer).and_then(|body| open(&body).map_err(ApiError::internal))
             }
-            Some(answer) => Err(relayed_error(&answer)),
         };
         outcome.map_err(|error| {
             if in_doubt && error.status.is_client_error() { unknown_outcome() } else { error }
@@ -142,15 +141,6 @@ impl Receiver {
         let marks = log.marks(log.upload(upload).await?, &access.device, &streams).await?;
         Ok(UploadReply { nonce, marks, refused })
     }
-}
-
-fn relayed_error(answer: &Response<Bytes>) -> ApiError {
-    let body = serde_json::from_slice::<cellsync_server::ErrorBody>(answer.body());
-    let message =
-        body.map_or_else(|_| "the region's writer failed".into(), |body| body.error.message);
-    let retry_after = answer.headers().get(axum::http::header::RETRY_AFTER);
-    let retry_after_s = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
-    ApiError { retry_after_s, ..ApiError::new(answer.status(), "relayed", message) }
 }
 
 /// Cuts a body into whole envelopes.

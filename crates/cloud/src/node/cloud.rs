@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::Served;
 use super::health::HealthBoard;
-use crate::admission::{Budget, Gate, Throttle};
+use crate::admission::{Budget, Gate, Outbox, Throttle};
 use crate::cluster::Cluster;
 use crate::context::Context;
 use crate::control::{Control, Edit};
@@ -32,7 +32,9 @@ pub(crate) struct Cloud {
     pub context: Arc<Context>,
     pub control: Log<Control>,
     pub cluster: Cluster,
+    /// For writes.
     pub budget: Arc<Budget>,
+    pub outbox: Outbox,
     /// By device. Those who ask with keys count as one, with the empty name.
     pub requests: Gate,
     pub uploads: Gate,
@@ -64,6 +66,7 @@ impl Cloud {
             control: Log::new(context.clone(), Path::from("control")),
             cluster: Cluster::new(context.clone(), peers),
             budget: Budget::new(context.tuning.write_buffer_bytes),
+            outbox: Outbox::new(context.tuning.download_buffer_bytes),
             requests: Gate::default(),
             uploads: Gate::default(),
             throttle: Throttle::default(),

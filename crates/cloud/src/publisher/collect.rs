@@ -106,7 +106,10 @@ impl Publication {
             .partition(|&(_, first)| {
                 self.has_lasted(first, self.blobs.shared.tuning.version_retention)
             });
-        context.store.delete_all(old.into_keys().map(|digest| self.pack_path(digest)).collect()).await?;
+        context
+            .store
+            .delete_all(old.into_keys().map(|digest| self.pack_path(digest)).collect())
+            .await?;
         if young != seen {
             context.store.put_value(&notes, &young).await?;
         }

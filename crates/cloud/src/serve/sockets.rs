@@ -35,7 +35,11 @@ pub(super) fn bind(listen: &str) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(SILENCE))?;
+    {
+        socket.set_tcp_user_timeout(Some(SILENCE))?;
+        // Or the kernel would take in megabytes of a download for each slow link.
+        socket.set_tcp_notsent_lowat(BUFFER_BYTES as u32)?;
+    }
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;

@@ -83,6 +83,8 @@ mod tests {
         let secure = keyless.with_access_key_id("a").with_secret_access_key("b");
         let plain = secure.clone().with_endpoint("http://127.0.0.1:1");
         assert!(refusal(plain.clone()).contains("AWS_ALLOW_HTTP"));
-        assert!([secure, plain.with_allow_http(true)].into_iter().all(|b| s3(&url, b, false).is_ok()));
+        assert!(
+            [secure, plain.with_allow_http(true)].into_iter().all(|b| s3(&url, b, false).is_ok())
+        );
     }
 }

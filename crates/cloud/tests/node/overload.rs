@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Digest, Poll, open, routes};
+use cellsync_protocol::{Digest, Pick, Poll, Resource, open, routes, seal};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -75,6 +75,37 @@ async fn a_runaway_device_is_held_to_its_rate_and_the_others_are_not() {
     assert_eq!(let_in(&runaway).await, 2000);
     wait(1).await;
     assert_eq!((let_in(&runaway).await, let_in(&other).await), (200, 2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_downloads_share_their_memory_and_never_crowd_out_a_small_one() {
+    let tuning = Tuning { download_buffer_bytes: 1 << 20, ..Tuning::default() };
+    let node = Cluster::new(tuning).start().await;
+    let ids = Vec::from_iter((0..2000).map(|n| format!("{n:0100}")));
+    node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+    node.region("north").await;
+    let device = node.with_key(&Tablet::enroll(&node, "t", "north").await.token);
+    // A reply that is kept is as one that a slow link is still taking.
+    let fetch = async |records: u32, offset| {
+        let picks = vec![Pick { cell: 0, positions: std::iter::once(0..records).collect() }];
+        let line = format!("POST {}", routes::fetch("north", offset));
+        device.send_bytes(&line, seal(&Resource::Records { version: 1, picks })).await
+    };
+    let alike = join_all((0..20).map(|offset| fetch(2000, offset))).await;
+    assert!(alike.iter().all(|answer| answer.status() == 200));
+    let held = node.metric("cellsync_download_buffer_bytes").await;
+    assert_eq!(held, alike[0].body().len() as f64);
+
+    let unlike = join_all((1990..2000).map(|records| fetch(records, 0))).await;
+    assert!(unlike[9].status() == 429 && unlike[9].headers().contains_key("retry-after"));
+    assert!(node.metric("cellsync_download_buffer_bytes").await < f64::from(1 << 20));
+    let table = seal(&Resource::Table { version: 1 });
+    let line = format!("POST {}", routes::fetch("north", 0));
+    assert_eq!(device.send_bytes(&line, table).await.status(), 200);
+
+    drop((alike, unlike));
+    assert_eq!(node.metric("cellsync_download_buffer_bytes").await, 0.0);
+    assert_eq!(fetch(1999, 0).await.status(), 200);
 }
 
 #[tokio::test(start_paused = true)]

@@ -74,9 +74,14 @@ pub fn blocks_read() -> i64 {
     }
 }
 
+/// This process's anonymous resident memory, where the system tells it.
+pub fn heap_bytes() -> Option<u64> {
+    kilobytes("/proc/self/status", "RssAnon:")
+}
+
 /// How much this process can keep in the page cache, within the machine and its control groups.
 pub fn cache_bytes() -> Option<u64> {
-    let heap = kilobytes("/proc/self/status", "RssAnon:")?;
+    let heap = heap_bytes()?;
     let available = kilobytes("/proc/meminfo", "MemAvailable:")?;
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = groups.lines().filter_map(group_limit);

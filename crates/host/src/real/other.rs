@@ -22,6 +22,11 @@ pub fn blocks_read() -> i64 {
     0
 }
 
+/// Unknown on this system.
+pub fn heap_bytes() -> Option<u64> {
+    None
+}
+
 pub fn cache_bytes() -> Option<u64> {
     None
 }

@@ -1,0 +1,124 @@
+//! A device's downloads: packs, which proxies may cache, and all else that a step names.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum_extra::TypedHeader;
+use axum_extra::headers::{
+    AcceptRanges, CacheControl, ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange, Range,
+};
+use bytes::Bytes;
+use cellsync_protocol::{Digest, Resource, open, routes};
+use cellsync_server::{ApiError, read_body};
+use serde::Deserialize;
+
+use super::auth::Access;
+use super::relay::{MAX_SYNC_BYTES, forward, no_room, relayed};
+use super::sync::reply;
+use super::{Answer, RegionName, Shared};
+use crate::node::Cloud;
+
+const PACK_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Deserialize)]
+pub(super) struct Offset {
+    offset: usize,
+}
+
+pub(super) async fn fetch(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    query: Result<Query<Offset>, QueryRejection>,
+    request: Request,
+) -> Answer<Response> {
+    let (mut parts, body) = request.into_parts();
+    let body = read_body(body, MAX_SYNC_BYTES).await?;
+    let (offset, resource) = (query?.offset, open(&body).map_err(ApiError::invalid)?);
+    // The whole of it, which devices at other offsets can share.
+    parts.uri = routes::fetch(&region, 0).parse().expect("a region's name is safe in a path");
+    let from_writer = async { forward(&cloud, &region, &parts, || body).await.answer };
+    let bytes = read(&cloud, &access, &region, &resource, from_writer).await?;
+    if offset > bytes.len() {
+        return Err(ApiError::gone("the offset is past the end of the download"));
+    }
+    let nonce = parts.headers.remove(routes::NONCE_HEADER);
+    let nonce = nonce.map(|nonce| [(routes::NONCE_HEADER, nonce)]);
+    Ok((nonce, reply(bytes.slice(offset..))).into_response())
+}
+
+pub(super) async fn pack(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    path: Result<Path<(String, String)>, PathRejection>,
+    asked: HeaderMap,
+) -> Answer<Response> {
+    let Path((region, digest)) = path?;
+    let digest: Digest = digest.parse().map_err(|_| ApiError::invalid("that is no pack's name"))?;
+    let bytes = read(&cloud, &access, &region, &Resource::Pack(digest), async { None }).await?;
+    let tag: ETag = format!("\"{digest}\"").parse().expect("hexadecimal digits make a tag");
+    // Only those who may read the region learn its packs' names, so a proxy may share them.
+    let caching = CacheControl::new().with_public().with_max_age(PACK_LIFETIME).with_immutable();
+    let headers =
+        (TypedHeader(tag.clone()), TypedHeader(caching), TypedHeader(AcceptRanges::bytes()));
+    if asked.typed_get::<IfNoneMatch>().is_some_and(|held| !held.precondition_passes(&tag)) {
+        return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
+    }
+    let changed =
+        asked.typed_get::<IfRange>().is_some_and(|held| held.is_modified(Some(&tag), None));
+    let Some(range) = asked.typed_get::<Range>().filter(|_| !changed) else {
+        return Ok((headers, reply(bytes)).into_response());
+    };
+    let len = bytes.len() as u64;
+    let Some(span) = first_span(&range, len) else {
+        let error = ApiError::new(StatusCode::RANGE_NOT_SATISFIABLE, "range", "it is past the end");
+        return Ok((TypedHeader(ContentRange::unsatisfied_bytes(len)), error).into_response());
+    };
+    let part = reply(bytes.slice(span.start as usize..span.end as usize));
+    let span = TypedHeader(ContentRange::bytes(span, len).expect("the span is not empty"));
+    Ok((StatusCode::PARTIAL_CONTENT, headers, span, part).into_response())
+}
+
+fn first_span(range: &Range, len: u64) -> Option<std::ops::Range<u64>> {
+    use std::ops::Bound::Included;
+    let (Included(start), end) = range.satisfiable_ranges(len).next()? else { return None };
+    let end = if let Included(last) = end { last.saturating_add(1).min(len) } else { len };
+    (start < end).then_some(start..end)
+}
+
+/// A resource, by way of the outbox. If it isn't there, it comes `from_writer` or else from the store.
+async fn read(
+    cloud: &Cloud,
+    access: &Access,
+    region: &str,
+    resource: &Resource,
+    from_writer: impl Future<Output = Option<Response<Bytes>>>,
+) -> Answer<Bytes> {
+    if !access.enrolment().reads(region) {
+        return Err(ApiError::forbidden("that region is not one of this device's"));
+    }
+    let owner = matches!(resource, Resource::Receipts { .. }).then_some(&access.device);
+    let (outbox, name) = (&cloud.outbox, Digest::of_value(&(region, owner, resource)));
+    if let Some(bytes) = outbox.get(name) {
+        return Ok(bytes);
+    }
+    let full = || no_room(cloud, "downloads of", region);
+    // These take work to put together, so they are refused before that.
+    if matches!(resource, Resource::Members { .. } | Resource::Records { .. })
+        && !outbox.budget.has_room_for(region)
+    {
+        return Err(full());
+    }
+    let bytes = match from_writer.await {
+        Some(answer) => relayed(answer)?,
+        None => {
+            let served = cloud.served(access.control(), region)?;
+            served.publication.resource(&access.device, resource).await?
+        }
+    };
+    outbox.hold(region, name, bytes).ok_or_else(full)
+}

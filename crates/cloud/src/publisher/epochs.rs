@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::edition::floats;
-use super::outline::{POINTS_PER_TASK, points, project};
+use super::outline::{POINTS_PER_TASK, points_of};
 use super::publish::OUTGROWN;
 use super::storage::{Blobs, Tree};
 use super::{Publisher, Shared};
@@ -238,12 +238,8 @@ impl Stock {
             let (space, originals) =
                 (shared.space.clone(), self.originals.read(&self.blobs, ranges).await?);
             let to_points = move || {
-                let some = |some| {
-                    points(space.width(), some, |(_, one): &(_, Bytes), point| {
-                        project(&space, one, point)
-                    })
-                };
-                originals.par_chunks(POINTS_PER_TASK).map(some).collect::<Result<Vec<_>>>()
+                let tasks = originals.par_chunks(POINTS_PER_TASK);
+                tasks.map(|some| points_of(&space, some)).collect::<Result<Vec<_>>>()
             };
             sample.extend(shared.offload(to_points).await?.into_iter().flatten());
         }

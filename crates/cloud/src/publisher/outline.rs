@@ -6,10 +6,9 @@ use bytes::Bytes;
 use cellsync_codec::kmeans::Centroids;
 use cellsync_codec::{AnchorId, Anchors, Cell, CodeError, Space};
 use cellsync_protocol::CellState;
-use rayon::prelude::*;
 
 use super::edition::{Edition, Original, floats};
-use super::storage::{Blobs, decode};
+use super::storage::{Blobs, Entry, decode};
 use crate::{Error, Result};
 
 /// How many points one thread takes at a time.
@@ -104,19 +103,12 @@ impl Router {
         Ok(router)
     }
 
-    /// The cell of each item, whose point `to_point` writes. It uses all cores.
-    pub fn route<T: Sync>(
-        &self,
-        width: usize,
-        items: &[T],
-        to_point: impl Fn(&T, &mut [f32]) -> Result<()> + Sync,
-    ) -> Result<Vec<Cell>> {
-        let Some(centroids) = &self.0 else { return Ok(vec![0; items.len()]) };
-        let route = |items: &[T]| {
-            let assigned = centroids.assign(&points(width, items, &to_point)?);
-            Ok(assigned.into_iter().map(|(cell, _)| cell as Cell).collect())
-        };
-        Ok(items.par_chunks(POINTS_PER_TASK).map(route).collect::<Result<Vec<Vec<_>>>>()?.concat())
+    /// The cell of each of `points`.
+    pub fn cells(&self, width: usize, points: &[f32]) -> Vec<Cell> {
+        match &self.0 {
+            Some(centroids) => centroids.assign(points).iter().map(|near| near.0 as Cell).collect(),
+            None => vec![0; points.len() / width],
+        }
     }
 }
 
@@ -132,6 +124,11 @@ pub fn points<T>(
         .zip(points.chunks_mut(width))
         .try_for_each(|(item, point)| to_point(item, point))?;
     Ok(points)
+}
+
+/// The points of encoded [`Original`]s, end to end.
+pub fn points_of(space: &Space, originals: &[Entry]) -> Result<Vec<f32>> {
+    points(space.width(), originals, |(_, original), point| project(space, original, point))
 }
 
 /// Writes the point of an encoded [`Original`].

@@ -6,39 +6,42 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cellsync_codec::{Anchors, CellSum, Reading, Space};
+use cellsync_codec::{Anchors, CellSum, Reading};
 use cellsync_protocol::CellState;
-use rayon::prelude::*;
 
 use super::Draft;
 use super::pack::PackDraft;
+use super::survey::Survey;
+use crate::Result;
 use crate::publisher::edition::{Coded, IdHash, Original, Place};
-use crate::publisher::outline::{POINTS_PER_TASK, points, project};
-use crate::publisher::storage::{Entry, Tree, decode};
-use crate::{Error, Result};
+use crate::publisher::outline::points_of;
+use crate::publisher::storage::{Tree, decode};
 
-const QUERIES: usize = 128;
-/// How many of each query's nearest originals have their codes tried, itself included.
-const NEIGHBOURS: usize = 33;
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 4;
 const MOST_EXTRA_BITS: u8 = 4;
 
-/// For each query, the distances and serial numbers of its nearest originals so far.
-type Nearest = Vec<Vec<(f32, u128)>>;
-
 impl Draft {
-    /// Measures the region if enough of it is new, and corrects it in this same version.
-    pub(super) async fn audit(&mut self) -> Result<()> {
-        let count = self.outline.count();
+    /// Whether enough of the region is new to measure it, once it has `arriving` more records.
+    pub(super) fn is_due_an_audit(&self, arriving: u64) -> bool {
         let added = self.edition.next_serial - self.edition.codes.measured_at;
-        if added < (count / RENEWAL).max(self.blobs.shared.tuning.cell_records) {
+        let count = self.outline.count() + arriving;
+        added >= (count / RENEWAL).max(self.blobs.shared.tuning.cell_records)
+    }
+
+    /// Measures the region if that is due, and corrects it in this same version.
+    pub(super) async fn audit(&mut self) -> Result<()> {
+        if !self.is_due_an_audit(0) {
             return Ok(());
         }
         self.edition.codes.measured_at = self.edition.next_serial;
         let most_loss = self.blobs.shared.tuning.most_code_loss;
+        let survey = match self.survey.take() {
+            Some(survey) => survey,
+            None => self.survey_before(self.edition.next_serial).await?,
+        };
         loop {
-            let loss = self.measure().await?;
+            let loss = self.measure(&survey).await?;
             let codes = &mut self.edition.codes;
             codes.loss = Some(loss);
             // A bit halves a loss that is due to the codes. One that it didn't is due to the data.
@@ -56,29 +59,17 @@ impl Draft {
         }
     }
 
-    async fn measure(&mut self) -> Result<f32> {
+    /// A survey of the whole region, which has seen the originals below `serial` so far.
+    pub(super) async fn survey_before(&mut self, serial: u64) -> Result<Survey> {
+        self.flush().await?;
+        Survey::new(&self.blobs, &self.edition.trees.originals, serial).await
+    }
+
+    async fn measure(&mut self, survey: &Survey) -> Result<f32> {
         self.flush().await?;
         let (blobs, trees, shared) = (&self.blobs, &self.edition.trees, &self.blobs.shared);
-        let blocks = trees.originals.block_ranges(blobs).await?;
-        let originals = trees.originals.read(blobs, spread(&blocks, QUERIES)).await?;
-        let queries = Arc::new(to_points(&shared.space, &spread(&originals, QUERIES))?);
-        drop(originals);
-
-        let mut scan = trees.originals.scan(0, shared.tuning.batch_bytes / 2);
-        let (mut nearest, mut next) = (Nearest::new(), scan.next(blobs).await?);
-        while let Some(originals) = next {
-            let (space, queries) = (shared.space.clone(), queries.clone());
-            let search = move || {
-                let tasks = originals
-                    .par_chunks(POINTS_PER_TASK)
-                    .map(|some| search(&space, &queries, some));
-                Ok::<_, Error>(tasks.collect::<Result<Vec<_>>>()?.into_iter().fold(nearest, merge))
-            };
-            (nearest, next) = tokio::try_join!(biased; shared.offload(search), scan.next(blobs))?;
-        }
-
-        let serials: BTreeSet<u128> = nearest.into_iter().flatten().map(|found| found.1).collect();
-        let originals = trees.originals.get_many(blobs, &Vec::from_iter(serials)).await?;
+        let queries = survey.queries.clone();
+        let originals = trees.originals.get_many(blobs, &survey.serials()).await?;
         let ids = originals
             .iter()
             .map(|(_, original)| Ok(IdHash::of(decode::<Original>(original)?.id).0));
@@ -94,7 +85,7 @@ impl Draft {
                 coded.iter().map(|(_, coded)| decode(coded)).collect::<Result<_>>()?;
             coded.sort_by_key(|coded| coded.serial);
             let codes: Vec<&[u8]> = coded.iter().map(|coded| coded.record.code).collect();
-            Ok(Reading::take(&anchors, &queries, &to_points(anchors.space(), &originals)?, &codes)
+            Ok(Reading::take(&anchors, &queries, &points_of(anchors.space(), &originals)?, &codes)
                 .loss())
         };
         shared.offload(read).await
@@ -116,44 +107,5 @@ impl Draft {
         self.pack = PackDraft::default();
         let arrivals = self.route_all(self.edition.trees.originals.clone(), false).await?;
         self.encode(arrivals).await
-    }
-}
-
-/// Up to `count` of `items`, evenly spaced.
-fn spread<T: Clone>(items: &[T], count: usize) -> Vec<T> {
-    let count = count.min(items.len());
-    (0..count).map(|number| items[number * items.len() / count].clone()).collect()
-}
-
-fn to_points(space: &Space, originals: &[Entry]) -> Result<Vec<f32>> {
-    points(space.width(), originals, |(_, original), point| project(space, original, point))
-}
-
-fn search(space: &Space, queries: &[f32], originals: &[Entry]) -> Result<Nearest> {
-    let points = to_points(space, originals)?;
-    let nearest = |query| {
-        let scored = points.chunks(space.width()).zip(originals);
-        let mut found =
-            Vec::from_iter(scored.map(|(point, entry)| (space.distance(query, point), entry.0)));
-        keep_nearest(&mut found);
-        found
-    };
-    Ok(queries.chunks(space.width()).map(nearest).collect())
-}
-
-fn merge(mut nearest: Nearest, more: Nearest) -> Nearest {
-    nearest.resize(more.len(), Vec::new());
-    for (found, more) in nearest.iter_mut().zip(more) {
-        found.extend(more);
-        keep_nearest(found);
-    }
-    nearest
-}
-
-fn keep_nearest(found: &mut Vec<(f32, u128)>) {
-    if found.len() > NEIGHBOURS {
-        found.select_nth_unstable_by(NEIGHBOURS, |a, b| a.0.total_cmp(&b.0));
-        found.truncate(NEIGHBOURS);
-        found.shrink_to_fit();
     }
 }

@@ -2,29 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use cellsync_codec::Space;
 use cellsync_protocol::{Digest, Receipt};
-use rayon::prelude::*;
 
 use super::Draft;
-use super::encode::Fresh;
 use crate::Result;
 use crate::publisher::edition::{Coded, IdHash, Original, Place};
 use crate::publisher::import::{Parts, Staged};
-use crate::publisher::outline::{Router, project};
-use crate::publisher::storage::{Entry, RunWriter, Spill, Tree, decode, encode};
+use crate::publisher::storage::{Entry, RunWriter, decode, encode};
 use crate::region::history::{Change, Commit};
 
 /// About the largest record, for sizing batches of them.
 const LARGE_RECORD_BYTES: usize = 4096;
-
-/// Records on their way to their cells.
-pub(super) struct Arrivals {
-    space: Space,
-    router: Router,
-    pub spill: Spill,
-    pub count: u64,
-}
 
 impl Draft {
     /// Takes in `commits`, which end at its version.
@@ -62,8 +50,7 @@ impl Draft {
             self.edits
                 .originals
                 .extend(originals.iter().map(|(key, value)| (*key, Some(value.clone()))));
-            let arrivals = self.arrivals().await?;
-            let arrivals = self.blobs.shared.offload(move || arrivals.add(&originals)).await?;
+            let arrivals = self.route(originals).await?;
             self.encode(arrivals).await?;
         }
         self.edition.slot = commits.last().map_or(self.edition.slot, |commit| commit.slot);
@@ -93,34 +80,13 @@ impl Draft {
         }
         let Some(run) = joined.finish(&mut self.writer) else { return Ok(()) };
         self.edition.trees.originals.push(&mut self.writer, run).await?;
-        self.writer.flush().await?;
+        self.writer.hand_over().await?;
 
+        if self.is_due_an_audit(run.entries) {
+            self.survey = Some(self.survey_before(run.first as u64).await?);
+        }
         let arrivals = self.route_all(Some(run).into(), true).await?;
         self.encode(arrivals).await
-    }
-
-    /// Groups a tree of originals by cell. If they are `written` now, devices get receipts for that.
-    pub(super) async fn route_all(&mut self, originals: Tree, written: bool) -> Result<Arrivals> {
-        let blobs = self.blobs.clone();
-        let mut scan = originals.scan(0, blobs.shared.tuning.batch_bytes / 2);
-        let (mut arrivals, mut next) = (self.arrivals().await?, scan.next(&blobs).await?);
-        while let Some(originals) = next {
-            for (_, original) in originals.iter().filter(|_| written) {
-                self.postings.touched(decode::<Original>(original)?.id, self.version);
-            }
-            let routed = blobs.shared.offload(move || arrivals.add(&originals));
-            (arrivals, next) = tokio::try_join!(biased; routed, scan.next(&blobs))?;
-        }
-        Ok(arrivals)
-    }
-
-    async fn arrivals(&self) -> Result<Arrivals> {
-        Ok(Arrivals {
-            space: self.blobs.shared.space.clone(),
-            router: Router::load(&self.blobs, &self.edition).await?,
-            spill: Spill::new(self.blobs.shared.clone()),
-            count: 0,
-        })
     }
 
     /// Removes whichever of these rising [`IdHash`]es the region has.
@@ -143,21 +109,5 @@ impl Draft {
             self.flush_if_large().await?;
         }
         Ok(())
-    }
-}
-
-impl Arrivals {
-    /// Takes in encoded originals, by serial number.
-    fn add(mut self, originals: &[Entry]) -> Result<Arrivals> {
-        let to_point =
-            |(_, original): &Entry, point: &mut [f32]| project(&self.space, original, point);
-        let cells = self.router.route(self.space.width(), originals, to_point)?;
-        let hash = |(_, original): &Entry| Ok(IdHash::of(decode::<Original>(original)?.id));
-        let ids: Vec<IdHash> = originals.par_iter().map(hash).collect::<Result<_>>()?;
-        for ((serial, original), (cell, id)) in originals.iter().zip(cells.into_iter().zip(ids)) {
-            self.spill.push(cell, &Fresh { id, serial: *serial as u64, original })?;
-        }
-        self.count += originals.len() as u64;
-        Ok(self)
     }
 }

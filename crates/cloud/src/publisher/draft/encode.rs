@@ -1,8 +1,10 @@
 //! Giving fresh records their codes, and finer ones to the neighbours that they crowd.
 //!
 //! Cells are taken in batches that fit in memory. Within a batch, small cells are pooled into
-//! groups with their nearest, and the groups are encoded in parallel.
+//! groups with their nearest, and the groups are encoded in parallel. Meanwhile the next batch is
+//! loaded, and the last is written out.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -12,7 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
-use super::changes::Arrivals;
+use super::route::Arrivals;
 use crate::publisher::edition::{Coded, IdHash, Original};
 use crate::publisher::outline::{Router, points, project};
 use crate::publisher::storage::{Entry, Piece, decode, decode_each, encode};
@@ -36,6 +38,15 @@ struct Arrival {
     original: Bytes,
 }
 
+/// Spilled records that fit in memory.
+struct Batch {
+    pieces: Vec<Piece>,
+    /// The cells that its groups may pool.
+    cells: Range<usize>,
+    /// Its last cell goes on in the next batch.
+    is_cut: bool,
+}
+
 /// Records that are encoded together.
 #[derive(Default)]
 struct Group {
@@ -54,45 +65,65 @@ impl Draft {
             extra_bits: self.edition.codes.extra_bits,
         };
         let shared = self.blobs.shared.clone();
-        let router = Router::load(&self.blobs, &self.edition).await?;
+        let router = self.router().await?;
+        let batches = self.batches(shared.offload(|| arrivals.spill.finish()).await?);
+        let mut batches = batches.into_iter();
+        let mut load_next = || {
+            let batch = batches.next();
+            shared.offload(move || batch.map(|batch| Ok((load(&batch.pieces)?, batch))).transpose())
+        };
+        let (mut encoded, mut next) = (Vec::new(), load_next().await?);
+        while let Some((fresh, Batch { cells, is_cut, .. })) = next {
+            let groups = self.groups(&router, cells, fresh).await?;
+            let encoding = self.encode_groups(groups, budget);
+            let mut groups;
+            (groups, next, ()) =
+                tokio::try_join!(biased; encoding, load_next(), self.take_in(encoded))?;
+            self.unsettle_coarse(&mut groups).await?;
+            encoded = self.encode_groups(groups, budget).await?;
+            if is_cut {
+                // The rest of the cell must see what was just encoded.
+                self.take_in(std::mem::take(&mut encoded)).await?;
+                self.flush().await?;
+            }
+        }
+        self.take_in(encoded).await
+    }
+
+    fn batches(&self, pieces: Vec<Piece>) -> Vec<Batch> {
+        let (tuning, table) = (&self.blobs.shared.tuning, &self.outline.table);
         let mean_bytes = self.edition.record_bytes / self.edition.manifest.count.max(1);
-        let pieces = shared.offload(|| arrivals.spill.finish()).await?;
         let (mut pieces, mut first_cell) = (pieces.into_iter().peekable(), 0);
+        let mut batches = Vec::new();
         while pieces.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::<Piece>::new(), 0);
             // A cell is cut in two only if it is larger than a batch.
             while let Some(piece) = pieces.next_if(|piece| {
                 let continues = batch.last().is_some_and(|last| last.cell == piece.cell);
-                bytes < shared.tuning.batch_bytes * if continues { 2 } else { 1 }
+                bytes < tuning.batch_bytes * if continues { 2 } else { 1 }
             }) {
                 if batch.last().is_none_or(|last| last.cell != piece.cell) {
-                    let settled = self.outline.table[usize::from(piece.cell)].sum.count as usize;
-                    bytes += settled.max(shared.tuning.group_records) * mean_bytes as usize;
+                    let settled = table[usize::from(piece.cell)].sum.count as usize;
+                    bytes += settled.max(tuning.group_records) * mean_bytes as usize;
                 }
                 bytes += piece.len;
                 batch.push(piece);
             }
-            let next_cell =
-                pieces.peek().map_or(self.outline.table.len(), |piece| piece.cell.into());
+            let next_cell = pieces.peek().map_or(table.len(), |piece| piece.cell.into());
             let last_cell = batch.last().map_or(0, |piece| usize::from(piece.cell));
-            let cells = first_cell..next_cell.max(last_cell + 1);
-            first_cell = next_cell;
-
-            let fresh = shared.offload(move || load(&batch)).await?;
-            self.encode_batch(&router, cells, fresh, budget).await?;
-            // The rest of a cut cell must see what was just encoded.
-            if next_cell == last_cell { self.flush().await? } else { self.flush_if_large().await? }
+            let cells = std::mem::replace(&mut first_cell, next_cell)..next_cell.max(last_cell + 1);
+            batches.push(Batch { pieces: batch, cells, is_cut: next_cell == last_cell });
         }
-        Ok(())
+        batches
     }
 
-    async fn encode_batch(
-        &mut self,
+    /// Pools `cells` into groups, and reads their settled records.
+    async fn groups(
+        &self,
         router: &Router,
         cells: Range<usize>,
         mut fresh: BTreeMap<Cell, Vec<Arrival>>,
-        budget: Budget,
-    ) -> Result<()> {
+    ) -> Result<Vec<Group>> {
         let size = |cell: Cell| {
             self.outline.table[usize::from(cell)].sum.count as usize
                 + fresh.get(&cell).map_or(0, Vec::len)
@@ -113,41 +144,42 @@ impl Draft {
                 groups[group_of[&IdHash::split(key).0]].settled.push((key, coded));
             }
         }
+        Ok(groups)
+    }
 
-        let mut groups = self.encode_groups(groups, budget).await?;
-        self.unsettle_coarse(&mut groups).await?;
-        let groups = self.encode_groups(groups, budget).await?;
-
-        let mut numbered = Vec::new();
+    /// Inserts the anchors and the fresh records of encoded groups.
+    async fn take_in(&mut self, groups: Vec<Group>) -> Result<()> {
         for Group { fresh, encoded, .. } in groups {
             let mut encoded = encoded.unwrap_or_default();
             encoded.renumber(self.edition.next_anchor);
             for (id, anchor) in encoded.anchors {
                 self.add_anchor(id, anchor)?;
             }
-            numbered.extend(fresh.into_iter().zip(encoded.codes));
+            for (arrival, code) in fresh.iter().zip(&encoded.codes) {
+                let Original { id, payload, .. } = decode(&arrival.original)?;
+                let coded = Coded { serial: arrival.serial, record: Record { id, payload, code } };
+                self.insert(arrival.cell, arrival.id, encode(&coded))?;
+            }
         }
-        let to_coded = |(arrival, code): &(Arrival, Vec<u8>)| {
-            let Original { id, payload, .. } = decode(&arrival.original)?;
-            let coded = Coded { serial: arrival.serial, record: Record { id, payload, code } };
-            Ok((arrival.cell, arrival.id, encode(&coded)))
-        };
-        let coded = move || numbered.par_iter().map(to_coded).collect::<Result<Vec<_>>>();
-        for (cell, id, coded) in self.blobs.shared.offload(coded).await? {
-            self.insert(cell, id, coded)?;
-        }
-        Ok(())
+        self.flush_if_large().await
     }
 
-    async fn encode_groups(&self, mut groups: Vec<Group>, budget: Budget) -> Result<Vec<Group>> {
-        let anchors = self.outline.anchors.clone();
+    fn encode_groups(
+        &self,
+        mut groups: Vec<Group>,
+        budget: Budget,
+    ) -> impl Future<Output = Result<Vec<Group>>> + use<> {
+        let (shared, anchors) = (self.blobs.shared.clone(), self.outline.anchors.clone());
         let first_free = self.edition.next_anchor;
         let work = move || {
-            let due = groups.par_iter_mut().with_max_len(1).filter(|group| group.encoded.is_none());
+            let mut due = Vec::from_iter(groups.iter_mut().filter(|group| group.encoded.is_none()));
+            // The largest first, so that no core is left to finish one alone.
+            due.sort_by_key(|group| Reverse(group.fresh.len()));
+            let due = due.into_iter().par_bridge();
             due.try_for_each(|group| group.encode(&anchors, first_free, budget))?;
             Ok(groups)
         };
-        self.blobs.shared.offload(work).await
+        async move { shared.offload(work).await }
     }
 
     /// Removes each code that has proved too coarse, and adds its original to its group's fresh.

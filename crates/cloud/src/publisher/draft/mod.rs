@@ -8,6 +8,8 @@ mod changes;
 mod encode;
 mod pack;
 mod regroup;
+mod route;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use cellsync_codec::{AnchorId, Cell, Record};
 use cellsync_protocol::{Manifest, content_digest};
 
 use self::pack::PackDraft;
+use self::survey::Survey;
 use super::edition::{Coded, Edition, IdHash, Link, Place, Trees};
 use super::ledger::Postings;
 use super::outline::{Outline, malformed};
@@ -43,15 +46,18 @@ pub struct Draft {
     anchor_uses: BTreeMap<AnchorId, i64>,
     postings: Postings,
     pack: PackDraft,
+    /// What an import has found out for the audit on its way.
+    survey: Option<Survey>,
 }
 
 impl Draft {
     /// Starts the edition that follows `parent`, and publishes `version`.
     pub async fn new(blobs: &Blobs, parent: &Edition, version: u64) -> Result<Draft> {
         let edition = Edition { number: parent.number + 1, ..parent.clone() };
+        let writer = BlobWriter::for_edition(blobs, edition.number);
         Ok(Draft {
-            blobs: blobs.clone(),
-            writer: BlobWriter::for_edition(blobs, edition.number),
+            blobs: writer.blobs().clone(),
+            writer,
             version,
             epoch: parent.manifest.epoch,
             outline: Outline::load(blobs, parent).await?,
@@ -61,6 +67,7 @@ impl Draft {
             anchor_uses: BTreeMap::new(),
             postings: Postings::default(),
             pack: PackDraft::new(blobs.shared.tuning.pack_bytes),
+            survey: None,
         })
     }
 
@@ -109,7 +116,7 @@ impl Draft {
         Ok(())
     }
 
-    /// Stores the edits so far, which frees their memory and lets the trees be read.
+    /// Writes out the edits so far, which frees their memory and lets the trees be read.
     async fn flush(&mut self) -> Result<()> {
         for (tree, edits) in self.edition.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
             if !edits.is_empty() {
@@ -117,7 +124,7 @@ impl Draft {
             }
         }
         self.edit_bytes = 0;
-        self.writer.flush().await
+        self.writer.hand_over().await
     }
 
     async fn flush_if_large(&mut self) -> Result<()> {

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use super::Draft;
 use crate::Result;
 use crate::publisher::edition::{Coded, IdHash, Place};
-use crate::publisher::outline::{Router, malformed};
+use crate::publisher::outline::{POINTS_PER_TASK, Router, malformed, points};
 use crate::publisher::storage::{
     Entry, Piece, RunWriter, Spill, Tree, decode, decode_each, encode,
 };
@@ -71,7 +71,7 @@ impl Draft {
         ends.push((self.edition.manifest.version, old_catalog));
         ends.drain(..ends.len().saturating_sub(KEPT_EPOCH_ENDS));
         (self.outline.table, self.edition.trees.table) = (Arc::new(table), Tree::default());
-        self.writer.flush().await
+        self.writer.hand_over().await
     }
 
     async fn write_cells(&mut self, pieces: Vec<Piece>) -> Result<Tree> {
@@ -98,8 +98,11 @@ impl Regrouped {
         let to_point = |(_, coded): &Entry, point: &mut [f32]| {
             anchors.decode(decode::<Coded>(coded)?.record.code, point).map_err(malformed)
         };
-        let cells = router.route(anchors.space().width(), entries, to_point)?;
-        for ((key, coded), to) in entries.iter().zip(cells) {
+        let width = anchors.space().width();
+        let route = |some| Ok(router.cells(width, &points(width, some, to_point)?));
+        let cells: Vec<_> =
+            entries.par_chunks(POINTS_PER_TASK).map(route).collect::<Result<_>>()?;
+        for ((key, coded), to) in entries.iter().zip(cells.concat()) {
             let ((from, id), Coded { serial, record }) = (IdHash::split(*key), decode(coded)?);
             self.moves.push(Move { id, digest: record.digest(), serial, from, to });
             self.spill.push(to, &(id, serde_bytes::Bytes::new(coded)))?;

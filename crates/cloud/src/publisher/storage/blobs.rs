@@ -1,5 +1,6 @@
 //! A region's immutable objects, and the checksummed extents within them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use cellsync_protocol::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,12 +17,10 @@ use crate::publisher::Shared;
 use crate::store::stored;
 use crate::{Error, Result};
 
-/// Starts every blob. Its last byte is the format.
-const HEADER: &[u8] = b"CSPB\x01";
-/// How many blobs are read or written at once.
+/// How many requests of one read are under way at once.
 const TRANSFERS: usize = 16;
-/// A writer caches this much of what it writes: all of a small publish, which the next one reads.
-const REMEMBERED_BYTES: usize = 1 << 20;
+/// The most that one of them asks for. A store gives each connection only so much a second.
+const REQUEST_BYTES: u32 = 4 << 20;
 
 /// Names a blob. No name is used twice, so deleting one can't race with writing it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,11 +28,21 @@ pub enum BlobId {
     /// Written for the edition with this number. Once that number is taken, no other edition can
     /// be the first to refer to it.
     Edition { number: u64, nonce: [u8; 8] },
-    /// A staged part of an import.
+    /// Staged before its edition was known: a part of an import, or of an erasure.
     Part(Digest),
 }
 
 impl BlobId {
+    /// The name of a writer's next blob.
+    pub(super) fn next(mut self) -> BlobId {
+        let nonce = match &mut self {
+            BlobId::Edition { nonce, .. } => nonce,
+            BlobId::Part(part) => part.0.last_chunk_mut().expect("it has 16 bytes"),
+        };
+        *nonce = u64::from_be_bytes(*nonce).wrapping_add(1).to_be_bytes();
+        self
+    }
+
     fn name(self) -> String {
         match self {
             BlobId::Edition { number, nonce } => {
@@ -64,6 +74,16 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub(super) fn new(blob: BlobId, offset: usize, bytes: &[u8]) -> Extent {
+        let bounded = |len: usize| u32::try_from(len).expect("blobs are far smaller than 4 GiB");
+        Extent {
+            blob,
+            offset: bounded(offset),
+            len: bounded(bytes.len()),
+            checksum: xxh3_64(bytes),
+        }
+    }
+
     fn range(&self) -> Range<u64> {
         u64::from(self.offset)..u64::from(self.offset) + u64::from(self.len)
     }
@@ -74,12 +94,14 @@ impl Extent {
 pub struct Blobs {
     pub shared: Arc<Shared>,
     pub cache: Arc<Cache>,
-    folder: Path,
+    pub(super) folder: Path,
+    /// One writer's blobs that are on their way to the store.
+    pub(super) unstored: Arc<Mutex<BTreeMap<BlobId, Bytes>>>,
 }
 
 impl Blobs {
     pub fn new(shared: Arc<Shared>, folder: Path) -> Blobs {
-        Blobs { cache: shared.cache.clone(), shared, folder }
+        Blobs { cache: shared.cache.clone(), shared, folder, unstored: Arc::default() }
     }
 
     /// The same blobs, with nothing in memory that could hide what the store has lost.
@@ -115,7 +137,8 @@ impl Blobs {
         }
         missing.sort_by_key(|(_, extent)| (extent.blob, extent.offset));
         let adjoins = |(_, a): &Wanted, (_, b): &Wanted| {
-            a.blob == b.blob && b.range().start <= a.range().end + u64::from(a.len)
+            (a.blob, a.offset / REQUEST_BYTES) == (b.blob, b.offset / REQUEST_BYTES)
+                && b.range().start <= a.range().end + u64::from(a.len)
         };
         let fetches: Vec<_> = missing.chunk_by(adjoins).map(|span| self.fetch(span)).collect();
         let mut fetches = stream::iter(fetches).buffered(TRANSFERS);
@@ -134,10 +157,13 @@ impl Blobs {
     /// Reads neighbouring extents of one blob in one request.
     async fn fetch(&self, span: &[Wanted]) -> Result<Vec<(usize, Bytes)>> {
         let (first, last) = (span[0].1, span[span.len() - 1].1);
-        let path = self.path(first.blob);
-        let whole =
-            self.shared.context.store.get_range(&path, first.range().start..last.range().end);
-        let whole = whole.await?.ok_or_else(|| Error::Gone(format!("{path} is no longer kept")))?;
+        let (path, range) = (self.path(first.blob), first.range().start..last.range().end);
+        let unstored = self.unstored.lock().get(&first.blob).cloned();
+        let whole = match unstored {
+            Some(blob) => Some(blob.slice(range.start as usize..)),
+            None => self.shared.context.store.get_range(&path, range).await?,
+        };
+        let whole = whole.ok_or_else(|| Error::Gone(format!("{path} is no longer kept")))?;
         let cut = |&(place, extent): &Wanted| {
             let start = (extent.offset - first.offset) as usize;
             match whole.get(start..start + extent.len as usize) {
@@ -153,82 +179,3 @@ impl Blobs {
 
 /// An extent, and its place in the answer.
 type Wanted = (usize, Extent);
-
-/// Gathers extents into blobs. An extent can be read once [`BlobWriter::flush`] has returned.
-pub struct BlobWriter {
-    blobs: Blobs,
-    id: BlobId,
-    open: Vec<u8>,
-    closed: Vec<(BlobId, Vec<u8>)>,
-    written_bytes: usize,
-}
-
-impl BlobWriter {
-    /// Writes for the edition with this number.
-    pub fn for_edition(blobs: &Blobs, number: u64) -> BlobWriter {
-        BlobWriter::new(
-            blobs,
-            BlobId::Edition { number, nonce: blobs.shared.context.host.random() },
-        )
-    }
-
-    /// Writes one blob of any size.
-    pub fn for_part(blobs: &Blobs, part: Digest) -> BlobWriter {
-        BlobWriter::new(blobs, BlobId::Part(part))
-    }
-
-    fn new(blobs: &Blobs, id: BlobId) -> BlobWriter {
-        let (open, closed) = (HEADER.to_vec(), Vec::new());
-        BlobWriter { blobs: blobs.clone(), id, open, closed, written_bytes: 0 }
-    }
-
-    pub fn blobs(&self) -> &Blobs {
-        &self.blobs
-    }
-
-    pub fn add(&mut self, bytes: &[u8]) -> Extent {
-        let bounded = |len: usize| u32::try_from(len).expect("blobs are far smaller than 4 GiB");
-        let (offset, len) = (bounded(self.open.len()), bounded(bytes.len()));
-        let extent = Extent { blob: self.id, offset, len, checksum: xxh3_64(bytes) };
-        self.open.extend_from_slice(bytes);
-        self.written_bytes += bytes.len();
-        if let BlobId::Edition { .. } = self.id {
-            if self.written_bytes <= REMEMBERED_BYTES {
-                self.blobs.cache.insert(&extent, Bytes::copy_from_slice(bytes), bytes.len());
-            }
-            if self.open.len() >= self.blobs.shared.tuning.blob_bytes {
-                self.close();
-            }
-        }
-        extent
-    }
-
-    fn close(&mut self) {
-        self.closed.push((self.id, std::mem::replace(&mut self.open, HEADER.to_vec())));
-        if let BlobId::Edition { nonce, .. } = &mut self.id {
-            *nonce = u64::from_be_bytes(*nonce).wrapping_add(1).to_be_bytes();
-        }
-    }
-
-    /// Stores the full blobs, if they have come to take much memory.
-    pub async fn relieve(&mut self) -> Result<()> {
-        if self.closed.len() < TRANSFERS / 2 { Ok(()) } else { self.store_closed().await }
-    }
-
-    /// Stores all that was added.
-    pub async fn flush(&mut self) -> Result<()> {
-        if self.open.len() > HEADER.len() {
-            self.close();
-        }
-        self.store_closed().await
-    }
-
-    async fn store_closed(&mut self) -> Result<()> {
-        let blobs = &self.blobs;
-        let put = |(id, bytes): (BlobId, Vec<u8>)| async move {
-            blobs.shared.context.store.put(&blobs.path(id), bytes).await
-        };
-        let puts: Vec<_> = self.closed.drain(..).map(put).collect();
-        stream::iter(puts).buffered(TRANSFERS).try_collect().await
-    }
-}

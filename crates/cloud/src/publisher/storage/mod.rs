@@ -9,15 +9,17 @@ mod cache;
 mod run;
 mod spill;
 mod tree;
+mod writer;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::blobs::{BlobId, BlobWriter, Blobs, Extent};
+pub(super) use self::blobs::{BlobId, Blobs, Extent};
 pub(super) use self::cache::Cache;
 pub(super) use self::run::{Run, RunWriter};
 pub(super) use self::spill::{Piece, Spill};
 pub(super) use self::tree::{Edits, Entry, Scan, Tree};
+pub(super) use self::writer::BlobWriter;
 use crate::{Error, Result};
 
 /// A value's stored form.

@@ -64,7 +64,7 @@ impl Tree {
 
     /// Reads the entries from `start` on, about `bytes` at a time.
     pub fn scan(&self, start: u128, bytes: usize) -> Scan {
-        Scan { runs: self.runs.clone(), start: Some(start), bytes }
+        Scan { runs: self.runs.clone(), start: Some(start), last: u128::MAX, bytes }
     }
 
     /// Cuts all keys into rising ranges, of which each starts where a block of some run does.
@@ -120,7 +120,7 @@ impl Tree {
         let passed = self.runs.iter_mut().rev().take_while(|older| older.last < run.first);
         match passed.filter(|older| older.bytes.min(run.bytes) >= large).last() {
             Some(older) => {
-                writer.flush().await?;
+                writer.hand_over().await?;
                 let mut joined = RunWriter::default();
                 joined.adopt(writer.blobs(), older, 0).await?;
                 joined.adopt(writer.blobs(), &run, 0).await?;
@@ -146,7 +146,7 @@ impl Tree {
     ) -> Result<Option<Run>> {
         let blobs = writer.blobs().clone();
         let (runs, bytes) = (self.runs[kept..].to_vec(), blobs.shared.tuning.blob_bytes);
-        let mut scan = Scan { runs, start: Some(self.floor), bytes };
+        let mut scan = Scan { runs, start: Some(self.floor), last: u128::MAX, bytes };
         let mut merged = RunWriter::default();
         while let Some(mut entries) = scan.next_with_tombstones(&blobs).await? {
             let later = scan.start.map(|next| edits.split_off(&next)).unwrap_or_default();
@@ -176,10 +176,16 @@ pub struct Scan {
     runs: Vec<Run>,
     /// None at the end.
     start: Option<u128>,
+    last: u128,
     bytes: usize,
 }
 
 impl Scan {
+    /// The same, but only the keys below `end`.
+    pub fn before(self, end: u128) -> Scan {
+        Scan { start: self.start.filter(|&start| start < end), last: end.saturating_sub(1), ..self }
+    }
+
     /// The next entries, which may be none even before the end.
     pub async fn next(&mut self, blobs: &Blobs) -> Result<Option<Vec<Entry>>> {
         Ok(self.next_with_tombstones(blobs).await?.map(live))
@@ -197,7 +203,8 @@ impl Scan {
         }
         ahead.sort_by_key(|block| block.first);
         let next = ahead.get(fitting(&ahead, self.bytes)).map(|block| block.first);
-        let range = start..=next.map_or(u128::MAX, |next| next - 1);
+        let next = next.filter(|&next| next <= self.last);
+        let range = start..=next.map_or(self.last, |next| next - 1);
         let entries = select(blobs, &self.runs, vec![range]).await?;
         self.start = next;
         Ok(Some(entries))

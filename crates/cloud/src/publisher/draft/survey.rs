@@ -1,0 +1,91 @@
+//! The exact nearest neighbours of a few of a region's own records, for its audit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cellsync_codec::Space;
+use rayon::prelude::*;
+
+use crate::publisher::outline::{POINTS_PER_TASK, points_of};
+use crate::publisher::storage::{Blobs, Entry, Tree};
+use crate::{Error, Result};
+
+const QUERIES: usize = 128;
+/// How many of each query's nearest originals have their codes tried, itself included.
+const NEIGHBOURS: usize = 33;
+
+/// For each query, the distances and serial numbers of its nearest originals so far.
+pub type Nearest = Vec<Vec<(f32, u128)>>;
+
+pub struct Survey {
+    /// Points, end to end.
+    pub queries: Arc<[f32]>,
+    nearest: Nearest,
+}
+
+impl Survey {
+    /// Chooses its queries among all `originals`, and searches those below the serial number `end`.
+    pub async fn new(blobs: &Blobs, originals: &Tree, end: u64) -> Result<Survey> {
+        let (shared, blocks) = (&blobs.shared, originals.block_ranges(blobs).await?);
+        let sample = originals.read(blobs, spread(&blocks, QUERIES)).await?;
+        let queries: Arc<[f32]> = points_of(&shared.space, &spread(&sample, QUERIES))?.into();
+        let mut survey = Survey { queries, nearest: Nearest::new() };
+        drop(sample);
+
+        let mut scan = originals.scan(0, shared.tuning.batch_bytes / 2).before(end.into());
+        let mut next = scan.next(blobs).await?;
+        while let Some(originals) = next {
+            let space = shared.space.clone();
+            let search = move || {
+                let search = |some| Ok(survey.search(&space, &points_of(&space, some)?, some));
+                let tasks = originals.par_chunks(POINTS_PER_TASK).map(search);
+                tasks.collect::<Result<Vec<_>>>()?.into_iter().for_each(|more| survey.add(more));
+                Ok::<_, Error>(survey)
+            };
+            (survey, next) = tokio::try_join!(biased; shared.offload(search), scan.next(blobs))?;
+        }
+        Ok(survey)
+    }
+
+    /// Those of some `originals`, which have these `points`, that are worth an [`Survey::add`].
+    pub fn search(&self, space: &Space, points: &[f32], originals: &[Entry]) -> Nearest {
+        let nearest = |(number, query): (usize, &[f32])| {
+            let found = self.nearest.get(number).filter(|found| found.len() == NEIGHBOURS);
+            let limit = found.map_or(f32::INFINITY, |found| found[NEIGHBOURS - 1].0);
+            let scored = points.chunks(space.width()).zip(originals);
+            let scored = scored.map(|(point, entry)| (space.distance(query, point), entry.0));
+            let mut found = Vec::from_iter(scored.filter(|one| one.0 <= limit));
+            keep_nearest(&mut found);
+            found
+        };
+        self.queries.chunks(space.width()).enumerate().map(nearest).collect()
+    }
+
+    pub fn add(&mut self, more: Nearest) {
+        self.nearest.resize(more.len(), Vec::new());
+        for (found, more) in self.nearest.iter_mut().zip(more) {
+            found.extend(more);
+            keep_nearest(found);
+        }
+    }
+
+    /// The serial numbers of all the neighbours, rising.
+    pub fn serials(&self) -> Vec<u128> {
+        Vec::from_iter(BTreeSet::from_iter(self.nearest.iter().flatten().map(|found| found.1)))
+    }
+}
+
+/// Up to `count` of `items`, evenly spaced.
+fn spread<T: Clone>(items: &[T], count: usize) -> Vec<T> {
+    let count = count.min(items.len());
+    (0..count).map(|number| items[number * items.len() / count].clone()).collect()
+}
+
+/// Keeps the nearest, with the furthest of them last if there are enough.
+fn keep_nearest(found: &mut Vec<(f32, u128)>) {
+    if found.len() >= NEIGHBOURS {
+        found.select_nth_unstable_by(NEIGHBOURS - 1, |a, b| a.0.total_cmp(&b.0));
+        found.truncate(NEIGHBOURS);
+        found.shrink_to_fit();
+    }
+}

@@ -152,7 +152,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Searches a region, as a device would
-      description: The first search of a region on a node builds a searchable copy in its cache.
+      description: The first searches of a region on a node read all its codes, while a searchable copy is made.
       security: [{key: [read_only]}]
       requestBody:
         content:

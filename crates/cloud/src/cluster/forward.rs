@@ -63,9 +63,9 @@ impl Cluster {
         Forwarded { answer: None, in_doubt: unanswered > 0 }
     }
 
-    /// Asks `region`'s writer to publish its head, and says whether another node has done so.
-    pub async fn ask_to_publish(&self, region: &str) -> bool {
-        let request = Request::post(format!("/peer/v1/regions/{region}/publish"));
+    /// Asks `region`'s writer to publish its head on `epoch`, and says whether another node has.
+    pub async fn ask_to_publish(&self, region: &str, epoch: u32) -> bool {
+        let request = Request::post(format!("/peer/v1/regions/{region}/publish?epoch={epoch}"));
         let request = request.body(Bytes::new()).expect("a region's name is safe in a path");
         self.forward(region, &request)
             .await

@@ -10,7 +10,6 @@ use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use cellsync_codec::Space;
-use cellsync_index as index;
 use cellsync_protocol::Manifest;
 use cellsync_server::{
     ApiError, HitView, Json, MAX_BODY_BYTES, MAX_RECORDS, Payload, SearchRequest, Vector,
@@ -25,6 +24,7 @@ use super::{Answer, RegionName, Shared};
 use crate::api::{Base64, Captures, Changes, Record, RegionInfo, RegionSettings, Written};
 use crate::control::Control;
 use crate::node::{Cloud, Served};
+use crate::publisher::Question;
 use crate::region::history::Given;
 use crate::region::{Batch, Cursor, Write, fault};
 
@@ -59,14 +59,19 @@ pub(super) async fn info(
     Ok(Json(RegionInfo { version, epoch, count, captures, keep_captures }))
 }
 
+#[derive(Deserialize)]
+pub(super) struct OnEpoch {
+    epoch: u32,
+}
+
 /// Another node wants the region's head published.
 pub(super) async fn publish(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
+    Query(OnEpoch { epoch }): Query<OnEpoch>,
 ) -> Answer<()> {
-    cloud.served(access.control(), &region)?.catch_up().await?;
-    Ok(())
+    Ok(cloud.publish_here(access.control(), &region, epoch).await?)
 }
 
 pub(super) async fn put(
@@ -184,22 +189,16 @@ pub(super) async fn search(
     let mut point = vec![0.0; space.width()];
     space.project(&request.vector.0, &mut point).map_err(ApiError::invalid)?;
     served.catch_up().await?;
-    let view = served.publication.view().await?;
-    let search = move || {
-        let started = Instant::now();
-        let query = index::Query { point: &point, k: request.k(), filter: request.filter.as_ref() };
-        let found = index::search(&[&view.snapshot], query);
-        let hits = found.hits.iter().map(|hit| HitView {
-            id: hit.record.id,
-            region: &region,
-            score: space.score(hit.distance),
-            payload: hit.record.payload,
-        });
-        let versions = BTreeMap::from([(&region, view.manifest.as_ref().map_or(0, |m| m.version))]);
-        let complete = view.complete || view.manifest.is_none();
-        search_response(hits, &versions, complete, started.elapsed())
-    };
-    Ok(cloud.compute(search).await)
+    let (started, k) = (Instant::now(), request.k());
+    let question = Question { point, k, filter: request.filter };
+    let (version, hits) = served.publication.search(question).await?;
+    let hits = hits.iter().map(|hit| HitView {
+        id: &hit.id,
+        region: &region,
+        score: space.score(hit.distance),
+        payload: &hit.payload,
+    });
+    Ok(search_response(hits, &BTreeMap::from([(&region, version)]), true, started.elapsed()))
 }
 
 impl From<Given> for Record {

@@ -44,7 +44,7 @@ impl Cloud {
             versions.insert(region.clone(), version);
         }
         if control.collection().is_some() {
-            self.publish_regions(control, &Vec::from_iter(versions.keys().cloned()), None).await?;
+            self.publish_regions(control, &Vec::from_iter(versions.keys().cloned()), 0).await?;
         }
         Ok(Restored { versions })
     }

@@ -24,7 +24,7 @@ impl Cloud {
             });
         }
         let regions: Vec<String> = control.regions.iter().cloned().collect();
-        self.publish_regions(control, &regions, None).await?;
+        self.publish_regions(control, &regions, 0).await?;
         let epoch = match self.vectors(control)?.publisher.train(&regions).await? {
             Training::Trained(epoch) => epoch,
             Training::TooFew { records, needed } => {
@@ -33,8 +33,8 @@ impl Cloud {
             Training::Worse { canary, factor } => return Ok(Retrained::Worse { canary, factor }),
         };
         tracing::info!(epoch = epoch.number, canary = epoch.canary, "rolling out an epoch");
-        self.publish_regions(control, &[epoch.canary], Some(epoch.number)).await?;
-        self.publish_regions(control, &regions, Some(epoch.number)).await?;
+        self.publish_regions(control, &[epoch.canary], epoch.number).await?;
+        self.publish_regions(control, &regions, epoch.number).await?;
         Ok(Retrained::Published { epoch: epoch.number })
     }
 
@@ -55,21 +55,31 @@ impl Cloud {
         Ok(())
     }
 
-    /// Has each region's writer publish its head, on `epoch` if there is one.
+    /// Has each region's writer publish its head, on `epoch` or a later one.
     pub async fn publish_regions(
         &self,
         control: &Control,
         regions: &[String],
-        epoch: Option<u32>,
+        epoch: u32,
     ) -> Result<()> {
         let publish = |region: String| async move {
-            self.follow_epoch(&region, epoch.unwrap_or(0)).await?;
-            if !self.cluster.ask_to_publish(&region).await {
-                self.served(control, &region)?.catch_up().await?;
+            match self.cluster.ask_to_publish(&region, epoch).await {
+                true => Ok(()),
+                false => self.publish_here(control, &region, epoch).await,
             }
-            Ok(())
         };
         let at_once = PARALLEL_REGIONS * self.cluster.nodes_up();
         stream::iter(regions.to_vec()).map(publish).buffer_unordered(at_once).try_collect().await
+    }
+
+    /// The same for one region, on this node.
+    pub async fn publish_here(&self, control: &Control, region: &str, epoch: u32) -> Result<()> {
+        let served = self.served(control, region)?;
+        let _turn = match epoch > served.log().seen().await?.state.epoch {
+            true => served.publication.turn_for_epoch().await?,
+            false => None,
+        };
+        self.follow_epoch(region, epoch).await?;
+        served.catch_up().await.map(drop)
     }
 }

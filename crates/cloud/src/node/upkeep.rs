@@ -56,7 +56,7 @@ impl Cloud {
         let newest = self.vectors(control)?.publisher.newest_epoch().await?;
         let number = newest.as_ref().map_or(0, |epoch| epoch.number);
         let outgrown = self.for_own_regions(control, "publish", |region| async move {
-            self.follow_epoch(&region, number).await?;
+            self.publish_here(control, &region, number).await?;
             Ok(self.served(control, &region)?.publish_all().await?.outgrown)
         });
         let outgrown = outgrown.await.contains(&true);

@@ -13,7 +13,7 @@ use cellsync_protocol::Digest;
 use super::draft::Draft;
 use super::edition::{Edition, Link};
 use super::import::Parts;
-use super::storage::{BlobId, decode};
+use super::storage::{BlobId, BlobWriter, decode};
 use super::{Publication, ledger};
 use crate::{Error, Result};
 
@@ -30,7 +30,8 @@ impl Publication {
         }
         let has_waiting_parts = self.sweep_blobs(&oldest).await?;
         self.sweep_packs().await?;
-        self.tidy(&oldest, has_waiting_parts).await
+        self.tidy(&oldest, has_waiting_parts).await?;
+        self.erase(&oldest).await
     }
 
     fn has_lasted(&self, since_unix_ms: u64, span: Duration) -> bool {
@@ -64,9 +65,7 @@ impl Publication {
     async fn sweep_blobs(&self, oldest: &Edition) -> Result<bool> {
         let mut needed: BTreeSet<BlobId> =
             oldest.centroids.iter().map(|extent| extent.blob).collect();
-        let trees =
-            oldest.trees.each().into_iter().chain(oldest.epoch_ends.iter().map(|end| &end.1));
-        for run in trees.flat_map(|tree| tree.runs()).collect::<Vec<_>>() {
+        for run in Vec::from_iter(oldest.every_tree().into_values().flat_map(|tree| tree.runs())) {
             run.blobs(&self.blobs, &mut needed).await?;
         }
         let (mut doomed, mut indexes, mut has_waiting_parts) = (Vec::new(), Vec::new(), false);
@@ -116,10 +115,10 @@ impl Publication {
         Ok(())
     }
 
-    /// Commits an edition without old packs, parts and erased records, if there are any. A later
+    /// Commits an edition without old packs and parts, if there are any. A later
     /// collection deletes their blobs.
     async fn tidy(&self, oldest: &Edition, has_waiting_parts: bool) -> Result<()> {
-        let (shared, tuning) = (&self.blobs.shared, &self.blobs.shared.tuning);
+        let shared = &self.blobs.shared;
         let _alone = self.drafting.lock().await;
         let parent = self.refresh().await?;
         let expired_to = self.first_young_version(&parent).await?.min(oldest.manifest.version);
@@ -127,13 +126,11 @@ impl Publication {
         // A part that was staged after `oldest` is young. One staged on it needs an edition to age by.
         let expires_parts = has_waiting_parts
             && (oldest.number > parent.parts_from || oldest.number == parent.number);
-        let erases = parent.unerased.is_some()
-            && self.has_lasted(parent.rewritten_unix_ms, tuning.erase_every);
-        if !(expires_packs || expires_parts || erases) {
+        if !(expires_packs || expires_parts) {
             return Ok(());
         }
 
-        let _turn = if erases { &shared.large_jobs } else { &shared.small_jobs }.acquire().await;
+        let _turn = shared.small_jobs.acquire().await;
         let mut draft = Draft::new(&self.blobs, &parent, parent.manifest.version).await?;
         let edition = &mut draft.edition;
         edition.parts_from = edition.parts_from.max(oldest.number);
@@ -149,13 +146,42 @@ impl Publication {
             )
             .await?;
         }
-        if erases {
-            // The pack that inserted a record holds its code until that pack expires too.
-            edition.unerased = edition.unerased.filter(|&version| version > edition.bridged_from);
-            edition.rewritten_unix_ms = shared.context.steady_unix_ms();
-            draft.rewrite().await?;
-        }
         // If another node has published meanwhile, the next collection tries again.
+        self.commit(&parent, draft).await.map(drop)
+    }
+
+    /// Writes the region anew without its removed records, if that is due. Publishing goes on while
+    /// the bulk is copied, and waits only for the copy of what it has added meanwhile.
+    async fn erase(&self, oldest: &Edition) -> Result<()> {
+        let (shared, earlier) = (&self.blobs.shared, self.refresh().await?);
+        if earlier.unerased.is_none()
+            || !self.has_lasted(earlier.rewritten_unix_ms, shared.tuning.erase_every)
+        {
+            return Ok(());
+        }
+        let (began_ms, part) = (shared.context.steady_unix_ms(), self.parts.new_name(&earlier));
+        let (mut copy, mut writer) =
+            (Edition::clone(&earlier), BlobWriter::for_later(&self.blobs, part));
+        let turn = shared.large_jobs.acquire().await;
+        for tree in copy.every_tree_mut().into_values() {
+            tree.rewrite(&mut writer).await?;
+        }
+        writer.flush().await?;
+        drop(turn);
+
+        let _alone = self.drafting.lock().await;
+        let parent = self.refresh().await?;
+        if !parent.accepts(&[part]) {
+            return Ok(());
+        }
+        let _turn = shared.small_jobs.acquire().await;
+        let mut draft = Draft::new(&self.blobs, &parent, parent.manifest.version).await?;
+        draft.rewrite(&earlier, &copy).await?;
+        let edition = &mut draft.edition;
+        // The pack that inserted a record holds its code until that pack expires too.
+        edition.unerased = edition.unerased.filter(|&version| version > earlier.bridged_from);
+        edition.rewritten_unix_ms = began_ms;
+        edition.parts_from = edition.parts_from.max(oldest.number);
         self.commit(&parent, draft).await.map(drop)
     }
 

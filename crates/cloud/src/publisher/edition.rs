@@ -1,5 +1,7 @@
 //! All that a region has published, as one small value that names its trees, and what they hold.
 
+use std::collections::BTreeMap;
+
 use cellsync_codec::{Cell, Key, Record};
 use cellsync_protocol::Manifest;
 use serde::{Deserialize, Serialize};
@@ -76,6 +78,17 @@ impl Edition {
     /// How fast a device has lately had to download to keep up.
     pub fn pack_bytes_per_s(&self, unix_ms: u64) -> f64 {
         self.faded_pack_bytes(unix_ms) / (FADE_MS / 1000.0)
+    }
+
+    /// Every tree, by its place in [`Trees`] and, for an old catalog, its version.
+    pub fn every_tree(&self) -> BTreeMap<(usize, Option<u64>), &Tree> {
+        let old = self.epoch_ends.iter().map(|(version, catalog)| ((0, Some(*version)), catalog));
+        (0..).map(|place| (place, None)).zip(self.trees.each()).chain(old).collect()
+    }
+
+    pub fn every_tree_mut(&mut self) -> BTreeMap<(usize, Option<u64>), &mut Tree> {
+        let old = self.epoch_ends.iter_mut().map(|(version, tree)| ((0, Some(*version)), tree));
+        (0..).map(|place| (place, None)).zip(self.trees.each_mut()).chain(old).collect()
     }
 
     /// From now on, devices below `version` compare cells.

@@ -128,6 +128,12 @@ impl Parts {
         Parts { blobs, folder }
     }
 
+    /// A name for a part that is staged while `newest` is.
+    pub fn new_name(&self, newest: &Edition) -> Digest {
+        let nonce = u64::from_le_bytes(self.blobs.shared.context.host.random());
+        Digest((u128::from(newest.number) << 64 | u128::from(nonce)).to_be_bytes())
+    }
+
     /// The number of the edition that was newest when `part` was staged. Parts expire by that, and
     /// not by anyone's clock.
     pub fn staged_at(part: Digest) -> u64 {
@@ -152,7 +158,7 @@ impl Parts {
 }
 
 impl Edition {
-    fn accepts(&self, parts: &[Digest]) -> bool {
+    pub(super) fn accepts(&self, parts: &[Digest]) -> bool {
         parts.iter().all(|&part| Parts::staged_at(part) >= self.parts_from)
     }
 }
@@ -161,8 +167,7 @@ impl Publication {
     /// Checks and stores one [`ImportPart`].
     pub async fn stage(&self, body: Bytes) -> Result<Digest> {
         let (shared, edition) = (&self.blobs.shared, self.refresh().await?);
-        let nonce = u64::from_le_bytes(shared.context.host.random());
-        let part = Digest((u128::from(edition.number) << 64 | u128::from(nonce)).to_be_bytes());
+        let part = self.parts.new_name(&edition);
         let (space, mut writer) = (shared.space.clone(), BlobWriter::for_part(&self.blobs, part));
         let write = move || {
             let (mut run, mut ids) = (RunWriter::default(), Vec::new());

@@ -14,6 +14,7 @@
 //! ```
 
 mod collect;
+mod copy;
 mod draft;
 mod edition;
 mod epochs;
@@ -46,6 +47,7 @@ pub(crate) use self::epochs::{Epoch, Training};
 pub use self::import::ImportPart;
 use self::import::Parts;
 pub(crate) use self::publish::Published;
+pub(crate) use self::search::Question;
 use self::storage::{Blobs, Cache};
 pub use self::tuning::PublishTuning;
 use crate::context::Context;
@@ -56,6 +58,9 @@ use crate::{Error, Result};
 const MERGES: usize = 8;
 /// How many downloads of cells are put together at once.
 const DOWNLOADS: usize = 16;
+/// How many searches of copies run at once, and how many that read a whole region.
+const SEARCHES: usize = 8;
+const SCANS: usize = 2;
 
 /// One for each node.
 pub(crate) struct Publisher {
@@ -74,13 +79,19 @@ struct Shared {
     cache: Arc<Cache>,
     epochs: Log<Option<Epoch>>,
     /// With their records' sizes. The one searched last comes first.
-    copies: Mutex<Vec<(Arc<search::Copy>, u64)>>,
+    copies: Mutex<Vec<(Arc<copy::Copy>, u64)>>,
     /// Turns to go through a whole region.
     large_jobs: Semaphore,
+    /// Turns to log an epoch in a large region, and publish that.
+    rollouts: Semaphore,
     /// Turns to publish anything less.
     small_jobs: Semaphore,
     merges: Semaphore,
     downloads: Semaphore,
+    searches: Semaphore,
+    scans: Semaphore,
+    /// Turns to fill a searchable copy.
+    copying: Semaphore,
 }
 
 /// One region's published versions.
@@ -111,9 +122,13 @@ impl Publisher {
             epochs: Log::new(context.clone(), Path::from("epochs")),
             copies: Mutex::default(),
             large_jobs: Semaphore::new(1),
+            rollouts: Semaphore::new(1),
             small_jobs: Semaphore::new(tuning.publishes.max(1)),
             merges: Semaphore::new(MERGES),
             downloads: Semaphore::new(DOWNLOADS),
+            searches: Semaphore::new(SEARCHES),
+            scans: Semaphore::new(SCANS),
+            copying: Semaphore::new(1),
             context,
             tuning,
         };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cellsync_codec::Key;
 use cellsync_protocol::Manifest;
+use tokio::sync::SemaphorePermit;
 
 use super::Publication;
 use super::draft::Draft;
@@ -69,6 +70,21 @@ impl Publication {
         Ok(self.describe(&edition))
     }
 
+    /// Waits until an epoch could be published at once. Later writes wait behind one that is logged.
+    pub async fn turn_for_epoch(&self) -> Result<Option<SemaphorePermit<'_>>> {
+        let shared = &self.blobs.shared;
+        if !self.is_large(&*self.covering(0).await?) {
+            return Ok(None);
+        }
+        let turn = shared.rollouts.acquire().await.ok();
+        drop(shared.large_jobs.acquire().await);
+        Ok(turn)
+    }
+
+    fn is_large(&self, edition: &Edition) -> bool {
+        edition.record_bytes > self.blobs.shared.tuning.batch_bytes as u64
+    }
+
     /// Publishes some of the log after `edition`, and says whether there may be more to do.
     async fn advance(
         &self,
@@ -97,7 +113,7 @@ impl Publication {
             let commits = rest.split_off(..self.one_editions_worth(rest)).expect("it is within");
             let is_large = match &commits[0].changes[..] {
                 [(_, Change::Import { parts })] => parts.len() > 1,
-                [(_, Change::Epoch(_))] => edition.record_bytes > shared.tuning.batch_bytes as u64,
+                [(_, Change::Epoch(_))] => self.is_large(&edition),
                 _ => false,
             };
             let _turn =

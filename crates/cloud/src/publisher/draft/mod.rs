@@ -23,7 +23,7 @@ use self::survey::Survey;
 use super::edition::{Coded, Edition, IdHash, Link, Place, Trees};
 use super::ledger::Postings;
 use super::outline::{Outline, malformed};
-use super::storage::{BlobWriter, Blobs, Edits, decode, encode};
+use super::storage::{BlobWriter, Blobs, Edits, Tree, decode, encode};
 use crate::Result;
 
 /// About what an edit takes in memory, besides its value.
@@ -132,18 +132,18 @@ impl Draft {
         if is_large { self.flush().await } else { Ok(()) }
     }
 
-    /// Writes every tree anew, without the bytes of anything removed.
-    pub async fn rewrite(&mut self) -> Result<()> {
-        self.flush().await?;
-        let Edition { trees, epoch_ends, centroids, .. } = &mut self.edition;
-        let old_catalogs = epoch_ends.iter_mut().map(|(_, catalog)| catalog);
-        for tree in trees.each_mut().into_iter().chain(old_catalogs).collect::<Vec<_>>() {
-            tree.rewrite(&mut self.writer).await?;
+    /// Writes every tree anew, with what it can use of the rewritten `copy` of an `earlier` edition.
+    pub async fn rewrite(&mut self, earlier: &Edition, copy: &Edition) -> Result<()> {
+        let (earlier, copy, none) = (earlier.every_tree(), copy.every_tree(), Tree::default());
+        for (name, tree) in self.edition.every_tree_mut() {
+            let [earlier, copy] =
+                [&earlier, &copy].map(|trees| trees.get(&name).map_or(&none, |t| t));
+            tree.rewrite_since(&mut self.writer, earlier, copy).await?;
         }
-        if let Some(extent) = centroids {
+        if let Some(extent) = &mut self.edition.centroids {
             *extent = self.writer.add(&self.blobs.read_one(*extent).await?);
         }
-        self.writer.flush().await
+        self.writer.hand_over().await
     }
 
     /// Stores all but the edition itself, which the caller commits.

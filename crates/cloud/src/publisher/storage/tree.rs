@@ -137,6 +137,20 @@ impl Tree {
         Ok(())
     }
 
+    /// The same, given the rewritten `copy` of an `earlier` state. Only the runs that came since
+    /// are written: they hold every later edit, and all that was merged with one.
+    pub async fn rewrite_since(
+        &mut self,
+        writer: &mut BlobWriter,
+        earlier: &Tree,
+        copy: &Tree,
+    ) -> Result<()> {
+        let kept = self.runs.iter().zip(&earlier.runs).take_while(|(a, b)| a == b).count();
+        let since = self.merge(writer, kept, Edits::new()).await?;
+        self.runs = copy.runs.iter().copied().filter(|_| kept > 0).chain(since).collect();
+        Ok(())
+    }
+
     /// One run with `edits` and the runs after the first `kept`.
     async fn merge(
         &self,

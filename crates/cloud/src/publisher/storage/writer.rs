@@ -36,7 +36,7 @@ impl BlobWriter {
         BlobWriter::new(blobs, BlobId::Edition { number, nonce })
     }
 
-    /// Writes for any later edition that [accepts](super::super::Parts) what was staged now.
+    /// Writes for any later edition that still accepts `part`.
     pub fn for_later(blobs: &Blobs, part: Digest) -> BlobWriter {
         BlobWriter::new(blobs, BlobId::Part(part))
     }

@@ -128,6 +128,16 @@ async fn check_reads(world: &World, node: &Publisher) {
     for id in (0..300).step_by(7).map(|id| id.to_string()) {
         assert_eq!(region.record(&id).await.unwrap().as_ref(), records.get(&id));
     }
-    let view = region.view().await.unwrap();
-    assert_eq!((view.manifest, view.snapshot.count()), (Some(newest), records.len()));
+    // At once, which may take a scan, and again when the copy has caught up.
+    for _ in 0..2 {
+        let point = vec![0.0; collection().space().unwrap().width()];
+        let (version, hits) =
+            region.search(Question { point, k: 1000, filter: None }).await.unwrap();
+        assert!(version == newest.version && hits.is_sorted_by_key(|hit| hit.distance));
+        let mut found = Vec::from_iter(hits.iter().map(|hit| (&hit.id, &hit.payload)));
+        found.sort();
+        assert!(found.into_iter().eq(records.iter().map(|(id, given)| (id, &given.payload))));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(region.copy(0).at(newest.version).unwrap().1.count(), records.len());
 }

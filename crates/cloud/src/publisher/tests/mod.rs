@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{ImportPart, Publication, PublishTuning, Publisher, Training};
+use super::{ImportPart, Publication, PublishTuning, Publisher, Question, Training};
 use crate::context::Context;
 use crate::region::history::{Change, Commit, Given, History};
 use crate::{Error, Result, Tuning};

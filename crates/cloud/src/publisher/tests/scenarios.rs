@@ -207,6 +207,31 @@ async fn a_deleted_record_is_erased_within_the_stated_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deletes_are_published_during_an_erasure_and_erased_by_a_later_one() {
+    let (mut world, node, mut tablet) = started(small(), 500).await;
+    let secret = Given { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
+    world.log([Change::Upsert(secret)]);
+    world.churn(&node, 0, 500).await;
+    tokio::time::advance(Duration::from_hours(40 * 24)).await;
+
+    // The erasure has chosen what to copy, and waits for its turn.
+    let (region, turn) = (node.region(REGION), node.shared.large_jobs.acquire().await);
+    let (collected, ()) = tokio::join!(region.collect(), async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        world.log([Change::Delete("secret".into())]);
+        world.churn(&node, 1, 501).await;
+        drop(turn);
+    });
+    collected.unwrap();
+    assert!(region.refresh().await.unwrap().rewritten_unix_ms + 2000 > world.host.clock.unix_ms());
+    assert_eq!(region.record("secret").await.unwrap(), None);
+    tablet.sync(&world, &node).await;
+    world.age(&node, 46).await;
+    assert!(!world.stores("top secret").await);
+    assert_eq!(region.verify().await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn neither_the_store_nor_the_anchors_grow_in_a_year() {
     let (mut world, node, mut tablet) = started(small(), 1000).await;
     let mut quarters = [(0, 0); 4];
@@ -247,6 +272,30 @@ async fn parts_that_are_never_imported_are_collected() {
     // A node that was paused for those days may still log it, which must not stop the region.
     world.log([Change::Import { parts: vec![part] }]);
     assert_eq!(world.publish(&node).await.count, 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_scans_the_store_finds_what_the_copy_does() {
+    let (mut world, node, _) = started(PublishTuning::tiny(), 600).await;
+    let tagged = world.records(0..50).into_iter();
+    world.log(tagged.map(|given| Change::Upsert(Given { payload: "{\"n\":1}".into(), ..given })));
+    world.publish(&node).await;
+    let space = collection().space().unwrap();
+    for filter in [None, Some(serde_json::json!({"n": 1}).try_into().unwrap())] {
+        let (region, mut point) = (world.node().region(REGION), vec![0.0; space.width()]);
+        space.project(&world.record(String::new()).vector, &mut point).unwrap();
+        let search = async || {
+            let question = Question { point: point.clone(), k: 10, filter: filter.clone() };
+            let hits = region.search(question).await.unwrap().1;
+            Vec::from_iter(hits.into_iter().map(|hit| (hit.id, hit.distance)))
+        };
+        let turn = region.blobs.shared.copying.acquire().await;
+        let scanned = search().await;
+        drop(turn);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(scanned.len() == 10 && region.copy(0).at(world.head()).is_some());
+        assert_eq!(search().await, scanned);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -307,11 +356,13 @@ async fn a_download_that_names_what_is_not_there_is_refused() {
 async fn verify_finds_a_flipped_bit_in_any_blob() {
     let (mut world, node, _) = started(PublishTuning::tiny(), 300).await;
     world.churn(&node, 0, 300).await;
-    // After a rewrite, the blobs have no dead bytes.
+    // The blobs of a rewrite have no dead bytes.
+    let older = world.stored().await;
     world.age(&node, 2).await;
-    let blobs = world.stored().await.into_iter().map(|object| object.location);
+    let blobs = world.stored().await.into_iter().filter(|object| !older.contains(object));
     let blobs: Vec<_> = blobs
-        .filter(|path| path.as_ref().contains("/blobs/") && !path.as_ref().ends_with("part"))
+        .map(|object| object.location)
+        .filter(|path| path.as_ref().contains("/blobs/"))
         .collect();
     assert!(blobs.len() > 3);
     for path in blobs {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use proptest::prelude::*;
+use proptest::sample::Index;
 
 use super::*;
 use crate::publisher::storage::{BlobWriter, Edits, Tree};
@@ -11,7 +12,8 @@ enum Operation {
     Update(Edits),
     Append(Edits),
     Trim(u128),
-    Rewrite,
+    /// With the help of a copy of some earlier state.
+    Rewrite(Index),
 }
 
 fn operation() -> impl Strategy<Value = Operation> {
@@ -31,14 +33,14 @@ fn operation() -> impl Strategy<Value = Operation> {
         4 => edits.clone().prop_map(Operation::Update),
         3 => edits.prop_map(Operation::Append),
         1 => (0..600u128).prop_map(Operation::Trim),
-        1 => Just(Operation::Rewrite),
+        2 => any::<Index>().prop_map(Operation::Rewrite),
     ]
 }
 
 async fn check(operations: Vec<Operation>) {
     let blobs = World::new(0, PublishTuning::tiny()).node().region(REGION).blobs.clone();
     let (mut tree, mut model, mut floor) = (Tree::default(), Edits::new(), 0);
-    let mut states = Vec::new();
+    let mut states = vec![(Tree::default(), 0, Vec::new())];
     for operation in operations {
         let mut writer = BlobWriter::for_edition(&blobs, 1);
         if let Operation::Update(edits) | Operation::Append(edits) = &operation {
@@ -47,7 +49,12 @@ async fn check(operations: Vec<Operation>) {
         match operation {
             Operation::Update(edits) => tree.update(&mut writer, edits).await.unwrap(),
             Operation::Append(edits) => tree.append(&mut writer, edits).await.unwrap(),
-            Operation::Rewrite => tree.rewrite(&mut writer).await.unwrap(),
+            Operation::Rewrite(at) => {
+                let earlier = &at.get(&states).0;
+                let mut copy = earlier.clone();
+                copy.rewrite(&mut writer).await.unwrap();
+                tree.rewrite_since(&mut writer, earlier, &copy).await.unwrap();
+            }
             Operation::Trim(key) => {
                 floor = floor.max(key);
                 tree.trim(key);
@@ -73,7 +80,7 @@ async fn check(operations: Vec<Operation>) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+    #![proptest_config(ProptestConfig { cases: 256, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
     fn a_tree_is_a_sorted_map(operations in proptest::collection::vec(operation(), 1..16)) {

@@ -44,8 +44,12 @@ impl Publication {
             Some(held) => self.has_published(edition, held).await?,
             None => true,
         };
-        // No manifest vouches for receipts beyond it, so they may be of a lost history.
-        let restored = claimed < edition.restored_at && (!is_ours || claimed > held_version);
+        // No manifest vouches for receipts beyond it, so they may be of a lost history. And an index
+        // may go back to that history after its receipts have left it.
+        let lost_receipts = held_version < claimed && claimed < edition.restored_at;
+        let lost_index =
+            !is_ours && held_version < edition.restored_at && claimed <= newest.version;
+        let restored = lost_receipts || lost_index;
         if !restored && (!is_ours || claimed > newest.version) {
             return Ok(Next::Forked);
         }

@@ -141,6 +141,8 @@ async fn a_lost_history_is_left_only_after_a_restore() {
     let is_restored = |next| matches!(next, Next::Step(Step { restored: true, .. }));
     assert!(is_restored(node.region(REGION).next("bo", &wiped, backup.head()).await.unwrap()));
     assert!(is_restored(late.next(&backup, &node).await));
+    let reseeded = Poll { receipts_through: backup.head(), ..late.poll() };
+    assert!(is_restored(node.region(REGION).next("bo", &reseeded, backup.head()).await.unwrap()));
     assert!(!is_restored(early.next(&backup, &node).await));
     assert_eq!(late.sync(&backup, &node).await, [Route::Compare]);
     early.sync(&backup, &node).await;

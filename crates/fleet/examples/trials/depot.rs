@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use cellsync::Options;
 use cellsync_cloud::api::{
     CaptureMode, Changes, CollectionSettings, Enrolment, Import, Record, RegionSettings, Retrained,
 };
@@ -21,7 +22,7 @@ const PARTS_AT_ONCE: usize = 8;
 
 /// A record's id is its row's number.
 pub struct Depot {
-    pub url: String,
+    url: String,
     office: Client,
     runtime: Runtime,
     folder: TempDir,
@@ -83,10 +84,11 @@ impl Depot {
         Ok(())
     }
 
-    /// A new tablet's token.
-    pub fn enroll(&self, name: &str) -> Result<String> {
+    /// The options of a new tablet, which syncs only when it is told to.
+    pub fn enroll(&self, name: &str) -> Result<Options> {
         let tablet = Enrolment { name: name.into(), regions: vec![REGION.into()], replace: false };
-        Ok(self.runtime.block_on(self.office.enroll(vec![tablet]))?.concat())
+        let token = self.runtime.block_on(self.office.enroll(vec![tablet]))?.concat();
+        Ok(Options { auto_sync: false, ..Options::synced(&self.url, token) })
     }
 
     pub fn insert(&self, vectors: &dyn Vectors, rows: &[u64]) -> Result<()> {

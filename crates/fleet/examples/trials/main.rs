@@ -2,6 +2,8 @@
 //! They print what `docs/recall.md` shows, and fail if recall is ever under the promise.
 
 mod depot;
+#[cfg(test)]
+mod epochs;
 mod exam;
 mod recall;
 mod seasons;

@@ -1,6 +1,7 @@
 //! A full tablet under strain: a hot cell, many held captures, and half of its region deleted. Each
 //! case stands beside a new tablet that has just downloaded the same region and has no captures.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -16,8 +17,10 @@ use crate::PROMISED_RECALL;
 use crate::depot::Depot;
 use crate::exam::{Exam, Times};
 use crate::seasons::DIM;
-use crate::tablet::Tablet;
+use crate::tablet::{Reading, Tablet};
 
+/// Three days of inserts, and of deletes.
+const CHANGES: u64 = 3_600;
 const CELL_ROWS: usize = 1000;
 const HOT_CAPTURES: u64 = 50 * CELL_ROWS as u64;
 const CAPTURES_PER_ADD: usize = 50;
@@ -42,56 +45,70 @@ pub fn run(plan: &Plan) -> Result<()> {
         Some(folder) => Box::new(Files::open(folder)?),
         None => Box::new(Clusters::new(Shape::embeddings(DIM), 1)),
     };
-    let region = Vec::from_iter(0..plan.vectors);
+    let mut region = Vec::from_iter(0..plan.vectors);
     let nearest = exact::nearest(&*source, &[0], &[-1.0], &region, CELL_ROWS).concat();
     let cell = nearest.iter().map(|&(_, row)| source.row(row as u64)).collect();
     let vectors = &WithViews { source, cell };
-    let queries = Vec::from_iter((FIRST_QUERY..).take(plan.queries as usize));
+    let queries = &Vec::from_iter((FIRST_QUERY..).take(plan.queries as usize));
+    let mut cases = Cases { vectors, queries, least_recall: 1.0 };
+
+    let mut site = Site::build(vectors, &region)?;
+    site.report_traffic(vectors)?;
     println!(
-        "| Case | Recall | Settled | p99 at once, µs | p99, µs | Fresh p99, µs | Index, MB | Fresh, MB \
-         | Written, MB | for each byte added | Peak heap, MB |"
+        "\n| Case | Recall | Settled | p99 at once, µs | p99, µs | Fresh p99, µs | Index, MB \
+         | Fresh, MB | Written, MB | for each byte added | Peak heap, MB |"
     );
     println!("| --- |{}", " ---: |".repeat(10));
-    let mut least_recall = 1.0_f64;
+    let views = (FIRST_VIEW + HOT_CAPTURES..).zip(queries.iter().step_by(2));
+    let aimed = views.flat_map(|(view, &query)| [view, query]).collect();
+    cases.capture("a hot cell", &mut site, FIRST_VIEW..FIRST_VIEW + HOT_CAPTURES, aimed)?;
+    let captures = plan.vectors..plan.vectors * 11 / 10;
+    cases.capture("held captures", &mut site, captures, queries.clone())?;
 
-    let mut shuffled = region.clone();
-    shuffled.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
-    let mut by_topic = region.clone();
-    let first = vectors.row(0);
-    by_topic.sort_by_cached_key(|&row| (1e6 * exact::cosine(&first, &vectors.row(row))) as i32);
-    for (name, order) in [("at random", shuffled), ("by topic", by_topic)] {
-        let depot = Depot::start(vectors.dim(), Metric::Cosine, Tuning::default())?;
-        depot.hold_captures((plan.vectors / 10).max(HOT_CAPTURES))?;
-        depot.import(vectors, &region)?;
-        let mut tablet = settled_tablet(&depot, "strained")?;
-
-        // Each of the two clouds also serves one case of captures.
-        let (title, captures, aimed) = if name == "at random" {
-            let views = (FIRST_VIEW + HOT_CAPTURES..).zip(queries.iter().step_by(2));
-            let aimed = views.flat_map(|(view, &query)| [view, query]).collect();
-            ("a hot cell", FIRST_VIEW..FIRST_VIEW + HOT_CAPTURES, aimed)
-        } else {
-            ("held captures", plan.vectors..plan.vectors * 11 / 10, queries.clone())
-        };
-        let captures = Vec::from_iter(captures);
-        let exam = Exam::new(vectors, aimed, &[&region[..], &captures].concat());
-        let mut busy = settled_tablet(&depot, "busy")?;
-        busy.capture(vectors, &captures, CAPTURES_PER_ADD)?;
-        let case = Case { vectors, exam, queries: &queries, added: captures.len() };
-        least_recall = least_recall.min(case.report(title, &mut busy, &mut tablet)?);
-        drop(busy);
-
-        let (left, deleted) = order.split_at(order.len() / 2);
-        let case = Case { exam: Exam::new(vectors, queries.clone(), left), added: 0, ..case };
-        depot.delete(deleted)?;
-        let mut fresh = settled_tablet(&depot, "fresh")?;
-        tablet.settle()?;
-        tablet.sync()?;
-        let title = format!("half deleted {name}");
-        least_recall = least_recall.min(case.report(&title, &mut tablet, &mut fresh)?);
-    }
-    ensure!(least_recall >= PROMISED_RECALL, "recall fell to {least_recall}");
+    region.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
+    cases.halve("half deleted at random", site, &region)?;
+    let (site, first) = (Site::build(vectors, &region)?, vectors.row(0));
+    region.sort_by_cached_key(|&row| (1e6 * exact::cosine(&first, &vectors.row(row))) as i32);
+    cases.halve("half deleted by topic", site, &region)?;
+    ensure!(cases.least_recall >= PROMISED_RECALL, "recall fell to {}", cases.least_recall);
     Ok(())
+}
+
+/// A cloud whose region has the first `rows`, and a settled tablet with no captures.
+struct Site {
+    tablet: Tablet,
+    depot: Depot,
+    rows: u64,
+}
+
+impl Site {
+    fn build(vectors: &dyn Vectors, region: &[u64]) -> Result<Site> {
+        let depot = Depot::start(vectors.dim(), Metric::Cosine, Tuning::default())?;
+        let rows = region.len() as u64;
+        depot.hold_captures((rows / 10).max(HOT_CAPTURES))?;
+        depot.import(vectors, region)?;
+        Ok(Site { tablet: settled_tablet(&depot, "first")?, depot, rows })
+    }
+
+    /// Prints what changes to the region cost the tablet. The region ends as it began.
+    fn report_traffic(&mut self, vectors: &dyn Vectors) -> Result<()> {
+        println!("| Change | Downloaded, B | Written, MB | Processor, s |");
+        println!("| --- | ---: | ---: | ---: |");
+        let Site { tablet, depot, rows } = self;
+        let changed = Vec::from_iter(*rows..*rows + CHANGES);
+        let mut report = |title: &str, change: &dyn Fn() -> Result<()>| {
+            change()?;
+            tablet.settle()?;
+            tablet.sync()?;
+            let Reading { received_bytes, written_bytes, processor_s, .. } = tablet.settle()?;
+            let written = written_bytes as f64 / 1e6;
+            println!("| {title} | {received_bytes} | {written:.1} | {processor_s:.2} |");
+            anyhow::Ok(())
+        };
+        report(&format!("{CHANGES} inserts"), &|| depot.insert(vectors, &changed))?;
+        report(&format!("{CHANGES} deletes"), &|| depot.delete(&changed))?;
+        report("a retrain", &|| depot.retrain())
+    }
 }
 
 fn settled_tablet(depot: &Depot, name: &str) -> Result<Tablet> {
@@ -100,27 +117,57 @@ fn settled_tablet(depot: &Depot, name: &str) -> Result<Tablet> {
     Ok(tablet)
 }
 
-struct Case<'a> {
+struct Cases<'a> {
     vectors: &'a dyn Vectors,
-    exam: Exam<'a>,
-    /// What the fresh tablet is asked.
+    /// What fresh tablets are asked.
     queries: &'a [u64],
-    /// How many captures the other has taken.
-    added: usize,
+    least_recall: f64,
 }
 
-impl Case<'_> {
-    /// Prints a row for a tablet that has just changed, and gives its least recall.
-    fn report(&self, title: &str, tablet: &mut Tablet, fresh: &mut Tablet) -> Result<f64> {
-        let at_once = self.exam.sit(tablet)?;
+impl Cases<'_> {
+    /// Gives a new tablet `captures`, and asks it `queries`.
+    fn capture(
+        &mut self,
+        title: &str,
+        site: &mut Site,
+        captures: Range<u64>,
+        queries: Vec<u64>,
+    ) -> Result<()> {
+        let held = Vec::from_iter((0..site.rows).chain(captures.clone()));
+        let (exam, captures) = (Exam::new(self.vectors, queries, &held), Vec::from_iter(captures));
+        let mut tablet = settled_tablet(&site.depot, &title.replace(' ', "-"))?;
+        tablet.capture(self.vectors, &captures, CAPTURES_PER_ADD)?;
+        self.report(title, &exam, captures.len(), [&mut tablet, &mut site.tablet])
+    }
+
+    /// Deletes the second half of `region`.
+    fn halve(&mut self, title: &str, mut site: Site, region: &[u64]) -> Result<()> {
+        let (left, deleted) = region.split_at(region.len() / 2);
+        let exam = Exam::new(self.vectors, self.queries.into(), left);
+        site.depot.delete(deleted)?;
+        let mut fresh = settled_tablet(&site.depot, "fresh")?;
+        site.tablet.settle()?;
+        site.tablet.sync()?;
+        self.report(title, &exam, 0, [&mut site.tablet, &mut fresh])
+    }
+
+    /// Prints a row for a tablet that has just changed, and has taken `added` captures.
+    fn report(
+        &mut self,
+        title: &str,
+        exam: &Exam,
+        added: usize,
+        [tablet, fresh]: [&mut Tablet; 2],
+    ) -> Result<()> {
+        let at_once = exam.sit(tablet)?;
         let (reading, fresh_reading) = (tablet.settle()?, fresh.settle()?);
         let (mut passes, mut fresh_passes) = (Vec::new(), Vec::new());
         for _ in 0..5 {
-            passes.push(self.exam.sit(tablet)?);
+            passes.push(exam.sit(tablet)?);
             fresh_passes.push(fresh.search(self.vectors, self.queries)?);
         }
-        let (recall, settled_recall) = (self.exam.recall(&at_once), self.exam.recall(&passes[0]));
-        let added_bytes = self.added * self.vectors.dim() * size_of::<f32>();
+        let (recall, settled_recall) = (exam.recall(&at_once), exam.recall(&passes[0]));
+        let added_bytes = added * self.vectors.dim() * size_of::<f32>();
         let wear = (added_bytes > 0).then(|| reading.written_bytes as f64 / added_bytes as f64);
         println!(
             "| {title} | {recall:.3} | {settled_recall:.3} | {} | {} | {} | {} | {} | {} | {} | {} |",
@@ -133,7 +180,8 @@ impl Case<'_> {
             wear.map(|wear| format!("{wear:.1}")).unwrap_or_default(),
             reading.peak_heap_bytes / 1_000_000,
         );
-        Ok(recall.min(settled_recall))
+        self.least_recall = self.least_recall.min(recall).min(settled_recall);
+        Ok(())
     }
 }
 

@@ -25,7 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
 enum Order {
-    Open { dir: PathBuf, url: String, token: String, retention: Duration },
+    Open { dir: PathBuf, cloud: Vec<String>, token: Option<String>, retention: Duration },
     Add(Vec<(String, Vec<f32>)>),
     Sync,
     Search(Vec<Vec<f32>>),
@@ -69,8 +69,9 @@ impl Tablet {
             command.arg("tablet").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let answers = BufReader::new(process.stdout.take().context("it has no output")?);
         let mut tablet = Tablet { process, answers, folder };
-        let (dir, url) = (tablet.folder.path().into(), depot.url.clone());
-        tablet.ask::<()>(&Order::Open { dir, url, token: depot.enroll(name)?, retention })?;
+        let (dir, Options { cloud, token, .. }) =
+            (tablet.folder.path().into(), depot.enroll(name)?);
+        tablet.ask::<()>(&Order::Open { dir, cloud, token, retention })?;
         tablet.sync()?;
         Ok(tablet)
     }
@@ -121,10 +122,10 @@ static PEAK_HEAP_BYTES: AtomicU64 = AtomicU64::new(0);
 /// Follows orders until there are no more.
 pub fn serve() -> Result<()> {
     let mut orders = std::io::stdin().lines().map(|line| anyhow::Ok(serde_json::from_str(&line?)?));
-    let Some(Order::Open { dir, url, token, retention }) = orders.next().transpose()? else {
+    let Some(Order::Open { dir, cloud, token, retention }) = orders.next().transpose()? else {
         bail!("a tablet must be opened first");
     };
-    let mut options = Options { auto_sync: false, ..Options::synced(url, token) };
+    let mut options = Options { cloud, token, auto_sync: false, ..Options::default() };
     options.tuning.retention = retention;
     let device = Device::open(&dir, options)?;
     std::thread::spawn(|| {

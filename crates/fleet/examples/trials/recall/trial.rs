@@ -71,8 +71,7 @@ pub fn run(set: &DataSet, route: Route) -> Result<Outcome> {
 }
 
 fn sync(set: &DataSet, versions: &[&[u64]], depot: &Depot, folder: &Path) -> Result<Device> {
-    let options = Options::synced(&depot.url, depot.enroll("tablet")?);
-    let device = Device::open(folder, Options { auto_sync: false, ..options })?;
+    let device = Device::open(folder, depot.enroll("tablet")?)?;
     for rows in versions {
         depot.import(set, rows)?;
         device.sync_with(SyncOptions::default())?;

@@ -23,3 +23,9 @@ crates to every build. The vector's column is read with the typed column reader,
 bytes after its rows (two `np.save` calls on one handle). Either would otherwise lose data without a word. Of 51 variants
 of a JSON Lines file as people save them, none was misread; 11 were refused with their line and cause, among them
 bare-CR line ends, a JSON array, comments and numbers in quotes.
+
+**The library's JSON was not the user's.** I had trusted `Field::to_json_value` for the other columns. Files from PyArrow,
+pandas, Polars and DuckDB showed four silent misreads: a UUID or binary id became base64, a float32 of 0.1 became
+0.10000000149011612 and so matched no filter, a JSON column became a string, and a pandas index of names was dropped. An
+interval column panicked, even when it was not asked for, and page checksums were ignored because they are a feature of
+the crate. A mistyped `--payload-fields` imported empty payloads. None of these showed in files that I had written myself.

@@ -1,7 +1,9 @@
 """`cellsync import`, on files as NumPy and PyArrow write them."""
 
+import gzip
 import json
 import subprocess
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -33,7 +35,7 @@ def numbered(vectors: NDArray[Any]) -> Records:
 
 
 def test_npy_of_any_type_and_order(tmp_path: Path, vectors: Floats) -> None:
-    for number, kind in enumerate(["<f2", ">f2", "<f4", ">f4", "<f8", ">f8", "i1", ">i8"]):
+    for number, kind in enumerate(["<f2", ">f2", "<f4", ">f4", "<f8", ">f8", "i1", ">i8", "g"]):
         for order in ("C", "F"):
             array = np.array(vectors * 20, kind, order=order)
             np.save(path := tmp_path / f"{number}{order}.npy", array)
@@ -96,6 +98,10 @@ def test_other_fields_become_the_payload(tmp_path: Path, vectors: Floats) -> Non
     for encoding in ("utf-8", "utf-8-sig", "utf-16"):
         (path := tmp_path / f"{encoding}.jsonl").write_bytes(lines.encode(encoding))
         assert imported(path) == expected, encoding
+    (packed := tmp_path / "packed.jsonl.gz").write_bytes(gzip.compress(lines.encode()))
+    assert imported(packed) == expected
+    with pytest.raises(ValueError, match='no row has the field "tag"'):
+        imported(path, "--payload-fields", "tag")
     chosen = imported(path.rename(tmp_path / "chosen.jsonl"), "--payload-fields", "tags")
     assert chosen["7"][1] == {"tags": ["a", "é"]}
 
@@ -108,6 +114,38 @@ def test_a_parquet_payload_column_may_hold_json_text(tmp_path: Path) -> None:
         "plain",
         None,
     ]
+
+
+def test_parquet_values_keep_their_meaning(tmp_path: Path) -> None:
+    name = uuid.UUID(int=1 << 100)
+    columns = {
+        "id": pa.array([name.bytes], pa.uuid()),
+        "depth": pa.array([[0.1]], pa.list_(pa.float32())),
+        "label": [b"valve"],
+        "extra": pa.array(["[1]"], pa.json_()),
+        "__index_level_0__": ["pandas"],
+        "photo": [b"\xff"],
+    }
+    pq.write_table(pa.table({"vector": [[1.0, 2.0]], **columns}), path := tmp_path / "a.parquet")
+    with pytest.raises(ValueError, match=r"row 0.*photo.*--payload-fields"):
+        imported(path)
+    records = imported(path, "--payload-fields", "depth,label,extra")
+    assert records[str(name)][1] == {"depth": [0.1], "label": "valve", "extra": [1]}
+    assert "pandas" in imported(path, "--id-field", "__index_level_0__", "--payload-fields")
+
+
+def test_a_damaged_parquet_page_fails_its_checksum(tmp_path: Path) -> None:
+    path = tmp_path / "a.parquet"
+    options = {"compression": "none", "write_statistics": False, "write_page_checksum": True}
+    pq.write_table(pa.table({"vector": [[1.0, 2.5]]}), path, **options)
+    path.write_bytes(path.read_bytes().replace(np.float64(2.5).tobytes(), np.float64(3).tobytes()))
+    with pytest.raises(ValueError, match="CRC"):
+        imported(path)
+
+
+def test_lines_of_bare_vectors(tmp_path: Path, vectors: Floats) -> None:
+    (path := tmp_path / "bare.jsonl").write_text("\n".join(map(json.dumps, vectors.tolist())))
+    assert imported(path) == numbered(vectors)
 
 
 def test_bad_parquet_rows_are_named(tmp_path: Path) -> None:

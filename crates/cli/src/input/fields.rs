@@ -1,6 +1,6 @@
 //! Which named fields of a row are its vector, its id and its payload.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use cellsync_server::Payload;
@@ -21,6 +21,9 @@ pub struct Fields {
     /// The fields that make up the payload [default: the field `payload`, or else all the others]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', num_args = 0..=1)]
     payload_fields: Option<Vec<String>>,
+    /// Those of them that some row has had.
+    #[arg(skip)]
+    seen: BTreeSet<String>,
 }
 
 impl Fields {
@@ -39,22 +42,34 @@ impl Fields {
         }
     }
 
+    /// Whether a field other than the vector's is read at all.
+    pub fn wants(&self, name: &str) -> bool {
+        self.is_id(name)
+            || self.payload_fields.as_ref().is_none_or(|kept| kept.iter().any(|k| k == name))
+    }
+
+    pub fn is_id(&self, name: &str) -> bool {
+        self.id_field.as_ref().map_or(name.eq_ignore_ascii_case("id"), |field| name == field)
+    }
+
     /// Makes an entry of a vector and its row's other fields.
     pub(super) fn entry(
-        &self,
+        &mut self,
         vector: Vec<f32>,
         mut others: BTreeMap<String, &RawValue>,
     ) -> Result<Entry> {
-        let id_name = match &self.id_field {
-            Some(name) if others.contains_key(name) => Some(name.clone()),
-            Some(name) => bail!("it has no field {name:?}"),
-            None => {
-                ["id", "ID", "Id"].into_iter().map(String::from).find(|n| others.contains_key(n))
+        // Lower case sorts last, so `id` goes before `ID`.
+        let id_name = others.keys().rfind(|name| self.is_id(name)).cloned();
+        let id = id_name.as_ref().map(|name| id_text(others[name])).transpose()?;
+        if let (Some(name), None) = (&self.id_field, &id) {
+            bail!("it has no field {name:?}");
+        }
+        match &self.payload_fields {
+            Some(kept) => {
+                others.retain(|name, _| kept.contains(name));
+                self.seen.extend(others.keys().cloned());
             }
-        };
-        let id = id_name.and_then(|name| others.remove(&name)).map(id_text).transpose()?;
-        if let Some(kept) = &self.payload_fields {
-            others.retain(|name, _| kept.contains(name));
+            None => others.retain(|name, _| Some(name) != id_name.as_ref()),
         }
         let payload = match others.remove("payload") {
             Some(payload) => {
@@ -69,6 +84,14 @@ impl Fields {
             None => serde_json::to_string(&others)?,
         };
         Ok(Entry { id, payload: serde_json::from_str::<Payload>(&payload)?.0, vector })
+    }
+
+    /// After the last row: a mistyped name must not leave every payload short of a field.
+    pub fn check_all_seen(&self) -> Result<()> {
+        match self.payload_fields.iter().flatten().find(|name| !self.seen.contains(*name)) {
+            Some(name) => bail!("no row has the field {name:?}, which --payload-fields names"),
+            None => Ok(()),
+        }
     }
 }
 

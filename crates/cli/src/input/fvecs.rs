@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Read};
 use anyhow::{Context, Result, ensure};
 use cellsync_codec::DIMS;
 
-use super::{Entry, Source};
+use super::{Entry, Fields, Source};
 
 pub struct Fvecs(BufReader<File>);
 
@@ -17,11 +17,7 @@ impl Fvecs {
 }
 
 impl Source for Fvecs {
-    fn rows(&self) -> Option<u64> {
-        None
-    }
-
-    fn next(&mut self) -> Result<Option<Entry>> {
+    fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>> {
         if self.0.fill_buf()?.is_empty() {
             return Ok(None);
         }
@@ -32,6 +28,6 @@ impl Source for Fvecs {
         let mut bytes = vec![0; 4 * dim];
         self.0.read_exact(&mut bytes).context("the file is cut off")?;
         let vector = bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect();
-        Ok(Some(Entry { vector, ..Entry::default() }))
+        fields.entry(vector, Default::default()).map(Some)
     }
 }

@@ -1,4 +1,4 @@
-//! JSON Lines: one object a line.
+//! JSON Lines: an object a line, or just a vector.
 
 use std::collections::BTreeMap;
 
@@ -8,30 +8,20 @@ use serde_json::value::RawValue;
 
 use super::{Entry, Fields, Lines, Source};
 
-pub struct Jsonl {
-    lines: Lines,
-    fields: Fields,
-}
-
-impl Jsonl {
-    pub fn new(lines: Lines, fields: Fields) -> Jsonl {
-        Jsonl { lines, fields }
-    }
-}
+pub struct Jsonl(pub Lines);
 
 impl Source for Jsonl {
-    fn rows(&self) -> Option<u64> {
-        None
-    }
-
-    fn next(&mut self) -> Result<Option<Entry>> {
-        let entry = self.lines.next()?.map(|line| entry(line, &self.fields));
-        entry.transpose().with_context(|| format!("line {}", self.lines.number()))
+    fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>> {
+        let entry = self.0.next()?.map(|line| entry(line, fields));
+        entry.transpose().with_context(|| format!("line {}", self.0.number()))
     }
 }
 
-fn entry(line: &str, fields: &Fields) -> Result<Entry> {
-    ensure!(line.starts_with('{'), "each line must be one JSON object");
+fn entry(line: &str, fields: &mut Fields) -> Result<Entry> {
+    if let Ok(Vector(vector)) = serde_json::from_str(line) {
+        return fields.entry(vector, BTreeMap::new());
+    }
+    ensure!(line.starts_with('{'), "each line must be one JSON object, or one list of numbers");
     let mut object: BTreeMap<String, &RawValue> = parse(line.as_bytes())?;
     let name = fields.vector(object.keys().map(String::as_str))?.to_owned();
     let text = object.remove(&name).map_or("", RawValue::get);

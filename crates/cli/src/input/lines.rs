@@ -1,23 +1,30 @@
-//! The lines of a text file, in UTF-8 or whatever its byte order mark says.
+//! The lines of a text file, which may be gzipped, in UTF-8 or whatever its byte order mark says.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use flate2::read::MultiGzDecoder;
 
 const MAX_LINE_BYTES: u64 = 4 << 20;
 
 pub struct Lines {
-    reader: BufReader<DecodeReaderBytes<File, Vec<u8>>>,
+    reader: BufReader<DecodeReaderBytes<Box<dyn Read + Send>, Vec<u8>>>,
     line: String,
     number: u64,
 }
 
 impl Lines {
-    pub fn new(file: File) -> Lines {
-        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
-        Lines { reader: BufReader::with_capacity(1 << 20, text), line: String::new(), number: 0 }
+    pub fn open(path: &Path) -> io::Result<Lines> {
+        let mut bytes: Box<dyn Read + Send> = Box::new(File::open(path)?);
+        if path.extension().is_some_and(|extension| extension == "gz") {
+            bytes = Box::new(MultiGzDecoder::new(bytes));
+        }
+        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes);
+        let reader = BufReader::with_capacity(1 << 20, text);
+        Ok(Lines { reader, line: String::new(), number: 0 })
     }
 
     /// The number of the last line read, from 1.

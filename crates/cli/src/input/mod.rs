@@ -48,8 +48,28 @@ enum Format {
     Fvecs,
 }
 
+impl Format {
+    fn of(path: &Path) -> Result<Format> {
+        let name = path.to_string_lossy();
+        let extension = name.trim_end_matches(".gz").rsplit('.').next().unwrap_or_default();
+        match clap::ValueEnum::from_str(extension, true) {
+            Ok(Format::Jsonl) => Ok(Format::Jsonl),
+            _ if name.ends_with(".gz") => bail!("only JSON Lines can be read gzipped: unpack it"),
+            Ok(format) => Ok(format),
+            Err(_) => {
+                bail!("its name doesn't end in .npy, .parquet, .jsonl or .fvecs: give --format")
+            }
+        }
+    }
+}
+
+fn rereadable(path: &Path) -> Result<()> {
+    ensure!(path.metadata()?.is_file(), "it must be a regular file, which can be read twice");
+    Ok(())
+}
+
 /// One row of a file.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Row {
     /// Its position, from 0.
     pub number: u64,
@@ -76,7 +96,6 @@ fn cut(id: &str) -> &str {
 }
 
 /// What a format holds of one row.
-#[derive(Default)]
 struct Entry {
     id: Option<String>,
     payload: String,
@@ -86,13 +105,17 @@ struct Entry {
 /// A reader of one format.
 trait Source: Send {
     /// How many rows there are, if the format says.
-    fn rows(&self) -> Option<u64>;
-    fn next(&mut self) -> Result<Option<Entry>>;
+    fn rows(&self) -> Option<u64> {
+        None
+    }
+
+    fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>>;
 }
 
 /// A file's rows, joined with their ids and payloads.
 pub struct Input {
     source: Box<dyn Source>,
+    fields: Fields,
     ids: Option<Lines>,
     payloads: Option<Lines>,
     first_id: u64,
@@ -103,30 +126,23 @@ pub struct Input {
 
 impl Input {
     pub fn open(path: &Path, options: &InputOptions) -> Result<Input> {
-        ensure!(path.metadata()?.is_file(), "it must be a regular file, which can be read twice");
-        let file = File::open(path)?;
-        let extension = path.extension().unwrap_or_default().to_string_lossy();
-        let format = options.format.map_or_else(|| clap::ValueEnum::from_str(&extension, true), Ok);
+        rereadable(path)?;
         let fields = options.fields.clone();
-        let source: Box<dyn Source> = match format {
-            Ok(Format::Npy) => Box::new(npy::Npy::open(file)?),
-            Ok(Format::Parquet) => Box::new(parquet::Parquet::open(file, fields)?),
-            Ok(Format::Jsonl) => Box::new(jsonl::Jsonl::new(Lines::new(file), fields)),
-            Ok(Format::Fvecs) => Box::new(fvecs::Fvecs::new(file)),
-            Err(_) => {
-                bail!("its name doesn't end in .npy, .parquet, .jsonl or .fvecs: give --format")
-            }
+        let source: Box<dyn Source> = match options.format.map_or_else(|| Format::of(path), Ok)? {
+            Format::Npy => Box::new(npy::Npy::open(File::open(path)?)?),
+            Format::Parquet => Box::new(parquet::Parquet::open(File::open(path)?, &fields)?),
+            Format::Jsonl => Box::new(jsonl::Jsonl(Lines::open(path)?)),
+            Format::Fvecs => Box::new(fvecs::Fvecs::new(File::open(path)?)),
         };
-        let beside = |path: &Option<PathBuf>| {
-            let open =
-                |path: &Path| File::open(path).with_context(|| format!("cannot open {path:?}"));
-            path.as_ref().map(|path| open(path).map(Lines::new)).transpose()
+        let beside = |path: &Path| {
+            let lines = rereadable(path).and_then(|()| Ok(Lines::open(path)?));
+            lines.with_context(|| format!("cannot open {}", path.display()))
         };
-        let (ids, payloads) = (beside(&options.ids)?, beside(&options.payloads)?);
         Ok(Input {
             source,
-            ids,
-            payloads,
+            fields,
+            ids: options.ids.as_deref().map(beside).transpose()?,
+            payloads: options.payloads.as_deref().map(beside).transpose()?,
             first_id: options.first_id.into(),
             named: None,
             number: 0,
@@ -144,7 +160,8 @@ impl Input {
     }
 
     fn read(&mut self) -> Result<Option<Row>> {
-        let Some(Entry { mut id, mut payload, vector }) = self.source.next()? else {
+        let Some(Entry { mut id, mut payload, vector }) = self.source.next(&mut self.fields)?
+        else {
             return Ok(None);
         };
         if let Some(ids) = &mut self.ids {
@@ -156,11 +173,13 @@ impl Input {
             ensure!(payload.is_empty(), "it has a payload of its own, so --payloads can't apply");
             let line = payloads.next().context("--payloads")?;
             let line = line.context("--payloads has too few lines")?;
-            payload = serde_json::from_str::<Payload>(line).context("its payload isn't JSON")?.0;
+            let parsed = serde_json::from_str::<Payload>(line);
+            payload = parsed.with_context(|| format!("--payloads: line {}", payloads.number()))?.0;
         }
         if *self.named.get_or_insert(id.is_some()) != id.is_some() {
             bail!("some rows have an id and others don't");
         }
+        ensure!(id.is_none() || self.first_id == 0, "it has an id, so --first-id can't apply");
         let id = id.unwrap_or_else(|| (self.first_id + self.number).to_string());
         Ok(Some(Row { number: self.number, id, payload, vector }))
     }
@@ -174,7 +193,7 @@ impl Input {
                 bail!("{option} has more lines than the {} vectors", self.number);
             }
         }
-        Ok(())
+        self.fields.check_all_seen()
     }
 }
 

@@ -9,7 +9,7 @@ use cellsync_codec::DIMS;
 use half::f16;
 use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
 
-use super::{Entry, Source};
+use super::{Entry, Fields, Source};
 
 /// Rows are read this much at a time, which for a column-major file is one read for each column.
 const BLOCK_BYTES: usize = 8 << 20;
@@ -97,11 +97,11 @@ impl Source for Npy {
         Some(self.rows)
     }
 
-    fn next(&mut self) -> Result<Option<Entry>> {
+    fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>> {
         if self.block.len() == 0 && self.next_row < self.rows {
             self.block = self.read_block()?.into_iter();
         }
-        Ok(self.block.next().map(|vector| Entry { vector, ..Entry::default() }))
+        self.block.next().map(|vector| fields.entry(vector, Default::default())).transpose()
     }
 }
 
@@ -113,11 +113,28 @@ fn decoder(kind: TypeChar, bytes: usize) -> Option<Decode> {
         (TypeChar::Float, 2) => |all| each(all, |one| f16::from_le_bytes(one).to_f32()),
         (TypeChar::Float, 4) => |all| each(all, f32::from_le_bytes),
         (TypeChar::Float, 8) => |all| each(all, |one| f64::from_le_bytes(one) as f32),
+        (TypeChar::Float, 16) => |all| each(all, |one| long_double(u128::from_le_bytes(one))),
         (TypeChar::Uint, 1) => |all| each(all, |one| u8::from_le_bytes(one).into()),
+        (TypeChar::Uint, 2) => |all| each(all, |one| u16::from_le_bytes(one).into()),
+        (TypeChar::Uint, 4) => |all| each(all, |one| u32::from_le_bytes(one) as f32),
+        (TypeChar::Uint, 8) => |all| each(all, |one| u64::from_le_bytes(one) as f32),
         (TypeChar::Int, 1) => |all| each(all, |one| i8::from_le_bytes(one).into()),
         (TypeChar::Int, 2) => |all| each(all, |one| i16::from_le_bytes(one).into()),
         (TypeChar::Int, 4) => |all| each(all, |one| i32::from_le_bytes(one) as f32),
         (TypeChar::Int, 8) => |all| each(all, |one| i64::from_le_bytes(one) as f32),
         _ => return None,
     })
+}
+
+/// The file doesn't say which layout it has. As for NumPy, it is this machine's: 80 bits on x86,
+/// and otherwise IEEE's 128, whose leading 1 is implied.
+fn long_double(bits: u128) -> f32 {
+    let (sign_and_exponent, significand) = if cfg!(target_arch = "x86_64") {
+        ((bits >> 64) as u16, bits as u64)
+    } else {
+        ((bits >> 112) as u16, (bits >> 49) as u64 | 1 << 63)
+    };
+    let exponent = f64::from(sign_and_exponent & 0x7fff) - 16383.0 - 63.0;
+    let size = (significand as f64 * exponent.exp2()) as f32;
+    if sign_and_exponent >> 15 == 1 { -size } else { size }
 }

@@ -1,37 +1,38 @@
 //! Parquet. The vector's column is read by itself, which is many times quicker than by rows.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 
 use anyhow::{Context, Result, bail, ensure};
 use half::f16;
-use parquet::basic::LogicalType;
+use parquet::basic::{ConvertedType, LogicalType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use parquet::record::reader::RowIter;
-use parquet::schema::types::{ColumnDescPtr, Type};
-use serde_json::value::{RawValue, to_raw_value};
+use parquet::schema::types::{ColumnDescPtr, Type, TypePtr};
+use serde_json::value::{RawValue, Value, to_raw_value};
+use uuid::Uuid;
 
 use super::{Entry, Fields, Source};
 
 /// The column in which pandas saves an index that has no name.
 const PANDAS_INDEX: &str = "__index_level_0__";
+const LEAVE_OUT: &str = "leave it out with --payload-fields";
 
 pub struct Parquet {
     file: SerializedFileReader<File>,
-    fields: Fields,
     vector_position: usize,
     vector_column: ColumnDescPtr,
     next_group: usize,
     vectors: Option<ColumnReader>,
-    /// The other columns, if there are any.
+    other_columns: Vec<TypePtr>,
+    /// Their rows, if there are any such columns.
     others: Option<RowIter<'static>>,
 }
 
 impl Parquet {
-    pub fn open(file: File, fields: Fields) -> Result<Parquet> {
+    pub fn open(file: File, fields: &Fields) -> Result<Parquet> {
         let open = |file| {
             SerializedFileReader::new(file).context("it is not a Parquet file, or is cut off")
         };
@@ -45,22 +46,31 @@ impl Parquet {
             [leaf] if schema.column(leaf).max_rep_level() == 1 => leaf,
             _ => bail!("the column {name:?} must hold lists of floats"),
         };
-        let mut rest = root.get_fields().to_vec();
-        rest.retain(|field| ![name, PANDAS_INDEX].contains(&field.name()));
-        let others = if rest.is_empty() {
+        let mut other_columns = root.get_fields().to_vec();
+        other_columns.retain(|column| column.name() != name && is_wanted(column, fields));
+        for (number, leaf) in schema.columns().iter().enumerate() {
+            // The row reader would panic.
+            if leaf.converted_type() == ConvertedType::INTERVAL
+                && is_wanted(schema.get_column_root(number), fields)
+            {
+                bail!("the column {} holds intervals: {LEAVE_OUT}", leaf.path());
+            }
+        }
+        let others = if other_columns.is_empty() {
             None
         } else {
-            let projection = Type::group_type_builder(root.name()).with_fields(rest).build()?;
-            Some(RowIter::from_file_into(Box::new(by_rows)).project(Some(projection))?)
+            let projection =
+                Type::group_type_builder(root.name()).with_fields(other_columns.clone());
+            Some(RowIter::from_file_into(Box::new(by_rows)).project(Some(projection.build()?))?)
         };
         let vector_column = schema.column(vector_position);
         Ok(Parquet {
             file,
-            fields,
             vector_position,
             vector_column,
             next_group: 0,
             vectors: None,
+            other_columns,
             others,
         })
     }
@@ -98,14 +108,45 @@ fn list<T: DataType>(
     Ok((rows == 1).then(|| values.into_iter().map(float).collect()))
 }
 
-/// Payloads seldom share one schema, so a `payload` column often holds objects as JSON text.
-fn to_json(name: &str, field: &Field) -> serde_json::Result<Box<RawValue>> {
-    match field {
-        Field::Str(text) if name == "payload" && text.starts_with('{') => {
-            serde_json::from_str(text)
+/// Whether a column is read, of those that are not the vector's.
+fn is_wanted(column: &Type, fields: &Fields) -> bool {
+    // Numbers there are only what was left of the row numbers after a selection.
+    let numbers = column.name() == PANDAS_INDEX
+        && column.get_basic_info().converted_type() != ConvertedType::UTF8;
+    if numbers { fields.is_id(PANDAS_INDEX) } else { fields.wants(column.name()) }
+}
+
+/// A top-level column's value.
+fn column_json(column: &Type, field: &Field) -> Result<Box<RawValue>> {
+    Ok(match (column.get_basic_info().logical_type_ref(), field) {
+        (Some(LogicalType::Uuid), Field::Bytes(bytes)) => {
+            let uuid = Uuid::from_slice(bytes.data()).ok().context("a UUID has 16 bytes")?;
+            to_raw_value(&uuid.to_string())?
         }
-        _ => to_raw_value(&field.to_json_value()),
-    }
+        (Some(LogicalType::Json), Field::Str(text)) => serde_json::from_str(text)?,
+        // Payloads seldom share one schema, so they are often saved as JSON text.
+        (_, Field::Str(text)) if column.name() == "payload" && text.starts_with('{') => {
+            serde_json::from_str(text)?
+        }
+        _ => to_raw_value(&json(field)?)?,
+    })
+}
+
+/// The library's own conversion would turn bytes into base64, and a float32 of 0.1 into
+/// 0.10000000149011612, which no filter asks for.
+fn json(field: &Field) -> Result<Value> {
+    Ok(match field {
+        Field::Float(value) => value.to_string().parse::<f64>()?.into(),
+        Field::Bytes(bytes) => {
+            bytes.as_utf8().ok().with_context(|| format!("it is not text: {LEAVE_OUT}"))?.into()
+        }
+        Field::ListInternal(list) => list.elements().iter().map(json).collect::<Result<_>>()?,
+        Field::Group(row) => {
+            let entries = row.get_column_iter().map(|(name, field)| Ok((name, json(field)?)));
+            entries.collect::<Result<_>>()?
+        }
+        _ => field.to_json_value(),
+    })
 }
 
 impl Source for Parquet {
@@ -113,16 +154,17 @@ impl Source for Parquet {
         self.file.metadata().file_metadata().num_rows().try_into().ok()
     }
 
-    fn next(&mut self) -> Result<Option<Entry>> {
+    fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>> {
         let Some(vector) = self.next_vector()? else { return Ok(None) };
         let mut values = Vec::new();
         if let Some(others) = &mut self.others {
-            for (name, field) in others.next().context("a column ends early")??.into_columns() {
-                let value = to_json(&name, &field).context("its payload is not JSON")?;
-                values.push((name, value));
+            let row = others.next().context("a column ends early")??;
+            for (column, (name, field)) in self.other_columns.iter().zip(row.into_columns()) {
+                let value = column_json(column, &field);
+                values.push(value.with_context(|| format!("the column {name:?}"))?);
             }
         }
-        let others: BTreeMap<_, _> = values.iter().map(|(name, x)| (name.clone(), &**x)).collect();
-        self.fields.entry(vector, others).map(Some)
+        let names = self.other_columns.iter().map(|column| column.name().to_owned());
+        fields.entry(vector, names.zip(values.iter().map(Box::as_ref)).collect()).map(Some)
     }
 }

@@ -15,8 +15,8 @@ use tokio::process::{Child, ChildStdin, Command};
 use crate::console::{note, print};
 use crate::process::{ADMIN_KEY, given_or_saved_key, termination};
 
-/// Nodes that take longer to stop are killed.
-const STOP_GRACE: Duration = Duration::from_secs(10);
+/// More than a node gives its requests. One that takes longer to stop is killed.
+const STOP_GRACE: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 #[command(after_help = "The nodes stop when this command does; it goes on if some of them die. \

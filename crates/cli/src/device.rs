@@ -9,7 +9,7 @@ use cellsync_server::{device_router, serve};
 use tokio::net::{TcpListener, lookup_host};
 use tokio::task::spawn_blocking;
 
-use crate::console::{print, waiting};
+use crate::console::{note, print, waiting};
 use crate::process::{given_or_saved_key, read_file, secret, termination};
 
 #[derive(clap::Args)]
@@ -67,6 +67,9 @@ impl Args {
             seed: self.seed,
             ..Options::default()
         };
+        if options.token.is_some() && options.cloud.is_empty() {
+            note("no --cloud is given, so this device will not sync");
+        }
         // A request that comes early waits in the socket's queue, and is answered once all is ready.
         let listener = bind(&self.listen, self.plain_http).await;
         let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;

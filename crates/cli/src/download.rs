@@ -1,5 +1,6 @@
 //! `cellsync bundle` and `cellsync export`: a region as one file, written whole or not at all.
 
+use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
@@ -8,6 +9,7 @@ use tempfile::NamedTempFile;
 
 use crate::connect::Connection;
 use crate::console::{Progress, note};
+use crate::process::interruptible;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,13 +25,15 @@ pub struct Args {
 impl Args {
     pub async fn bundle(self) -> Result<()> {
         let mut draft = Draft::beside(&self.out)?;
-        self.cloud.client()?.bundle(&self.region, &mut draft).await?;
+        interruptible(async { Ok(self.cloud.client()?.bundle(&self.region, &mut draft).await?) })
+            .await?;
         draft.finish(&self.out)
     }
 
     pub async fn export(self) -> Result<()> {
         let mut draft = Draft::beside(&self.out)?;
-        self.cloud.client()?.export(&self.region, &mut draft).await?;
+        interruptible(async { Ok(self.cloud.client()?.export(&self.region, &mut draft).await?) })
+            .await?;
         draft.finish(&self.out)
     }
 }
@@ -45,8 +49,7 @@ impl Draft {
         let create = || {
             // The rename at the end would replace a device or a pipe, not write to it.
             ensure!(out.is_file() || !out.exists(), "it is not a regular file");
-            let out = std::path::absolute(out)?;
-            Ok(NamedTempFile::with_prefix_in(".cellsync", out.parent().unwrap_or(&out))?)
+            Ok(NamedTempFile::with_prefix_in(".cellsync", folder_of(out)?)?)
         };
         let file = create().with_context(|| format!("cannot write {}", out.display()))?;
         let progress = Progress::counting("downloading", "bytes", None);
@@ -57,10 +60,16 @@ impl Draft {
         let file = self.file.into_inner()?;
         file.as_file().sync_all()?;
         let bytes = file.persist(out)?.metadata()?.len();
+        // A USB stick may be pulled as soon as this returns.
+        File::open(folder_of(out)?)?.sync_all()?;
         drop(self.progress);
         note(format_args!("wrote {bytes} bytes to {}", out.display()));
         Ok(())
     }
+}
+
+fn folder_of(file: &Path) -> io::Result<PathBuf> {
+    Ok(std::path::absolute(file)?.with_file_name(""))
 }
 
 impl Write for Draft {

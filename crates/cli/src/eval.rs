@@ -21,7 +21,7 @@ use crate::console::{Progress, print, table};
 use crate::device::parse_metric;
 use crate::import::import;
 use crate::input::{Input, InputOptions, Row};
-use crate::process::termination;
+use crate::process::interruptible;
 
 const REGION: &str = "eval";
 const SLOW_LINK_BYTES_PER_S: f64 = 200_000.0 / 8.0;
@@ -68,13 +68,10 @@ struct Report {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let dir = tempfile::Builder::new().prefix("cellsync-eval").tempdir()?;
-        let (terminated, json, path) = (termination()?, self.json, dir.path().to_owned());
-        // As a task it can block while this one waits for a signal, to remove the folder.
-        let measuring = tokio::spawn(async move { self.measure(&path).await });
-        let report = tokio::select! {
-            report = measuring => report??,
-            () = terminated => anyhow::bail!("interrupted"),
-        };
+        let (json, path) = (self.json, dir.path().to_owned());
+        // As a task it can block while this one waits for a signal.
+        let measuring = async { tokio::spawn(async move { self.measure(&path).await }).await? };
+        let report = interruptible(measuring).await?;
         print(if json { serde_json::to_string_pretty(&report)? } else { report.describe() })
     }
 

@@ -4,7 +4,7 @@ use std::env::{self, VarError};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use cellsync_host::Host;
 use cellsync_server::Key;
 use tokio::signal::unix::{SignalKind, signal};
@@ -36,13 +36,22 @@ pub fn termination() -> Result<impl Future<Output = ()> + Send + 'static> {
     })
 }
 
+/// Drops `work` at a SIGTERM or SIGINT, so that it removes its temporary files.
+pub async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let terminated = termination()?;
+    tokio::select! {
+        outcome = work => outcome,
+        () = terminated => bail!("interrupted"),
+    }
+}
+
 /// A secret from the environment, where other users can't see it as they can an argument. An empty
 /// one counts as not given.
 pub fn secret(variable: &str) -> Result<Option<String>> {
     match env::var(variable) {
         Ok(text) => Ok(Some(text).filter(|text| !text.trim().is_empty())),
         Err(VarError::NotPresent) => Ok(None),
-        Err(VarError::NotUnicode(_)) => anyhow::bail!("{variable} is not UTF-8"),
+        Err(VarError::NotUnicode(_)) => bail!("{variable} is not UTF-8"),
     }
 }
 

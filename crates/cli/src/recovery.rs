@@ -64,7 +64,7 @@ impl Verify {
             (Some(store), None) => self.access.at(&store).verify().await?,
             (None, None) => self.cloud.client()?.verify().await?,
         };
-        Ok((found.faults, format!("{} regions, {} log slots", found.regions, found.slots)))
+        Ok((found.faults, format!("regions {}, log slots {}", found.regions, found.slots)))
     }
 }
 

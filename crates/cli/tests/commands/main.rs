@@ -5,3 +5,4 @@ mod device;
 mod harness;
 mod import;
 mod journey;
+mod openapi;

@@ -1,0 +1,242 @@
+openapi: 3.1.0
+info:
+  title: cellsync device
+  version: "1"
+  description: |
+    The local API that `cellsync device` serves. Only a sync waits for the network. After a 4xx
+    nothing has changed; after a 5xx the outcome is unknown.
+
+    Vectors are float32, and come back bit for bit. A payload comes back as it was written, less the
+    white space between its tokens, and is measured against its limit in that form.
+servers:
+  - url: http://127.0.0.1:7701
+security:
+  - key: []
+
+paths:
+  /healthz:
+    get:
+      summary: Answers once the device is open and seeded
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+  /v1/add:
+    post:
+      summary: Saves all the records or none, and answers once they are durable and searchable
+      requestBody:
+        description: 128 MiB at most.
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [records]
+              properties:
+                records:
+                  type: array
+                  maxItems: 10000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [vector]
+                    properties:
+                      vector: {$ref: "#/components/schemas/Vector"}
+                      payload: {$ref: "#/components/schemas/Payload"}
+                      key:
+                        type: [string, "null"]
+                        description: |
+                          The id is `DEVICE/KEY`, of 128 bytes at most. A key is generated unless
+                          given. Adding it again changes nothing if the content is the same, and
+                          is 409 if not.
+            example: {records: [{vector: [0.1, 0.9], key: photo-17, payload: {kind: photo, year: 1988}}]}
+      responses:
+        "200":
+          description: The records' ids, in order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Ids"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/delete:
+    post:
+      summary: Deletes ids under the device's own name, and answers once that is durable
+      description: An absent id is no error. One under another name is 403.
+      requestBody:
+        description: 128 MiB at most.
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Ids"}
+            example: {ids: [tablet-1/photo-16]}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/records/{id}:
+    get:
+      summary: A record, from the first of the device's regions that has the id
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Only the device's own captures have a vector. Of the rest it holds codes.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, region, payload]
+                properties:
+                  id: {type: string}
+                  region: {type: string}
+                  payload: {$ref: "#/components/schemas/Payload"}
+                  vector: {$ref: "#/components/schemas/Vector"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/search:
+    post:
+      summary: The k nearest records
+      requestBody:
+        description: 1 MiB at most.
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [vector]
+              properties:
+                vector: {$ref: "#/components/schemas/Vector"}
+                k: {type: integer, minimum: 1, maximum: 1000, default: 10}
+                filter: {$ref: "#/components/schemas/Filter"}
+                region: {type: string, description: Search only this region.}
+                own_captures:
+                  type: boolean
+                  default: false
+                  description: Search only the device's own captures. Not with `region`.
+            example: {vector: [0.0, 1.0], k: 3, filter: {kind: [photo, note], year: {lt: 1990}}}
+      responses:
+        "200":
+          description: The hits, best first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [hits, versions, complete, took_us]
+                properties:
+                  hits:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id, region, score, payload]
+                      properties:
+                        id: {type: string}
+                        region: {type: string}
+                        score:
+                          type: number
+                          description: Cosine similarity, dot product or squared distance.
+                        payload: {$ref: "#/components/schemas/Payload"}
+                  versions: {$ref: "#/components/schemas/Versions"}
+                  complete: {$ref: "#/components/schemas/Complete"}
+                  took_us: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      summary: How the device stands
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sync:
+    post:
+      summary: Answers once earlier writes are confirmed, and the cloud's writes are searchable
+      description: |
+        It retries through cuts. Out of time it answers 504 `timeout`, and out of bytes 504
+        `stopped`. Either way the next sync goes on from there.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                timeout_s: {type: number, minimum: 0, maximum: 604800, default: 60}
+                max_bytes: {type: integer, minimum: 0, description: "Of bodies, sent and received."}
+            example: {timeout_s: 30}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    key: {type: http, scheme: bearer, description: "`CELLSYNC_LOCAL_KEY`, or the key in `DIR/local.key`."}
+  responses:
+    Done:
+      description: Done.
+      content: {application/json: {schema: {type: object}}}
+    Status:
+      description: How the device stands.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [versions, epochs, count, pending, complete, busy, last_error]
+            properties:
+              versions: {$ref: "#/components/schemas/Versions"}
+              epochs: {type: object, additionalProperties: {type: integer}}
+              count: {type: integer, description: "What a search covers, local captures included."}
+              pending: {type: integer, description: Local writes that the cloud has yet to confirm.}
+              complete: {$ref: "#/components/schemas/Complete"}
+              busy: {type: boolean, description: Upkeep has work left. Searches are right meanwhile.}
+              last_error: {type: [string, "null"]}
+              device: {type: string}
+              regions: {type: array, items: {type: string}, description: It writes to the first.}
+              refused:
+                description: Writes that the cloud will never take. Each stays until its id is deleted.
+                type: array
+                items: {type: object, properties: {id: {type: string}, reason: {type: string}}}
+              damage: {type: array, items: {type: string}, description: Found lately in the capture log.}
+              estimated_recall: {type: [number, "null"]}
+              sent_bytes: {type: integer, description: Since the device was opened.}
+              received_bytes: {type: integer}
+    Error:
+      description: A failure, with its cause.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error]
+            properties:
+              error:
+                type: object
+                additionalProperties: false
+                required: [code, message]
+                properties: {code: {type: string}, message: {type: string}}
+  schemas:
+    Vector: {type: array, minItems: 2, maxItems: 4096, items: {type: number, format: float}}
+    Payload: {description: "Any JSON of up to 4,096 bytes, or null for none."}
+    Ids:
+      type: object
+      additionalProperties: false
+      required: [ids]
+      properties: {ids: {type: array, maxItems: 10000, items: {type: string}}}
+    Versions:
+      description: The version searched, of each region whose first download is complete.
+      type: object
+      additionalProperties: {type: integer}
+    Complete:
+      description: False during a first download or a repair, when records may be missing.
+      type: boolean
+    Scalar: {type: [string, number, boolean, "null"]}
+    Filter:
+      description: Top-level payload fields, all of which must match. It applies before the top k.
+      type: object
+      additionalProperties:
+        oneOf:
+          - {$ref: "#/components/schemas/Scalar"}
+          - {type: array, items: {$ref: "#/components/schemas/Scalar"}, description: Any of these.}
+          - type: object
+            description: A range of numbers.
+            minProperties: 1
+            additionalProperties: false
+            properties: {gt: {type: number}, gte: {type: number}, lt: {type: number}, lte: {type: number}}

@@ -1,6 +1,7 @@
 """Turns what callers pass into float32 arrays and JSON text."""
 
 import json
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -12,6 +13,8 @@ def as_matrix(vectors: ArrayLike) -> NDArray[np.float32]:
     """Contiguous rows of float32. A single vector counts as one row."""
     try:
         array = np.asarray(vectors)
+        if array.dtype == object:  # such as a pandas column of arrays
+            array = np.asarray(array.tolist())
     except ValueError as error:
         raise InvalidError(f"the vectors must all have one length: {error}") from None
     if array.dtype.kind not in "fiu":
@@ -35,6 +38,8 @@ def as_vector(query: ArrayLike) -> NDArray[np.float32]:
 def _plain(value: object) -> object:
     if isinstance(value, np.generic | np.ndarray):
         return value.tolist()
+    if isinstance(value, Mapping):
+        return dict(value)
     raise TypeError(f"it holds a {type(value).__name__}")
 
 

@@ -50,7 +50,7 @@ class Page(NamedTuple):
 
 
 class Cloud:
-    """Talks to one node, or to a balancer before several. Threads may share it.
+    """Talks to one node or balancer: the first, if `url` lists several. Threads may share it.
 
     The defaults are `CELLSYNC_URL`, `CELLSYNC_ADMIN_KEY` and `CELLSYNC_CA`. Requests that fail for
     load or the network are sent again, and a write takes effect once.
@@ -64,12 +64,15 @@ class Cloud:
         ca: str | os.PathLike[str] | None = None,
         timeout_s: float = 600.0,
     ) -> None:
-        url = url or os.environ.get("CELLSYNC_URL", "").partition(",")[0]
+        url = url or os.environ.get("CELLSYNC_URL")
         key = key or os.environ.get("CELLSYNC_ADMIN_KEY")
         ca = ca or os.environ.get("CELLSYNC_CA")
         if not url or not key:
             raise InvalidError("give url and key, or set CELLSYNC_URL and CELLSYNC_ADMIN_KEY")
-        self.url = url.rstrip("/")
+        self.url = url.partition(",")[0].strip().rstrip("/")
+        # urllib3 would take a bare host for plain HTTP, and show the key to the network.
+        if not self.url.startswith(("https://", "http://")):
+            raise InvalidError(f"the URL {self.url!r} must start with https:// or http://")
         self._headers = {"Authorization": f"Bearer {key.strip()}"}
         self._http = urllib3.PoolManager(
             maxsize=8,

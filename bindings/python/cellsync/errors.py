@@ -26,7 +26,7 @@ class InUseError(Error):
 
 
 class ClosedError(Error):
-    """The device was closed. Open it again."""
+    """The device was closed, or this process is a fork of the one that opened it."""
 
 
 class DiskFullError(Error, OSError):

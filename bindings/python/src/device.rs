@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::time::Duration;
+use std::{mem, process};
 
 use cellsync::{Capture, Filter, MAX_K, Options, Scope, Search, SyncOptions};
 use pyo3::prelude::*;
@@ -9,11 +10,43 @@ use pyo3::types::{PyDict, PyString, PyTuple};
 
 use crate::answers::{Found, Record, Status};
 use crate::convert::{self, Matrix, strings, to_json};
-use crate::error::{invalid, raise};
+use crate::error::{ClosedError, invalid, raise};
 
 /// A tablet's index, in one folder. Threads may share it.
 #[pyclass(frozen, module = "cellsync")]
-pub struct Device(cellsync::Device);
+pub struct Device {
+    /// None only while it is dropped.
+    device: Option<cellsync::Device>,
+    process: u32,
+}
+
+impl Device {
+    /// A forked child has a copy of the device without its threads. It would write over its
+    /// parent's captures, and read files that its parent has since reused.
+    fn own(&self) -> PyResult<&cellsync::Device> {
+        self.device.as_ref().filter(|_| self.process == process::id()).ok_or_else(|| {
+            ClosedError::new_err("the device belongs to the process that this one was forked from")
+        })
+    }
+
+    /// Makes a call with the GIL released.
+    fn call<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&cellsync::Device) -> cellsync::Result<T> + Send,
+    ) -> PyResult<T> {
+        let device = self.own()?;
+        py.detach(|| call(device)).map_err(raise)
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        if self.own().is_err() {
+            mem::forget(self.device.take());
+        }
+    }
+}
 
 #[pymethods]
 impl Device {
@@ -50,12 +83,13 @@ impl Device {
             dim,
             metric: metric.map_err(|error| invalid(format!("metric: {error}")))?,
             model,
-            ca_certificate: ca.map(std::fs::read).transpose()?,
+            ca_certificate: ca.map(read_ca).transpose()?,
             allow_http: plain_http,
             seed,
             ..Options::default()
         };
-        py.detach(|| cellsync::Device::open(folder, options)).map(Device).map_err(raise)
+        let device = py.detach(|| cellsync::Device::open(folder, options)).map_err(raise)?;
+        Ok(Device { device: Some(device), process: process::id() })
     }
 
     /// The `k` nearest records. It never waits on the network.
@@ -78,7 +112,7 @@ impl Device {
         };
         let filter = filter.map(parse_filter).transpose()?;
         let search = Search { vector: &convert::vector(query)?, k, filter: filter.as_ref(), scope };
-        query.py().detach(|| self.0.search_with(search)).map(Found::from).map_err(raise)
+        self.call(query.py(), |device| device.search_with(search)).map(Found::from)
     }
 
     /// Saves all the vectors or none, and returns their ids once they are durable.
@@ -93,31 +127,33 @@ impl Device {
         let payloads = column(payloads, "payloads", matrix.rows, |row, payload| {
             to_json(payload, &format!("record {row}: the payload"))
         })?;
-        let keys = column(keys, "keys", matrix.rows, |_, key| key.extract())?;
+        let keys = column(keys, "keys", matrix.rows, |row, key| {
+            key.extract().map_err(|_| invalid(format!("record {row}: the key {key:?} is not text")))
+        })?;
         let capture = |row| Capture {
             vector: matrix.row(row),
             key: keys[row].as_deref(),
             payload: payloads[row].as_deref(),
         };
         let captures: Vec<_> = (0..matrix.rows).map(capture).collect();
-        vectors.py().detach(|| self.0.add(&captures)).map_err(raise)
+        self.call(vectors.py(), |device| device.add(&captures))
     }
 
     /// Deletes this device's own captures, and returns once that is durable.
     fn delete(&self, py: Python<'_>, ids: &Bound<'_, PyAny>) -> PyResult<()> {
         let ids = strings(ids)?;
-        py.detach(|| self.0.delete(&ids)).map_err(raise)
+        self.call(py, |device| device.delete(&ids))
     }
 
     /// The record with this id, or None.
     fn get(&self, py: Python<'_>, id: &str) -> PyResult<Option<Record>> {
-        let record = py.detach(|| self.0.get(id)).map_err(raise)?;
+        let record = self.call(py, |device| device.get(id))?;
         record.map(|record| Record::new(py, record)).transpose()
     }
 
     /// How the device stands.
     fn status(&self, py: Python<'_>) -> PyResult<Status> {
-        py.detach(|| self.0.status()).map(Status::from).map_err(raise)
+        self.call(py, cellsync::Device::status).map(Status::from)
     }
 
     /// Returns once every earlier add is confirmed and the cloud's writes are searchable.
@@ -133,20 +169,23 @@ impl Device {
         progress: Option<Bound<'_, PyAny>>,
         cancel: Option<Bound<'_, PyAny>>,
     ) -> PyResult<Status> {
+        let timeout_s = timeout_s.filter(|&seconds| seconds != f64::INFINITY);
         let timeout = timeout_s.map(Duration::try_from_secs_f64).transpose();
         let timeout = timeout.map_err(|error| invalid(format!("timeout_s: {error}")))?;
         let options = SyncOptions { timeout, max_bytes, ..SyncOptions::default() };
-        crate::sync::sync(py, &self.0, options, progress, cancel).map(Status::from)
+        crate::sync::sync(py, self.own()?, options, progress, cancel).map(Status::from)
     }
 
     /// Stops background work and frees the folder. Nothing is lost without it.
     fn close(&self, py: Python<'_>) {
-        py.detach(|| self.0.close());
+        if let Ok(device) = self.own() {
+            py.detach(|| device.close());
+        }
     }
 
     #[getter]
-    fn dim(&self) -> usize {
-        self.0.collection().dim
+    fn dim(&self) -> PyResult<usize> {
+        Ok(self.own()?.collection().dim)
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {
@@ -157,6 +196,10 @@ impl Device {
     fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) {
         self.close(py);
     }
+}
+
+fn read_ca(path: PathBuf) -> PyResult<Vec<u8>> {
+    std::fs::read(&path).map_err(|error| invalid(format!("ca: {}: {error}", path.display())))
 }
 
 fn parse_filter(filter: &Bound<'_, PyAny>) -> PyResult<Filter> {

@@ -1,5 +1,6 @@
 """A device as a plain embedded index."""
 
+import multiprocessing
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -44,6 +45,7 @@ def test_any_array_of_numbers_will_do(device: cellsync.Device, vectors: Floats) 
         assert device.search(query, k=1).ids == [ids[5]]
     assert device.get(ids[5]).vector.tobytes() == row.tobytes()
     assert len(device.add(row)) == 1
+    assert len(device.add(np.fromiter(vectors[:2], object))) == 2
     assert device.add([]) == []
 
 
@@ -58,6 +60,7 @@ def test_bad_input_is_named_and_changes_nothing(device: cellsync.Device, vectors
         "record 1.*4096": lambda: device.add(two, payloads=[1, "x" * 5000]),
         "each of the 2": lambda: device.add(two, payloads=[1]),
         "keys must be a list": lambda: device.add(two, keys="ab"),
+        "record 1: the key 7": lambda: device.add(two, keys=["a", 7]),
         "one vector": lambda: device.search(two),
         "k is -1": lambda: device.search(two[0], k=-1),
         "k is 1001": lambda: device.search(two[0], k=1001),
@@ -92,6 +95,34 @@ def test_a_folder_has_one_user_at_a_time(tmp_path: Path, vectors: Floats) -> Non
         device.search(vectors[0])
     with cellsync.Device.open(str(tmp_path)) as device:
         assert (device.dim, device.status().count) == (16, 200)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_forked_child_neither_uses_nor_holds_the_device(tmp_path: Path, vectors: Floats) -> None:
+    forking = multiprocessing.get_context("fork")
+    refused, reopened = forking.Event(), forking.Event()
+    devices = [cellsync.Device.open(tmp_path, dim=16)]
+
+    def child() -> None:
+        with pytest.raises(cellsync.ClosedError, match="forked"):
+            devices[0].add(vectors[0])
+        devices.pop().close()
+        refused.set()
+        reopened.wait(60)
+
+    process = forking.Process(target=child)
+    process.start()
+    try:
+        assert refused.wait(60)
+        with pytest.raises(cellsync.InUseError):
+            cellsync.Device.open(tmp_path)
+        devices[0].add(vectors[1])
+        devices[0].close()
+        with cellsync.Device.open(tmp_path) as device:
+            assert device.status().count == 1
+    finally:
+        reopened.set()
+        process.join()
 
 
 def test_threads_share_a_device(device: cellsync.Device, vectors: Floats) -> None:

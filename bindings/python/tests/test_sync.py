@@ -64,6 +64,8 @@ def test_the_client_administers(cloud: Cloud, vectors: Floats) -> None:
         cloud.upsert("north", ["short"], [[1, 2]])
     with pytest.raises(cellsync.ForbiddenError):
         Cloud(key="wrong").status()
+    with pytest.raises(cellsync.InvalidError, match="https://"):
+        Cloud(cloud.url.removeprefix("http://"))
 
 
 def test_a_sync_can_be_stopped(cloud: Cloud, tmp_path: Path, vectors: Floats) -> None:

@@ -7,8 +7,8 @@ import cellsync.Capture
 import cellsync.CellsyncException
 import cellsync.Device
 import cellsync.Options
-import cellsync.Progress
 import cellsync.Scope
+import cellsync.SyncProgress
 import cellsync.SyncWatcher
 import java.time.Duration
 import kotlin.math.abs
@@ -43,9 +43,9 @@ fun main(args: Array<String>) {
     }
 
     Device.open(folder, options).use { device ->
-        var last: Progress? = null
+        var last: SyncProgress? = null
         val watcher = object : SyncWatcher {
-            override fun onProgress(progress: Progress) {
+            override fun onProgress(progress: SyncProgress) {
                 last = progress
             }
         }

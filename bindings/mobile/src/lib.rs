@@ -9,7 +9,7 @@ use std::time::Duration;
 use cellsync::{CancellationToken, Filter, Search, SyncOptions};
 
 use error::{CellsyncError, Result};
-use values::{Capture, Found, Options, Progress, Record, Scope, Status, Vector};
+use values::{Capture, Found, Options, Record, Scope, Status, SyncProgress, Vector};
 
 uniffi::setup_scaffolding!("cellsync");
 
@@ -21,7 +21,7 @@ pub struct Device(cellsync::Device);
 #[uniffi::export(callback_interface)]
 pub trait SyncWatcher: Send + Sync {
     /// Called a few times a second while bytes move, and at the end.
-    fn on_progress(&self, progress: Progress);
+    fn on_progress(&self, progress: SyncProgress);
 }
 
 /// Stops a sync from another thread, as when the system ends the app's background time.

@@ -2,7 +2,10 @@
 
 use std::collections::HashMap;
 
-pub use cellsync::{Metric, Progress, Refused};
+pub use cellsync::{Metric, Refused};
+
+/// In Swift, `Progress` is Foundation's.
+pub type SyncProgress = cellsync::Progress;
 
 /// An embedding: a `FloatArray` in Kotlin, and a `[Float]` in Swift.
 pub struct Vector(pub Vec<f32>);
@@ -173,15 +176,35 @@ pub struct Status {
     /// Whether upkeep has work left. Searches are right meanwhile.
     busy: bool,
     last_error: Option<String>,
+    device: String,
+    /// It writes to the first.
+    regions: Vec<String>,
     refused: Vec<Refused>,
+    /// Damage that was found lately in the capture log.
+    damage: Vec<String>,
+    estimated_recall: Option<f32>,
+    sent_bytes: u64,
+    received_bytes: u64,
 }
 
 impl From<cellsync::Status> for Status {
     fn from(status: cellsync::Status) -> Status {
-        let cellsync::Status { count, pending, complete, busy, last_error, refused, .. } = status;
-        let versions = status.versions.into_iter().collect();
-        let epochs = status.epochs.into_iter().collect();
-        Status { versions, epochs, count, pending, complete, busy, last_error, refused }
+        Status {
+            versions: status.versions.into_iter().collect(),
+            epochs: status.epochs.into_iter().collect(),
+            count: status.count,
+            pending: status.pending,
+            complete: status.complete,
+            busy: status.busy,
+            last_error: status.last_error,
+            device: status.device,
+            regions: status.regions,
+            refused: status.refused,
+            damage: status.damage,
+            estimated_recall: status.estimated_recall,
+            sent_bytes: status.sent_bytes,
+            received_bytes: status.received_bytes,
+        }
     }
 }
 
@@ -194,7 +217,7 @@ pub struct Refused {
 
 /// How far a sync has got.
 #[uniffi::remote(Record)]
-pub struct Progress {
+pub struct SyncProgress {
     pub sent_bytes: u64,
     pub received_bytes: u64,
     pub pending: u64,

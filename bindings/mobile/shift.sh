@@ -1,0 +1,22 @@
+#!/bin/sh
+# Runs a tablet's program against a real cloud, and checks that its capture arrives.
+# The arguments are the program's command, to which the tablet's folder is added.
+set -eu
+cd "$(dirname "$0")/../.."
+cargo build --release --locked -p cellsync-cli
+cellsync=${CARGO_TARGET_DIR:-target}/release/cellsync
+work=$(mktemp -d)
+
+export CELLSYNC_ADMIN_KEY="key-of-$work"
+mkfifo "$work/urls"
+"$cellsync" cluster --dir "$work/cloud" --nodes 1 > "$work/urls" &
+trap 'kill $!; wait; rm -rf "$work"' EXIT
+read -r CELLSYNC_URL < "$work/urls"
+export CELLSYNC_URL
+
+printf '%s\n' '{"id": "valve", "vector": [1, 0, 0]}' '{"id": "pump", "vector": [0, 1, 0]}' \
+    > "$work/plant.jsonl"
+"$cellsync" import --region plant "$work/plant.jsonl"
+CELLSYNC_TOKEN=$("$cellsync" enroll tablet --region plant) "$@" "$work/tablet"
+"$cellsync" export --region plant "$work/export.jsonl"
+grep -F '"id":"tablet/leak","vector":[0.1,0.2,0.9]' "$work/export.jsonl"

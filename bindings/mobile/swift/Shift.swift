@@ -1,0 +1,56 @@
+// A tablet's day, against the cloud at CELLSYNC_URL. It exits non-zero if anything is amiss.
+//
+// The region has the records "valve" at (1, 0, 0) and "pump" at (0, 1, 0).
+
+import Cellsync
+import Foundation
+import Synchronization
+
+final class Watcher: SyncWatcher {
+    let last = Mutex<SyncProgress?>(nil)
+
+    func onProgress(progress: SyncProgress) {
+        last.withLock { $0 = progress }
+    }
+}
+
+func refusal<T>(_ call: () throws -> T) -> CellsyncError {
+    do { _ = try call() } catch { return error as! CellsyncError }
+    fatalError("the call was not refused")
+}
+
+let folder = CommandLine.arguments[1]
+let environment = ProcessInfo.processInfo.environment
+let options = Options(
+    cloud: [environment["CELLSYNC_URL"]!], token: environment["CELLSYNC_TOKEN"], autoSync: false)
+let photo: [Float] = [0.1, 0.2, 0.9]
+
+let offline = try Device.open(folder: folder, options: options)
+let ids = try offline.add(captures: [Capture(vector: photo, key: "leak", payload: #"{"kind":"photo"}"#)])
+let seen = try offline.search(query: photo).hits.map(\.id)
+precondition(seen == ids, "an add is searchable at once")
+
+let cancelled = Cancellation()
+cancelled.cancel()
+guard case .InUse = refusal({ try Device.open(folder: folder, options: options) }),
+    case .Forbidden = refusal({ try offline.delete(ids: ["valve"]) }),
+    case .Invalid(let message) = refusal({ try offline.search(query: [1, 2]) }),
+    message.contains("2 values"),
+    case .Stopped = refusal({ try offline.sync(timeout: 60, cancellation: cancelled) })
+else { fatalError("a refusal is of the wrong kind") }
+offline.shutDown()
+
+let device = try Device.open(folder: folder, options: options)
+let watcher = Watcher()
+let status = try device.sync(timeout: 60, watcher: watcher)
+precondition(status.pending == 0 && status.count == 3 && status.complete, "\(status)")
+precondition(watcher.last.withLock { $0?.count } == 3)
+
+let query: [Float] = [2, 0, 0]
+let best = try device.search(query: query, k: 1).hits[0]
+precondition(best.id == "valve" && abs(best.score - 1) < 0.01, "\(best)")
+let own = try device.search(query: query, scope: .ownCaptures).hits.map(\.id)
+let photos = try device.search(query: query, filter: #"{"kind": "photo"}"#).hits.map(\.id)
+let original = try device.record(id: ids[0])?.vector
+precondition(own == ids && photos == ids && original == photo)
+print("synced to \(status.versions); the nearest record is \(best.id)")

@@ -173,7 +173,7 @@ impl Machine {
         } else if fate.strikes(Fault::NodeCacheEmpty, 0.2) {
             self.disk = MemoryDisk::new(fate.seed());
         } else if fate.wills(Fault::NodeCacheBitFlipped, 0.3)
-            && world.flip_bit(&self.disk, |_| true)?
+            && world.flip_bit(&self.disk, |_| true)?.is_some()
         {
             fate.count(Fault::NodeCacheBitFlipped);
         }

@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
 
-/// Names one upsert or add. It is the record's payload, and seeds its vector.
+/// Names one upsert or add. It is in the record's payload, and seeds its vector.
 pub(crate) type Tag = u64;
 
 /// Writes that take effect at one version.
@@ -49,8 +49,8 @@ struct Outcome {
     confirmed: bool,
     /// For a tablet's write.
     author: Option<(String, Saved)>,
-    /// A held capture makes no version.
-    held: bool,
+    /// What the region did with it. A held capture makes no version, and any other write is shared.
+    mode: Mode,
 }
 
 impl Outcome {
@@ -62,6 +62,10 @@ impl Outcome {
         }
     }
 
+    fn is_on_disk(&self) -> bool {
+        matches!(self.author, Some((_, Saved::Yes | Saved::Released)))
+    }
+
     fn is_settled(&self) -> bool {
         self.confirmed || *self.versions.end() != NEVER
     }
@@ -70,10 +74,20 @@ impl Outcome {
 /// `None` deletes.
 type Write = (Batch, Option<Tag>);
 
+/// What a region does with captures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Mode {
+    #[default]
+    Shares,
+    Holds,
+    /// The back office keeps changing its mind, so each capture may meet either.
+    Switches,
+}
+
 /// One region.
 #[derive(Debug, Default)]
 pub(crate) struct Model {
-    pub shares: bool,
+    pub mode: Mode,
     pub keep_captures: usize,
     outcomes: Vec<Outcome>,
     writes: BTreeMap<String, Vec<Write>>,
@@ -84,13 +98,13 @@ pub(crate) struct Model {
 }
 
 impl Model {
-    pub fn new(shares: bool, keep_captures: usize) -> Model {
-        Model { shares, keep_captures, ..Model::default() }
+    pub fn new(mode: Mode, keep_captures: usize) -> Model {
+        Model { mode, keep_captures, ..Model::default() }
     }
 
     /// Records that the back office is about to send `writes`.
     pub fn office_writes(&mut self, writes: &[(String, Option<Tag>)]) -> Batch {
-        let batch = self.open(None, false);
+        let batch = self.open(None, Mode::Shares);
         for (id, tag) in writes {
             self.writes.entry(id.clone()).or_default().push((batch, *tag));
         }
@@ -99,23 +113,24 @@ impl Model {
 
     /// Records an add or a delete that a tablet has just been given.
     pub fn tablet_writes(&mut self, tablet: &str, id: &str, tag: Option<Tag>, saved: Saved) {
-        let batch = self.open(Some((tablet.to_owned(), saved)), tag.is_some() && !self.shares);
+        let mode = if tag.is_some() { self.mode } else { Mode::Shares };
+        let batch = self.open(Some((tablet.to_owned(), saved)), mode);
         self.writes.entry(id.to_owned()).or_default().push((batch, tag));
         self.release(tablet, self.keep_captures);
     }
 
     /// Lets a tablet stop searching its held captures, all but the `newest`.
     pub fn release(&mut self, tablet: &str, newest: usize) {
-        let held = self.outcomes.iter_mut().filter(|outcome| outcome.held);
+        let held = self.outcomes.iter_mut().filter(|outcome| outcome.mode != Mode::Shares);
         let own = held.flat_map(|outcome| &mut outcome.author).filter(|own| own.0 == tablet);
         for (_, saved) in own.rev().skip(newest).filter(|own| own.1 == Saved::Yes) {
             *saved = Saved::Released;
         }
     }
 
-    fn open(&mut self, author: Option<(String, Saved)>, held: bool) -> Batch {
+    fn open(&mut self, author: Option<(String, Saved)>, mode: Mode) -> Batch {
         let versions = self.newest_version + 1..=NEVER;
-        self.outcomes.push(Outcome { versions, confirmed: false, author, held });
+        self.outcomes.push(Outcome { versions, confirmed: false, author, mode });
         Batch(self.outcomes.len() - 1)
     }
 
@@ -173,7 +188,7 @@ impl Model {
     pub fn covers(&mut self, sent: Sent, version: u64) -> Result<()> {
         self.newest_version = self.newest_version.max(version);
         for batch in &self.confirmed[..sent.confirmed] {
-            let Outcome { versions, held: false, .. } = &mut self.outcomes[batch.0] else {
+            let Outcome { versions, mode: Mode::Shares, .. } = &mut self.outcomes[batch.0] else {
                 continue;
             };
             ensure!(
@@ -208,7 +223,7 @@ impl Model {
             let outcome = &self.outcomes[batch.0];
             match outcome.saved_on(viewer) {
                 Saved::Yes => (certain, later) = (tag, Vec::new()),
-                Saved::No if outcome.held => {}
+                Saved::No if outcome.mode == Mode::Holds => {}
                 _ => later.push((batch, tag)),
             }
         }
@@ -295,7 +310,7 @@ impl Model {
         for (id, writes) in &self.writes {
             let Some(&(batch, tag)) = writes.last() else { continue };
             let outcome = &self.outcomes[batch.0];
-            if outcome.held && outcome.saved_on(Some(tablet)) == Saved::Yes {
+            if outcome.mode == Mode::Holds && outcome.saved_on(Some(tablet)) == Saved::Yes {
                 ensure!(seen.get(id).copied() == tag, "the tablet's own {id} is not {tag:?}");
             }
         }
@@ -319,18 +334,29 @@ impl Model {
         &self.fed
     }
 
-    /// The ids of captures that were confirmed, or that a tablet had, and that the feed hasn't shown.
-    pub fn missing_from_feed(&self) -> Vec<String> {
-        let is_missing = |&(batch, tag): &Write| {
-            let Outcome { author: Some((_, saved)), confirmed, .. } = &self.outcomes[batch.0]
-            else {
-                return false;
-            };
-            let is_owed = *confirmed || matches!(saved, Saved::Yes | Saved::Released);
-            tag.is_some_and(|tag| is_owed && !self.fed.contains(&tag))
-        };
-        let missing = self.writes.iter().filter(|(_, writes)| writes.iter().any(is_missing));
-        missing.map(|(id, _)| id.clone()).collect()
+    /// The captures that were confirmed, or that a tablet had, and that the feed hasn't shown.
+    pub fn missing_from_feed(&self) -> BTreeMap<String, Tag> {
+        let writes = self.writes.iter().flat_map(|(id, all)| all.iter().map(move |one| (id, one)));
+        let owed = writes.filter_map(|(id, &(batch, tag))| {
+            let outcome = &self.outcomes[batch.0];
+            let is_owed = outcome.author.is_some() && (outcome.confirmed || outcome.is_on_disk());
+            Some((id.clone(), tag.filter(|_| is_owed)?))
+        });
+        owed.filter(|(_, tag)| !self.fed.contains(tag)).collect()
+    }
+
+    /// The captures that nothing has replaced, and whose originals their tablets were left with.
+    pub fn standing_captures(&self) -> BTreeMap<String, Tag> {
+        let standing = self.writes.iter().filter_map(|(id, writes)| {
+            let &(batch, tag) = writes.last()?;
+            Some((id.clone(), tag.filter(|_| self.outcomes[batch.0].is_on_disk())?))
+        });
+        standing.collect()
+    }
+
+    /// Any id that was ever written.
+    pub fn ids(&self) -> impl Iterator<Item = &String> {
+        self.writes.keys()
     }
 }
 
@@ -365,12 +391,12 @@ mod tests {
 
     #[test]
     fn a_held_capture_shows_on_its_tablet_alone_until_its_delete() {
-        let mut model = Model::new(false, 1);
+        let mut model = Model::new(Mode::Holds, 1);
         model.tablet_writes("t", "t/a", Some(1), Saved::Yes);
         let capture = hits(&[("t/a", 1)]);
         assert!(model.saw_all(Some("t"), 0, &hits(&[])).is_err());
         assert!(model.saw_all(Some("u"), 0, &capture).is_err());
-        assert_eq!(model.missing_from_feed(), ["t/a"]);
+        assert_eq!(model.missing_from_feed(), hits(&[("t/a", 1)]));
         model.fed("t/a", 1).unwrap();
         assert!(model.fed("t/a", 1).is_err());
 

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
+use bytes::Bytes;
 use cellsync::Found;
 use cellsync_cloud::ImportPart;
 use cellsync_cloud::api::{IDEMPOTENCY_KEY, RegionInfo, Staged, Tokens, Verified, Written};
+use cellsync_replica::Bundle;
 use http::{Request, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
@@ -16,8 +18,8 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::fate::Fault;
-use crate::model::Tag;
-use crate::world::{ADMIN_KEY, EVERYTHING, REGIONS, World};
+use crate::model::{Mode, Tag};
+use crate::world::{ADMIN_KEY, EVERYTHING, Payload, REGIONS, World};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -51,11 +53,26 @@ impl<T> Reply<T> {
     }
 }
 
+impl Reply<Bytes> {
+    fn parsed<T: DeserializeOwned>(self) -> Reply<T> {
+        match self {
+            Reply::Done(body) => {
+                serde_json::from_slice(if body.is_empty() { b"null" } else { &body }).map_or_else(
+                    |error| Reply::Refused(StatusCode::OK, error.to_string()),
+                    Reply::Done,
+                )
+            }
+            Reply::Refused(status, why) => Reply::Refused(status, why),
+            Reply::Unknown(why) => Reply::Unknown(why),
+        }
+    }
+}
+
 #[derive(Deserialize)]
 struct Given {
     id: String,
     vector: Vec<f32>,
-    payload: Tag,
+    payload: Payload,
 }
 
 #[derive(Deserialize)]
@@ -79,12 +96,12 @@ impl Office {
         path: &str,
         body: Value,
     ) -> Reply<T> {
-        self.send(method, path, if body.is_null() { Vec::new() } else { body.to_string().into() })
-            .await
+        let body = if body.is_null() { Vec::new() } else { body.to_string().into() };
+        self.send(method, path, body).await.parsed()
     }
 
     /// Tries up to three nodes, under one request id.
-    async fn send<T: DeserializeOwned>(&self, method: &str, path: &str, body: Vec<u8>) -> Reply<T> {
+    async fn send(&self, method: &str, path: &str, body: Vec<u8>) -> Reply<Bytes> {
         let (world, mut failure) = (&self.0, None);
         let request_id = world.fate.seed();
         for _ in 0..world.fate.among(1..4) {
@@ -103,9 +120,7 @@ impl Office {
             let why = format!("{method} {path}: {status} {text:.200}");
             world.fate.note(format_args!("office, at {url}: {why}"));
             if status.is_success() {
-                let answer = serde_json::from_str(if text.is_empty() { "null" } else { &text });
-                return answer
-                    .map_or_else(|error| Reply::Refused(status, error.to_string()), Reply::Done);
+                return Reply::Done(reply.into_body());
             } else if status.is_client_error() && failure.is_none() {
                 return Reply::Refused(status, why);
             }
@@ -118,7 +133,7 @@ impl Office {
         let collection = json!({"dim": self.0.dim, "metric": self.0.metric});
         self.call::<Value>("PUT", "collection", collection).await.sure()?;
         for region in REGIONS {
-            let captures = if self.0.model(region).shares { "share" } else { "hold" };
+            let captures = if self.0.model(region).mode == Mode::Shares { "share" } else { "hold" };
             let settings =
                 json!({"captures": captures, "keep_captures": self.0.model(region).keep_captures});
             self.call::<Value>("PUT", &format!("regions/{region}"), settings).await.sure()?;
@@ -144,12 +159,25 @@ impl Office {
         self.call("PUT", &format!("devices/{name}"), json!({"regions": regions})).await
     }
 
+    /// A bundle of the region, unless faults kept it from arriving.
+    pub async fn bundle(&self, region: &str) -> Result<Option<Bundle>> {
+        let reply = self.send("GET", &format!("regions/{region}/bundle"), Vec::new()).await;
+        Ok(reply.or_none()?.map(Bundle::open).transpose()?)
+    }
+
     /// Writes and reads until the run is over.
     pub async fn work(&self) -> Result<()> {
         let (world, fate) = (&self.0, &self.0.fate);
         while !world.is_over() {
             fate.wait_ms(0..1500).await;
             let region = world.any_region();
+            let switches = world.model(region).mode == Mode::Switches;
+            if switches && fate.strikes(Fault::ModeSwitched, 0.2) {
+                let settings = json!({"captures": fate.pick(["share", "hold"])});
+                self.call::<Value>("PUT", &format!("regions/{region}"), settings)
+                    .await
+                    .or_none()?;
+            }
             match fate.among(0..20) {
                 0..13 => self.change(region).await?,
                 13 => self.import(region, fate.among(1..30)).await?,
@@ -199,9 +227,9 @@ impl Office {
         let (mut upsert, mut delete) = (Vec::new(), Vec::new());
         for (id, tag) in &writes {
             match *tag {
-                Some(tag) => {
-                    upsert.push(json!({"id": id, "vector": self.0.vector(tag), "payload": tag}))
-                }
+                Some(tag) => upsert.push(
+                    json!({"id": id, "vector": self.0.vector(tag), "payload": Payload::of(tag)}),
+                ),
                 None => delete.push(id),
             }
         }
@@ -215,10 +243,11 @@ impl Office {
         for tags in tags.chunks(self.0.fate.among(10..200) as usize) {
             let mut part = ImportPart::new();
             for &tag in tags {
-                part.push(&format!("r{tag}"), &tag.to_string(), &self.0.vector(tag));
+                part.push(&format!("r{tag}"), &Payload::text(tag), &self.0.vector(tag));
             }
             let path = format!("regions/{region}/parts");
-            let staged = self.send::<Staged>("POST", &path, part.finish()).await.or_none()?;
+            let staged =
+                self.send("POST", &path, part.finish()).await.parsed::<Staged>().or_none()?;
             let Some(staged) = staged else { return Ok(()) };
             parts.push(staged.part);
         }
@@ -290,7 +319,7 @@ impl Office {
         let Some(page) = page else { return Ok(false) };
         for capture in &page.captures {
             self.check_given(capture)?;
-            self.0.model(region).fed(&capture.id, capture.payload)?;
+            self.0.model(region).fed(&capture.id, capture.payload.tag)?;
         }
         feed.cursor = Some(page.next);
         Ok(page.captures.is_empty())
@@ -305,7 +334,7 @@ impl Office {
                 return Ok(tags);
             }
             for capture in &page.captures {
-                ensure!(tags.insert(capture.payload), "the feed has {} twice", capture.id);
+                ensure!(tags.insert(capture.payload.tag), "the feed has {} twice", capture.id);
             }
             cursor = Some(page.next);
         }
@@ -320,13 +349,16 @@ impl Office {
     pub async fn check_record(&self, region: &str, id: &str, tag: Tag) -> Result<()> {
         let path = format!("regions/{region}/records/{}", escape(id));
         let record: Given = self.call("GET", &path, Value::Null).await.sure()?;
-        ensure!((record.id.as_str(), record.payload) == (id, tag), "{id} isn't stored as {tag}");
+        ensure!(
+            (record.id.as_str(), record.payload.tag) == (id, tag),
+            "{id} isn't stored as {tag}"
+        );
         self.check_given(&record)
     }
 
     fn check_given(&self, record: &Given) -> Result<()> {
         ensure!(
-            record.vector == self.0.vector(record.payload),
+            record.vector == self.0.vector(record.payload.tag),
             "{}'s vector has changed",
             record.id
         );

@@ -1,16 +1,17 @@
 //! One run: work under faults, then healing, then proof that everything has converged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::{Engine, Error, SyncOptions};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::cluster::Cluster;
+use crate::model::Mode;
 use crate::office::{Feed, Office};
 use crate::tablet::Tablet;
 use crate::world::{REGIONS, World};
@@ -96,8 +97,7 @@ impl Run {
     async fn converge(&mut self) -> Result<()> {
         self.cluster.heal().await?;
         self.tablets.iter_mut().for_each(Tablet::heal);
-        _ = timeout(SETTLING, join_all(self.tablets.iter_mut().map(Tablet::watch_for_damage)))
-            .await;
+        sleep(SETTLING).await;
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {
@@ -109,11 +109,11 @@ impl Run {
             }
         }
 
+        let mut lost = BTreeSet::new();
         for (region, feed) in REGIONS.into_iter().zip(&mut self.feeds) {
             while !self.office.follow(region, feed).await? {}
             if !feed.has_gaps {
-                let lost = self.world.model(region).missing_from_feed();
-                self.tablets.iter().try_for_each(|tablet| tablet.check_losses(&lost))?;
+                lost.extend(self.world.model(region).missing_from_feed());
             }
             if !self.world.forgetful {
                 let again = self.office.whole_feed(region).await?;
@@ -130,6 +130,7 @@ impl Run {
 
         for tablet in &mut self.tablets {
             let engine = running(tablet)?;
+            tablet.check_losses(&lost)?;
             let status = tablet.sync(&engine, SYNC_TIME).await??;
             ensure!(status.complete, "a sync left holes");
             ensure!(status.regions == tablet.regions, "{} has other regions", tablet.name);
@@ -189,12 +190,16 @@ impl Run {
             running(tablet)?.sync(SyncOptions::within(SYNC_TIME)).await?;
         }
 
+        let mut lost = BTreeSet::new();
+        for region in REGIONS.into_iter().filter(|_| !self.world.forgetful) {
+            let fed = self.office.whole_feed(region).await?;
+            let owed = self.world.model(region).standing_captures();
+            lost.extend(owed.into_iter().filter(|(_, tag)| !fed.contains(tag)));
+        }
         for tablet in &mut self.tablets {
             let engine = running(tablet)?;
             engine.sync(SyncOptions::within(SYNC_TIME)).await?;
             let (contents, status) = tablet.contents(&engine)?;
-            tablet.read_damage_reports();
-            let mut lost = Vec::new();
             for &region in &tablet.regions {
                 ensure!(status.versions[region] > issued, "a restore reused a version");
                 let (_, cloud) = self.office.search(region).await?.sure()?;
@@ -205,13 +210,13 @@ impl Run {
                     true => None,
                     false => Some(self.office.whole_feed(region).await?),
                 };
-                let holds = !self.world.model(region).shares;
+                let holds = self.world.model(region).mode != Mode::Shares;
                 for (id, tag) in
                     contents[region].iter().filter(|&(id, tag)| cloud.get(id) != Some(tag))
                 {
                     ensure!(id.starts_with(&tablet.name), "{} still has {id}", tablet.name);
                     let is_kept = holds && fed.as_ref().is_none_or(|fed| fed.contains(tag));
-                    lost.extend((!is_kept).then(|| id.clone()));
+                    lost.extend((!is_kept).then(|| (id.clone(), *tag)));
                 }
             }
             tablet.check_losses(&lost)?;

@@ -1,21 +1,23 @@
 //! A tablet's machine, and what befalls it.
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use cellsync::{Engine, ErrorKind, Options, Tuning};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use cellsync::{Engine, Error, ErrorKind, Options, Tuning};
 use cellsync_host::{Disk, Host, MemoryDisk};
+use cellsync_replica::Bundle;
+use futures::executor::block_on;
 
 use crate::fate::{Calendar, Fault};
-use crate::model::{Batch, Saved};
+use crate::model::{Batch, Saved, Tag};
 use crate::network::TabletLink;
 use crate::process::Process;
-use crate::world::{REGIONS, World};
+use crate::world::{Payload, REGIONS, World};
 
 const FOLDER: &str = "/tablet";
 const LOG_FOLDER: &str = "/tablet/captures";
@@ -34,11 +36,18 @@ pub(crate) struct Tablet {
     pub acknowledged: BTreeMap<String, u64>,
     /// An index may have damage that no check has reached yet, so a search may miss a record.
     pub bruised: bool,
-    /// The capture log has been damaged.
-    pub scarred: bool,
-    has_reported_damage: bool,
+    /// What lay around the bit that has flipped in the capture log's folder, if one has.
+    scar: Option<Bytes>,
     pub token: String,
+    /// The cloud has confirmed that it revoked `token`.
+    pub is_revoked: bool,
+    /// Its disk has gone back since its last sync, so it can't know what a bundle's version has
+    /// done to its captures.
+    pub is_rolled_back: bool,
+    /// It is offered at every start, as by an app that leaves its options alone.
+    pub bundle: Option<Bundle>,
     disk: Arc<MemoryDisk>,
+    has_small_disk: bool,
     has_opened: bool,
     backup: Option<Backup>,
     calendar: Arc<Calendar>,
@@ -70,10 +79,13 @@ impl Tablet {
             is_reassigned: false,
             acknowledged: BTreeMap::new(),
             bruised: false,
-            scarred: false,
-            has_reported_damage: false,
+            scar: None,
             token,
+            is_revoked: false,
+            is_rolled_back: false,
+            bundle: None,
             disk: MemoryDisk::new(world.fate.seed()),
+            has_small_disk: false,
             has_opened: false,
             backup: None,
             calendar: Calendar::new(&world.fate),
@@ -89,7 +101,7 @@ impl Tablet {
         {
             self.world.fate.count(fault);
         }
-        if self.disk.is_halted() {
+        if self.is_dead() {
             self.crash()?;
         }
         if self.running.is_none() {
@@ -130,6 +142,15 @@ impl Tablet {
             replies: Default::default(),
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
+        if let Some(bundle) = self.bundle.as_ref().filter(|_| !self.is_rolled_back) {
+            let before = engine.status().versions;
+            match block_on(engine.seed(bundle)) {
+                Ok(()) if engine.status().versions != before => fate.count(Fault::Seeded),
+                // It may have been reassigned, and an app that has no room can do without.
+                Ok(()) | Err(Error::Mismatch(_) | Error::DiskFull) => {}
+                Err(error) => return Err(error),
+            }
+        }
         if fate.chance(0.8) {
             let engine = engine.clone();
             process.spawn(async move {
@@ -155,8 +176,10 @@ impl Tablet {
 
         if fate.wills(Fault::TabletDiskFull, 0.015) {
             self.disk.set_capacity(Some(self.disk.used_bytes() + fate.among(0..2 * RESERVE_BYTES)));
+            self.has_small_disk = true;
         } else if fate.chance(0.1) {
             self.disk.set_capacity(None);
+            self.has_small_disk = false;
         }
         let disk_faults = [
             (Fault::TabletKilled, cellsync_host::Fault::Kill),
@@ -176,7 +199,7 @@ impl Tablet {
         {
             process.pause(fate.millis(500..20_000));
         }
-        if self.has_opened && !self.scarred && !self.bruised && fate.chance(0.03) {
+        if self.has_opened && self.scar.is_none() && !self.bruised && fate.chance(0.03) {
             let taken = REGIONS.map(|region| self.world.model(region).now());
             let (disk, acknowledged) = (self.disk.copy(fate.seed()), self.acknowledged.clone());
             self.backup = Some(Backup { disk, taken, acknowledged });
@@ -218,6 +241,7 @@ impl Tablet {
         if let Some(backup) = self.backup.take_if(|_| fate.strikes(Fault::TabletDiskOld, 0.1)) {
             forget(&self.name, backup.taken, Saved::No);
             (self.disk, self.acknowledged) = (backup.disk, backup.acknowledged);
+            self.is_rolled_back = true;
         } else if fate.strikes(Fault::TabletDiskEmpty, 0.02) {
             forget(&self.name, [Batch::FIRST; _], Saved::No);
             (self.disk, self.backup) = (MemoryDisk::new(fate.seed()), None);
@@ -231,45 +255,53 @@ impl Tablet {
             replace_indexes(&self.disk, &backup.disk)?;
             self.acknowledged = backup.acknowledged.clone();
         } else if fate.wills(Fault::IndexBitFlipped, 0.2)
-            && world.flip_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))?
+            && world.flip_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))?.is_some()
         {
             fate.count(Fault::IndexBitFlipped);
             self.bruised = true;
-        } else if !self.scarred
+        } else if self.scar.is_none()
             && fate.wills(Fault::LogBitFlipped, 0.03)
-            && world.flip_bit(&self.disk, is_log)?
+            && let Some(around) = world.flip_bit(&self.disk, is_log)?
         {
             fate.count(Fault::LogBitFlipped);
             forget(&self.name, [Batch::FIRST; _], Saved::Released);
-            (self.scarred, self.backup) = (true, None);
+            (self.scar, self.backup) = (Some(around), None);
         }
         Ok(())
     }
 
-    /// Whether a write that failed had the disk to blame. Nothing else excuses it.
-    pub fn excuses(&self, error: &cellsync::Error) -> bool {
-        error.kind() == ErrorKind::Storage || error.kind() == ErrorKind::DiskFull
+    pub fn is_dead(&self) -> bool {
+        self.disk.is_halted()
     }
 
-    pub fn read_damage_reports(&mut self) {
-        let running = self.running.as_ref().filter(|_| self.scarred);
-        self.has_reported_damage |=
-            running.is_some_and(|(engine, _)| !engine.status().damage.is_empty());
+    /// Makes a write, and says whether it returned. Only the disk excuses a failure.
+    pub fn attempt<T>(&self, write: impl FnOnce() -> cellsync::Result<T>) -> Result<bool> {
+        let faults = self.disk.counters().faults;
+        let Err(error) = write() else { return Ok(true) };
+        self.world.fate.note(format_args!("{} fails to write: {error}", self.name));
+        let is_excused = match error.kind() {
+            ErrorKind::Storage => self.is_dead() || self.disk.counters().faults > faults,
+            ErrorKind::DiskFull => {
+                self.world.fate.count(Fault::TabletDiskFull);
+                self.has_small_disk
+            }
+            _ => false,
+        };
+        ensure!(is_excused, "{} refuses a good write: {error}", self.name);
+        Ok(false)
     }
 
-    /// Damage comes to light during an upload, and a forgetful tablet doesn't report it for long.
-    pub async fn watch_for_damage(&mut self) -> Infallible {
-        loop {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            self.read_damage_reports();
+    /// Checks the tablet's own among `lost` captures. A flipped bit excuses the one that it hit, if
+    /// the tablet still reports the damage.
+    pub fn check_losses(&self, lost: &BTreeSet<(String, Tag)>) -> Result<()> {
+        let own: Vec<_> = lost.iter().filter(|(id, _)| id.starts_with(&self.name)).collect();
+        let is_hit = |tag| self.scar.as_ref().is_some_and(|around| Payload::is_in(around, tag));
+        let reports = self.running.iter().flat_map(|(engine, _)| engine.status().damage).count();
+        match own[..] {
+            [] => {}
+            [(id, tag)] if is_hit(*tag) => ensure!(reports > 0, "the loss of {id} isn't reported"),
+            _ => bail!("the cloud never got {own:?}"),
         }
-    }
-
-    /// Checks the tablet's own among `lost` ids. One flipped bit excuses one, if it was reported.
-    pub fn check_losses(&self, lost: &[String]) -> Result<()> {
-        let own: Vec<_> = lost.iter().filter(|id| id.starts_with(&self.name)).collect();
-        let excused = usize::from(self.scarred && self.has_reported_damage);
-        ensure!(own.len() <= excused, "the cloud never got {own:?}");
         Ok(())
     }
 
@@ -277,7 +309,8 @@ impl Tablet {
     pub fn verify(&mut self) -> Result<()> {
         self.stop();
         let faults = Engine::verify(&self.host(), Path::new(FOLDER))?;
-        ensure!(self.scarred || faults.is_empty(), "{}'s folder is unsound: {faults:?}", self.name);
+        let is_excused = |fault: &String| self.scar.is_some() && !fault.starts_with("index/");
+        ensure!(faults.iter().all(is_excused), "{}'s folder is unsound: {faults:?}", self.name);
         Ok(())
     }
 }

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{Capture, Engine, ErrorKind, Search, Status, SyncOptions};
+use cellsync::{Capture, Engine, Filter, Scope, Search, Status, SyncOptions};
+use serde_json::{Value, json};
 
 use crate::fate::Fault;
 use crate::model::{Model, Saved, Tag};
 use crate::office::Office;
 use crate::tablet::Tablet;
-use crate::world::{EVERYTHING, REGIONS, tag_in};
+use crate::world::{EVERYTHING, Payload, REGIONS, tag_in};
 
 /// By region and id.
 pub(crate) type Contents = BTreeMap<&'static str, BTreeMap<String, Tag>>;
@@ -33,6 +34,13 @@ impl Tablet {
                     self.reenrol(&engine).await?;
                     continue;
                 }
+                13 if fate.wills(Fault::Seeded, 0.3) => {
+                    let region = fate.pick(&self.regions).context("a tablet has a region")?;
+                    self.bundle = Office(self.world.clone()).bundle(region).await?;
+                    self.stop();
+                    continue;
+                }
+                14..17 => self.cross_check(&engine)?,
                 _ => {}
             }
             self.look(&engine)?;
@@ -40,16 +48,21 @@ impl Tablet {
         Ok(())
     }
 
-    /// Has the back office give the tablet other regions, or another token.
+    /// Has the back office give the tablet other regions or another token, or revoke it.
     async fn reenrol(&mut self, engine: &Engine) -> Result<()> {
         let (office, fate) = (Office(self.world.clone()), self.world.fate.clone());
         let fault = if fate.wills(Fault::Reassigned, 0.1) {
             (self.regions, self.is_reassigned) = (self.world.any_assignment(), true);
             office.assign(&self.name, &self.regions).await.or_none()?;
             Fault::Reassigned
-        } else if fate.wills(Fault::TokenReplaced, 0.1) {
+        } else if self.is_revoked || fate.wills(Fault::TokenReplaced, 0.1) {
             self.replace_token().await?;
             Fault::TokenReplaced
+        } else if fate.wills(Fault::Revoked, 0.05) {
+            let path = format!("devices/{}", self.name);
+            let reply = office.call::<Value>("DELETE", &path, Value::Null).await;
+            self.is_revoked = reply.or_none()?.is_some();
+            Fault::Revoked
         } else {
             return Ok(());
         };
@@ -64,7 +77,7 @@ impl Tablet {
         if let Some(token) =
             Office(self.world.clone()).enrol(&self.name, &self.regions, true).await?
         {
-            self.token = token;
+            (self.token, self.is_revoked) = (token, false);
             self.stop();
         }
         Ok(())
@@ -98,7 +111,7 @@ impl Tablet {
         let record = |_| {
             let tag = world.new_tag();
             let id = reused.take().unwrap_or_else(|| format!("{}/k{tag}", self.name));
-            (id, tag, world.vector(tag), tag.to_string())
+            (id, tag, world.vector(tag), Payload::text(tag))
         };
         let records: Vec<_> = (0..count).map(record).collect();
         let captures: Vec<Capture> = records
@@ -109,21 +122,14 @@ impl Tablet {
             .collect();
 
         // An app that is told of a failure tries again, and so may one that isn't sure.
-        let mut outcome = engine.add(&captures);
-        if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::DiskFull) {
-            fate.count(Fault::TabletDiskFull);
-        }
+        let mut is_saved = self.attempt(|| engine.add(&captures))?;
         if fate.chance(0.2) {
-            let again = engine.add(&captures);
-            outcome = if outcome.is_ok() && again.as_ref().is_err_and(|e| self.excuses(e)) {
-                outcome
-            } else {
-                again
-            };
+            is_saved |= self.attempt(|| engine.add(&captures))?;
         }
         let writes: Vec<_> =
             records.iter().map(|(id, tag, ..)| (id.as_str(), Some(*tag))).collect();
-        self.wrote(home, &writes, outcome.map(drop))
+        self.wrote(home, &writes, is_saved);
+        Ok(())
     }
 
     fn delete(&self, engine: &Engine) -> Result<()> {
@@ -131,25 +137,16 @@ impl Tablet {
         let Some(id) = self.world.fate.pick(self.own_ids(home, |_, _, tag| tag.is_some())) else {
             return Ok(());
         };
-        self.wrote(home, &[(&id, None)], engine.delete(&[&id]))
+        self.wrote(home, &[(&id, None)], self.attempt(|| engine.delete(&[&id]))?);
+        Ok(())
     }
 
-    fn wrote(
-        &self,
-        home: &str,
-        writes: &[(&str, Option<Tag>)],
-        outcome: cellsync::Result<()>,
-    ) -> Result<()> {
-        self.world.fate.note(format_args!("{} writes {writes:?}: {outcome:?}", self.name));
-        let saved = match outcome {
-            Ok(()) => Saved::Yes,
-            Err(error) if self.excuses(&error) => Saved::Maybe,
-            Err(error) => return Err(error).context("a good write was refused"),
-        };
+    fn wrote(&self, home: &str, writes: &[(&str, Option<Tag>)], is_saved: bool) {
+        let saved = if is_saved { Saved::Yes } else { Saved::Maybe };
+        self.world.fate.note(format_args!("{} writes {writes:?}: {saved:?}", self.name));
         for &(id, tag) in writes {
             self.world.model(home).tablet_writes(&self.name, id, tag, saved);
         }
-        Ok(())
     }
 
     /// Checks what a sync claims if it succeeds, which only a run without faults can require.
@@ -159,15 +156,13 @@ impl Tablet {
         time: Duration,
     ) -> Result<cellsync::Result<Status>> {
         let sent = REGIONS.map(|region| (region, self.world.model(region).sent()));
-        let outcome = tokio::select! {
-            biased;
-            outcome = engine.sync(SyncOptions::within(time)) => outcome,
-            never = self.watch_for_damage() => match never {},
-        };
+        let outcome = engine.sync(SyncOptions::within(time)).await;
         let summary = outcome.as_ref().map(|status| &status.versions);
         self.world.fate.note(format_args!("{} syncs: {summary:?}", self.name));
         match &outcome {
             Ok(status) => {
+                ensure!(!self.is_revoked, "{} syncs with a revoked token", self.name);
+                self.is_rolled_back = false;
                 ensure!(status.pending == 0, "a sync left {} writes pending", status.pending);
                 for (region, sent) in
                     sent.into_iter().filter(|sent| status.regions.iter().any(|r| r == sent.0))
@@ -190,7 +185,6 @@ impl Tablet {
         for _ in 0..2 {
             while !engine.scrub(4096)? {}
         }
-        self.read_damage_reports();
         while engine.maintain()? {}
         self.bruised = false;
         Ok(())
@@ -210,11 +204,49 @@ impl Tablet {
         Ok((REGIONS.iter().map(tags).collect::<Result<_>>()?, status))
     }
 
+    /// A filter, a scope and `get` must each show their part of what a plain search does.
+    fn cross_check(&self, engine: &Engine) -> Result<()> {
+        if self.bruised {
+            return Ok(());
+        }
+        let (world, fate) = (&self.world, &self.world.fate);
+        let ((contents, _), query) = (self.contents(engine)?, world.query());
+        let shade = fate.among(0..Payload::SHADES);
+        let filter: Filter = serde_json::from_value(json!({"shade": shade}))?;
+        let scope = if fate.chance(0.3) { Scope::Captures } else { Scope::All };
+        let found = engine.search(Search::new(&query, EVERYTHING).filter(&filter).scope(scope))?;
+        for (region, all) in &contents {
+            let mut wanted = all.clone();
+            wanted.retain(|id, &mut tag| {
+                Payload::of(tag).shade == shade
+                    && (scope == Scope::All || id.starts_with(&self.name))
+            });
+            let seen = world.tags_of(&query, &found.hits, region)?;
+            ensure!(seen == wanted, "a filter of {scope:?} shows {seen:?}, not {wanted:?}");
+        }
+
+        let Some(id) = fate.pick(world.model(world.any_region()).ids()).cloned() else {
+            return Ok(());
+        };
+        let record = match engine.get(&id) {
+            Err(_) if self.is_dead() => return Ok(()),
+            record => record?,
+        };
+        let Some(record) = record else {
+            ensure!(contents.values().all(|all| !all.contains_key(&id)), "get doesn't find {id}");
+            return Ok(());
+        };
+        let tag = tag_in(record.payload.as_deref())?;
+        let is_searched = contents[&*record.region].get(&id) == Some(&tag);
+        let is_as_given = record.vector.as_ref().is_none_or(|vector| *vector == world.vector(tag));
+        ensure!(is_searched && is_as_given, "get gives {record:?}");
+        Ok(())
+    }
+
     /// Searches for everything, and checks that against the model.
     pub fn look(&mut self, engine: &Engine) -> Result<Contents> {
         let (contents, status) = self.contents(engine).with_context(|| self.name.clone())?;
         let Status { versions, count, pending, complete, last_error, .. } = &status;
-        self.read_damage_reports();
         let name = &self.name;
         self.world.fate.note(format_args!(
             "{name} is at {versions:?}: {count} records, {pending} pending, complete: {complete}, {last_error:?}"

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use cellsync::{Hit, Metric};
-use cellsync_host::MemoryDisk;
+use cellsync_host::{Disk, MemoryDisk};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
 
 use crate::fate::Fate;
-use crate::model::{Model, Tag};
+use crate::model::{Mode, Model, Tag};
 use crate::network::Network;
 
 pub(crate) const REGIONS: [&str; 2] = ["east", "west"];
@@ -37,7 +39,9 @@ impl World {
     pub fn new(seed: u64) -> Arc<World> {
         let fate = Fate::new(seed);
         let keep_captures = if fate.chance(0.2) { 6 } else { 200_000 };
-        let models = REGIONS.map(|region| (region, Model::new(fate.chance(0.5), keep_captures)));
+        let modes = [Mode::Shares, Mode::Shares, Mode::Holds, Mode::Holds, Mode::Switches];
+        let model = || Model::new(fate.pick(modes).unwrap_or_default(), keep_captures);
+        let models = REGIONS.map(|region| (region, model()));
         Arc::new(World {
             network: Network::new(&fate),
             urls: (0..fate.among(1..4)).map(|node| format!("https://n{node}")).collect(),
@@ -133,20 +137,53 @@ impl World {
         Ok(tags)
     }
 
-    /// Flips one bit of a file whose path `is_target`, if there is one.
-    pub fn flip_bit(&self, disk: &MemoryDisk, is_target: impl Fn(&str) -> bool) -> Result<bool> {
+    /// Flips one bit of a file whose path `is_target`, if there is one. Returns what was within a
+    /// log entry's length of it.
+    pub fn flip_bit(
+        &self,
+        disk: &MemoryDisk,
+        is_target: impl Fn(&str) -> bool,
+    ) -> Result<Option<Bytes>> {
         let mut files = disk.files();
         files.retain(|(path, size)| *size > 0 && is_target(&path.to_string_lossy()));
-        let Some((path, size)) = self.fate.pick(files) else { return Ok(false) };
+        let Some((path, size)) = self.fate.pick(files) else { return Ok(None) };
         let bit = self.fate.among(0..8 * size);
-        self.fate.note(format_args!("flipping byte {} of {size} in {}", bit / 8, path.display()));
+        let (byte, reach) = (bit / 8, 4 * self.dim as u64 + 100);
+        self.fate.note(format_args!("flipping byte {byte} of {size} in {}", path.display()));
+        let around = disk.open(&path)?.map(byte.saturating_sub(reach)..size.min(byte + reach))?;
         disk.flip_bit(&path, bit)?;
-        Ok(true)
+        Ok(Some(around))
+    }
+}
+
+/// Every record's payload.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Payload {
+    pub tag: Tag,
+    /// For filters.
+    pub shade: u64,
+}
+
+impl Payload {
+    pub const SHADES: u64 = 3;
+
+    pub fn of(tag: Tag) -> Payload {
+        Payload { tag, shade: tag % Payload::SHADES }
+    }
+
+    pub fn text(tag: Tag) -> String {
+        serde_json::json!(Payload::of(tag)).to_string()
+    }
+
+    /// Whether `bytes` have the payload of `tag` anywhere.
+    pub fn is_in(bytes: &[u8], tag: Tag) -> bool {
+        let text = Payload::text(tag);
+        bytes.windows(text.len()).any(|window| window == text.as_bytes())
     }
 }
 
 pub(crate) fn tag_in(payload: Option<&str>) -> Result<Tag> {
-    payload
-        .and_then(|text| text.parse().ok())
-        .with_context(|| format!("{payload:?} was never sent"))
+    let parsed = payload.and_then(|text| serde_json::from_str::<Payload>(text).ok());
+    let tag = parsed.map(|parsed| parsed.tag).filter(|&tag| payload == Some(&Payload::text(tag)));
+    tag.with_context(|| format!("{payload:?} was never sent"))
 }

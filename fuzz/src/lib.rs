@@ -3,7 +3,10 @@
 //! Random bytes would fail the first checksum and reach nothing. So each target starts from valid
 //! data, lets the fuzzer edit it, and mends the checksum where a faulty peer would have a good one.
 
+pub mod cloud;
+
 use arbitrary::Arbitrary;
+use cellsync_host::{Disk, MemoryDisk};
 use cellsync_protocol::HEADER_BYTES;
 
 /// The dimension of every target's collection.
@@ -28,6 +31,15 @@ pub fn edited(bytes: &[u8], edits: &[Edit]) -> Vec<u8> {
         bytes.splice(start..bytes.len().min(start + removed), inserted.iter().copied());
     }
     bytes
+}
+
+/// Edits the `number`th of a disk's files.
+pub fn edit_file(disk: &MemoryDisk, number: u8, edits: &[Edit]) {
+    let files = disk.files();
+    let (path, size) = &files[usize::from(number) % files.len()];
+    let file = disk.open(path).unwrap();
+    let bytes = edited(&file.map(0..*size).unwrap(), edits);
+    file.set_size(0).and_then(|()| file.write_at(0, &bytes)).unwrap();
 }
 
 /// A valid envelope of the same kind as `sealed`, around its edited body.

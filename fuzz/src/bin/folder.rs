@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use cellsync::{Capture, Engine, Filter, HttpTransport, Metric, Options, Search};
-use cellsync_fuzz::{DIM, Edit, edited, runtime, vector};
-use cellsync_host::{Disk, Host, MemoryDisk};
+use cellsync_fuzz::{DIM, Edit, edit_file, runtime, vector};
+use cellsync_host::{Host, MemoryDisk};
 
 static TRANSPORT: LazyLock<Arc<HttpTransport>> =
     LazyLock::new(|| Arc::new(HttpTransport::new(None).unwrap()));
@@ -32,11 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
     let runtime = runtime();
     let _inside = runtime.enter();
     let disk = DISK.copy(0);
-    let files = disk.files();
-    let (path, size) = &files[usize::from(input.0) % files.len()];
-    let file = disk.open(path).unwrap();
-    let bytes = edited(&file.map(0..*size).unwrap(), &input.1);
-    file.set_size(0).and_then(|()| file.write_at(0, &bytes)).unwrap();
+    edit_file(&disk, input.0, &input.1);
 
     let Ok(engine) = open(&disk, 2) else { return };
     let filter: Filter = serde_json::from_str(r#"{"n": {"gte": 0}}"#).unwrap();

@@ -1,52 +1,21 @@
 //! All that a node parses: polls, uploads, resource names, import parts, cursors, filters and JSON.
 #![no_main]
 
-use std::sync::Arc;
-
-use axum::body::Body;
-use axum::http::{Request, Response};
 use bytes::Bytes;
-use cellsync_cloud::{ImportPart, Node, NodeParts, Peers, Tuning};
+use cellsync_cloud::ImportPart;
+use cellsync_fuzz::cloud::{Cloud, KEY};
 use cellsync_fuzz::{DIM, Edit, edited, resealed, runtime, vector};
-use cellsync_host::{Host, MemoryDisk};
 use cellsync_protocol::*;
 use serde_json::{Value, json};
-use tower::ServiceExt;
 
-const KEY: &str = "the-admin-key-of-a-fuzz-run";
-
-struct Alone;
-
-#[async_trait::async_trait]
-impl Peers for Alone {
-    async fn send(&self, _: &str, _: Request<Bytes>) -> std::io::Result<Response<Bytes>> {
-        unreachable!("there is one node")
-    }
-}
-
-async fn call(node: &Node, key: &str, method: &str, path: &str, body: Vec<u8>) -> Bytes {
-    let request = Request::builder()
-        .method(method)
-        .uri(path)
-        .header("authorization", format!("Bearer {key}"));
-    let Ok(request) = request.body(Body::from(body)) else { return Bytes::new() };
-    let (head, body) = node.router().oneshot(request).await.unwrap().into_parts();
-    let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
-    assert!(!head.status.is_server_error(), "bad input is the client's fault: {path}: {body:?}");
+async fn call(cloud: &Cloud, key: &str, method: &str, path: &str, body: Vec<u8>) -> Bytes {
+    let (status, body) = cloud.call(key, method, path, body).await;
+    assert!(!status.is_server_error(), "bad input is the client's fault: {path}: {body:?}");
     body
 }
 
 async fn run(target: u8, edits: &[Edit]) {
-    let node = Node::start(NodeParts {
-        store: Arc::new(object_store::memory::InMemory::new()),
-        host: Host::simulated(MemoryDisk::new(0), 0),
-        cache: "/cache".into(),
-        url: "https://node".into(),
-        admin_key: KEY.parse().unwrap(),
-        peers: Arc::new(Alone),
-        tuning: Tuning::tiny(),
-    });
-    let node = node.await.unwrap();
+    let node = Cloud::start(Default::default()).await.unwrap();
     let edits_of = |number: u8| if number == target % 9 { edits } else { &[] };
     let admin = async |method, path: &str, body| {
         call(&node, KEY, method, &format!("/v1/{path}"), body).await
@@ -108,7 +77,6 @@ async fn run(target: u8, edits: &[Edit]) {
         Vec::new(),
     )
     .await;
-    node.kill();
 }
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| runtime().block_on(run(input.0, &input.1)));

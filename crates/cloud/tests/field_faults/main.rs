@@ -3,6 +3,7 @@
 mod histories;
 mod link;
 mod links;
+mod months;
 mod regions;
 mod site;
 mod tablets;

@@ -26,6 +26,7 @@ use crate::link::Link;
 
 const ADMIN_KEY: &str = "the-admin-key-of-these-tests";
 pub const MINUTE: Duration = Duration::from_secs(60);
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
 pub fn vector(number: u64, dim: usize) -> Vec<f32> {
     let mut rng = ChaCha8Rng::seed_from_u64(number);
@@ -61,7 +62,13 @@ async fn start_node(store: Arc<InMemory>, seed: u64) -> Node {
         url: "https://node".into(),
         admin_key: ADMIN_KEY.parse().unwrap(),
         peers: Arc::new(Alone),
-        tuning: Default::default(),
+        // Often enough for upkeep, and seldom enough to play months.
+        tuning: cellsync_cloud::Tuning {
+            heartbeat_interval: 60 * MINUTE,
+            health_interval: 60 * MINUTE,
+            publish_interval: 60 * MINUTE,
+            ..Default::default()
+        },
     };
     Node::start(parts).await.unwrap()
 }
@@ -89,6 +96,11 @@ impl Site {
         (self.store, self.starts) = (Arc::new(backup), self.starts + 1);
         self.node = start_node(self.store.clone(), self.starts).await;
         *self.router.lock() = self.node.router();
+    }
+
+    /// Lets the node publish, retrain and collect for a while. It does none of that otherwise.
+    pub async fn keep_up_for(&self, time: Duration) {
+        tokio::time::timeout(time, self.node.background()).await.unwrap_err();
     }
 
     pub async fn fetch(&self, method: &str, path: &str, body: Value) -> Bytes {

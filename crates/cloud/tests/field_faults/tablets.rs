@@ -1,9 +1,9 @@
 //! Tablets that die, fill up, lose files or keep bad time.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use cellsync::{Engine, ErrorKind};
 use cellsync_host::{Clock, Disk, Fault, Host};
@@ -12,8 +12,6 @@ use serde_json::Value;
 
 use crate::link::Fate;
 use crate::site::*;
-
-const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[tokio::test(start_paused = true)]
 async fn adds_before_a_kill_are_found_and_reach_the_cloud_once() {
@@ -39,10 +37,20 @@ async fn a_fault_at_any_point_of_a_sync_leaves_one_version_with_its_receipts() {
         original.add(112..116);
         original.engine.delete(&["t/100"]).unwrap();
         original.copy(1).sync().await;
-        site.insert("r", 50..60).await;
+        // Enough records to train on, so that the sync also crosses an epoch.
+        let inserted = site.insert("r", (50..60).chain(200..300)).await;
+        assert_eq!(site.call("POST", "retrain", Value::Null).await["outcome"], "published");
         let new_version = site.delete(&["r0", "t/101", "t/112"]).await;
         let old = set((0..50).chain(101..116));
-        let new = set((1..60).chain(102..112).chain(113..116));
+        let new = set((1..60).chain(102..112).chain(113..116).chain(200..300));
+        let between = &old | &set((50..60).chain(200..300));
+        let records = [
+            (old_version, old),
+            (inserted, between.clone()),
+            (inserted + 1, between),
+            (new_version, new.clone()),
+        ];
+        let records = BTreeMap::from(records);
         if !has_synced {
             original.disk.remove_dir_all(Path::new("/tablet/index")).unwrap();
         }
@@ -60,16 +68,11 @@ async fn a_fault_at_any_point_of_a_sync_leaves_one_version_with_its_receipts() {
                 let seen = tablet.engine.status().versions.get("r").copied();
                 let tablet = tablet.restart(|disk, _| disk.lose_power());
                 let story = format!("{mode}, {fault:?} after {after} changes");
-                match tablet.engine.status().versions.get("r") {
-                    Some(&version) if version == new_version => {
-                        assert_eq!(tablet.found(), new, "{story}")
-                    }
-                    _ if is_acknowledged || seen == Some(new_version) => {
-                        panic!("{story}: it went back")
-                    }
-                    Some(&version) => {
-                        assert_eq!((version, &tablet.found()), (old_version, &old), "{story}")
-                    }
+                let version = tablet.engine.status().versions.get("r").copied();
+                let least = if is_acknowledged { Some(new_version) } else { seen };
+                assert!(version >= least, "{story}: it went back");
+                match version {
+                    Some(version) => assert_eq!(tablet.found(), records[&version], "{story}"),
                     None => assert!(
                         !has_synced && tablet.found().is_superset(&set(113..116)),
                         "{story}"

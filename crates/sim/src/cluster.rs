@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cellsync_cloud::{Node, NodeParts, PublishTuning, Tuning};
 use cellsync_host::{Host, MemoryDisk};
+use futures::TryStreamExt;
 use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::fate::{Calendar, Fault};
 use crate::network::PeerLink;
 use crate::process::Process;
 use crate::store::FaultyStore;
-use crate::world::{ADMIN_KEY, World};
+use crate::world::{ADMIN_KEY, Payload, REGIONS, World};
 
 const NEVER: Duration = Duration::from_secs(3650 * 24 * 3600);
 
@@ -109,6 +111,23 @@ impl Cluster {
             if self.machines[number].running.is_none() {
                 self.start(number).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Lets every retention pass, and checks that no replaced record is left in the store.
+    pub async fn check_erasure(&self) -> Result<()> {
+        let (log, publish) = (self.tuning.retention, &self.tuning.publish);
+        // Each ends at a collection, and may be needed twice.
+        let waits = [log, publish.pack_retention, publish.erase_every, publish.version_retention];
+        let waits = waits.into_iter().map(|wait| wait + self.tuning.collect_interval);
+        tokio::time::sleep(2 * waits.sum::<Duration>()).await;
+
+        let replaced = REGIONS.map(|region| Vec::from_iter(self.world.model(region).replaced()));
+        for object in self.objects.list(None).try_collect::<Vec<_>>().await? {
+            let bytes = self.objects.get(&object.location).await?.bytes().await?;
+            let left = replaced.iter().flatten().find(|&&tag| Payload::is_in(&bytes, tag));
+            ensure!(left.is_none(), "{} still has the record {left:?}", object.location);
         }
         Ok(())
     }

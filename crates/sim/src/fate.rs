@@ -136,6 +136,10 @@ impl Fate {
         self.note(format_args!("fault: {}", fault.meaning()));
     }
 
+    pub fn has_struck(&self, fault: Fault) -> bool {
+        self.0.lock().tally.contains_key(&fault)
+    }
+
     /// Adds an event to the trace.
     pub fn note(&self, event: std::fmt::Arguments) {
         let (elapsed, event) = (self.elapsed(), event.to_string());

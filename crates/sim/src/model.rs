@@ -354,6 +354,16 @@ impl Model {
         standing.collect()
     }
 
+    /// The writes that a confirmed one has replaced.
+    pub fn replaced(&self) -> impl Iterator<Item = Tag> {
+        self.writes.values().flat_map(|writes| {
+            let replaces = |(batch, _): &Write| {
+                self.outcomes[batch.0].confirmed && self.outcomes[batch.0].mode == Mode::Shares
+            };
+            writes[..writes.iter().rposition(replaces).unwrap_or(0)].iter().filter_map(|w| w.1)
+        })
+    }
+
     /// Any id that was ever written.
     pub fn ids(&self) -> impl Iterator<Item = &String> {
         self.writes.keys()

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
+use crate::fate::Fault;
 use crate::model::Mode;
 use crate::office::{Feed, Office};
 use crate::tablet::Tablet;
@@ -47,6 +48,12 @@ impl Run {
         self.converge().await.context("after healing")?;
         if self.cluster.go_back() {
             self.restore().await.context("after the store went back to a backup")?;
+        } else if self.world.forgetful
+            && !self.world.fate.has_struck(Fault::ClockJumped)
+            && self.world.fate.chance(0.3)
+        {
+            self.tablets.iter_mut().for_each(Tablet::stop);
+            self.cluster.check_erasure().await?;
         }
         self.office.verify().await?;
         self.tablets.iter_mut().try_for_each(Tablet::verify)

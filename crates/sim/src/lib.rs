@@ -10,6 +10,7 @@ mod model;
 mod network;
 mod office;
 mod process;
+mod restore;
 mod run;
 mod store;
 mod tablet;

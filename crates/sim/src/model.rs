@@ -128,6 +128,17 @@ impl Model {
         }
     }
 
+    /// Lets a tablet stop searching its shared captures, in versions that lack them.
+    pub fn release_shared(&mut self, tablet: &str) {
+        for (batch, _) in self.writes.values().flatten().filter(|write| write.1.is_some()) {
+            if let Some((author, saved @ Saved::Yes)) = &mut self.outcomes[batch.0].author
+                && author == tablet
+            {
+                *saved = Saved::Released;
+            }
+        }
+    }
+
     fn open(&mut self, author: Option<(String, Saved)>, mode: Mode) -> Batch {
         let versions = self.newest_version + 1..=NEVER;
         self.outcomes.push(Outcome { versions, confirmed: false, author, mode });
@@ -345,13 +356,11 @@ impl Model {
         owed.filter(|(_, tag)| !self.fed.contains(tag)).collect()
     }
 
-    /// The captures that nothing has replaced, and whose originals their tablets were left with.
-    pub fn standing_captures(&self) -> BTreeMap<String, Tag> {
-        let standing = self.writes.iter().filter_map(|(id, writes)| {
-            let &(batch, tag) = writes.last()?;
-            Some((id.clone(), tag.filter(|_| self.outcomes[batch.0].is_on_disk())?))
-        });
-        standing.collect()
+    /// The tablets' writes that nothing has replaced, and that their disks still have.
+    pub fn standing_writes(&self) -> BTreeMap<String, Option<Tag>> {
+        let last = self.writes.iter().filter_map(|(id, writes)| Some((id, writes.last()?)));
+        let kept = last.filter(|(_, (batch, _))| self.outcomes[batch.0].is_on_disk());
+        kept.map(|(id, &(_, tag))| (id.clone(), tag)).collect()
     }
 
     /// The writes that a confirmed one has replaced.

@@ -270,6 +270,10 @@ impl Tablet {
         Ok(())
     }
 
+    pub fn is_scarred(&self) -> bool {
+        self.scar.is_some()
+    }
+
     pub fn is_dead(&self) -> bool {
         self.disk.is_halted()
     }

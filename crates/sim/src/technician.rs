@@ -25,7 +25,7 @@ impl Tablet {
             self.suffer()?;
             let Some(engine) = self.engine()? else { continue };
             match fate.among(0..20) {
-                0..6 => self.add(&engine)?,
+                0..6 => self.add(&engine, 0.3)?,
                 6..8 => self.delete(&engine)?,
                 8 | 9 => drop(self.sync(&engine, fate.millis(50..5000)).await?),
                 10 => drop(engine.maintain()),
@@ -44,6 +44,24 @@ impl Tablet {
                 _ => {}
             }
             self.look(&engine)?;
+        }
+        Ok(())
+    }
+
+    /// Adds and syncs in a history that the model doesn't describe, until the faults are over.
+    pub async fn work_blind(&mut self) -> Result<()> {
+        let fate = self.world.fate.clone();
+        while !self.world.is_over() {
+            fate.wait_ms(0..300).await;
+            self.suffer()?;
+            let Some(engine) = self.engine()? else { continue };
+            match fate.among(0..4) {
+                // The lost history may have been all that freed a key.
+                0 => self.add(&engine, 0.)?,
+                1 => drop(engine.sync(SyncOptions::within(fate.millis(50..2000))).await),
+                _ => {}
+            }
+            self.contents(&engine)?;
         }
         Ok(())
     }
@@ -100,13 +118,14 @@ impl Tablet {
         wanted.map(|(id, _)| id.to_owned()).collect()
     }
 
-    fn add(&self, engine: &Engine) -> Result<()> {
+    fn add(&self, engine: &Engine, reuse: f64) -> Result<()> {
         let (world, fate) = (&self.world, &self.world.fate);
         let home = &engine.status().regions[0];
         let is_own_delete = |model: &Model, id: &str, tag: Option<Tag>| {
             tag.is_none() && model.is_last_writer(&self.name, id)
         };
-        let mut reused = fate.pick(self.own_ids(home, is_own_delete)).filter(|_| fate.chance(0.3));
+        let mut reused =
+            fate.pick(self.own_ids(home, is_own_delete)).filter(|_| fate.chance(reuse));
         let count = if fate.chance(0.1) { fate.among(4..14) } else { fate.among(1..3) };
         let record = |_| {
             let tag = world.new_tag();
@@ -256,6 +275,10 @@ impl Tablet {
             // It may have left any region and come back since the last look.
             if self.is_reassigned {
                 model.release(name, 0);
+                // From an old replica it passes versions that lack the captures it let go.
+                if [Fault::IndexOld, Fault::Seeded].iter().any(|&f| self.world.fate.has_struck(f)) {
+                    model.release_shared(name);
+                }
             }
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
             let version = versions.get(region).copied();

@@ -1,6 +1,7 @@
 //! What everyone in a run shares: its settings, its data and the model.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -73,10 +74,14 @@ impl World {
         [home].into_iter().chain(others).collect()
     }
 
-    /// Tells clients and faults to stop.
-    pub fn end(&self) {
+    /// Lets clients work and faults strike for a while.
+    pub async fn storm(&self, millis: Range<u64>) -> Result<()> {
+        self.is_over.store(false, Relaxed);
+        self.fate.unleash();
+        self.fate.wait_ms(millis).await;
         self.fate.relent();
         self.is_over.store(true, Relaxed);
+        Ok(())
     }
 
     pub fn is_over(&self) -> bool {

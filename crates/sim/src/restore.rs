@@ -1,0 +1,124 @@
+//! The end of some runs: the store goes back to a backup, and an operator restores it.
+//!
+//! The model describes the history that was lost, so here tablets are held to the cloud.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use cellsync::{Error, SyncOptions};
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+
+use crate::model::Mode;
+use crate::run::{Run, SYNC_TIME, running};
+use crate::tablet::Tablet;
+use crate::world::REGIONS;
+
+impl Run {
+    pub async fn restore(&mut self) -> Result<()> {
+        let issued = self.meet_old_store().await?;
+        // The operator repeats the assignments that were lost, so captures for them are taken.
+        for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
+            for regions in [&REGIONS[..1], &REGIONS[1..], &tablet.regions] {
+                self.office.assign(&tablet.name, regions).await.sure()?;
+            }
+        }
+        self.office.call::<Value>("POST", "restore", json!({})).await.sure()?;
+
+        if self.world.fate.chance(0.5) {
+            tokio::try_join!(
+                biased;
+                self.world.storm(1000..15_000),
+                self.cluster.suffer(),
+                try_join_all(self.tablets.iter_mut().map(Tablet::work_blind)),
+            )?;
+            self.heal().await?;
+        }
+        // The first round uploads what the second must find everywhere.
+        for _ in 0..2 {
+            for tablet in &mut self.tablets {
+                let engine = running(tablet)?;
+                tablet.scrub(&engine)?;
+                engine.sync(SyncOptions::within(SYNC_TIME)).await?;
+            }
+        }
+        self.check_restored(issued).await
+    }
+
+    /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
+    /// Returns the highest version that any has seen.
+    async fn meet_old_store(&mut self) -> Result<u64> {
+        self.tablets.iter_mut().for_each(Tablet::stop);
+        self.cluster.heal().await?;
+        let mut forks = BTreeMap::new();
+        for region in REGIONS {
+            forks.insert(region, self.office.reuse_versions(region).await?);
+        }
+        try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
+        let mut issued = 0;
+        for tablet in &mut self.tablets {
+            let engine = running(tablet)?;
+            let (before, was) = tablet.contents(&engine)?;
+            let outcome = engine.sync(SyncOptions::within(SYNC_TIME)).await;
+            let (after, is) = tablet.contents(&engine)?;
+            match &outcome {
+                Ok(_) | Err(Error::Forked(_)) => {}
+                Err(Error::Unauthorized(_)) if tablet.is_reassigned => {}
+                Err(error) => bail!("{} fails to sync: {error}", tablet.name),
+            }
+            for &region in &tablet.regions {
+                let (old, new) = (was.versions[region], is.versions[region]);
+                ensure!(new >= old, "{} went back", tablet.name);
+                let has_followed = old > forks[region] && (new > old || outcome.is_ok());
+                ensure!(!has_followed, "{} follows a fork of {region}", tablet.name);
+                let is_changed = new == old && after[region] != before[region];
+                ensure!(!is_changed, "{}'s {region} changed within one version", tablet.name);
+                issued = issued.max(new);
+            }
+        }
+        Ok(issued)
+    }
+
+    /// Each tablet has the new history, and that has what the tablets could send again.
+    async fn check_restored(&mut self, issued: u64) -> Result<()> {
+        let (mut feeds, mut owed) = (BTreeMap::new(), BTreeMap::new());
+        for region in REGIONS.into_iter().filter(|_| !self.world.forgetful) {
+            feeds.insert(region, self.office.whole_feed(region).await?);
+            owed.insert(region, self.world.model(region).standing_writes());
+        }
+        let is_fed = |region, tag| feeds.get(region).is_none_or(|fed| fed.contains(&tag));
+        let mut lost = BTreeSet::new();
+        for (region, writes) in &owed {
+            let adds = writes.iter().filter_map(|(id, tag)| Some((id.clone(), (*tag)?)));
+            lost.extend(adds.filter(|&(_, tag)| !is_fed(region, tag)));
+        }
+
+        for tablet in &mut self.tablets {
+            let engine = running(tablet)?;
+            let (contents, status) = tablet.contents(&engine)?;
+            for region in &tablet.regions {
+                ensure!(status.versions[*region] > issued, "a restore reused a version");
+                let (_, cloud) = self.office.search(region).await?.sure()?;
+                let lacks = cloud.keys().find(|id| !contents[region].contains_key(*id));
+                ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
+
+                let holds = self.world.model(region).mode != Mode::Shares;
+                let replaced = BTreeSet::from_iter(self.world.model(region).replaced());
+                for (id, &tag) in &contents[region] {
+                    let is_own = id.starts_with(&tablet.name);
+                    let is_deleted = owed.get(region).and_then(|all| all.get(id)) == Some(&None);
+                    ensure!(!(is_own && is_deleted) || tablet.is_scarred(), "{id} is back");
+                    if cloud.get(id) != Some(&tag) {
+                        ensure!(is_own, "{} still has {id}", tablet.name);
+                        // A full disk drops what was deleted, and an old disk may bring it back.
+                        let was_dropped = tablet.is_rolled_back && replaced.contains(&tag);
+                        let is_kept = holds && (is_fed(region, tag) || was_dropped);
+                        lost.extend((!is_kept).then(|| (id.clone(), tag)));
+                    }
+                }
+            }
+            tablet.check_losses(&lost)?;
+        }
+        Ok(())
+    }
+}

@@ -52,6 +52,32 @@ a report could come and go between two looks.
 Fuzzing found one more: a cell table with an absurd count made a replica list its batches until it
 ran out of memory.
 
+## A second look
+
+An engineer who had written none of it then read the simulator against the promises, and found it lenient
+in three places and blind in several.
+
+- **Damage reports.** Reading them every second made "the loss is reported" true of a report that no user
+  could have seen. The fault was the product's: a report expired with the originals' retention, by a stale
+  clock. It now stays a week, and the simulator reads it once, at the end. A flipped bit excused any one
+  capture in each region; now it excuses only a capture that lay around it.
+- **Failed writes** were excused by their kind of error. Now a fault must have struck during the call.
+- **A restore** was checked by comparing tablet and cloud, so a capture that vanished from both passed.
+  And no fault struck while tablets followed it.
+- It had no filters, `get`, bundles, revocations, changes of mode or erasure.
+
+100,000 seeds had passed before that. Afterwards these showed within 2,000:
+
+| Bug | Seeds | Fix |
+| --- | --- | --- |
+| After a restore, a tablet never sent again what it had captured for a region that it had since left | 1 in 60 | it asks for those regions' marks too |
+| A tablet that had followed a restore, and then got an old index or an old bundle, was told of a fork for good | 1 in 140 | a lost version from before the restore is always led out |
+| A folder whose writes were confirmed by marks alone took a bundle's version without its receipts | 1 in 600 | any confirmed write needs receipts |
+| A bundle over a damaged index kept the tablet from opening | 1 in 1,500 | it scrubs and tries again, and opens either way |
+
+Reading found two more. A damaged capture could be reported as safe in the cloud, if the tablet was killed
+just after stepping over it. And a delete of a promoted capture did nothing after a reassignment.
+
 ## Wrong guesses
 
 - A record missing from a search with k = 1,000 looked like a fault in the leaves. It was the import

@@ -12,9 +12,14 @@ I first left repeated ids to the cloud, to keep memory flat. The test of bad fil
 finds them at the commit, after the dimension is fixed, and can't name the row. The check now keeps a 128-bit hash of each
 id that the file gives. Numbered rows need none.
 
-**Resuming needs no state.** Parts are cut at the same rows each time and named by their content, and the client asks
+**Resuming needs next to no state.** Parts are cut at the same rows each time and named by their content, and the client asks
 before it sends one. A progress file beside the input was the alternative; it could go stale if the file or the cloud
 changed, and the input's folder may be read-only.
+
+That missed one case, which a Ctrl-C showed. Once asked to commit, the cloud finishes by itself, and the rerun was then
+refused for overwriting its own records. A request id made from the file's content would pass a deliberate second import
+as well, which must be refused. So an id is kept, as the name of an empty temporary file, only until its answer is seen. It is
+tried only after a new commit has been refused, or it would hide that the records had been deleted meanwhile.
 
 **Parquet without Arrow.** The `parquet` crate's row reader makes an enum for every float, and Arrow would add a dozen
 crates to every build. The vector's column is read with the typed column reader, and only the other columns by rows.

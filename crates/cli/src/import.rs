@@ -1,15 +1,15 @@
 //! `cellsync import`: check a whole file, send it in parts, and commit the parts as one version.
 //!
 //! A part is named by its content and the cloud keeps those it has been sent, so an import that is
-//! run again after a kill sends only the rest.
+//! run again after a kill sends only the rest. If the cloud had begun to commit it, it is recognised.
 
 use std::collections::HashSet;
-use std::mem;
 use std::path::{Path, PathBuf};
+use std::{env, fs, mem};
 
 use anyhow::{Context, Result, bail};
 use cellsync_cloud::api::{CollectionSettings, Import, Imported};
-use cellsync_cloud::{Client, ImportPart};
+use cellsync_cloud::{Client, ClientError, ImportPart};
 use cellsync_codec::Space;
 use cellsync_protocol::check_name;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,7 +21,7 @@ use crate::connect::Connection;
 use crate::console::{Progress, print, waiting};
 use crate::input::{Input, InputOptions};
 
-const PARTS_AT_ONCE: usize = 6;
+const PARTS_AT_ONCE: usize = 12;
 
 #[derive(clap::Args)]
 #[command(
@@ -69,7 +69,7 @@ pub async fn import(
         let request = Import { parts, overwrite };
         anyhow::Ok((
             rows,
-            waiting("encoding and publishing", cloud.import(region, &request)).await?,
+            waiting("encoding and publishing", commit(cloud, region, &request)).await?,
         ))
     };
     steps.await.with_context(|| format!("cannot import {}", file.display()))
@@ -114,6 +114,38 @@ async fn send(cloud: &Client, region: &str, input: Input, rows: u64) -> Result<V
     let names = parts.map(stage).buffered(PARTS_AT_ONCE).try_collect().await?;
     reader.await??;
     Ok(names)
+}
+
+/// Commits the parts. The cloud goes on with a commit whose command is killed, and would then refuse
+/// the same command for overwriting. So a commit's request id is the name of a temporary file that
+/// stays until its answer is seen, and a refused commit asks what became of the ones left behind.
+async fn commit(cloud: &Client, region: &str, request: &Import) -> Result<Imported> {
+    let prefix =
+        format!("cellsync-import-{:x}-", xxh3_128(format!("{region} {request:?}").as_bytes()));
+    let Ok(mut file) = tempfile::Builder::new().prefix(&prefix).rand_bytes(16).tempfile() else {
+        // A machine with nowhere to write can still import.
+        return Ok(cloud.import(region, request).await?);
+    };
+    let id = file.path().file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let unanswered: Vec<_> = fs::read_dir(env::temp_dir())?
+        .filter_map(|entry| entry.ok()?.file_name().into_string().ok())
+        .filter(|name| name.starts_with(&prefix) && *name != id)
+        .collect();
+
+    let mut outcome = cloud.import_as(region, request, &id).await;
+    let status =
+        |outcome: &Result<_, ClientError>| outcome.as_ref().err()?.status().map(|s| s.as_u16());
+    for id in &unanswered {
+        if status(&outcome) == Some(409) {
+            outcome = cloud.import_as(region, request, id).await;
+        }
+    }
+    if outcome.is_ok() || status(&outcome).is_some_and(|status| status < 500) {
+        unanswered.iter().for_each(|id| _ = fs::remove_file(env::temp_dir().join(id)));
+    } else {
+        file.disable_cleanup(true);
+    }
+    Ok(outcome?)
 }
 
 /// Cuts the file into parts, each with its number of rows.

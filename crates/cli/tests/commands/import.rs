@@ -84,6 +84,22 @@ fn a_killed_import_is_all_or_nothing_and_can_be_run_again() {
 }
 
 #[test]
+fn an_import_that_never_saw_its_answer_succeeds_when_run_again() {
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(30_000, 1)));
+    let import = "import --region north rows.npy";
+    let mut killed = site.command(import).spawn().unwrap();
+    // The commit is logged before it is encoded and answered.
+    let version = || site.cloud().get("/v1/status")["regions"][0]["version"].as_u64();
+    eventually(|| version() > Some(0));
+    killed.kill().unwrap();
+    if !killed.wait().unwrap().success() {
+        assert!(site.run(import).contains("north has 30000"));
+    }
+    site.refuses(import, &["overwrite"]);
+}
+
+#[test]
 fn an_export_imports_as_it_was() {
     let site = Site::with_cloud();
     site.write("rows.npy", npy(&vectors(3, 1)));

@@ -166,6 +166,12 @@ impl Client {
         self.post(&region_path(region, "/import"), import).await
     }
 
+    /// The same under a request id of the caller's, which gets the first answer again if it is reused.
+    pub async fn import_as(&self, region: &str, import: &Import, id: &str) -> Result<Imported> {
+        let (path, body) = (region_path(region, "/import"), serde_json::to_vec(import)?);
+        decode(self.send_as(id, Method::POST, &path, body.into()).await?).await
+    }
+
     /// Writes a file that seeds a device with a region.
     pub async fn bundle(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
         self.download(&region_path(region, "/bundle"), out).await
@@ -250,12 +256,15 @@ impl Client {
     }
 
     async fn send(&self, method: Method, path: &str, body: Bytes) -> Result<Response> {
-        let request_id = Digest(Host::real().random()).to_string();
+        self.send_as(&Digest(Host::real().random()).to_string(), method, path, body).await
+    }
+
+    async fn send_as(&self, id: &str, method: Method, path: &str, body: Bytes) -> Result<Response> {
         let attempt = || async {
             let base = &self.urls[self.turn.load(Relaxed) % self.urls.len()];
             let url = format!("{}/v1/{path}", base.as_str().trim_end_matches('/'));
             let request = self.http.request(method.clone(), url).bearer_auth(self.key.expose());
-            let request = request.header(IDEMPOTENCY_KEY, &request_id).body(body.clone());
+            let request = request.header(IDEMPOTENCY_KEY, id).body(body.clone());
             let unhurried = UNHURRIED.iter().any(|name| path.ends_with(name));
             check(if unhurried { request } else { request.timeout(PATIENCE) }.send().await?).await
         };

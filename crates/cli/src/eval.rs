@@ -76,9 +76,11 @@ impl Args {
     }
 
     async fn measure(&self, dir: &Path) -> Result<Report> {
-        let (space, queries) = self
-            .read_queries()
-            .with_context(|| format!("cannot read {}", self.queries.display()))?;
+        let unreadable = |path: &Path| format!("cannot read {}", path.display());
+        let first = Input::open(&self.file, &self.input)
+            .and_then(|mut rows| rows.next().context("it has no rows")?);
+        let dim = first.with_context(|| unreadable(&self.file))?.vector.len();
+        let (space, queries) = self.read_queries(dim).with_context(|| unreadable(&self.queries))?;
         let key = Key::generate(&Host::real());
         let node = Node::start(dir, 0, 0, &key).await?;
         let cloud = Client::new(&node.url, key, None)?;
@@ -118,10 +120,10 @@ impl Args {
         })
     }
 
-    fn read_queries(&self) -> Result<(Space, Vec<Row>)> {
+    fn read_queries(&self, dim: usize) -> Result<(Space, Vec<Row>)> {
         let rows = Input::open(&self.queries, &InputOptions::default())?;
         let rows = rows.take(self.max_queries as usize).collect::<Result<Vec<_>>>()?;
-        let space = Space::new(rows[0].vector.len(), self.metric, 0)?;
+        let space = Space::new(dim, self.metric, 0)?;
         rows.iter().try_for_each(|row| row.check(&space))?;
         Ok((space, rows))
     }

@@ -1,6 +1,7 @@
 //! Parquet. The vector's column is read by itself, which is many times quicker than by rows.
 
 use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, bail, ensure};
 use half::f16;
@@ -73,6 +74,20 @@ impl Parquet {
             other_columns,
             others,
         })
+    }
+
+    fn next_entry(&mut self, fields: &mut Fields) -> Result<Option<Entry>> {
+        let Some(vector) = self.next_vector()? else { return Ok(None) };
+        let mut values = Vec::new();
+        if let Some(others) = &mut self.others {
+            let row = others.next().context("a column ends early")??;
+            for (column, (name, field)) in self.other_columns.iter().zip(row.into_columns()) {
+                let value = column_json(column, &field);
+                values.push(value.with_context(|| format!("the column {name:?}"))?);
+            }
+        }
+        let names = self.other_columns.iter().map(|column| column.name().to_owned());
+        fields.entry(vector, names.zip(values.iter().map(Box::as_ref)).collect()).map(Some)
     }
 
     fn next_vector(&mut self) -> Result<Option<Vec<f32>>> {
@@ -155,16 +170,7 @@ impl Source for Parquet {
     }
 
     fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>> {
-        let Some(vector) = self.next_vector()? else { return Ok(None) };
-        let mut values = Vec::new();
-        if let Some(others) = &mut self.others {
-            let row = others.next().context("a column ends early")??;
-            for (column, (name, field)) in self.other_columns.iter().zip(row.into_columns()) {
-                let value = column_json(column, &field);
-                values.push(value.with_context(|| format!("the column {name:?}"))?);
-            }
-        }
-        let names = self.other_columns.iter().map(|column| column.name().to_owned());
-        fields.entry(vector, names.zip(values.iter().map(Box::as_ref)).collect()).map(Some)
+        // The library panics on some damaged pages.
+        catch_unwind(AssertUnwindSafe(|| self.next_entry(fields))).ok().context("it is damaged")?
     }
 }

@@ -1,7 +1,8 @@
 //! Encodes vectors on the device, for those that no cloud has encoded.
 //!
 //! A code must be fine enough to tell a point from its nearest neighbours, so each batch is
-//! encoded beside the records that a search finds around it.
+//! encoded beside the records around it. Those lie in the leaves that it will join, so one pass
+//! over the tree serves both purposes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,15 +11,21 @@ use cellsync_codec::kmeans::{self, Centroids};
 use cellsync_codec::{AnchorId, Anchors, Encoded, Record, encode_group};
 use rayon::prelude::*;
 
+use crate::leaves::Homes;
+use crate::records::Row;
 use crate::shelf::Purpose;
 use crate::transaction::{check_text, invalid};
-use crate::{Query, Result, Snapshot, Transaction, search};
+use crate::{Result, Snapshot, Transaction};
 
-/// The points of one batch are all on the heap at once.
-const BATCH_POINTS: usize = 2048;
+/// After this many, a batch at most doubles the index, so that the leaves keep up with the data.
+const FIRST_BATCH_POINTS: usize = 2048;
 /// Each point brings at least this many neighbours, and a group at least that many.
 const LEAST_NEIGHBOURS: usize = 12;
 const GROUP_NEIGHBOURS: usize = 400;
+/// How many points a group has, once the index has enough neighbours for them.
+const GROUP_POINTS: usize = 2 * GROUP_NEIGHBOURS / LEAST_NEIGHBOURS;
+/// How many points the centre of a group is trained on.
+const SAMPLE_PER_GROUP: usize = 12;
 
 /// A vector that has no code yet.
 #[derive(Clone, Debug)]
@@ -40,8 +47,9 @@ impl Transaction<'_> {
         point_of: &dyn Fn(&str) -> Option<Vec<f32>>,
     ) -> Result<()> {
         let width = self.anchors().space().width();
-        let is_point =
-            |point: &Vec<f32>| point.len() == width && point.iter().all(|x| x.is_finite());
+        let is_point = |point: &Vec<f32>| {
+            point.len() == width && point.iter().fold(true, |all, x| all & x.is_finite())
+        };
         for Original { id, payload, point } in originals {
             check_text(id, payload)?;
             if !is_point(point) {
@@ -61,7 +69,14 @@ impl Transaction<'_> {
             unique
                 .iter()
                 .try_for_each(|original| this.draft.remove_id(&original.id, this.shelf))?;
-            unique.chunks(BATCH_POINTS).try_for_each(|batch| this.add_batch(batch, &point_of))
+            let mut rest = &unique[..];
+            while !rest.is_empty() {
+                let most = this.draft.records.count().max(FIRST_BATCH_POINTS);
+                let batch;
+                (batch, rest) = rest.split_at(most.min(rest.len()));
+                this.add_batch(batch, &point_of)?;
+            }
+            Ok(())
         })
     }
 
@@ -73,8 +88,14 @@ impl Transaction<'_> {
         let before = self.preview(Bytes::new())?;
         let anchors = before.anchors();
         let first_free = anchors.iter().last().map_or(0, |(id, _)| id + 1);
-        let mut groups = divide(batch, &before);
-        groups.par_iter_mut().for_each(|group| group.encode(anchors, first_free));
+        let points = Vec::from_iter(batch.iter().map(|original| &*original.point));
+        let k = (GROUP_NEIGHBOURS / batch.len()).max(LEAST_NEIGHBOURS);
+        let around = before.leaves.survey(&points, k);
+        let group_points =
+            if before.count() < 4 * GROUP_NEIGHBOURS { usize::MAX } else { GROUP_POINTS };
+        let group = |part: &Vec<usize>| Group::new(part, batch, &around, &before);
+        let mut groups: Vec<_> = divide(&points, group_points).par_iter().map(group).collect();
+        groups.par_iter_mut().with_max_len(1).for_each(|group| group.encode(anchors, first_free));
 
         let mut refined = BTreeSet::new();
         for group in &mut groups {
@@ -88,25 +109,34 @@ impl Transaction<'_> {
                 }
             }
         }
-        groups.par_iter_mut().for_each(|group| group.encode(anchors, first_free));
+        groups.par_iter_mut().with_max_len(1).for_each(|group| group.encode(anchors, first_free));
 
-        let mut next_free = first_free;
-        for Group { texts, mut encoded, .. } in groups {
+        // The refined records come last, since they have no homes yet.
+        let (mut next_free, mut homes, mut refined) = (first_free, Vec::new(), Vec::new());
+        for Group { texts, encoded, positions, .. } in &mut groups {
             encoded.renumber(next_free);
             next_free += encoded.anchors.len() as AnchorId;
             for (id, anchor) in &encoded.anchors {
                 self.add_anchor(*id, anchor)?;
             }
-            for ((id, payload), code) in texts.into_iter().zip(&encoded.codes) {
+            let mut records = texts.iter().zip(&encoded.codes);
+            for (&(id, payload), code) in records.by_ref().take(positions.len()) {
                 self.insert(0, Record { id, payload, code })?;
             }
+            homes.extend(positions.iter().filter_map(|&at| Some(around.get(at)?.0)));
+            refined.extend(records);
         }
-        Ok(())
+        for (&(id, payload), code) in refined {
+            self.insert(0, Record { id, payload, code })?;
+        }
+        if homes.is_empty() { Ok(()) } else { self.place(&homes) }
     }
 }
 
 /// Points that are encoded together, beside the records nearest to them.
 struct Group<'a> {
+    /// Where the first of them are in the batch. Any others are being refined.
+    positions: Vec<usize>,
     /// Each point's id and payload.
     texts: Vec<(&'a str, &'a str)>,
     points: Vec<f32>,
@@ -115,17 +145,22 @@ struct Group<'a> {
 }
 
 impl<'a> Group<'a> {
-    fn new(originals: &[&'a Original], index: &'a Snapshot) -> Group<'a> {
-        let k = (GROUP_NEIGHBOURS / originals.len()).max(LEAST_NEIGHBOURS);
-        let around = |original: &&Original| {
-            search(&[index], Query { point: &original.point, k, filter: None }).hits
-        };
-        let hits = originals.par_iter().flat_map_iter(around);
-        let mut settled: Vec<_> = hits.map(|hit| hit.record).collect();
-        settled.sort_by_key(|record| record.id);
-        settled.dedup_by_key(|record| record.id);
-        let texts = originals.iter().map(|original| (&*original.id, &*original.payload)).collect();
-        Group { texts, points: flatten(originals), settled, encoded: Encoded::default() }
+    fn new(
+        positions: &[usize],
+        batch: &[&'a Original],
+        around: &[(Homes, Vec<Row>)],
+        Snapshot { records, .. }: &'a Snapshot,
+    ) -> Group<'a> {
+        let near = positions.iter().filter_map(|&at| around.get(at)).flat_map(|(_, rows)| rows);
+        let live: BTreeSet<Row> = near.copied().filter(|&row| records.is_live(row)).collect();
+        let originals = positions.iter().map(|&at| batch[at]);
+        Group {
+            positions: positions.to_vec(),
+            texts: originals.clone().map(|original| (&*original.id, &*original.payload)).collect(),
+            points: Vec::from_iter(originals.map(|original| &*original.point)).concat(),
+            settled: live.into_iter().filter_map(|row| records.checked(row)).collect(),
+            encoded: Encoded::default(),
+        }
     }
 
     /// Does nothing if every point has its code.
@@ -137,20 +172,22 @@ impl<'a> Group<'a> {
     }
 }
 
-fn flatten(originals: &[&Original]) -> Vec<f32> {
-    originals.iter().flat_map(|original| &original.point).copied().collect()
-}
-
-/// Cuts a batch into groups of near points, since all pairs of a group are compared.
-fn divide<'a>(batch: &[&'a Original], index: &'a Snapshot) -> Vec<Group<'a>> {
-    let count = index.count().min(batch.len() * LEAST_NEIGHBOURS) / (2 * GROUP_NEIGHBOURS);
+/// The positions of groups of about `size` near points, since all pairs of a group are compared.
+fn divide(points: &[&[f32]], size: usize) -> Vec<Vec<usize>> {
+    let count = points.len() / size;
     if count < 2 {
-        return vec![Group::new(batch, index)];
+        return vec![(0..points.len()).collect()];
     }
-    let points = flatten(batch);
-    let centroids = Centroids::train_for(index.anchors().space().width(), &points, count, 3, 0);
-    let parts = kmeans::members(centroids.count(), &centroids.assign(&points));
-    let group =
-        |part: &Vec<usize>| Group::new(&Vec::from_iter(part.iter().map(|&at| batch[at])), index);
-    parts.par_iter().filter(|part| !part.is_empty()).map(group).collect()
+    let stride = (points.len() / count / SAMPLE_PER_GROUP).max(1);
+    let sample = Vec::from_iter(points.iter().copied().step_by(stride)).concat();
+    let centroids = Centroids::train_for(points[0].len(), &sample, count, 3, 0);
+    let assigned = points.par_chunks(256).flat_map_iter(|some| centroids.assign(&some.concat()));
+    let parts = kmeans::members(centroids.count(), &assigned.collect::<Vec<_>>());
+    // So rough a clustering leaves some parts several times too large.
+    let subdivide = |part: Vec<usize>| {
+        let size = if part.len() < points.len() * 3 / 4 { size } else { usize::MAX };
+        let pieces = divide(&Vec::from_iter(part.iter().map(|&at| points[at])), size);
+        pieces.into_iter().map(move |piece| piece.iter().map(|&at| part[at]).collect())
+    };
+    parts.into_par_iter().filter(|part| !part.is_empty()).flat_map_iter(subdivide).collect()
 }

@@ -7,7 +7,7 @@ use cellsync_codec::{
     AnchorId, Anchors, Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record,
 };
 
-use crate::leaves::Leaves;
+use crate::leaves::{Homes, Leaves};
 use crate::records::{Draft, Row};
 use crate::shelf::{Label, Purpose, Shelf};
 use crate::{Error, Result, Snapshot};
@@ -81,6 +81,15 @@ impl<'a> Transaction<'a> {
     /// The anchors so far.
     pub fn anchors(&self) -> &Anchors {
         self.draft.records.anchors()
+    }
+
+    /// Puts the first records inserted since the last preview in the leaves, at `homes`.
+    pub(crate) fn place(&mut self, homes: &[Homes]) -> Result<()> {
+        self.draft.flush(self.shelf)?;
+        let rows = Vec::from_iter((self.searchable_end..).take(homes.len()));
+        self.leaves.insert_at(&rows, homes, &self.draft.records, self.shelf)?;
+        self.searchable_end += rows.len() as Row;
+        Ok(())
     }
 
     /// The index as it would be after a commit.

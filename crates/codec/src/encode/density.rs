@@ -37,11 +37,14 @@ pub(super) struct Neighbourhood {
     pub tolerance: f32,
 }
 
-/// The neighbourhoods of the points at `positions`, and each point's squared distance to the
-/// nearest of those that is no copy of it.
-pub(super) fn survey(group: &Group, positions: &[usize]) -> (Vec<Neighbourhood>, Vec<f32>) {
+/// The neighbourhoods of the points at `positions`, and for each point the nearest of those that is
+/// no copy of it: the squared distance, and which.
+pub(super) fn survey(
+    group: &Group,
+    positions: &[usize],
+) -> (Vec<Neighbourhood>, Vec<(f32, usize)>) {
     let mut neighbourhoods = Vec::with_capacity(positions.len());
-    let mut nearest = vec![f32::INFINITY; group.len()];
+    let mut nearest = vec![(f32::INFINITY, 0); group.len()];
     let mut table = vec![[0.0; BATCH]; group.len()];
     for batch in positions.chunks(BATCH) {
         let padded: [usize; BATCH] = from_fn(|i| batch[i % batch.len()]);
@@ -49,16 +52,14 @@ pub(super) fn survey(group: &Group, positions: &[usize]) -> (Vec<Neighbourhood>,
         dense::squared_distances(Isa::best(), points, &group.points, &mut table);
         let fingerprints = padded.map(|i| group.members[i].fingerprint);
         for (j, distances) in table.iter_mut().enumerate() {
-            let mut least = nearest[j].to_bits();
-            for (distance, fingerprint) in distances.iter_mut().zip(fingerprints) {
+            for (i, (distance, fingerprint)) in distances.iter_mut().zip(fingerprints).enumerate() {
                 // Copies tie, so nothing needs to tell them apart.
                 if fingerprint == group.members[j].fingerprint {
                     *distance = 0.0;
-                } else {
-                    least = least.min(distance.to_bits());
+                } else if *distance < nearest[j].0 {
+                    nearest[j] = (*distance, neighbourhoods.len() + i);
                 }
             }
-            nearest[j] = f32::from_bits(least);
         }
         for (&position, balls) in batch.iter().zip(balls(&table)) {
             let tolerance = tolerance(&balls, group.length(position)) / group.fineness;

@@ -19,6 +19,7 @@ use crate::kmeans::{self, Centroids};
 use crate::{AnchorId, Anchors};
 
 pub use budget::Budget;
+use density::Neighbourhood;
 
 /// The most pairs that are compared without cutting a group into parts.
 const MAX_PAIRS: usize = 1 << 22;
@@ -30,6 +31,8 @@ const MAX_PARTS: usize = 256;
 const MAX_CUTS: usize = 12;
 /// A settled code is too coarse once its error is this many times what a fresh one may have.
 const SLACK: f32 = 1.6;
+/// A point that a fresh one has crowded can bear at least this share of that one's error.
+const LIKENESS: f32 = 0.8;
 
 /// The outcome of [`encode_group`].
 #[derive(Clone, Debug, Default)]
@@ -189,7 +192,10 @@ fn encode(anchors: &Anchors, first_free: AnchorId, group: &Group, cuts: usize) -
         let (neighbourhoods, nearest_fresh) =
             density::survey(group, &Vec::from_iter(0..group.fresh));
         let encoded = placement::encode(anchors, first_free, group, &neighbourhoods);
-        return Encoded { too_coarse: too_coarse(group, &nearest_fresh), ..encoded };
+        return Encoded {
+            too_coarse: too_coarse(group, &neighbourhoods, &nearest_fresh),
+            ..encoded
+        };
     }
     let mut parts = group.cut(cuts);
     parts.retain(|part| part.first().is_some_and(|&first| first < group.fresh));
@@ -208,11 +214,19 @@ fn encode(anchors: &Anchors, first_free: AnchorId, group: &Group, cuts: usize) -
     whole
 }
 
-/// The settled codes that fresh points have crowded. Only those near one are surveyed.
-fn too_coarse(group: &Group, nearest_fresh: &[f32]) -> Vec<usize> {
+/// The settled codes that fresh points have crowded. Only those near one are surveyed, and only if
+/// that one can bear little error itself.
+fn too_coarse(
+    group: &Group,
+    fresh: &[Neighbourhood],
+    nearest_fresh: &[(f32, usize)],
+) -> Vec<usize> {
     let exceeds = |i: usize, tolerance: f32| group.members[i].error > SLACK * tolerance;
-    let suspect =
-        |&i: &usize| exceeds(i, density::least_tolerance(nearest_fresh[i].sqrt()) / group.fineness);
+    let suspect = |&i: &usize| {
+        let (distance, nearest) = nearest_fresh[i];
+        exceeds(i, density::least_tolerance(distance.sqrt()) / group.fineness)
+            && exceeds(i, LIKENESS * fresh[nearest].tolerance)
+    };
     let suspects: Vec<_> = (group.fresh..group.len()).filter(suspect).collect();
     let surveyed = suspects.iter().zip(density::survey(group, &suspects).0);
     surveyed

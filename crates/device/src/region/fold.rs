@@ -6,21 +6,22 @@ use std::sync::Arc;
 use cellsync_codec::{CellSum, Key};
 use cellsync_index::{Index, Original, Snapshot};
 use cellsync_protocol::{StreamId, split_capture_id};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{Region, State};
 use crate::book::Book;
 use crate::context::Context;
 use crate::view::Fresh;
-use crate::{Result, sealed};
+use crate::{Result, log, sealed};
 
 /// The vectors encoded at a time, which bounds a fold's memory.
 const CHUNK_BYTES: usize = 3 << 20;
-/// A fold of very many chunks makes them larger, up to this factor, as that encodes better.
-const MAX_CHUNK_GROWTH: usize = 32;
-/// An open puts up to this many tails' worth of captures in the tail, rather than wait for a fold.
-const TAILS_AT_OPEN: usize = 8;
-/// The most that is put in the tail when the index can't take it.
+/// A plain index takes this many times as much, since fewer chunks rewrite fewer leaves.
+const PLAIN_CHUNK_FACTOR: usize = 16;
+/// The fewest vectors that are worth another thread.
+const THREAD_POINTS: usize = 256;
+/// The most that is put in the tail by an open, or when the index can't take it.
 const MAX_TAIL_BYTES: usize = 32 << 20;
 
 /// What each commit of the index says about itself.
@@ -139,8 +140,7 @@ impl Region {
         state.recover_index(index.snapshot())?;
         let State { book, captures, .. } = &*state;
         let fits_tail = captures.missing.is_empty()
-            && book.live_after(captures.folded).count()
-                <= TAILS_AT_OPEN * self.context.tuning.max_tail_records;
+            && book.live_after(captures.folded).count() <= MAX_TAIL_BYTES / self.point_bytes();
         drop(state);
         let failed =
             |error: &_| tracing::warn!(%error, "the index of captures can't be rebuilt yet");
@@ -270,8 +270,8 @@ impl Region {
         for &key in stale {
             change.remove(0, key)?;
         }
-        let least = (CHUNK_BYTES / self.point_bytes()).max(1);
-        for chunk in numbers.chunks((numbers.len() / 128).clamp(least, least * MAX_CHUNK_GROWTH)) {
+        let factor = if self.context.is_plain { PLAIN_CHUNK_FACTOR } else { 1 };
+        for chunk in numbers.chunks((factor * CHUNK_BYTES / self.point_bytes()).max(1)) {
             let originals: Vec<_> =
                 self.originals(chunk)?.into_iter().map(|fresh| fresh.original).collect();
             change.upsert_originals(&originals, &|id| self.point_of(id, note.folded))?;
@@ -282,9 +282,14 @@ impl Region {
 
     /// Reads and projects captures. One that can't be read stops being live.
     fn originals(&self, numbers: &[u64]) -> Result<Vec<Fresh>> {
+        let project = |read: Option<log::Original>| {
+            read.and_then(|read| self.project(&read.key, &read.payload, &read.vector).ok())
+        };
+        let projected =
+            self.read(numbers)?.into_par_iter().with_min_len(THREAD_POINTS).map(project);
         let mut originals = Vec::with_capacity(numbers.len());
-        for (&number, read) in numbers.iter().zip(self.read(numbers)?) {
-            match read.and_then(|read| self.project(&read.key, &read.payload, &read.vector).ok()) {
+        for (&number, original) in numbers.iter().zip(projected.collect::<Vec<_>>()) {
+            match original {
                 Some(original) => originals.push(Fresh { number, original }),
                 None => self.state().book.lose(number),
             }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use cellsync_codec::Metric;
 use cellsync_kernels::signs::LANES;
 use cellsync_kernels::{Isa, dense};
@@ -9,7 +10,7 @@ use rayon::prelude::*;
 
 use super::branch::Leaf;
 use super::centre::Encoder;
-use super::homes;
+use super::homes::{self, Homes};
 use super::points::{Points, divide, piece_len};
 use super::route::Place;
 use super::sheet::{self, Entry, Sheet};
@@ -29,6 +30,15 @@ const TAIL_CODES: usize = 2 * LANES;
 /// How many of a new leaf's members are asked whether they would rather join the old leaves.
 const ASKED: usize = 6;
 
+/// How many leaves' new blobs are made side by side before they are stored.
+const MERGED_AT_ONCE: usize = 1024;
+const SPLIT_AT_ONCE: usize = 64;
+/// The fewest tails that are worth another thread.
+const THREAD_LEAVES: usize = 16;
+
+/// A leaf, and the entries that it is to get with their points.
+type Arrivals<'a> = (Place, Vec<(Entry, &'a [f32])>);
+
 impl Tree {
     /// Adds live rows, and says how many went into new leaves, with no second copy.
     pub fn insert(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<usize> {
@@ -40,7 +50,9 @@ impl Tree {
             left.extend(rows);
         }
         for piece in left.chunks(piece_len(self.width())) {
-            self.scatter(piece, records, shelf)?;
+            let points = Points::of_rows(records, piece);
+            let homes = homes::find(&self.branches, &Vec::from_iter(points.iter()), true);
+            self.scatter(piece, points, &homes, records, shelf)?;
         }
         Ok(rows.len() - left.len())
     }
@@ -98,10 +110,15 @@ impl Tree {
         own < 1.05 * rival * unpulled * unpulled
     }
 
-    /// Adds each of `rows`, at most a piece, to its homes. Leaves that they outgrow are made anew.
-    fn scatter(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<()> {
-        let points = Points::of_rows(records, rows);
-        let homes = homes::find(&self.branches, &points.iter().collect::<Vec<_>>(), true);
+    /// Adds each of `rows` to its homes. Leaves that they outgrow are made anew.
+    pub fn scatter(
+        &mut self,
+        rows: &[Row],
+        points: Points,
+        homes: &[Homes],
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
         let mut arrivals: BTreeMap<Place, Vec<(Entry, &[f32])>> = BTreeMap::new();
         let mut outgrown = BTreeSet::new();
         for ((&row, point), homes) in rows.iter().zip(points.iter()).zip(homes) {
@@ -116,8 +133,11 @@ impl Tree {
                 }
             }
         }
-        for (&place, fresh) in &arrivals {
-            self.append(place, fresh, records, shelf)?;
+        let arrivals = Vec::from_iter(arrivals);
+        for some in arrivals.chunks(MERGED_AT_ONCE) {
+            self.append(some, records, shelf)?;
+        }
+        for &(place, _) in &arrivals {
             let sheets = self.leaf(place).sheets(self.width());
             let firsts = sheets.iter().map(Sheet::firsts).sum();
             if parts_for(firsts, sheets.iter().map(|sheet| sheet.rows.len()).sum()) > 1 {
@@ -126,24 +146,36 @@ impl Tree {
         }
         drop(arrivals);
         drop(points);
-        let outgrown = Vec::from_iter(outgrown);
-        let mut by_branch = outgrown.chunk_by(|a, b| a.branch == b.branch).rev();
-        by_branch.try_for_each(|places| self.split(places, records, shelf))
+        self.split(&Vec::from_iter(outgrown), records, shelf)
     }
 
+    /// Puts fresh entries in their leaves' tails, or with those in the bases.
     fn append(
         &mut self,
-        place: Place,
-        fresh: &[(Entry, &[f32])],
+        arrivals: &[Arrivals<'_>],
         records: &Records,
         shelf: &mut Shelf,
     ) -> Result<()> {
-        let tail = self.checked(place, Leaf::TAIL, shelf)?;
-        let tail = Sheet::new(&tail, self.width());
-        if tail.rows.len() + fresh.len() > TAIL_CODES {
-            return self.rewrite(place, fresh, records, shelf);
+        let mut olds = Vec::with_capacity(arrivals.len());
+        for (place, fresh) in arrivals {
+            let tail = self.checked(*place, Leaf::TAIL, shelf)?;
+            let fits = Sheet::new(&tail, self.width()).rows.len() + fresh.len() <= TAIL_CODES;
+            olds.push(match fits {
+                true => (Leaf::TAIL, [Bytes::new(), tail]),
+                false => (Leaf::BASE, [self.checked(*place, Leaf::BASE, shelf)?, tail]),
+            });
         }
-        self.put(place, Leaf::TAIL, &self.merged(place, &[tail], fresh, records), shelf)
+        let pairs = arrivals.par_iter().zip(&olds).with_min_len(THREAD_LEAVES);
+        let blobs: Vec<_> = pairs
+            .map(|((place, fresh), (_, old))| self.merged(*place, old, fresh, records))
+            .collect();
+        for (((place, _), (which, _)), blob) in arrivals.iter().zip(olds).zip(blobs) {
+            self.put(*place, which, &blob, shelf)?;
+            if which == Leaf::BASE {
+                self.put(*place, Leaf::TAIL, &[], shelf)?;
+            }
+        }
+        Ok(())
     }
 
     /// Makes one base of a leaf's live entries and `fresh` ones.
@@ -156,21 +188,21 @@ impl Tree {
     ) -> Result<()> {
         let blobs =
             [self.checked(place, Leaf::BASE, shelf)?, self.checked(place, Leaf::TAIL, shelf)?];
-        let sheets = blobs.each_ref().map(|blob| Sheet::new(blob, self.width()));
-        self.put(place, Leaf::BASE, &self.merged(place, &sheets, fresh, records), shelf)?;
+        self.put(place, Leaf::BASE, &self.merged(place, &blobs, fresh, records), shelf)?;
         self.put(place, Leaf::TAIL, &[], shelf)
     }
 
     fn merged(
         &self,
         place: Place,
-        old: &[Sheet<'_>],
+        old: &[Bytes; 2],
         fresh: &[(Entry, &[f32])],
         records: &Records,
     ) -> Vec<u8> {
         let mut encoder = Encoder::new(&self.leaf(place).centre, self.width(), self.space.metric());
+        let old = old.each_ref().map(|blob| Sheet::new(blob, self.width()));
         let live = |row| records.is_live(row);
-        sheet::write(self.width(), old, live, &mut encoder, fresh.iter().copied())
+        sheet::write(self.width(), &old, live, &mut encoder, fresh.iter().copied())
     }
 
     /// The live entries of a leaf.
@@ -189,17 +221,28 @@ impl Tree {
         Ok(entries)
     }
 
-    /// Replaces leaves of one branch by as many as their entries need.
+    /// Replaces leaves, whose `places` rise, by as many as their entries need.
     fn split(&mut self, places: &[Place], records: &Records, shelf: &mut Shelf) -> Result<()> {
-        let mut fresh = Vec::new();
-        for &place in places {
-            for entries in self.entries(place, records, shelf)?.chunks(piece_len(self.width())) {
-                let (batch, old) = (Batch::decode(entries, records), &self.leaf(place).centre);
-                for sprout in batch.heirs(&self.space, old, &self.branches) {
-                    fresh.push(sprout.store(self, shelf)?);
+        let mut fresh: BTreeMap<u32, Vec<Leaf>> = BTreeMap::new();
+        for some in places.chunks(SPLIT_AT_ONCE) {
+            let entries =
+                some.iter().map(|&place| Ok((place, self.entries(place, records, shelf)?)));
+            let entries = entries.collect::<Result<Vec<_>>>()?;
+            let pieces = entries.par_iter().flat_map_iter(|(place, entries)| {
+                entries.chunks(piece_len(self.width())).map(|entries| {
+                    let (batch, old) = (Batch::decode(entries, records), &self.leaf(*place).centre);
+                    (place.branch, batch.heirs(&self.space, old, &self.branches))
+                })
+            });
+            for (branch, sprouts) in pieces.collect::<Vec<_>>() {
+                for sprout in sprouts {
+                    fresh.entry(branch).or_default().push(sprout.store(self, shelf)?);
                 }
             }
         }
-        self.replace(places[0].branch, places, fresh, shelf)
+        places.chunk_by(|a, b| a.branch == b.branch).rev().try_for_each(|gone| {
+            let branch = gone[0].branch;
+            self.replace(branch, gone, fresh.remove(&branch).unwrap_or_default(), shelf)
+        })
     }
 }

@@ -6,14 +6,16 @@
 
 use std::sync::Arc;
 
-use cellsync_kernels::{Isa, dense};
+use cellsync_kernels::{Isa, dense, signs};
 use rayon::prelude::*;
 
-use super::aim::Aim;
+use super::aim::{Aim, Seen};
 use super::branch::Branch;
 use super::centre::{Centre, Shape};
 use super::points::THREAD_POINTS;
 use super::route::{Depth, Place, Route};
+use super::tree::Tree;
+use crate::records::Row;
 
 /// How much a second leaf loses for an offset that is parallel to the first.
 const SKEW: f32 = 1.5;
@@ -31,7 +33,7 @@ const SLIP: f32 = 1.02;
 
 /// Where a point belongs.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Homes {
+pub(crate) struct Homes {
     pub first: Place,
     /// The squared distance to that leaf's centre.
     pub distance: f32,
@@ -44,6 +46,15 @@ pub(super) fn find(branches: &[Arc<Branch>], points: &[&[f32]], seconds: bool) -
     points
         .map_init(Finder::default, |finder, point| finder.find(branches, point, seconds))
         .collect()
+}
+
+/// Each point's homes, and about the `k` nearest rows by their one-bit codes, live or not. Those
+/// include its near-duplicates, which were given the same leaves.
+pub(super) fn survey(tree: &Tree, points: &[&[f32]], k: usize) -> Vec<(Homes, Vec<Row>)> {
+    let survey = |finder: &mut Finder, point: &&[f32]| {
+        (finder.find(&tree.branches, point, true), finder.neighbours(tree, point, k))
+    };
+    points.par_iter().with_min_len(THREAD_POINTS / 4).map_init(Finder::default, survey).collect()
 }
 
 /// [`Shape::strays`] for a leaf with a `new` centre, whose `members` had an `old` one in `branches`.
@@ -95,6 +106,24 @@ impl Finder {
             .filter(|&(loss, _)| loss < WORST_LOSS * first.distance)
             .min_by(|a, b| a.0.total_cmp(&b.0));
         Homes { first: first.place, distance: first.distance, second: second.map(|best| best.1) }
+    }
+
+    /// Scans the leaves that [`Finder::find`] has just ranked first.
+    fn neighbours(&mut self, tree: &Tree, point: &[f32], k: usize) -> Vec<Row> {
+        let (mut estimates, mut rows, mut best) = (Vec::new(), Vec::new(), Vec::new());
+        self.aim.at_query(point, tree.space.metric());
+        for stop in (0..NEAREST.ranked).map_while(|position| self.route.get(position)) {
+            let leaf = tree.leaf(stop.place);
+            let distance = self.aim.distance(&leaf.centre);
+            let lens = self.aim.lens(Seen { centre: &leaf.centre, distance });
+            for sheet in leaf.sheets(tree.width()) {
+                lens.scan([sheet.blocks, &[]], 0.0, f32::INFINITY, &mut estimates);
+                rows.extend(sheet.rows.iter().map(Some));
+                rows.resize(estimates.len(), None);
+            }
+        }
+        signs::smallest(Isa::best(), &estimates, k, &mut best);
+        best.iter().filter_map(|&at| Some(Row::from_le_bytes(*rows[at as usize]?))).collect()
     }
 }
 

@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::aim::{Aim, Lens, Seen};
 pub(crate) use self::branch::{Branch, Leaf};
+pub(crate) use self::homes::Homes;
 pub(crate) use self::points::Points;
 use self::regroup::Regroup;
 pub(crate) use self::route::{Depth, Route, Stop};
@@ -118,8 +119,33 @@ impl Leaves {
             return Ok(());
         }
         self.state.loose += self.tree.insert(&rows, records, shelf)?;
+        self.finish_adding(rows.len(), records, shelf)
+    }
+
+    /// Each point's homes and about its `k` nearest rows, or nothing if there are no leaves.
+    pub fn survey(&self, points: &[&[f32]], k: usize) -> Vec<(Homes, Vec<Row>)> {
+        if self.tree.branches.is_empty() {
+            Vec::new()
+        } else {
+            homes::survey(&self.tree, points, k)
+        }
+    }
+
+    /// [`Leaves::insert`] for live rows with the `homes` of a survey, since which nothing has changed.
+    pub fn insert_at(
+        &mut self,
+        rows: &[Row],
+        homes: &[Homes],
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
+        self.tree.scatter(rows, Points::of_rows(records, rows), homes, records, shelf)?;
+        self.finish_adding(rows.len(), records, shelf)
+    }
+
+    fn finish_adding(&mut self, added: usize, records: &Records, shelf: &mut Shelf) -> Result<()> {
         // A regroup or calibration that began before so many rows came is out of date.
-        self.has_job &= rows.len() * 16 < records.count();
+        self.has_job &= added * 16 < records.count();
         self.finish(records, shelf)
     }
 

@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use cellsync_host::{Advice, Host, RealDisk};
+use cellsync_host::{Advice, Host, RealDisk, lower_priority};
 use cellsync_protocol::Collection;
 use cellsync_replica::Bundle;
 use futures::FutureExt;
@@ -25,7 +25,7 @@ use crate::{
     SyncOptions,
 };
 
-/// Background computation gets half the cores, within these bounds.
+/// Background computation gets half of a tablet's cores, or all for a plain index, within these bounds.
 const POOL_THREADS: (usize, usize) = (2, 8);
 const TRIM_INTERVAL: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_PANIC: Duration = Duration::from_secs(30);
@@ -62,8 +62,9 @@ impl Device {
             cellsync_host::return_freed_memory();
         }
         let cores = thread::available_parallelism().map_or(1, usize::from);
+        let spare_cores = if options.token.is_some() { cores / 2 } else { cores };
         let pool = rayon::ThreadPoolBuilder::new()
-            .num_threads((cores / 2).clamp(POOL_THREADS.0, POOL_THREADS.1))
+            .num_threads(spare_cores.clamp(POOL_THREADS.0, POOL_THREADS.1))
             .thread_name(|_| "cellsync-index".into())
             .start_handler(|_| lower_priority())
             .build()
@@ -237,11 +238,4 @@ fn seed(engine: &Engine, path: &Path) -> Result<()> {
     // Now that nothing maps it, its pages can make way for the index's.
     RealDisk::open_read_only(path)?.advise(0..size, Advice::Passed);
     Ok(())
-}
-
-/// Lets the app's own threads go first. On Linux a priority belongs to one thread.
-fn lower_priority() {
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    // It fails only if the priority is lower already.
-    let _ = rustix::process::setpriority_process(None, 10);
 }

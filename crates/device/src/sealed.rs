@@ -6,7 +6,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use cellsync_host::{Disk, File};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -80,8 +79,10 @@ pub fn open_or_create(disk: &dyn Disk, path: &Path) -> io::Result<Arc<dyn File>>
 }
 
 /// A whole file's bytes, or `None` if there is no such file.
-pub fn read(disk: &dyn Disk, path: &Path) -> io::Result<Option<Bytes>> {
-    if_found(disk.open(path))?.map(|file| file.map(0..file.size()?)).transpose()
+pub fn read(disk: &dyn Disk, path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let Some(file) = if_found(disk.open(path))? else { return Ok(None) };
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes).map(|()| Some(bytes))
 }
 
 /// Overwrites a file in place, without syncing it.

@@ -16,7 +16,7 @@ pub use disk::{Advice, Disk, File, Lock};
 pub use memory::{Counters, Fault, MemoryDisk};
 pub use paging::{Paging, fetch};
 pub use real::system::heap_bytes;
-pub use real::{RealDisk, return_freed_memory, trim_heap};
+pub use real::{RealDisk, lower_priority, return_freed_memory, trim_heap};
 
 /// The calendar. It may jump either way, so no promise rests on it.
 pub trait Clock: Debug + Send + Sync {

@@ -115,6 +115,22 @@ async fn only_the_newest_confirmed_held_captures_are_searched() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_record_shows_again_once_the_held_capture_that_hid_it_is_no_longer_searched() {
+    let site = Site::new("hold").await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 2})).await;
+    site.upsert("r", [("t/100".into(), 200)]).await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain([100])));
+    tablet.add(101..103);
+    tablet.sync().await;
+    let expected = set((0..50).chain([200, 101, 102]));
+    assert_eq!(tablet.found(), expected);
+    assert_eq!(tablet.restart(|_, _| {}).found(), expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_refused_capture_is_kept_and_named_and_those_behind_it_go() {
     for mode in MODES {
         let site = Site::new(mode).await;

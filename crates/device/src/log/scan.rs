@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cellsync_host::File;
+use cellsync_host::{File, fetch};
 
 use super::{DRAFT, Entry, Line, Log, Place, SEGMENT, SUMMARY, Segment, Stream, Summary};
 use crate::Result;
@@ -70,12 +70,11 @@ impl Log {
                     segment.has_summary = true;
                     summary
                 }
-                _ => self.scan(
-                    &file.map(0..segment.size)?,
-                    segment.first..end,
-                    known,
-                    &mut contents,
-                )?,
+                _ => {
+                    let bytes = file.map(0..segment.size)?;
+                    fetch(&bytes);
+                    self.scan(&bytes, segment.first..end, known, &mut contents)?
+                }
             };
             for stream in summary.streams {
                 if contents.streams.last().is_none_or(|before| before.base < stream.base) {

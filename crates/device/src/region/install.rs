@@ -8,7 +8,7 @@ use cellsync_replica::{Download, Part, Replica};
 
 use super::open::remove_replica;
 use super::{Records, Region, State};
-use crate::book::{Hiding, Staged};
+use crate::book::{Book, Hiding, Staged};
 use crate::{Error, Result};
 
 /// The most steps of upkeep that a poll waits for while damage is dropped.
@@ -36,6 +36,14 @@ impl Records {
         if !present.is_empty() {
             self.view.snapshot = self.view.snapshot.without(present.iter().copied());
             self.hidden.extend(present);
+        }
+    }
+
+    /// Shows the records that were hidden only by captures that have `ended`.
+    pub(super) fn uncover(&mut self, book: &Book, ended: &[Key]) {
+        let freed = ended.iter().filter(|&&key| !book.overrides(key) && self.hidden.remove(&key));
+        if freed.count() > 0 {
+            self.view.snapshot = self.whole.without(self.hidden.iter().copied());
         }
     }
 
@@ -133,8 +141,12 @@ impl Region {
         let since = {
             // A pack brings a covered capture's id only with its end, unless a twin has added it.
             let book = &self.state().book;
-            let is_plain_pack =
-                step.route != Route::Compare && !step.restored && !book.has_twin(part.receipts());
+            let has_gone_back =
+                from.is_none_or(|from| from.version < book.ledger().receipts_through);
+            let is_plain_pack = step.route != Route::Compare
+                && !step.restored
+                && !has_gone_back
+                && !book.has_twin(part.receipts());
             if is_plain_pack { book.ledger().covered } else { 0 }
         };
         if retires {
@@ -213,8 +225,13 @@ impl Region {
         keys.extend(state.book.after(last).iter().map(|slot| slot.key));
         let manifest = view.manifest.as_ref().or(replica.pending().map(|step| &step.target));
         let version = manifest.map_or(0, |manifest| manifest.version);
-        let mut records =
-            Records { view, version, hidden: BTreeSet::new(), is_busy: replica.is_busy() };
+        let mut records = Records {
+            whole: view.snapshot.clone(),
+            view,
+            version,
+            hidden: BTreeSet::new(),
+            is_busy: replica.is_busy(),
+        };
         records
             .hide(&self.context.device, keys.into_iter().filter(|&key| state.book.overrides(key)));
         state.records = Some(records);
@@ -248,6 +265,7 @@ impl Region {
         let (mut view, is_busy) = (replica.view(), replica.is_busy());
         let state = &mut *self.state();
         if let Some(records) = &mut state.records {
+            records.whole = view.snapshot.clone();
             view.snapshot = view.snapshot.without(records.hidden.iter().copied());
             (records.view, records.is_busy) = (view, is_busy);
         }

@@ -81,6 +81,8 @@ struct Captures {
 struct Records {
     /// Its snapshot is without `hidden`.
     view: cellsync_replica::View,
+    /// With them.
+    whole: Snapshot,
     /// The replica's keys that a local write overrides.
     hidden: BTreeSet<Key>,
     /// The version that its records are of, also during a first download.
@@ -91,11 +93,12 @@ struct Records {
 impl State {
     /// Stops searching the captures that the book says have ended.
     fn drop_ended(&mut self) {
-        let State { book, captures, .. } = self;
+        let State { book, captures, records, .. } = self;
         let ended = book.take_ended();
         if !ended.is_empty() {
             captures.tail.retain(|fresh| book.is_live(fresh.number));
             captures.snapshot = captures.snapshot.without(ended.iter().copied());
+            records.iter_mut().for_each(|records| records.uncover(book, &ended));
             captures.stale.extend(ended);
         }
     }
@@ -214,7 +217,12 @@ impl Region {
 
     /// One short step of each kind of upkeep. One kind's failure doesn't stop the others.
     pub fn maintain(&self) -> Result<()> {
+        let log_bytes = self.state().log_bytes();
         let outcomes = [self.tend_captures(), self.tend_log(), self.tend_replica()];
-        outcomes.into_iter().collect()
+        match outcomes.into_iter().collect() {
+            // The next step has more room, and shouldn't wait.
+            Err(Error::DiskFull) if self.state().log_bytes() < log_bytes => Ok(()),
+            outcome => outcome,
+        }
     }
 }

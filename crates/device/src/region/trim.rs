@@ -78,7 +78,9 @@ impl Region {
         self.save_ledger()?;
         let serial = self.state().to_compact.pop_front();
         if let Some(serial) = serial {
-            self.context.room.insist(|| self.compact(serial))?;
+            // Compacting an index may make the room that this lacks.
+            let retry = |_: &_| self.state().to_compact.push_back(serial);
+            self.context.room.insist(|| self.compact(serial)).inspect_err(retry)?;
         }
         self.summarize()
     }

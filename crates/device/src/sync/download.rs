@@ -142,6 +142,15 @@ impl Engine {
         Ok(Outcome { head: Some(head), is_in_step, must_wait: false })
     }
 
+    /// Polls only so that the fleet page shows the versions that the device has reached.
+    pub(super) async fn show_standing(&self, cloud: &Cloud) -> Attempt<()> {
+        for region in self.0.regions.load_full().assigned() {
+            let owned = region.clone();
+            self.poll(cloud, region, &self.offload(move |_| owned.standing()).await?).await?;
+        }
+        Ok(())
+    }
+
     async fn poll(
         &self,
         cloud: &Cloud,

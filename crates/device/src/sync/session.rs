@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::download::Outcome;
 use super::failure::{Backoff, Failure, jitter};
@@ -15,6 +15,9 @@ use crate::{Engine, Error, Progress, Result, Status, SyncOptions};
 
 /// The least time between two calls of a watcher.
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The most that a finished sync waits to tell the cloud so.
+const LAST_WORD: Duration = Duration::from_secs(1);
 
 /// One call of [`Engine::sync`].
 struct Session<'a> {
@@ -40,6 +43,8 @@ impl Engine {
             regions.all.iter().map(|region| (region.clone(), region.state().book.last())).collect();
         let session =
             Session { engine: self, cloud, options: &options, start: cloud.traffic(), goals };
+        let versions = || self.0.context.board.load().versions.clone();
+        let versions_before = versions();
         let outcome = tokio::select! {
             biased;
             () = options.cancel.cancelled() => Err(Error::Cancelled),
@@ -47,6 +52,9 @@ impl Engine {
             () = session.watch() => Err(Error::Budget),
             () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
         };
+        if outcome.is_ok() && versions() != versions_before {
+            _ = timeout(LAST_WORD, self.show_standing(cloud)).await;
+        }
         session.tell_watcher();
         // What the ledger would say can be asked of the cloud again.
         _ = self

@@ -1,4 +1,4 @@
-//! What Linux lets a process learn about its page cache, and ask of it. Every call is a hint.
+//! What Linux lets a process learn and ask about its page cache and threads. Every call is a hint.
 
 use std::fs;
 use std::io;
@@ -13,6 +13,7 @@ use rustix::fs::{Advice, fadvise};
 // The bindings to some C libraries, such as Android's, lack these.
 const MADV_POPULATE_READ: i32 = 22;
 const MADV_COLLAPSE: i32 = 25;
+const SCHED_BATCH: i32 = 3;
 const RUSAGE_THREAD: i32 = 1;
 
 /// Stops a read from loading more than it asks for.
@@ -61,6 +62,16 @@ fn is_cached(bytes: &[u8]) -> bool {
     // SAFETY: the range is mapped, and `pages` has the byte that the call writes for each page.
     unsafe { libc::mincore(start, len, pages.as_mut_ptr()) };
     pages.iter().all(|state| state & 1 == 1)
+}
+
+/// Gives this thread a tenth of the usual share, and stops it from interrupting another as it wakes.
+#[allow(unsafe_code)]
+pub fn lower_priority() {
+    // SAFETY: all zeros are a valid `sched_param`, and the calls change only how this thread is run.
+    unsafe {
+        libc::sched_setscheduler(0, SCHED_BATCH, &std::mem::zeroed());
+        libc::setpriority(libc::PRIO_PROCESS, 0, 10);
+    }
 }
 
 /// How many blocks this thread has had read from a disk.

@@ -15,6 +15,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use memmap2::{Mmap, MmapOptions, UncheckedAdvice};
 use parking_lot::Mutex;
+use rustix::fs::{FlockOperation, flock};
 use rustix::param::page_size;
 
 use crate::{Advice, Clock, Disk, Entropy, File, Lock, fetch};
@@ -62,6 +63,11 @@ pub fn trim_heap() {
     unsafe {
         libc::malloc_trim(0);
     }
+}
+
+/// Lets the process's other threads go before this one, where the system has priorities for threads.
+pub fn lower_priority() {
+    system::lower_priority();
 }
 
 /// The operating system's file system.
@@ -135,7 +141,8 @@ impl Disk for RealDisk {
 
     fn lock(&self, dir: &Path) -> io::Result<Lock> {
         let folder = fs::File::open(dir)?;
-        folder.try_lock()?;
+        // The standard library's `try_lock` always fails on Android.
+        flock(&folder, FlockOperation::NonBlockingLockExclusive)?;
         Ok(Box::new(FolderLock(folder)))
     }
 }
@@ -145,7 +152,7 @@ struct FolderLock(fs::File);
 impl Drop for FolderLock {
     fn drop(&mut self) {
         // Closing alone leaves the lock with any child that was forked meanwhile.
-        let _ = self.0.unlock();
+        let _ = flock(&self.0, FlockOperation::Unlock);
     }
 }
 

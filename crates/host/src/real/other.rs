@@ -30,3 +30,5 @@ pub fn heap_bytes() -> Option<u64> {
 pub fn cache_bytes() -> Option<u64> {
     None
 }
+
+pub fn lower_priority() {}

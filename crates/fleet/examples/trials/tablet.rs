@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use cellsync::{Capture, Device, Options, SyncOptions};
 use cellsync_fleet::data::Vectors;
 use cellsync_fleet::disk_bytes;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ use tempfile::TempDir;
 use crate::TOP;
 use crate::depot::Depot;
 
+const CORES: usize = 4;
 /// Few enough that they add nothing to speak of to the tablet's heap.
 const QUERIES_PER_ORDER: usize = 100;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -127,6 +129,7 @@ pub fn serve() -> Result<()> {
     };
     let mut options = Options { cloud, token, auto_sync: false, ..Options::default() };
     options.tuning.retention = retention;
+    keep_to_a_tablets_cores()?;
     let device = Device::open(&dir, options)?;
     std::thread::spawn(|| {
         while let Ok(bytes) = heap_bytes() {
@@ -165,6 +168,16 @@ pub fn serve() -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A device has threads for the cores that it may use, and each thread has a heap of its own.
+fn keep_to_a_tablets_cores() -> Result<()> {
+    let (allowed, mut kept) = (sched_getaffinity(None)?, CpuSet::new());
+    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
+    // Tablets that run side by side should seldom share them.
+    let from_any = cores.iter().cycle().skip(std::process::id() as usize % cores.len());
+    from_any.take(CORES).for_each(|&core| kept.set(core));
+    Ok(sched_setaffinity(None, &kept)?)
 }
 
 fn reply(answer: impl Serialize) -> Result<()> {

@@ -98,6 +98,8 @@ impl Line {
         let settled = exam.sit(tablet)?;
         let queries = Vec::from_iter(rows(Kind::Query, 0, 0..FIRST_TOPIC_QUERIES));
         let passes: Result<Vec<_>> = (0..3).map(|_| tablet.search(seasons, &queries)).collect();
+        // It gives freed memory back a moment after its upkeep.
+        let reading = Reading { heap_bytes: tablet.settle()?.heap_bytes, ..reading };
         Ok(Line {
             week,
             fresh: false,

@@ -23,7 +23,7 @@ use crate::tablet::{Reading, Tablet};
 
 const CAPTURES_PER_ADD: usize = 50;
 /// A fresh build takes its captures in bulk.
-const CAPTURES_PER_LOAD: usize = 5_000;
+const CAPTURES_PER_LOAD: usize = 1_000;
 const FIRST_TOPIC_QUERIES: u64 = 3_000;
 
 #[derive(clap::Args)]

@@ -13,7 +13,7 @@ use super::aim::{Aim, Seen};
 use super::branch::Branch;
 use super::centre::{Centre, Shape};
 use super::points::THREAD_POINTS;
-use super::route::{Depth, Place, Route};
+use super::route::{Depth, Place, Route, Stop};
 use super::tree::Tree;
 use crate::records::Row;
 
@@ -55,6 +55,14 @@ pub(super) fn survey(tree: &Tree, points: &[&[f32]], k: usize) -> Vec<(Homes, Ve
         (finder.find(&tree.branches, point, true), finder.neighbours(tree, point, k))
     };
     points.par_iter().with_min_len(THREAD_POINTS / 4).map_init(Finder::default, survey).collect()
+}
+
+/// The `count` leaves that are nearest to a point, or all of them.
+pub(super) fn nearest(branches: &[Arc<Branch>], point: &[f32], count: usize) -> Vec<Stop> {
+    let mut finder = Finder::default();
+    finder.aim.at_record(point);
+    finder.rank(branches, Depth { ranked: count, measured: count + count / 2 });
+    (0..).map_while(|position| finder.route.get(position)).collect()
 }
 
 /// [`Shape::strays`] for a leaf with a `new` centre, whose `members` had an `old` one in `branches`.

@@ -7,6 +7,7 @@
 mod aim;
 mod branch;
 mod centre;
+mod flock;
 mod grow;
 mod homes;
 mod points;

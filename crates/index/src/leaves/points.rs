@@ -23,7 +23,7 @@ pub(super) fn piece_len(width: usize) -> usize {
 #[derive(Debug)]
 pub(crate) struct Points {
     width: usize,
-    values: Vec<f32>,
+    pub(super) values: Vec<f32>,
 }
 
 impl Points {

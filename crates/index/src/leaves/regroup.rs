@@ -1,10 +1,10 @@
 //! Bringing all the leaves to the quality of one k-means over the whole index, a step at a time.
 //!
-//! Each round finds every row's nearest centre, and then moves, splits or drops the centres. The
-//! rounds are kept in memory. Only the last one writes leaves, beside the old ones that searches
-//! go on using, and its last step swaps them. A regroup that is interrupted starts again.
+//! A few quick rounds give each [`Flock`]'s rows to the centres around it, and then move, split or
+//! drop the centres, all in memory. A last round routes every row and writes new leaves, beside the
+//! old ones that searches go on using, and then swaps them. An interrupted regroup starts again.
 
-use std::iter::repeat;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_codec::Space;
@@ -12,8 +12,10 @@ use rayon::prelude::*;
 
 use super::branch::{Branch, Leaf};
 use super::centre::{Shape, aligned};
+use super::flock::Flock;
 use super::homes;
 use super::points::{Points, piece_len};
+use super::route::Place;
 use super::sheet::Entry;
 use super::sprout::{Batch, FEWEST_ROWS, Sprout, parts_for};
 use super::tree::{self, Tally, Tree};
@@ -21,8 +23,11 @@ use crate::Result;
 use crate::records::{Records, Row};
 use crate::shelf::Shelf;
 
-/// Twice as many take half as long again, and save searches about a twentieth of their scan.
-const ROUNDS: u32 = 3;
+/// The rounds that move the centres. Twice as many save searches about a twentieth of their scan.
+const ROUNDS: u32 = 5;
+
+/// How many flocks are dispersed in a step.
+const STEP_FLOCKS: usize = 128;
 
 /// The first and the second copies that a leaf has been given.
 type Members = [Vec<Row>; 2];
@@ -32,38 +37,45 @@ type Members = [Vec<Row>; 2];
 pub(super) struct Regroup {
     /// It covers the rows before this.
     end: Row,
+    /// After these, one more makes the leaves.
     rounds_left: u32,
     /// The centres of this round.
     guide: Vec<Arc<Branch>>,
-    /// The rows before this have been given to them.
-    assigned: Row,
-    /// By branch and leaf of `guide`, until each is gathered into `gathered`.
+    /// Who is yet to be given to them: flocks while the centres move, and then every row.
+    flocks: Vec<Flock>,
+    rows: Range<Row>,
+    /// By branch and leaf of `guide`, until each branch is gathered.
     members: Vec<Vec<Members>>,
-    gathered: Vec<Leaf>,
+    /// What has been gathered: the next round's flocks, or at last the leaves.
+    next: Vec<Flock>,
+    leaves: Vec<Leaf>,
 }
 
 impl Regroup {
-    /// Starts from the centres of a tree that has some.
+    /// Starts from the leaves of a tree that has some. Damage to them can only misplace centres.
     pub fn new(tree: &Tree, records: &Records) -> Regroup {
-        let centres: Vec<Leaf> =
-            tree.leaves().map(|leaf| Leaf::bare(0, leaf.centre.clone())).collect();
-        Regroup::round(records.end(), ROUNDS, guide(&tree.space, &centres))
+        let flock = |leaf: &Leaf| {
+            let entries = leaf.sheets(tree.width()).into_iter().flat_map(|sheet| sheet.entries());
+            let mut rows = Vec::from_iter(entries.filter(|one| one.first).map(|one| one.row));
+            rows.shrink_to_fit();
+            Flock { centre: leaf.centre.clone(), rows }
+        };
+        Regroup::round(&tree.space, records.end(), ROUNDS, tree.leaves().map(flock).collect())
     }
 
-    fn round(end: Row, rounds_left: u32, guide: Vec<Arc<Branch>>) -> Regroup {
+    fn round(space: &Space, end: Row, rounds_left: u32, mut flocks: Vec<Flock>) -> Regroup {
+        // A centre with too few rows is given up, unless all are such.
+        let most = flocks.iter().map(|flock| flock.rows.len()).max().unwrap_or(0);
+        let kept = flocks.iter().filter(|flock| flock.rows.len() >= most.min(FEWEST_ROWS));
+        let guide =
+            guide(space, &Vec::from_iter(kept.map(|one| Leaf::bare(0, one.centre.clone()))));
         let members = guide.iter().map(|branch| vec![Members::default(); branch.leaves.len()]);
-        Regroup {
-            end,
-            rounds_left,
-            members: members.collect(),
-            guide,
-            assigned: 0,
-            gathered: Vec::new(),
+        let mut rows = 0..0;
+        if rounds_left == 0 {
+            (flocks, rows) = (Vec::new(), 0..end);
         }
-    }
-
-    fn is_last_round(&self) -> bool {
-        self.rounds_left == 1
+        let (members, next, leaves) = (members.collect(), Vec::new(), Vec::new());
+        Regroup { end, rounds_left, guide, flocks, rows, members, next, leaves }
     }
 
     /// Takes one step, and returns what is left to do.
@@ -73,91 +85,120 @@ impl Regroup {
         records: &Records,
         shelf: &mut Shelf,
     ) -> Result<Option<Regroup>> {
-        if self.assigned < self.end {
-            self.assign(tree, records);
+        if !self.flocks.is_empty() {
+            self.disperse(records);
+        } else if !self.rows.is_empty() {
+            self.place(tree, records);
         } else if let Some(members) = self.members.pop() {
-            self.gather(&members, tree, records, shelf)?;
-        } else if self.is_last_round() {
+            match self.rounds_left {
+                0 => self.make_leaves(&members, tree, records, shelf)?,
+                _ => self.move_centres(&members, &tree.space, records),
+            }
+        } else if self.rounds_left == 0 {
             self.swap(tree, records, shelf)?;
             return Ok(None);
-        } else if self.gathered.is_empty() {
-            self = Regroup::round(self.end, 1, self.guide);
+        } else if self.next.is_empty() {
+            // Every row that it began with has died.
+            return Ok(None);
         } else {
-            self =
-                Regroup::round(self.end, self.rounds_left - 1, guide(&tree.space, &self.gathered));
+            drop(self.guide);
+            self = Regroup::round(&tree.space, self.end, self.rounds_left - 1, self.next);
         }
         Ok(Some(self))
     }
 
-    fn assign(&mut self, tree: &Tree, records: &Records) {
-        let live = (self.assigned..self.end).filter(|&row| records.is_live(row));
+    fn disperse(&mut self, records: &Records) {
+        let flocks = self.flocks.split_off(self.flocks.len().saturating_sub(STEP_FLOCKS));
+        let homes = flocks.par_iter().flat_map_iter(|flock| flock.disperse(&self.guide, records));
+        for (row, place) in homes.collect::<Vec<_>>() {
+            self.enlist(row, 0, place);
+        }
+    }
+
+    /// Gives some rows both of their homes, by the routing that a search for one would take.
+    fn place(&mut self, tree: &Tree, records: &Records) {
+        let live = self.rows.by_ref().filter(|&row| records.is_live(row));
         let rows: Vec<Row> = live.take(piece_len(tree.width()) / 2).collect();
-        self.assigned = rows.last().map_or(self.end, |last| last + 1);
         let points = Points::of_rows(records, &rows);
-        let points: Vec<&[f32]> = points.iter().collect();
-        let homes = homes::find(&self.guide, &points, self.is_last_round());
+        let homes = homes::find(&self.guide, &Vec::from_iter(points.iter()), true);
         for (row, homes) in rows.into_iter().zip(homes) {
             for (copy, place) in [homes.first].into_iter().chain(homes.second).enumerate() {
-                self.members[place.branch as usize][place.leaf as usize][copy].push(row);
+                self.enlist(row, copy, place);
             }
         }
     }
 
-    /// Makes the next round's centres, or the new leaves, from the members of one branch.
-    fn gather(
+    fn enlist(&mut self, row: Row, copy: usize, place: Place) {
+        let rows = &mut self.members[place.branch as usize][place.leaf as usize][copy];
+        // Doubling would leave a third of a tablet's largest allocation unused.
+        if rows.len() == rows.capacity() {
+            rows.reserve_exact(16 + rows.len() / 8);
+        }
+        rows.push(row);
+    }
+
+    /// Makes the next round's flocks from the members of one branch.
+    fn move_centres(&mut self, members: &[Members], space: &Space, records: &Records) {
+        let flocks = |entries: &[Entry]| -> Vec<Flock> {
+            let batch = Batch::decode(entries, records);
+            // Leave room for the second copies, so that the last round seldom has to split.
+            let clusters = batch.points.cluster(parts_for(entries.len(), 5 * entries.len() / 2));
+            let flock = |cluster: &Vec<usize>| Flock {
+                centre: batch.centre(space, cluster),
+                rows: cluster.iter().map(|&at| entries[at].row).collect(),
+            };
+            clusters.iter().map(flock).collect()
+        };
+        let groups = Vec::from_iter(members.iter().map(|members| live_entries(members, records)));
+        let pieces = groups.par_iter().flat_map(|group| group.par_chunks(piece(space)));
+        self.next.par_extend(pieces.flat_map_iter(flocks));
+    }
+
+    /// Stores new leaves for the members of one branch.
+    fn make_leaves(
         &mut self,
         members: &[Members],
         tree: &mut Tree,
         records: &Records,
         shelf: &mut Shelf,
     ) -> Result<()> {
-        let last = self.is_last_round();
-        let entries = |[firsts, seconds]: &Members| -> Vec<Entry> {
-            let of = |first| move |&row| Entry { row, first };
-            let all = firsts.iter().map(of(true)).chain(seconds.iter().map(of(false)));
-            all.filter(|entry| records.is_live(entry.row)).collect()
+        let sprouts = |(members, old): (&Members, &Leaf)| -> Vec<Sprout> {
+            // Every member was given to its nearest centre.
+            let (entries, mut old) = (live_entries(members, records), old.centre.clone());
+            old.shape.strays = Shape::NO_STRAYS;
+            let heirs = |piece| Batch::decode(piece, records).heirs(&tree.space, &old, &self.guide);
+            entries.par_chunks(piece(&tree.space)).flat_map_iter(heirs).collect()
         };
-        let groups: Vec<Vec<Entry>> = members.iter().map(entries).collect();
-        let piece = piece_len(tree.width()) / 4;
-        let leaves = groups.iter().zip(&self.guide[self.members.len()].leaves);
-        let pieces = leaves.flat_map(|(entries, leaf)| entries.chunks(piece).zip(repeat(leaf)));
-        let pieces: Vec<(&[Entry], &Leaf)> =
-            pieces.filter(|(piece, _)| last || piece.len() >= FEWEST_ROWS).collect();
-        let sprouts = |(entries, old): (&[Entry], &Leaf)| -> Vec<Sprout> {
-            let (batch, space) = (Batch::decode(entries, records), &tree.space);
-            if last {
-                // Every member was given to its nearest centre.
-                let mut old = old.centre.clone();
-                old.shape.strays = Shape::NO_STRAYS;
-                batch.heirs(space, &old, &self.guide)
-            } else {
-                // Leave room for the second copies, so that the last round seldom has to split.
-                let clusters =
-                    batch.points.cluster(parts_for(entries.len(), 5 * entries.len() / 2));
-                clusters.iter().map(|cluster| Sprout::bare(batch.centre(space, cluster))).collect()
-            }
-        };
-        for sprout in pieces.into_par_iter().flat_map_iter(sprouts).collect::<Vec<_>>() {
+        let groups = members.par_iter().zip(&self.guide[self.members.len()].leaves);
+        for sprout in groups.flat_map_iter(sprouts).collect::<Vec<_>>() {
             // Compaction may move a stored blob, so it is looked up at the swap.
-            self.gathered.push(match last {
-                true => Leaf { blobs: Default::default(), ..sprout.store(tree, shelf)? },
-                false => Leaf::bare(0, sprout.centre),
-            });
+            self.leaves.push(Leaf { blobs: Default::default(), ..sprout.store(tree, shelf)? });
         }
         Ok(())
     }
 
     fn swap(mut self, tree: &mut Tree, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        self.gathered.iter_mut().for_each(|leaf| tree::attach(leaf, shelf));
-        tree.has_gaps = self.gathered.iter().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
+        self.leaves.iter_mut().for_each(|leaf| tree::attach(leaf, shelf));
+        tree.has_gaps = self.leaves.iter().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
         tree.branches = Arc::default();
         tree.tally = Tally { next: tree.tally.next, ..Tally::default() };
-        tree.add(&self.gathered, shelf)?;
+        tree.add(&self.leaves, shelf)?;
         tree.drop_strays(shelf);
         let since: Vec<Row> =
             (self.end..records.end()).filter(|&row| records.is_live(row)).collect();
         tree.insert(&since, records, shelf).map(drop)
     }
+}
+
+/// The most entries that one thread decodes at once.
+fn piece(space: &Space) -> usize {
+    piece_len(space.width()) / 4
+}
+
+fn live_entries([firsts, seconds]: &Members, records: &Records) -> Vec<Entry> {
+    let of = |first| move |&row| Entry { row, first };
+    let all = firsts.iter().map(of(true)).chain(seconds.iter().map(of(false)));
+    all.filter(|entry| records.is_live(entry.row)).collect()
 }
 
 /// Branches for routing to `centres`, kept in memory alone.

@@ -79,11 +79,6 @@ impl<'a> Batch<'a> {
 }
 
 impl Sprout {
-    /// A centre with no codes.
-    pub fn bare(centre: Centre) -> Sprout {
-        Sprout { centre, blob: Vec::new() }
-    }
-
     /// Puts it on the shelf. It is in no branch yet.
     pub fn store(self, tree: &mut Tree, shelf: &mut Shelf) -> Result<Leaf> {
         let mut leaf = Leaf::bare(tree.take_number(), self.centre);

@@ -63,10 +63,11 @@ impl Plan {
     fn cloud_tuning(&self) -> Tuning {
         let mut tuning = Tuning::default();
         let publish = &mut tuning.publish;
-        for span in [&mut tuning.retention, &mut publish.pack_retention, &mut publish.erase_every] {
+        for span in [&mut tuning.retention, &mut publish.erase_every] {
             *span = self.shorten(*span);
         }
-        // An import must still fit into the time for which its parts are kept.
+        // An import, and a tablet's upkeep, take as long as ever. Parts and packs must outlast them.
+        publish.pack_retention = self.shorten(4 * publish.pack_retention);
         publish.version_retention = self.shorten(14 * publish.version_retention);
         tuning.collect_interval = self.shorten(8 * tuning.collect_interval);
         tuning

@@ -16,7 +16,7 @@ const NEIGHBOURS: usize = 384;
 
 /// A row whose squared distance from the best of those is this many times the farthest one's from
 /// the flock's centre has little to do with the flock, and is routed on its own.
-const MISFIT: f32 = 3.0;
+const MISFIT: f32 = 2.0;
 
 /// The rows that shared a leaf.
 #[derive(Debug)]

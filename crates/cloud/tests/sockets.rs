@@ -8,18 +8,20 @@ use cellsync::{Capture, Device, Options};
 use cellsync_cloud::api::{Changes, Enrolment, Record, Restore, Role};
 use cellsync_cloud::{Client, Config, StoreAt, Tls, Tuning};
 use cellsync_host::Host;
-use cellsync_protocol::Digest;
+use cellsync_protocol::{Digest, Health, Pick, Poll, Resource, routes, seal};
 use cellsync_server::{Payload, Vector};
 use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
-use tokio::task::{JoinHandle, block_in_place};
+use tokio::task::{JoinHandle, block_in_place, spawn_blocking};
+use tokio_util::sync::CancellationToken;
 
 const KEY: &str = "secret";
 
 struct Site {
     dir: TempDir,
     store: String,
+    tuning: Tuning,
 }
 
 struct Running {
@@ -36,7 +38,8 @@ impl Site {
     fn new() -> Site {
         let dir = tempfile::tempdir().unwrap();
         let root = std::env::var("CELLSYNC_TEST_STORE").unwrap_or(dir.path().display().to_string());
-        Site { store: format!("{root}/{}", fresh_name()), dir }
+        let tuning = Tuning { checkpoint_slots: 8, stripe_bytes: 40, ..Tuning::default() };
+        Site { store: format!("{root}/{}", fresh_name()), dir, tuning }
     }
 
     fn at(&self) -> StoreAt<'_> {
@@ -44,15 +47,19 @@ impl Site {
     }
 
     async fn start(&self, cache: &str, tls: Tls) -> Running {
+        self.start_at("127.0.0.1:0", cache, tls).await
+    }
+
+    async fn start_at(&self, listen: &str, cache: &str, tls: Tls) -> Running {
         let config = Config {
             store: self.store.clone(),
             instance_credentials: false,
-            listen: "127.0.0.1:0".into(),
+            listen: listen.into(),
             advertise: None,
             cache: self.dir.path().join(cache),
             admin_key: KEY.parse().unwrap(),
             tls,
-            tuning: Tuning { checkpoint_slots: 8, stripe_bytes: 40, ..Tuning::default() },
+            tuning: self.tuning.clone(),
         };
         let ((ready, url), (stop, stopping)) = (oneshot::channel(), oneshot::channel());
         let ready = |url: &str| ready.send(url.to_owned()).unwrap();
@@ -77,6 +84,10 @@ impl Running {
 async fn upsert(client: &Client, region: &str, id: String) -> u64 {
     let record = Record { id, vector: Vector(vec![1.0, 2.0]), payload: Payload::default() };
     client.change(region, &Changes { upsert: vec![record], delete: Vec::new() }).await.unwrap()
+}
+
+fn trusting(ca: &[u8]) -> reqwest::Client {
+    reqwest::Client::builder().tls_certs_only(reqwest::Certificate::from_pem(ca)).build().unwrap()
 }
 
 fn enrolment(name: String) -> Enrolment {
@@ -114,6 +125,42 @@ async fn nodes_that_join_and_leave_under_load_give_each_write_its_own_version() 
         assert_eq!(nodes[2].client().region(region).await.unwrap().count, versions.len() as u64);
     }
     assert_eq!(site.at().verify().await.unwrap().faults, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_fails_no_sync_and_loses_no_capture() {
+    let site = Site::new();
+    let caches = ["a", "b", "c"];
+    let mut nodes = join_all(caches.map(|cache| site.start(cache, Tls::Auto))).await;
+    let urls = Vec::from_iter(nodes.iter().map(|node| node.url.clone()));
+    let (client, done) = (nodes[0].client(), CancellationToken::new());
+    let stop = done.clone().drop_guard();
+    upsert(&client, "north", fresh_name()).await;
+    let tokens = client.enroll((0..4).map(|n| enrolment(format!("t{n}"))).collect()).await.unwrap();
+    let tablets = Vec::from_iter(tokens.iter().map(|token| {
+        let options =
+            Options { auto_sync: false, cloud: urls.clone(), ..Options::synced("", token) };
+        let (dir, done) = (site.dir.path().join(fresh_name()), done.clone());
+        spawn_blocking(move || {
+            let (device, mut syncs) = (Device::open(dir, options).unwrap(), 0);
+            while !done.is_cancelled() {
+                device.add(&[Capture::new(&[1.0, syncs as f32])]).unwrap();
+                assert_eq!(device.sync(Duration::from_secs(60)).unwrap().pending, 0);
+                syncs += 1;
+            }
+            syncs
+        })
+    }));
+    for cache in caches {
+        let node = nodes.remove(0);
+        let address = node.url.replace("http://", "");
+        node.stop().await;
+        nodes.push(site.start_at(&address, cache, Tls::Auto).await);
+    }
+    drop(stop);
+    let syncs: u64 = join_all(tablets).await.into_iter().map(Result::unwrap).sum();
+    assert_eq!(client.region("north").await.unwrap().count, 1 + syncs);
+    assert_eq!(client.status().await.unwrap().regions[0].confirmed_captures, syncs);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -162,10 +209,7 @@ async fn nodes_share_one_authority_and_a_client_must_have_its_certificate() {
     let nodes = join_all(["a", "b"].map(|cache| site.start(cache, private()))).await;
     let ca = std::fs::read(site.dir.path().join("a/ca.pem")).unwrap();
     let client = Client::new(&nodes[1].url, KEY.parse().unwrap(), Some(&ca)).unwrap();
-    let http = reqwest::Client::builder()
-        .tls_certs_only(reqwest::Certificate::from_pem(&ca))
-        .build()
-        .unwrap();
+    let http = trusting(&ca);
     let metrics = || http.get(format!("{}/metrics", nodes[1].url)).bearer_auth(KEY).send();
     // Sooner or later a region's writer is the other node.
     for n in 0.. {
@@ -182,6 +226,38 @@ async fn nodes_share_one_authority_and_a_client_must_have_its_certificate() {
     );
 }
 
+/// A server or a kernel that took a copy of the reply would escape the budget for downloads.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_download_counts_against_the_budget_until_its_reader_has_it() {
+    let site = Site { tuning: Tuning::default(), ..Site::new() };
+    let node = site.start("a", Tls::Private { names: Vec::new() }).await;
+    let ca = std::fs::read(site.dir.path().join("a/ca.pem")).unwrap();
+    let client = Client::new(&node.url, KEY.parse().unwrap(), Some(&ca)).unwrap();
+    let payload = Payload(format!("{:?}", "p".repeat(4000)));
+    let record = |n: u32| Record {
+        id: n.to_string(),
+        vector: Vector(vec![1.0, n as f32]),
+        payload: payload.clone(),
+    };
+    let changes = Changes { upsert: (0..2000).map(record).collect(), delete: Vec::new() };
+    let version = client.change("north", &changes).await.unwrap();
+    client.region("north").await.unwrap();
+    let token = client.enroll(vec![enrolment("t".into())]).await.unwrap().remove(0);
+
+    let http = trusting(&ca);
+    let picks = vec![Pick { cell: 0, positions: std::iter::once(0..2000).collect() }];
+    let fetch = http.post(node.url.clone() + &routes::fetch("north", 0)).bearer_auth(token);
+    let reply = fetch.body(seal(&Resource::Records { version, picks })).send().await.unwrap();
+    let is_held = async || {
+        let metrics = http.get(format!("{}/metrics", node.url)).bearer_auth(KEY).send().await;
+        !metrics.unwrap().text().await.unwrap().contains("download_buffer_bytes 0")
+    };
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(is_held().await, "{reply:?}");
+    assert!(reply.bytes().await.unwrap().len() > 8_000_000);
+    assert!(!is_held().await);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs chromium on the PATH"]
 async fn the_fleet_page_shows_forty_thousand_tablets_in_a_browser_and_text_stays_text() {
@@ -195,11 +271,9 @@ async fn the_fleet_page_shows_forty_thousand_tablets_in_a_browser_and_text_stays
         let names = (0..10_000).map(|n| enrolment(format!("tablet-{batch}{n:04}")));
         tokens = client.enroll(names.collect()).await.unwrap();
     }
-    let health =
-        cellsync_protocol::Health { last_error: Some(MARKUP.into()), ..Default::default() };
-    let poll = cellsync_protocol::seal(&cellsync_protocol::Poll { health, ..Default::default() });
-    let request =
-        reqwest::Client::new().post(node.url.clone() + &cellsync_protocol::routes::poll("north"));
+    let health = Health { last_error: Some(MARKUP.into()), ..Default::default() };
+    let poll = seal(&Poll { health, ..Default::default() });
+    let request = reqwest::Client::new().post(node.url.clone() + &routes::poll("north"));
     request.bearer_auth(&tokens[7]).body(poll).send().await.unwrap().error_for_status().unwrap();
 
     let browse = async |key: &str, query: &str| {

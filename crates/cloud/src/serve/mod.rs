@@ -13,6 +13,7 @@ use std::time::Duration;
 use axum_server::Handle;
 use cellsync_host::Host;
 use cellsync_server::Key;
+use futures::future::join;
 use url::Url;
 
 use crate::context::Metrics;
@@ -27,6 +28,7 @@ use tls::Identity;
 const LEAVE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long requests under way then get to finish. An upload on a slow link takes about 8 s.
 const GRACE: Duration = Duration::from_secs(15);
+const TRIM_INTERVAL: Duration = Duration::from_secs(2);
 /// The start of 2026. A calendar before it was never set.
 const EARLIEST_UNIX_MS: u64 = 1_767_225_600_000;
 
@@ -132,7 +134,7 @@ pub async fn serve(
     let serving = sockets::serve(listener, tls, node.router(), handle.clone());
     let stopping = async {
         // As a task of its own, so that a rush of connections can't delay its heartbeats.
-        let background = tokio::spawn(node.background());
+        let background = tokio::spawn(join(node.background(), keep_heap_trimmed()));
         shutdown.await;
         background.abort();
         _ = background.await;
@@ -145,6 +147,15 @@ pub async fn serve(
     let served = tokio::try_join!(serving, stopping);
     node.kill();
     served.map(drop).map_err(unusable)
+}
+
+/// Each job leaves its free memory with the arenas of whichever threads it ran on, where the next
+/// doesn't find it. Untrimmed, a node's heap grows with every region that it imports.
+async fn keep_heap_trimmed() {
+    loop {
+        tokio::time::sleep(TRIM_INTERVAL).await;
+        Host::real().offload(cellsync_host::trim_heap).await;
+    }
 }
 
 fn own_url(advertise: Option<String>, address: SocketAddr, secure: bool) -> Result<Url> {

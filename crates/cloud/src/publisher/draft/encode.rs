@@ -20,6 +20,9 @@ use crate::publisher::outline::{Router, points, project};
 use crate::publisher::storage::{Entry, Piece, decode, decode_each, encode};
 use crate::{Error, Result};
 
+/// The most fresh records in a batch. However short one is, it takes some hundreds of bytes.
+const BATCH_RECORDS: usize = 1 << 16;
+
 /// A record that awaits its code, as it is spilled.
 #[derive(Serialize, Deserialize)]
 pub struct Fresh<'a> {
@@ -106,7 +109,7 @@ impl Draft {
                     let settled = table[usize::from(piece.cell)].sum.count as usize;
                     bytes += settled.max(tuning.group_records) * mean_bytes as usize;
                 }
-                bytes += piece.len;
+                bytes += piece.len.max(piece.count * tuning.batch_bytes / BATCH_RECORDS);
                 batch.push(piece);
             }
             let next_cell = pieces.peek().map_or(table.len(), |piece| piece.cell.into());

@@ -17,6 +17,8 @@ use crate::publisher::Shared;
 pub struct Piece {
     pub cell: Cell,
     pub len: usize,
+    /// How many values it has.
+    pub count: usize,
     place: Place,
 }
 
@@ -80,11 +82,11 @@ impl Spill {
             Some(file) => file,
             None => self.file.insert(nameless_file(&self.shared.context.host, &self.shared.dir)?),
         };
-        for (cell, bytes) in by_cell(&self.buffer, &mut self.values) {
+        for (cell, count, bytes) in by_cell(&self.buffer, &mut self.values) {
             let offset = self.file_bytes;
             file.write_at(offset, &bytes)?;
             let place = Place::Disk { file: file.clone(), offset, checksum: xxh3_64(&bytes) };
-            self.pieces.push(Piece { cell, len: bytes.len(), place });
+            self.pieces.push(Piece { cell, len: bytes.len(), count, place });
             self.file_bytes += bytes.len() as u64;
         }
         self.buffer.clear();
@@ -97,23 +99,28 @@ impl Spill {
         if self.file.is_some() {
             self.write_out()?;
         }
-        for (cell, bytes) in by_cell(&self.buffer, &mut self.values) {
-            self.pieces.push(Piece { cell, len: bytes.len(), place: Place::Memory(bytes.into()) });
+        for (cell, count, bytes) in by_cell(&self.buffer, &mut self.values) {
+            self.pieces.push(Piece {
+                cell,
+                len: bytes.len(),
+                count,
+                place: Place::Memory(bytes.into()),
+            });
         }
         self.pieces.sort_by_key(|piece| piece.cell);
         Ok(self.pieces)
     }
 }
 
-/// Each cell's `values`, end to end.
+/// Each cell's count of `values`, and them end to end.
 fn by_cell(
     buffer: &[u8],
     values: &mut [(Cell, Range<usize>)],
-) -> impl Iterator<Item = (Cell, Vec<u8>)> {
+) -> impl Iterator<Item = (Cell, usize, Vec<u8>)> {
     values.sort_by_key(|value| value.0);
     values.chunk_by(|a, b| a.0 == b.0).map(|values| {
         let bytes = values.iter().map(|(_, place)| &buffer[place.clone()]);
-        (values[0].0, Vec::from_iter(bytes).concat())
+        (values[0].0, values.len(), Vec::from_iter(bytes).concat())
     })
 }
 

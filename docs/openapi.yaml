@@ -575,5 +575,6 @@ components:
               versions: {$ref: "#/components/schemas/Versions"}
               last_seen_unix_ms: {type: [integer, "null"]}
               pending: {type: [integer, "null"]}
+              backlog_bytes: {type: [integer, "null"]}
               free_bytes: {type: [integer, "null"]}
               build: {type: [string, "null"]}

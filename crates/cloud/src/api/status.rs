@@ -98,6 +98,8 @@ pub struct DeviceStatus {
     pub last_seen_unix_ms: Option<u64>,
     /// Its writes not yet confirmed.
     pub pending: Option<u64>,
+    /// About how much it has to download to catch up with what is published now.
+    pub backlog_bytes: Option<u64>,
     /// Room on its disk.
     pub free_bytes: Option<u64>,
     /// Its version of cellsync.

@@ -4,6 +4,8 @@
 //! the region's *odometer*, the size of all its packs so far, passes a round number, or
 //! *milestone*. Only a device's first step, up to the next milestone, is its own.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use cellsync_protocol::{Digest, Held, Manifest, Next, Pack, Poll, Route, Step, open, seal};
 use object_store::path::Path;
@@ -32,6 +34,23 @@ impl Publication {
                 Next::Step(_) if is_behind && edition.manifest.version == 0 => Next::Wait,
                 next => next,
             })
+        })
+        .await
+    }
+
+    /// About how many bytes lie between each of these rising versions and the edition in memory.
+    pub async fn backlogs(&self, versions: &[u64]) -> Result<Vec<u64>> {
+        let keys = &Vec::from_iter(versions.iter().map(|&version| u128::from(version)));
+        self.reading(0, |edition| async move {
+            let links = BTreeMap::from_iter(edition.trees.links.get_many(&self.blobs, keys).await?);
+            let backlog = |&version: &u64| match links.get(&version.into()) {
+                Some(link) if version >= edition.bridged_from => {
+                    Ok(edition.odometer - decode::<Link>(link)?.odometer.0)
+                }
+                _ if version < edition.manifest.version => Ok(edition.record_bytes),
+                _ => Ok(0),
+            };
+            versions.iter().map(backlog).collect()
         })
         .await
     }

@@ -5,5 +5,6 @@ mod link;
 mod links;
 mod months;
 mod regions;
+mod sharing;
 mod site;
 mod tablets;

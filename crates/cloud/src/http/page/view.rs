@@ -1,6 +1,7 @@
 //! The fleet page's markup. `maud` escapes every value, so names and errors stay text.
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
+use serde_json::json;
 
 use super::Choice;
 use crate::api::{CaptureMode, Condition, DeviceStatus, Status};
@@ -69,18 +70,22 @@ fn tablets(status: &Status, choice: &Choice, now_ms: u64) -> Markup {
             }
             form {
                 input type="search" name="name" value=(choice.name) placeholder="Part of a name" aria-label="Part of a name";
+                @if let Some(region) = &choice.region { input type="hidden" name="region" value=(region); }
+                @if let Some(condition) = choice.condition {
+                    input type="hidden" name="condition" value=[json!(condition).as_str()];
+                }
                 button { "Find" }
             }
             .table { table {
                 thead { tr {
                     th { "Tablet" } th { "Condition" } th { "Why" } th { "Holds" }
-                    th.number { "To upload" } th.number { "Free" } th.number { "Last poll" } th { "Build" }
+                    th.number { "To download" } th.number { "To upload" } th.number { "Free" } th.number { "Last poll" } th { "Build" }
                 } }
                 tbody {
                     @for device in devices.iter().skip(page * DEVICES_PER_PAGE).take(DEVICES_PER_PAGE) {
                         (tablet(device, now_ms))
                     }
-                    @if devices.is_empty() { tr { td.quiet colspan="8" { "No tablet matches." } } }
+                    @if devices.is_empty() { tr { td.quiet colspan="9" { "No tablet matches." } } }
                 }
             } }
             @if pages > 1 {
@@ -104,6 +109,7 @@ fn tablet(device: &DeviceStatus, now_ms: u64) -> Markup {
             td { @for region in &device.regions {
                 span.held { (region) @if let Some(version) = device.versions.get(region) { small { " v" (version) } } }
             } }
+            td.number { @if let Some(bytes) = device.backlog_bytes { (format!("{:.1} MB", bytes as f64 / 1e6)) } }
             td.number { @if let Some(pending) = device.pending { (number(pending)) } }
             td.number { @if let Some(bytes) = device.free_bytes { (format!("{:.1} GB", bytes as f64 / 1e9)) } }
             td.number { @if let Some(seen) = device.last_seen_unix_ms { (ago(now_ms.saturating_sub(seen))) } }
@@ -115,16 +121,23 @@ fn tablet(device: &DeviceStatus, now_ms: u64) -> Markup {
 fn regions(status: &Status) -> Markup {
     let total = status.regions.len();
     let rolled_out = status.regions.iter().filter(|region| region.epoch >= status.epoch).count();
+    let mut regions = Vec::from_iter(&status.regions);
+    regions
+        .sort_by_key(|region| region.epoch >= status.epoch && region.published >= region.version);
     html! {
         section #regions {
             h2 { "Regions" }
-            p { progress max=(total.max(1)) value=(rolled_out) {} " Epoch " (status.epoch) " is published in " (rolled_out) " of " (total) "." }
+            @if status.epoch == 0 {
+                p { "No epoch has been trained yet." }
+            } @else {
+                p { progress max=(total.max(1)) value=(rolled_out) {} " Epoch " (status.epoch) " is published in " (rolled_out) " of " (total) "." }
+            }
             .table { table {
                 thead { tr {
                     th { "Region" } th.number { "Records" } th.number { "Version" } th.number { "Published" }
                     th.number { "Epoch" } th.number { "Tablets" } th.number { "Captures" } th { "They are" }
                 } }
-                tbody { @for region in &status.regions { tr {
+                tbody { @for region in regions { tr {
                     @let choice = Choice { region: Some(region.name.clone()), ..Choice::default() };
                     th scope="row" { a href=(link(&choice)) { (region.name) } }
                     td.number { (number(region.count)) }

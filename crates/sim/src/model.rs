@@ -227,6 +227,11 @@ impl Model {
         last.is_some_and(|(batch, _)| self.outcomes[batch.0].saved_on(Some(tablet)) == Saved::Yes)
     }
 
+    /// Whether only the back office has written to `id`.
+    pub fn is_offices(&self, id: &str) -> bool {
+        self.writes[id].iter().all(|(batch, _)| self.outcomes[batch.0].author.is_none())
+    }
+
     /// The writes to `id` that can show in a view, from the last that must. It starts absent.
     fn visible(&self, id: &str, viewer: Option<&str>) -> (Option<Tag>, Vec<Write>) {
         let (mut certain, mut later) = (None, Vec::new());

@@ -216,6 +216,8 @@ impl Office {
                 Some((id, _)) => {
                     writes.insert(id.to_string(), (!fate.chance(deletes)).then_some(tag))
                 }
+                // A tablet may later use this key itself.
+                None if fate.chance(0.1) => writes.insert(format!("t0/o{tag}"), Some(tag)),
                 None => writes.insert(format!("r{tag}"), Some(tag)),
             };
         }

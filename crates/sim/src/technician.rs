@@ -121,11 +121,12 @@ impl Tablet {
     fn add(&self, engine: &Engine, reuse: f64) -> Result<()> {
         let (world, fate) = (&self.world, &self.world.fate);
         let home = &engine.status().regions[0];
-        let is_own_delete = |model: &Model, id: &str, tag: Option<Tag>| {
-            tag.is_none() && model.is_last_writer(&self.name, id)
+        // Once it has forgotten a shared capture, it takes any record under its name for one.
+        let is_free = |model: &Model, id: &str, tag: Option<Tag>| {
+            (tag.is_none() && model.is_last_writer(&self.name, id))
+                || (model.is_offices(id) && !world.forgetful)
         };
-        let mut reused =
-            fate.pick(self.own_ids(home, is_own_delete)).filter(|_| fate.chance(reuse));
+        let mut reused = fate.pick(self.own_ids(home, is_free)).filter(|_| fate.chance(reuse));
         let count = if fate.chance(0.1) { fate.among(4..14) } else { fate.among(1..3) };
         let record = |_| {
             let tag = world.new_tag();

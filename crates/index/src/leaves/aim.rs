@@ -23,6 +23,9 @@ const BOLDNESS: f32 = 0.2;
 /// How many times a record's squared distance from a centre that of a near copy may be.
 const NEAR_COPY: f32 = 1.02;
 
+/// How many tight groups' tables are kept. A search comes back to each leaf for block after block.
+const OWN_TABLES: usize = 256;
+
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(crate) struct Aim {
@@ -34,9 +37,11 @@ pub(crate) struct Aim {
     bytes: Vec<i8>,
     step: f32,
     shared: Table,
-    /// The point less a tight group's centre, and the table for that.
+    /// The point less a tight group's centre.
     shifted: Vec<f32>,
-    own: Table,
+    /// The tables for the latest such groups, and the addresses of their centres.
+    own: Vec<Table>,
+    owners: Vec<usize>,
 }
 
 /// A group of codes, seen from an [`Aim`].
@@ -66,6 +71,7 @@ impl Aim {
         self.bytes.resize(point.len(), 0);
         self.step = dense::quantize(isa, point, origin(point.len()), &mut self.bytes);
         self.shared.fill(isa, point);
+        self.owners.clear();
     }
 
     pub fn is_query(&self) -> bool {
@@ -145,11 +151,41 @@ impl Aim {
 
     /// What groups are ranked by.
     #[inline]
-    pub fn rank(&self, group: Seen<'_>) -> f32 {
-        let spread = group.centre.shape.spread;
+    pub fn rank(&self, distance: f32, spread: f32) -> f32 {
         match self.metric {
-            Metric::Dot => group.distance - self.boldness() * spread.sqrt(),
-            _ => group.distance + self.wariness * spread.min(group.distance),
+            Metric::Dot => distance - self.boldness() * spread.sqrt(),
+            _ => distance + self.wariness * spread.min(distance),
+        }
+    }
+
+    /// Turns the `distances` of some groups into their ranks.
+    #[inline]
+    pub fn rank_each(&self, distances: &mut [f32], spreads: impl Iterator<Item = f32>) {
+        for (distance, spread) in distances.iter_mut().zip(spreads) {
+            *distance = self.rank(*distance, spread);
+        }
+    }
+
+    /// The share of a block's members that would be nearer than `limit` if their offsets from its
+    /// mean were in random directions. Any structure in the data only raises it.
+    #[inline]
+    pub fn chance(&self, leaf: Seen<'_>, rank: f32, spread: f32, limit: f32, dim: usize) -> f32 {
+        let (usual, deviation) = match self.metric {
+            Metric::Dot => (rank + self.boldness() * spread.sqrt(), self.arm(leaf)),
+            Metric::L2 => (rank + (1.0 - self.wariness) * spread, 2.0 * self.arm(leaf)),
+            // On a sphere, only the part of the point that is at right angles to the centre counts.
+            Metric::Cosine => {
+                let square = leaf.centre.shape.square;
+                let across = leaf.distance - (square - 1.0 + leaf.distance).powi(2) / 4.0 / square;
+                (rank + (1.0 - self.wariness) * spread, 2.0 * across.max(0.0).sqrt())
+            }
+        };
+        let score = (usual - limit) / (deviation * (spread / dim as f32).sqrt());
+        // The normal distribution's tail, to within a fifth. NaN means that there is no spread.
+        match score {
+            0.0..6.0 => (-score * score / 2.0).exp() / (2.0 + 2.1 * score),
+            ..0.0 => 0.5,
+            _ => 0.0,
         }
     }
 
@@ -173,37 +209,56 @@ impl Aim {
         neighbour < self.squared(&group.centre.shape, group.distance) / 3.0
     }
 
+    /// What scanning a group's codes needs of the point, apart from a table.
+    #[inline]
+    pub fn focus<'a>(&self, group: Seen<'a>) -> Focus<'a> {
+        Focus { group, along: self.along(group), error: SIGN_ERROR * self.arm(group) }
+    }
+
     /// Prepares to scan a group's codes.
     #[inline]
-    pub fn lens(&mut self, group: Seen<'_>) -> Lens<'_> {
-        let (along, error) = (self.along(group), SIGN_ERROR * self.arm(group));
-        let table = match group.centre.floats() {
-            None => &self.shared,
-            Some(centre) => {
-                self.shifted.clear();
-                self.shifted.extend(self.point.iter().zip(centre).map(|(p, c)| p - along * c));
-                self.own.fill(Isa::best(), &self.shifted);
-                &self.own
-            }
+    pub fn lens<'a>(&'a mut self, focus: Focus<'a>) -> Lens<'a> {
+        let Some(centre) = focus.group.centre.floats() else {
+            return Lens { table: &self.shared, focus };
         };
-        Lens { table, distance: group.distance, along, error }
+        let address = centre.as_ptr().addr();
+        let known = self.owners.iter().position(|&owner| owner == address);
+        let at = known.unwrap_or_else(|| {
+            if self.owners.len() == OWN_TABLES {
+                self.owners.clear();
+            }
+            self.owners.push(address);
+            self.own.resize_with(self.own.len().max(self.owners.len()), Table::default);
+            self.shifted.clear();
+            self.shifted.extend(self.point.iter().zip(centre).map(|(p, c)| p - focus.along * c));
+            self.own[self.owners.len() - 1].fill(Isa::best(), &self.shifted);
+            self.owners.len() - 1
+        });
+        Lens { table: &self.own[at], focus }
     }
 }
 
 /// An [`Aim`], focused on one group.
-pub(crate) struct Lens<'a> {
-    table: &'a Table,
-    distance: f32,
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Focus<'a> {
+    pub group: Seen<'a>,
     along: f32,
     /// The standard error of a code's distance, for each unit of its scale.
     pub error: f32,
+}
+
+/// A [`Focus`] with its table.
+pub(crate) struct Lens<'a> {
+    table: &'a Table,
+    pub focus: Focus<'a>,
 }
 
 impl Lens<'_> {
     /// [`signs::scan`], with bounds that lie `errors` standard errors under the estimates.
     #[inline]
     pub fn scan(&self, blocks: [&[u8]; 2], errors: f32, limit: f32, sink: &mut impl Sink) {
-        let (offset, weight, margin) = (self.distance, self.along, errors * self.error);
-        signs::scan(Isa::best(), self.table, blocks, Terms { offset, weight, margin, limit }, sink);
+        let Focus { group, along, error } = self.focus;
+        let terms = Terms { offset: group.distance, weight: along, margin: errors * error, limit };
+        signs::scan(Isa::best(), self.table, blocks, terms, sink);
     }
 }

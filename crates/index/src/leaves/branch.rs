@@ -59,7 +59,7 @@ pub(crate) struct Strays {
     /// Its position in the branch.
     pub leaf: u32,
     pub shape: Shape,
-    /// The [`Factors::scale`] of its centre's code.
+    /// [`Branch::scale`].
     pub scale: f32,
 }
 
@@ -128,14 +128,15 @@ impl Branch {
         let leaves: Vec<Leaf> = leaves.collect::<Option<_>>()?;
         let radii = leaves.iter().filter(|_| space.metric() == Metric::Dot);
         let radii = radii.map(|leaf| leaf.centre.shape.spread.sqrt()).collect();
-        let searched = if space.metric() == Metric::Dot { &by_product } else { &by_distance };
-        let scales = searched
-            .chunks(block_bytes(space.width()))
-            .flat_map(|block| (0..LANES).map(|lane| Factors::read(block, lane).scale));
-        let all = (0..).zip(&heads[1..]).zip(scales);
-        let all = all.map(|((leaf, head), scale)| Strays { leaf, shape: head.shape, scale });
-        let strays = all.filter(|leaf| leaf.shape.strays >= 0.0).collect();
-        Some(Branch { centre, number, by_distance, by_product, radii, strays, leaves })
+        let mut branch =
+            Branch { centre, number, by_distance, by_product, radii, strays: Vec::new(), leaves };
+        for (leaf, &Head { shape, .. }) in (0..).zip(&heads[1..]) {
+            if shape.strays >= 0.0 {
+                let scale = branch.scale(space.metric(), space.width(), leaf);
+                branch.strays.push(Strays { leaf, shape, scale });
+            }
+        }
+        Some(branch)
     }
 
     /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.
@@ -147,6 +148,12 @@ impl Branch {
         };
         let complete = branch.leaves.len() == leaves.len();
         (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
+    }
+
+    /// The [`Factors::scale`] of the code of a leaf's centre.
+    pub fn scale(&self, metric: Metric, width: usize, leaf: u32) -> f32 {
+        let (block, lane) = (leaf as usize / LANES, leaf as usize % LANES);
+        Factors::read(&self.codes(metric)[..(block + 1) * block_bytes(width)], lane).scale
     }
 
     /// The blocks of the codes of its leaves' centres.
@@ -193,8 +200,8 @@ mod tests {
             for bytes in [&blob[..], &blob[..at]] {
                 let read = Branch::read(&space, &aligned(bytes));
                 prop_assert!(read.is_none_or(|branch| branch.leaves.len() <= bytes.len() / 64));
-                let sheet = Sheet::new(bytes, 64).first_copies(64);
-                prop_assert!(sheet.rows.len() <= sheet.blocks.len() / block_bytes(64) * LANES);
+                let sheet = Sheet::new(bytes, 64);
+                prop_assert!((0..sheet.block_count()).all(|at| !sheet.block(at as usize).1.is_empty()));
             }
         }
     }

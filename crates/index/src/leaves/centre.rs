@@ -3,6 +3,8 @@
 //! A code is `y`, the signs of `r = point - centre`. It stands for `s * y`, where
 //! `s = |r|² / <r, y>` makes products with it unbiased (RaBitQ).
 
+use std::f32::consts::FRAC_2_PI;
+
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cellsync_codec::{DIMS, Metric, kmeans};
@@ -55,6 +57,20 @@ impl Shape {
     }
 }
 
+/// [`Shape::spread`].
+pub(super) fn spread<'a>(
+    metric: Metric,
+    mean: &[f32],
+    members: impl Iterator<Item = &'a [f32]> + Clone,
+) -> f32 {
+    let count = members.clone().count() as f32;
+    let squares = members.map(|member| dense::squared_distance(Isa::best(), member, mean));
+    match metric {
+        Metric::Dot => squares.fold(0.0, f32::max),
+        _ => squares.map(|square| square / count).sum(),
+    }
+}
+
 /// A group's centre. Codes are measured from exactly these coordinates, so rounding costs nothing.
 #[derive(Clone, Debug)]
 pub(crate) struct Centre {
@@ -67,12 +83,9 @@ impl Centre {
     /// The centre of `members`, which must not be empty. Any of them may be a stray.
     pub fn of<'a>(metric: Metric, members: impl Iterator<Item = &'a [f32]> + Clone) -> Centre {
         let isa = Isa::best();
-        let (mean, count) = (kmeans::mean(members.clone()), members.clone().count() as f32);
-        let squares = members.map(|member| dense::squared_distance(isa, member, &mean));
-        let (usual, strays) =
-            squares.fold((0.0, 0.0), |(sum, most), one| (sum + one / count, one.max(most)));
-        let spread = if metric == Metric::Dot { strays } else { usual };
-
+        let mean = kmeans::mean(members.clone());
+        let [spread, strays] =
+            [metric, Metric::Dot].map(|metric| spread(metric, &mean, members.clone()));
         let square = dense::dot(isa, &mean, &mean);
         if spread <= TIGHT * TIGHT * square {
             return Centre {
@@ -110,7 +123,6 @@ pub(super) struct Encoder {
     metric: Metric,
     tight: bool,
     centre: Vec<f32>,
-    residual: Vec<f32>,
     signs: Vec<f32>,
 }
 
@@ -118,21 +130,40 @@ impl Encoder {
     pub fn new(centre: &Centre, width: usize, metric: Metric) -> Encoder {
         let zeros = || vec![0.0; width];
         let tight = centre.floats().is_some();
-        let mut encoder =
-            Encoder { metric, tight, centre: zeros(), residual: zeros(), signs: zeros() };
+        let mut encoder = Encoder { metric, tight, centre: zeros(), signs: zeros() };
         centre.decode(&mut encoder.centre);
         encoder
     }
 
-    /// Writes the code of `point` to a block's `lane`. [`super::Lens::scan`] is the other half of
-    /// this arithmetic.
+    pub fn metric(&self) -> Metric {
+        self.metric
+    }
+
+    /// `point - centre`.
+    pub fn offset(&self, point: &[f32]) -> impl Iterator<Item = f32> {
+        point.iter().zip(&self.centre).map(|(point, centre)| point - centre)
+    }
+
+    /// Appends an offset that has the signs of a block's `lane`, and about its member's length.
+    pub fn guess_offset(&self, block: &[u8], lane: usize, offsets: &mut Vec<f32>) {
+        let scale =
+            Factors::read(block, lane).scale / if self.metric == Metric::Dot { 1.0 } else { 2.0 };
+        let size = scale * FRAC_2_PI.sqrt();
+        offsets.extend(
+            signs::read_signs(block, lane).map(|positive| if positive { size } else { -size }),
+        );
+    }
+
+    /// Writes the code of `point` to a block's `lane`.
     pub fn encode(&mut self, point: &[f32], block: &mut [u8], lane: usize) {
+        self.encode_offset(&Vec::from_iter(self.offset(point)), block, lane);
+    }
+
+    /// The same, from its offset. [`super::Lens::scan`] is the other half of this arithmetic.
+    pub fn encode_offset(&mut self, residual: &[f32], block: &mut [u8], lane: usize) {
         let dot = |a: &[f32], b: &[f32]| dense::dot(Isa::best(), a, b);
-        let Encoder { centre, residual, signs, .. } = self;
-        for ((residual, point), centre) in residual.iter_mut().zip(point).zip(&*centre) {
-            *residual = point - centre;
-        }
-        for (sign, &residual) in signs.iter_mut().zip(&*residual) {
+        let Encoder { centre, signs, .. } = self;
+        for (sign, &residual) in signs.iter_mut().zip(residual) {
             *sign = if residual >= 0.0 { 1.0 } else { -1.0 };
         }
         let square = dot(residual, residual);

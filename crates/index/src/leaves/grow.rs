@@ -21,7 +21,7 @@ use crate::records::{Records, Row};
 use crate::shelf::Shelf;
 
 /// The fewest rows that are tried as new leaves.
-const BULK_ROWS: usize = 32 * LEAF_ROWS;
+const BULK_ROWS: usize = 4096;
 
 /// The most codes in a tail. A longer one costs more to rewrite, and a shorter one makes its base
 /// be rewritten more often.
@@ -49,12 +49,18 @@ impl Tree {
         } else {
             left.extend(rows);
         }
-        for piece in left.chunks(piece_len(self.width())) {
+        self.house(&left, records, shelf)?;
+        Ok(rows.len() - left.len())
+    }
+
+    /// Adds live rows to the leaves that there are.
+    pub fn house(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<()> {
+        for piece in rows.chunks(piece_len(self.width())) {
             let points = Points::of_rows(records, piece);
             let homes = homes::find(&self.branches, &Vec::from_iter(points.iter()), true);
             self.scatter(piece, points, &homes, records, shelf)?;
         }
-        Ok(rows.len() - left.len())
+        Ok(())
     }
 
     /// Clusters `rows` into new leaves. Those that fit the leaves of `rivals` better are `left`.
@@ -224,6 +230,7 @@ impl Tree {
     /// Replaces leaves, whose `places` rise, by as many as their entries need.
     fn split(&mut self, places: &[Place], records: &Records, shelf: &mut Shelf) -> Result<()> {
         let mut fresh: BTreeMap<u32, Vec<Leaf>> = BTreeMap::new();
+        let mut evicted = Vec::new();
         for some in places.chunks(SPLIT_AT_ONCE) {
             let entries =
                 some.iter().map(|&place| Ok((place, self.entries(place, records, shelf)?)));
@@ -236,6 +243,7 @@ impl Tree {
             });
             for (branch, sprouts) in pieces.collect::<Vec<_>>() {
                 for sprout in sprouts {
+                    evicted.extend(&sprout.evicted);
                     fresh.entry(branch).or_default().push(sprout.store(self, shelf)?);
                 }
             }
@@ -243,6 +251,7 @@ impl Tree {
         places.chunk_by(|a, b| a.branch == b.branch).rev().try_for_each(|gone| {
             let branch = gone[0].branch;
             self.replace(branch, gone, fresh.remove(&branch).unwrap_or_default(), shelf)
-        })
+        })?;
+        self.house(&evicted, records, shelf)
     }
 }

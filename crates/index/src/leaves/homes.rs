@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::aim::{Aim, Seen};
 use super::branch::Branch;
-use super::centre::{Centre, Shape};
+use super::centre::Centre;
 use super::points::THREAD_POINTS;
 use super::route::{Depth, Place, Route, Stop};
 use super::tree::Tree;
@@ -26,7 +26,7 @@ const WORST_LOSS: f32 = 2.15;
 
 /// Enough to find the nearest leaves. A member that is farther from its own than from all of them
 /// is a stray.
-const NEAREST: Depth = Depth { ranked: 3, measured: 12 };
+const NEAREST: Depth = Depth { ranked: 3, measured: 16 };
 
 /// Squared distances within this ratio are as good as equal.
 const SLIP: f32 = 1.02;
@@ -65,24 +65,21 @@ pub(super) fn nearest(branches: &[Arc<Branch>], point: &[f32], count: usize) -> 
     (0..).map_while(|position| finder.route.get(position)).collect()
 }
 
-/// [`Shape::strays`] for a leaf with a `new` centre, whose `members` had an `old` one in `branches`.
-pub(super) fn strays<'a>(
+/// Makes a test of whether a point, whose leaf in `branches` had an `old` centre, would be a stray
+/// around a `new` one.
+pub(super) fn stray_test(
     branches: &[Arc<Branch>],
     [old, new]: [&Centre; 2],
-    members: impl Iterator<Item = &'a [f32]>,
-) -> f32 {
-    let (mut finder, mut farthest) = (Finder::default(), Shape::NO_STRAYS);
-    for point in members {
+) -> impl FnMut(&[f32]) -> bool {
+    let mut finder = Finder::default();
+    move |point| {
         finder.aim.at_record(point);
         let [before, now] = [old, new].map(|centre| finder.aim.distance(centre));
-        if now > farthest && (now > SLIP * before || old.shape.strays >= 0.0) {
+        now > SLIP * before && {
             finder.rank(branches, NEAREST);
-            if finder.route.get(NEAREST.ranked - 1).is_some_and(|last| SLIP * last.distance < now) {
-                farthest = now;
-            }
+            finder.route.get(NEAREST.ranked - 1).is_some_and(|last| now > SLIP * last.distance)
         }
     }
-    farthest
 }
 
 #[derive(Default)]
@@ -123,7 +120,7 @@ impl Finder {
         for stop in (0..NEAREST.ranked).map_while(|position| self.route.get(position)) {
             let leaf = tree.leaf(stop.place);
             let distance = self.aim.distance(&leaf.centre);
-            let lens = self.aim.lens(Seen { centre: &leaf.centre, distance });
+            let lens = self.aim.lens(self.aim.focus(Seen { centre: &leaf.centre, distance }));
             for sheet in leaf.sheets(tree.width()) {
                 lens.scan([sheet.blocks, &[]], 0.0, f32::INFINITY, &mut estimates);
                 rows.extend(sheet.rows.iter().map(Some));

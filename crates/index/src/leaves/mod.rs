@@ -5,6 +5,7 @@
 //! dead ones out, and `regroup` renews it when enough has changed. This file decides when.
 
 mod aim;
+mod arrange;
 mod branch;
 mod centre;
 mod flock;
@@ -26,12 +27,12 @@ use cellsync_codec::Space;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::aim::{Aim, Lens, Seen};
+pub(crate) use self::aim::{Aim, Focus};
 pub(crate) use self::branch::{Branch, Leaf};
 pub(crate) use self::homes::Homes;
 pub(crate) use self::points::Points;
 use self::regroup::Regroup;
-pub(crate) use self::route::{Depth, Route, Stop};
+pub(crate) use self::route::{Depth, Route};
 pub(crate) use self::sheet::Sheet;
 use self::tree::{BRANCH, STATE, Tally, Tree};
 use crate::Result;
@@ -40,7 +41,7 @@ use crate::search::{Calibration, Part, Rule, Watch};
 use crate::shelf::{BlobId, Shelf};
 
 /// The version of the leaves' blobs. Those of any other are made again from the records.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 8;
 
 const STATE_BLOB: BlobId = BlobId { kind: STATE, number: 0 };
 

@@ -49,6 +49,8 @@ pub(super) struct Regroup {
     /// What has been gathered: the next round's flocks, or at last the leaves.
     next: Vec<Flock>,
     leaves: Vec<Leaf>,
+    /// Rows that those leaves have left out.
+    evicted: Vec<Row>,
 }
 
 impl Regroup {
@@ -75,7 +77,17 @@ impl Regroup {
             (flocks, rows) = (Vec::new(), 0..end);
         }
         let (members, next, leaves) = (members.collect(), Vec::new(), Vec::new());
-        Regroup { end, rounds_left, guide, flocks, rows, members, next, leaves }
+        Regroup {
+            end,
+            rounds_left,
+            guide,
+            flocks,
+            rows,
+            members,
+            next,
+            leaves,
+            evicted: Vec::new(),
+        }
     }
 
     /// Takes one step, and returns what is left to do.
@@ -171,6 +183,7 @@ impl Regroup {
         };
         let groups = members.par_iter().zip(&self.guide[self.members.len()].leaves);
         for sprout in groups.flat_map_iter(sprouts).collect::<Vec<_>>() {
+            self.evicted.extend(&sprout.evicted);
             // Compaction may move a stored blob, so it is looked up at the swap.
             self.leaves.push(Leaf { blobs: Default::default(), ..sprout.store(tree, shelf)? });
         }
@@ -184,6 +197,8 @@ impl Regroup {
         tree.tally = Tally { next: tree.tally.next, ..Tally::default() };
         tree.add(&self.leaves, shelf)?;
         tree.drop_strays(shelf);
+        self.evicted.retain(|&row| records.is_live(row));
+        tree.house(&self.evicted, records, shelf)?;
         let since: Vec<Row> =
             (self.end..records.end()).filter(|&row| records.is_live(row)).collect();
         tree.insert(&since, records, shelf).map(drop)

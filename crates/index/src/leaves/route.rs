@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use cellsync_codec::Metric;
 use cellsync_kernels::signs::{self, LANES};
-use cellsync_kernels::{Isa, prefetch};
+use cellsync_kernels::{Isa, dense, prefetch};
 
 use super::aim::{Aim, Seen};
 use super::branch::{Branch, Leaf, Strays};
@@ -19,7 +19,7 @@ use crate::search::Scored;
 /// many leave room for the leaves that have been made since.
 const OWN_LEAVES: usize = 8;
 
-/// How many standard errors an estimate may be too high by, when strays are looked for.
+/// How many standard errors an estimate may be too high by, when a record is looked for.
 const SURE: f32 = 4.5;
 
 /// How many centres are being fetched while one is measured.
@@ -47,6 +47,13 @@ pub(crate) struct Stop {
     /// [`Aim::distance`] to its centre.
     pub distance: f32,
     pub place: Place,
+}
+
+impl Stop {
+    #[inline]
+    pub fn seen(self, branches: &[Arc<Branch>]) -> Seen<'_> {
+        Seen { centre: &self.place.of(branches).centre, distance: self.distance }
+    }
 }
 
 /// How much of the tree is looked at to rank its first leaves.
@@ -93,13 +100,19 @@ impl Route {
         self.ranked = 0;
         let metric = aim.metric();
         for (at, branch) in (0..).zip(branches) {
-            let next = branches.get(at as usize + 1).map(|next| next.codes(metric));
+            if let Some(later) = branches.get(at as usize + 3) {
+                prefetch(std::slice::from_ref::<Branch>(later));
+            }
+            let next = branches
+                .get(at as usize + 1)
+                .inspect(|next| prefetch(&next.centre.coordinates))
+                .map(|next| next.codes(metric));
             let group = Seen { centre: &branch.centre, distance: aim.distance(&branch.centre) };
             let blocks = [branch.codes(metric), next.unwrap_or_default()];
             let start = self.estimates.len();
-            let lens = aim.lens(group);
+            let lens = aim.lens(aim.focus(group));
             lens.scan(blocks, 0.0, f32::INFINITY, &mut self.estimates);
-            let margin = SURE * lens.error;
+            let margin = SURE * lens.focus.error;
             for &Strays { leaf, shape, scale } in branch.strays.iter().filter(|_| aim.is_query()) {
                 let lane = start + leaf as usize;
                 if aim.may_be_stray(&shape, self.estimates[lane] - margin * scale) {
@@ -131,8 +144,10 @@ impl Route {
     /// Puts first the leaves that could hold a record that lies right at the point: the
     /// nearest few, and any whose strays are as far out as the point.
     pub fn rank_own(&mut self, branches: &[Arc<Branch>], aim: &Aim, depth: Depth) {
-        self.pick(depth.measured);
+        self.pick(depth.measured.max(Depth::PLACING.measured));
         self.picked.append(&mut self.doubtful);
+        self.measure(branches, aim);
+        self.pick_rivals(branches, aim);
         self.measure(branches, aim);
         let shape = |stop: &Stop| &stop.place.of(branches).centre.shape;
         let by_distance = self.measured.iter().map(|stop| aim.squared(shape(stop), stop.distance));
@@ -172,6 +187,25 @@ impl Route {
         self.ranked = depth.ranked.min(self.order.len());
     }
 
+    /// Picks the leaves that could be among the three nearest, were their estimates unlucky.
+    fn pick_rivals(&mut self, branches: &[Arc<Branch>], aim: &Aim) {
+        // Under dot the estimates are of ranks.
+        let estimated = self.measured.iter().map(|stop| stop.distance.min(stop.rank));
+        self.order.extend(estimated.zip(0..).map(|(value, at)| Scored::new(value, at)));
+        self.picked.clear();
+        if self.order.len() > 2 {
+            let third = *self.order.select_nth_unstable(2).1;
+            let place = self.measured[third.index()].place;
+            let branch = &branches[place.branch as usize];
+            let group = Seen { centre: &branch.centre, distance: aim.distance(&branch.centre) };
+            let error =
+                aim.focus(group).error * branch.scale(aim.metric(), aim.width(), place.leaf);
+            let bound = (third.score() + SURE * error).min(f32::MAX);
+            dense::positions_at_most(Isa::best(), &self.estimates, bound, &mut self.picked);
+        }
+        self.order.clear();
+    }
+
     fn pick(&mut self, leaves: usize) {
         self.picked.clear();
         if leaves > 0 {
@@ -189,7 +223,7 @@ impl Route {
             // A damaged block can make an unused lane look used.
             let leaf = branches[place.branch as usize].leaves.get(place.leaf as usize);
             if let Some(leaf) = leaf.filter(|_| is_new) {
-                prefetch(std::slice::from_ref(&leaf.centre));
+                prefetch(std::slice::from_ref(leaf));
                 self.measured.push(Stop { rank: 0.0, distance: 0.0, place });
             }
         }
@@ -201,7 +235,7 @@ impl Route {
             if let Some(stop) = at.checked_sub(CENTRES_AHEAD).map(|at| &mut fresh[at]) {
                 let centre = &stop.place.of(branches).centre;
                 stop.distance = aim.distance(centre);
-                stop.rank = aim.rank(Seen { centre, distance: stop.distance });
+                stop.rank = aim.rank(stop.distance, centre.shape.spread);
             }
         }
     }

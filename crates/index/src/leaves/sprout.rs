@@ -5,17 +5,17 @@ use std::sync::Arc;
 use cellsync_codec::Space;
 
 use super::branch::{Branch, Leaf};
-use super::centre::{Centre, Encoder};
+use super::centre::{Centre, Encoder, Shape};
 use super::homes;
 use super::points::Points;
 use super::sheet::{self, Entry};
 use super::tree::{SHEETS, Tree};
 use crate::Result;
-use crate::records::Records;
+use crate::records::{Records, Row};
 use crate::shelf::{BlobId, Shelf};
 
 /// How many first copies a leaf is made with.
-pub(super) const LEAF_ROWS: usize = 128;
+pub(super) const LEAF_ROWS: usize = 192;
 
 /// A leaf with fewer live first copies isn't worth a visit.
 pub(super) const FEWEST_ROWS: usize = LEAF_ROWS / 4;
@@ -37,6 +37,8 @@ pub(super) struct Batch<'a> {
 pub(super) struct Sprout {
     pub centre: Centre,
     blob: Vec<u8>,
+    /// Rows whose first copies were left out, and must be inserted anew.
+    pub evicted: Vec<Row>,
 }
 
 impl<'a> Batch<'a> {
@@ -59,22 +61,35 @@ impl<'a> Batch<'a> {
     }
 
     pub fn sprout(&self, space: &Space, cluster: &[usize]) -> Sprout {
-        let centre = self.centre(space, cluster);
+        self.sprout_around(space, self.centre(space, cluster), cluster)
+    }
+
+    fn sprout_around(&self, space: &Space, centre: Centre, cluster: &[usize]) -> Sprout {
         let mut encoder = Encoder::new(&centre, space.width(), space.metric());
         let members = cluster.iter().map(|&at| (self.entries[at], self.points.get(at)));
-        Sprout { blob: sheet::write(space.width(), &[], |_| true, &mut encoder, members), centre }
+        let blob = sheet::write(space.width(), &[], |_| true, &mut encoder, members);
+        Sprout { centre, blob, evicted: Vec::new() }
     }
 
     /// The leaves that succeed one in `branches`, which had these entries around its `old` centre.
+    /// If that had no strays, they have none either.
     pub fn heirs(&self, space: &Space, old: &Centre, branches: &[Arc<Branch>]) -> Vec<Sprout> {
-        let heir = |cluster: &Vec<usize>| {
-            let mut sprout = self.sprout(space, cluster);
-            let firsts = cluster.iter().filter(|&&at| self.entries[at].first);
-            let firsts = firsts.map(|&at| self.points.get(at));
-            sprout.centre.shape.strays = homes::strays(branches, [old, &sprout.centre], firsts);
-            sprout
+        let heir = |cluster: Vec<usize>| {
+            if old.shape.strays >= 0.0 {
+                return self.sprout(space, &cluster);
+            }
+            let mut centre = self.centre(space, &cluster);
+            centre.shape.strays = Shape::NO_STRAYS;
+            let (strays, kept): (Vec<usize>, Vec<usize>) = {
+                let mut is_stray = homes::stray_test(branches, [old, &centre]);
+                cluster
+                    .iter()
+                    .partition(|&&at| self.entries[at].first && is_stray(self.points.get(at)))
+            };
+            let evicted = strays.into_iter().map(|at| self.entries[at].row).collect();
+            Sprout { evicted, ..self.sprout_around(space, centre, &kept) }
         };
-        self.clusters().iter().map(heir).collect()
+        self.clusters().into_iter().map(heir).collect()
     }
 }
 

@@ -23,6 +23,9 @@ const SCORING_LOSS: f32 = 0.002;
 /// stop sooner, so it trades the median against p99.
 const SLACK: f32 = 1.22;
 
+/// About what a query's own leaves hold.
+const LEAST_CAP: f32 = 1536.0;
+
 /// Stored rows can be far easier than any real query, so they can't talk the reach under this.
 const LEAST_REACH: f32 = 0.2;
 
@@ -93,7 +96,7 @@ impl Calibration {
         };
         let (rows, any) = (part.firsts.max(1) as f32, f32::INFINITY);
         let depth = least(32.0, rows.max(64.0), |depth| meets(1.0 - SCORING_LOSS, any, any, depth));
-        let cap = SLACK * least(256.0, 4.0 * rows, |cap| meets(TARGET, any, cap, depth));
+        let cap = SLACK * least(LEAST_CAP, 4.0 * rows, |cap| meets(TARGET, any, cap, depth));
         let reach = least(LEAST_REACH, 1e4, |reach| meets(TARGET, reach, cap, depth));
         let limits = Limits { reach, cap, depth: depth as usize };
         let ((recall, forgone), least_gap) = (limits.judge(trials), limits.least_gap(trials));
@@ -129,7 +132,9 @@ impl Limits {
     /// Where a trial would have ended, if it wouldn't have run on.
     fn stop<'a>(&self, trial: &'a Trial) -> Option<&'a Progress> {
         let capped = |now: &Progress| now.scanned as f32 >= self.cap && now.late < STILL_FINDING;
-        trial.progress.iter().find(|now| now.pressure(self.cap) > self.reach || capped(now))
+        trial.progress.iter().find(|now| {
+            now.is_past_luck(K as f32) && (now.pressure(self.cap) > self.reach || capped(now))
+        })
     }
 
     /// [`Rule::least_gap`]: one that only about one trial in 200 would have ended under. Trials

@@ -1,50 +1,57 @@
-//! Scanning one leaf into the pool, whole or as far as a filter selects it.
+//! Scanning blocks into the pool, whole or as far as a filter selects them.
 
 use cellsync_kernels::prefetch;
-use cellsync_kernels::signs::{Factors, LANES, Sink, block_bytes, lanes};
+use cellsync_kernels::signs::{Factors, LANES, Sink, lanes};
 
 use super::pool::{Candidate, Pool};
 use crate::filter::Selection;
-use crate::leaves::{Aim, Lens, Seen, Sheet};
+use crate::leaves::{Aim, Focus, Sheet};
 use crate::records::Row;
 
 /// How many standard errors the estimates that win tend to be too low by.
 const LUCK: f32 = 0.8;
 
-/// A code whose bound is within the limit.
+/// Up to [`LANES`] codes that are to be scanned.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Near {
-    index: usize,
-    bound: f32,
-    scale: f32,
-}
-
-/// Notes the codes that are within the limit, and starts to load their rows.
-struct Collector<'a> {
+pub(super) struct Block<'a> {
+    codes: &'a [u8],
     rows: &'a [[u8; 4]],
-    first: usize,
-    near: &'a mut Vec<Near>,
+    /// Its leaf's position in the route.
+    leaf: u32,
+    /// A bit for each lane that may be a hit.
+    lanes: u16,
 }
 
-impl Sink for Collector<'_> {
-    #[inline(always)]
-    fn take(&mut self, bounds: [f32; LANES], within: u16, factors: &[u8]) {
-        if within != 0 {
-            prefetch(self.rows.get(self.first..=self.first).unwrap_or_default());
-            self.near.extend(lanes(within).map(|lane| Near {
-                index: self.first + lane,
-                bound: bounds[lane],
-                scale: Factors::read(factors, lane).scale,
-            }));
+impl<'a> Block<'a> {
+    /// How many blocks are being fetched while one is scanned.
+    pub const AHEAD: usize = 6;
+
+    #[inline]
+    pub fn of(sheet: &Sheet<'a>, block: u32, leaf: u32) -> Block<'a> {
+        let (codes, rows) = sheet.block(block as usize);
+        Block { codes, rows, leaf, lanes: u16::MAX >> (LANES - rows.len()) }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.codes);
+        prefetch(self.rows);
+    }
+
+    /// Narrows `queue[start..]` to the selected rows, which are a thirteenth of a block's bytes.
+    pub fn keep_matching(queue: &mut Vec<Block<'_>>, start: usize, selection: &Selection) {
+        let selected = |row: &[u8; 4]| u16::from(selection.contains(Row::from_le_bytes(*row)));
+        queue[start..].iter().for_each(|block| prefetch(block.rows));
+        for block in &mut queue[start..] {
+            block.lanes = block.rows.iter().rfold(0, |bits, row| bits << 1 | selected(row));
         }
-        self.first += LANES;
+        queue.retain(|block| block.lanes != 0);
     }
 }
 
 /// Takes one part's codes into the pool.
 pub(super) struct Intake<'a> {
     pub pool: &'a mut Pool,
-    pub near: &'a mut Vec<Near>,
     pub part: u32,
     /// [`super::rule::Brake::doubt`], which may grow as the scan goes on.
     pub doubt: f32,
@@ -53,77 +60,59 @@ pub(super) struct Intake<'a> {
 }
 
 impl Intake<'_> {
-    /// Scans `blocks[0]`, whose rows are `rows`, and offers the pool those that it should `keep`.
-    #[inline]
-    fn scan(
-        &mut self,
-        lens: &Lens<'_>,
-        blocks: [&[u8]; 2],
-        rows: &[[u8; 4]],
-        keep: impl Fn(Row) -> bool,
-    ) {
-        let Intake { pool, near, part, doubt, scanned } = self;
-        lens.scan(blocks, *doubt, pool.limit(), &mut Collector { rows, first: 0, near });
-        for Near { index, bound, scale } in near.drain(..) {
-            if let Some(row) = rows.get(index).map(|row| Row::from_le_bytes(*row))
-                && keep(row)
-            {
-                let error = scale * lens.error;
-                let estimate = bound + *doubt * error;
-                let candidate =
-                    Candidate { bound, estimate, error, found_at: *scanned, part: *part, row };
-                pool.offer(candidate, estimate + LUCK * error);
-            }
-        }
-    }
-
-    /// Takes a whole leaf, and returns how many codes that was.
-    pub fn take_all(
-        &mut self,
-        lens: &Lens<'_>,
-        [base, tail]: [Sheet<'_>; 2],
-        next: [Sheet<'_>; 2],
-    ) -> u32 {
-        prefetch(next[1].blocks);
-        self.scan(lens, [base.blocks, next[0].blocks], base.rows, |_| true);
-        if !tail.rows.is_empty() {
-            self.scan(lens, [tail.blocks, &[]], tail.rows, |_| true);
-        }
-        let codes = (base.rows.len() + tail.rows.len()) as u32;
-        self.scanned += codes;
-        codes
-    }
-
-    /// Takes a leaf's selected rows, and returns how many codes it scanned for that. Rows are a
-    /// thirteenth of a leaf, so they are read first, and only blocks with a match are scanned.
-    pub fn take_selected(
+    /// Scans up to `count` blocks while it fetches the next, and returns how many codes that was.
+    pub fn take<'a>(
         &mut self,
         aim: &mut Aim,
-        group: Seen<'_>,
-        sheets: [Sheet<'_>; 2],
-        selection: &Selection,
+        blocks: &[Block<'_>],
+        count: usize,
+        focus: impl Fn(u32) -> Focus<'a>,
+        wanted: impl Fn(&Candidate) -> bool,
     ) -> u32 {
-        let (block_bytes, mut matches, mut codes) = (block_bytes(aim.width()), 0, 0);
-        let blocks =
-            sheets.map(|sheet| sheet.blocks.chunks(block_bytes).zip(sheet.rows.chunks(LANES)));
-        let selected = |row: &&[u8; 4]| selection.contains(Row::from_le_bytes(**row));
-        let mut chosen = Vec::new();
-        for (block, rows) in blocks.into_iter().flatten() {
-            let count = rows.iter().filter(selected).count() as u32;
-            if count > 0 {
-                prefetch(block);
-                chosen.push((block, rows));
-                matches += count;
+        let (mut later, mut codes) = (blocks.iter().skip(Block::AHEAD), 0);
+        for run in blocks[..count.min(blocks.len())].chunk_by(|a, b| a.leaf == b.leaf) {
+            let lens = aim.lens(focus(run[0].leaf));
+            for block in run {
+                let next = later.next().inspect(|next| prefetch(next.rows));
+                let both = [block.codes, next.map_or(&[][..], |next| next.codes)];
+                let (doubt, limit) = (self.doubt, self.pool.limit());
+                lens.scan(
+                    both,
+                    doubt,
+                    limit,
+                    &mut Offer { intake: self, block, error: lens.focus.error },
+                );
+                self.scanned += block.lanes.count_ones();
+                codes += block.rows.len() as u32;
+            }
+            // The limit falls quickly at first.
+            if self.scanned < 1024 {
+                self.pool.settle(&wanted);
             }
         }
-        if matches > 0 {
-            let lens = aim.lens(group);
-            for (block, rows) in chosen {
-                self.scan(&lens, [block, &[]], rows, |row| selection.contains(row));
-                codes += rows.len() as u32;
-            }
-        }
-        self.scanned += matches;
+        self.pool.settle(&wanted);
         codes
+    }
+}
+
+/// Offers the pool those of a block's rows that are within the limit.
+struct Offer<'a, 'b> {
+    intake: &'a mut Intake<'b>,
+    block: &'a Block<'a>,
+    /// [`crate::leaves::Focus::error`].
+    error: f32,
+}
+
+impl Sink for Offer<'_, '_> {
+    #[inline(always)]
+    fn take(&mut self, bounds: [f32; LANES], within: u16, factors: &[u8]) {
+        let Intake { ref mut pool, part, doubt, scanned } = *self.intake;
+        for lane in lanes(within & self.block.lanes) {
+            let (bound, row) = (bounds[lane], Row::from_le_bytes(self.block.rows[lane]));
+            let error = Factors::read(factors, lane).scale * self.error;
+            let estimate = bound + doubt * error;
+            let candidate = Candidate { bound, estimate, error, found_at: scanned, part, row };
+            pool.offer(candidate, estimate + LUCK * error);
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! that it has seen enough. One-bit codes give each row an estimate and a lower bound, the `pool`
 //! keeps the rows whose bounds are good enough, and `rescore` orders those by their full codes.
 
+mod agenda;
 mod calibrate;
 mod intake;
 mod pool;
@@ -19,8 +20,9 @@ use cellsync_codec::Record;
 use cellsync_host::Paging;
 use cellsync_kernels::prefetch;
 
+use self::agenda::Agenda;
 pub(crate) use self::calibrate::Calibration;
-use self::intake::{Intake, Near};
+use self::intake::Intake;
 pub(crate) use self::pool::Scored;
 use self::pool::{Candidate, Pool};
 use self::rescore::{Best, Rescorer};
@@ -95,11 +97,10 @@ impl Part<'_> {
         self.branches.iter().map(|branch| branch.leaves.len()).sum()
     }
 
-    /// How many leaves to rank before scanning any: about two thirds of what the cap allows, since
-    /// with second copies a leaf has almost twice its share of the rows.
+    /// How many leaves to rank before scanning any: about two thirds of what the cap will open.
     fn first_leaves(&self) -> usize {
-        let share = self.rule.map_or(1.0, |rule| 0.37 * rule.cap);
-        (2 + (share * self.leaves() as f32) as usize).clamp(4, 128)
+        let share = self.rule.map_or(1.0, |rule| 1.3 * rule.cap);
+        (2 + (share * self.leaves() as f32) as usize).clamp(12, 192)
     }
 }
 
@@ -179,7 +180,7 @@ struct Searcher {
     routes: Vec<Route>,
     /// The parts, by the rank of their first leaves.
     order: Vec<Scored>,
-    near: Vec<Near>,
+    agenda: Agenda,
     pool: Pool,
     rescorer: Rescorer,
     paging: Paging,
@@ -220,7 +221,7 @@ impl Searcher {
         brake: &mut impl Brake,
         work: &mut Work,
     ) {
-        let Searcher { aim, routes, order, near, pool, rescorer, paging } = self;
+        let Searcher { aim, routes, order, agenda, pool, rescorer, paging } = self;
         let Task { parts, point, k, selections } = task;
         let branches = parts.iter().flat_map(|part| part.branches);
         branches.for_each(|branch| prefetch(&branch.centre.coordinates));
@@ -240,10 +241,9 @@ impl Searcher {
         for number in order.iter().map(|part| part.index()) {
             let (part, route) = (parts[number], &mut routes[number]);
             let selection = selections.map(|selections| &selections[number]);
-            let intake =
-                Intake { pool, near, part: number as u32, doubt: brake.doubt(), scanned: 0 };
+            let intake = Intake { pool, part: number as u32, doubt: brake.doubt(), scanned: 0 };
             let best_rank = order[0].score();
-            Walk { part, selection, aim, route, intake, best_rank, paging }
+            Walk { part, selection, aim, route, agenda, intake, best_rank, paging }
                 .run(wanted, brake, work);
         }
         rescorer.start(parts, point);

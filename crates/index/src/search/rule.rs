@@ -13,8 +13,8 @@ use crate::filter::Selection;
 /// How far a search has come, as it is about to scan another leaf.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Progress {
-    /// Leaves visited and codes scanned so far. Under a filter, only matching codes count.
-    pub leaves: u32,
+    /// Blocks visited and codes scanned so far. Under a filter, only matching codes count.
+    pub blocks: u32,
     pub scanned: u32,
     /// How far that leaf ranks behind the first, in [`crate::leaves::Aim::rank_unit`]s.
     pub gap: f32,
@@ -23,6 +23,8 @@ pub(super) struct Progress {
     pub late: f32,
     /// The share of them that this part has given.
     pub share: f32,
+    /// The share of the next codes that chance alone would put among them.
+    pub chance: f32,
     /// Whether those rows are all near-duplicates of the query.
     pub in_burst: bool,
 }
@@ -32,6 +34,9 @@ const PATIENCE: f32 = 5.0;
 
 /// A search that is still finding this much ignores the cap.
 pub(super) const STILL_FINDING: f32 = 0.3;
+
+/// No search ends while as many codes again would hold this share of its hits by chance alone.
+const LEFT_TO_CHANCE: f32 = 0.05;
 
 /// Fewer than one trial in a hundred scans this many times the cap.
 const OUTLIER: f32 = 1.5;
@@ -46,6 +51,12 @@ const FEW_ROWS: usize = 1024;
 const SURE: f32 = 5.0;
 
 impl Progress {
+    /// Whether chance alone leaves few of the top `k` to be found.
+    #[inline]
+    pub fn is_past_luck(&self, k: f32) -> bool {
+        self.chance * self.scanned as f32 <= LEFT_TO_CHANCE * k
+    }
+
     /// The greatest [`Rule::reach`] that stops here, under a cap of `cap`.
     #[inline]
     pub fn pressure(&self, cap: f32) -> f32 {
@@ -165,9 +176,10 @@ impl Brake for Ruled<'_> {
         let crowding = (part.firsts as f32 / part.records.count() as f32).sqrt();
         let cap = rule.cap * part.firsts as f32 * self.wider.sqrt() * crowding;
         self.overrun = self.overrun.max(now.scanned as f32 / cap);
-        // A part that holds few of the neighbours is worth less work, down to some 20 leaves.
-        let worth = || (cap * now.share.max(0.1).cbrt()).max(cap.min(4096.0));
+        // A part that holds few of the neighbours is worth less work.
+        let worth = || (cap * now.share.max(0.1).cbrt()).max(cap.min(2048.0));
         now.gap > rule.least_gap
+            && now.is_past_luck(10.0 * self.wider)
             && (now.pressure(cap) > rule.reach * crowding
                 || (now.scanned as f32 >= worth() * self.stretch && self.forgo(now.late)))
     }
@@ -186,8 +198,8 @@ pub(super) struct Patient<'a> {
     pub k: usize,
 }
 
-/// After this many leaves, which take about a millisecond, one leader in twenty may be late.
-const TIRING_LEAVES: f32 = 1500.0;
+/// After this many blocks, which take about a millisecond, one leader in twenty may be late.
+const TIRING_BLOCKS: f32 = 16_000.0;
 
 impl Brake for Patient<'_> {
     fn ends_scan(&mut self, part: u32, now: Progress) -> bool {
@@ -199,6 +211,6 @@ impl Brake for Patient<'_> {
         let share = selection.at_most() as f32 / part.firsts as f32;
         now.scanned as f32 >= rule.cap * size.sqrt()
             && now.gap > rule.reach
-            && now.late <= (now.leaves as f32 / TIRING_LEAVES / 20.0 + share / 8.0).min(0.15)
+            && now.late <= (now.blocks as f32 / TIRING_BLOCKS / 20.0 + share / 8.0).min(0.15)
     }
 }

@@ -1,25 +1,36 @@
-//! Going through one part's leaves, nearest first.
+//! Going through one part's blocks, the most promising first.
+//!
+//! Leaves are *opened* in the order of their ranks: their guides give a rank for each of their
+//! blocks. Only the best blocks of the opened leaves are scanned.
 
 use cellsync_host::fetch;
 use cellsync_kernels::prefetch;
+use cellsync_kernels::signs::LANES;
 
-use super::intake::Intake;
+use super::agenda::{Agenda, Item};
+use super::intake::{Block, Intake};
 use super::pool::Candidate;
 use super::rule::{Brake, Progress};
 use super::{Part, Work};
 use crate::filter::Selection;
-use crate::leaves::{Aim, Depth, Leaf, Route, Seen, Sheet, Stop};
+use crate::leaves::{Aim, Depth, Focus, Leaf, Route, Sheet};
 
-/// After one leaf in this many, a search reads only first copies. It may have to go through every
-/// leaf, and then second copies would double its work for nothing.
-const NEAR_ONE_IN: usize = 6;
+/// How many leaves ahead are being read from memory, and from the disk when memory is short.
+const LEAVES_AHEAD: usize = 4;
+const PAGED_AHEAD: usize = 16;
 
-/// How many leaves ahead are being read from the disk, when memory is short.
-const PAGED_AHEAD: usize = 24;
+/// How many blocks are ranked for each that is scanned.
+const RANKED_EACH: usize = 4;
 
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
-    Depth { ranked: leaves, measured: (16 + 4 * leaves / 3).max(Depth::PLACING.measured) }
+    Depth { ranked: leaves, measured: 12 + leaves + leaves / 5 }
+}
+
+/// A leaf whose blocks are on the agenda.
+pub(super) struct Opened<'a> {
+    focus: Focus<'a>,
+    base: Sheet<'a>,
 }
 
 /// One part's share of a search.
@@ -29,6 +40,7 @@ pub(super) struct Walk<'a> {
     pub aim: &'a mut Aim,
     /// Its first leaves are ranked already.
     pub route: &'a mut Route,
+    pub agenda: &'a mut Agenda,
     pub intake: Intake<'a>,
     /// The best rank of any part's leaves.
     pub best_rank: f32,
@@ -36,58 +48,138 @@ pub(super) struct Walk<'a> {
     pub paging: bool,
 }
 
+/// How far a walk has come.
+#[derive(Default)]
+struct Trail<'a> {
+    opened: Vec<Opened<'a>>,
+    /// The blocks that are chosen, but not yet scanned.
+    queue: Vec<Block<'a>>,
+    /// How many have been chosen, and the last that came from the agenda.
+    chosen: usize,
+    popped: usize,
+    last: Option<Item>,
+    /// Scratch for one leaf's guides.
+    distances: Vec<f32>,
+    /// [`Aim::rank_unit`] and [`Progress::chance`], steadied over the latest blocks.
+    unit: f32,
+    chance: f32,
+}
+
 impl<'a> Walk<'a> {
-    /// Scans until `brake` says so, which it is asked at each 3% of progress, once the pool has its
-    /// leaders.
+    /// Scans the point's own leaves, and goes on until `brake` says so.
     pub fn run(
         mut self,
         wanted: impl Fn(&Candidate) -> bool,
         brake: &mut impl Brake,
         work: &mut Work,
     ) {
-        let near_leaves = (self.part.leaves() / NEAR_ONE_IN).max(128);
-        let (mut unit, mut ask_at, mut fetched) = (0.0, 0, 0);
+        let Some(first) = self.route.get(0) else { return };
+        let group = first.seen(self.part.branches);
+        self.agenda.start(first.rank, self.aim.rank_unit(group, f32::MIN));
         self.intake.pool.next_part();
-        for visit in 0.. {
-            if visit + 1 == self.route.asked() {
-                self.route.deepen(self.part.branches, self.aim, depth(2 * self.route.asked()));
-            }
-            let Some(stop) = self.route.get(visit) else { break };
-            let group =
-                Seen { centre: &stop.place.of(self.part.branches).centre, distance: stop.distance };
-            if visit >= self.route.own() && self.intake.scanned >= ask_at {
-                ask_at = self.intake.scanned + self.intake.scanned / 32;
-                let now = self.progress(visit, stop, group, &mut unit);
-                if now.is_some_and(|now| brake.ends_scan(self.intake.part, now)) {
-                    break;
-                }
-                self.intake.doubt = brake.doubt();
-            }
-
-            while self.paging
-                && fetched < visit + PAGED_AHEAD
-                && let Some(leaf) = self.leaf(fetched)
+        let mut trail = Trail {
+            opened: Vec::with_capacity(128),
+            queue: Vec::with_capacity(128),
+            ..Trail::default()
+        };
+        while trail.opened.len() < self.route.own() && self.open(&mut trail) {}
+        self.select(&mut trail, 0);
+        trail.queue.iter().take(Block::AHEAD).for_each(Block::prefetch);
+        loop {
+            // The last few stay in the queue, so that they are in the cache when their turn comes.
+            let (due, more) = (trail.queue.len(), self.choose(&mut trail));
+            let count =
+                trail.queue.len().saturating_sub(if more { Block::AHEAD } else { 0 }).max(due);
+            let focus = |leaf: u32| trail.opened[leaf as usize].focus;
+            work.scanned += self.intake.take(self.aim, &trail.queue, count, focus, &wanted);
+            trail.queue.drain(..count);
+            if !more
+                || self
+                    .progress(&mut trail)
+                    .is_some_and(|now| brake.ends_scan(self.intake.part, now))
             {
-                leaf.blobs.iter().for_each(|blob| fetch(blob));
-                fetched += 1;
+                break;
             }
-            prefetch(self.leaf(visit + 4).map_or(&[][..], std::slice::from_ref));
-            if self.selection.is_some() || visit + 2 >= near_leaves {
-                for sheet in self.sheets(visit + 2, true) {
-                    sheet.prefetch(self.selection.is_some());
-                }
-            }
-            let sheets = self.sheets(visit, visit < near_leaves);
-            work.scanned += match self.selection {
-                None => {
-                    let next = self.sheets(visit + 1, visit + 1 < near_leaves);
-                    self.intake.take_all(&self.aim.lens(group), sheets, next)
-                }
-                Some(selection) => self.intake.take_selected(self.aim, group, sheets, selection),
-            };
-            self.intake.pool.settle(&wanted);
-            work.leaves += 1;
+            self.intake.doubt = brake.doubt();
         }
+        work.leaves += trail.opened.len() as u32;
+    }
+
+    /// Queues the next best blocks, a sixteenth as many as so far. Returns whether there are more.
+    fn choose(&mut self, trail: &mut Trail<'a>) -> bool {
+        let (known, count) = (trail.queue.len(), (trail.chosen / 16).max(16));
+        let ranked = (trail.popped + count) * RANKED_EACH;
+        while self.agenda.pushed() < ranked && self.open(trail) {}
+        let items = (0..count).map_while(|_| self.agenda.pop());
+        let more = items
+            .map(|item| {
+                trail.queue.push(Block::of(
+                    &trail.opened[item.leaf as usize].base,
+                    item.block,
+                    item.leaf,
+                ));
+                trail.last = Some(item);
+            })
+            .count()
+            == count;
+        trail.popped += count;
+        self.select(trail, known);
+        more || self.route.get(trail.opened.len()).is_some()
+    }
+
+    /// Counts the queue's blocks from `start` on, and drops those that have nothing selected.
+    fn select(&self, trail: &mut Trail<'a>, start: usize) {
+        trail.chosen += trail.queue.len() - start;
+        if let Some(selection) = self.selection {
+            Block::keep_matching(&mut trail.queue, start, selection);
+        }
+    }
+
+    /// Puts the next leaf's blocks on the agenda, if there is a leaf. Those that have no guide, or
+    /// might hold a record that lies right at the point, go straight into the queue.
+    fn open(&mut self, trail: &mut Trail<'a>) -> bool {
+        let (at, width) = (trail.opened.len(), self.aim.width());
+        if at + LEAVES_AHEAD >= self.route.asked() {
+            self.route.deepen(self.part.branches, self.aim, depth((at + LEAVES_AHEAD + 1) * 8 / 5));
+        }
+        let Some(stop) = self.route.get(at) else { return false };
+        if self.paging {
+            let unasked = if at == 0 { 0 } else { at + PAGED_AHEAD }..=at + PAGED_AHEAD;
+            unasked
+                .filter_map(|at| self.leaf(at))
+                .flat_map(|leaf| &leaf.blobs)
+                .for_each(|blob| fetch(blob));
+        }
+        let base_at = |at| self.leaf(at).map(|leaf| Sheet::new(&leaf.blobs[Leaf::BASE], width));
+        if at == 0 {
+            for base in (0..LEAVES_AHEAD).filter_map(base_at) {
+                base.prefetch_firsts();
+                prefetch(base.head);
+            }
+        }
+        let later = base_at(at + LEAVES_AHEAD).map_or(&[][..], |base| base.head);
+
+        let focus = self.aim.focus(stop.seen(self.part.branches));
+        let [base, tail] = &stop.place.of(self.part.branches).blobs;
+        let (base, leaf) = (Sheet::new(base, width), at as u32);
+        let sure = match base.guides {
+            [] => base.block_count(),
+            _ if at < self.route.own() => base.firsts().div_ceil(LANES) as u32,
+            _ => 0,
+        };
+        trail.queue.extend((0..sure).map(|block| Block::of(&base, block, leaf)));
+        if !tail.is_empty() {
+            let tail = Sheet::new(tail, width);
+            trail.queue.extend((0..tail.block_count()).map(|block| Block::of(&tail, block, leaf)));
+        }
+
+        trail.distances.clear();
+        self.aim.lens(focus).scan([base.guides, later], 0.0, f32::INFINITY, &mut trail.distances);
+        self.aim.rank_each(&mut trail.distances, base.spreads());
+        let ranks = trail.distances.iter().zip(0..base.block_count()).skip(sure as usize);
+        self.agenda.extend(ranks.map(|(&rank, block)| Item { rank, leaf, block }));
+        trail.opened.push(Opened { focus, base });
+        true
     }
 
     #[inline]
@@ -95,34 +187,32 @@ impl<'a> Walk<'a> {
         self.route.get(position).map(|stop| stop.place.of(self.part.branches))
     }
 
+    /// Where the search stands, once the pool has its leaders.
     #[inline]
-    fn sheets(&self, position: usize, with_seconds: bool) -> [Sheet<'a>; 2] {
-        let width = self.aim.width();
-        let sheets = self.leaf(position).map_or_else(Default::default, |leaf| leaf.sheets(width));
-        if with_seconds { sheets } else { sheets.map(|sheet| sheet.first_copies(width)) }
-    }
-
-    /// Where the search stands before `stop`. `unit` carries over from leaf to leaf.
-    #[inline]
-    fn progress(
-        &self,
-        visit: usize,
-        stop: Stop,
-        group: Seen<'_>,
-        unit: &mut f32,
-    ) -> Option<Progress> {
+    fn progress(&self, trail: &mut Trail<'_>) -> Option<Progress> {
         let Intake { ref pool, scanned, .. } = self.intake;
-        let limit = Some(pool.limit()).filter(|limit| limit.is_finite())?;
+        let (limit, last) = (Some(pool.limit()).filter(|limit| limit.is_finite())?, trail.last?);
+        let Opened { focus: Focus { group, .. }, base } = trail.opened[last.leaf as usize];
+        let dim = self.part.records.anchors().space().dim();
+        let chance = self.aim.chance(group, last.rank, base.spread(last.block), limit, dim);
+        trail.chance = chance.max((trail.chance + chance) / 2.0);
         // One narrow leaf mustn't end a search that wider ones behind it still deserve.
-        *unit = self.aim.rank_unit(group, limit).max(0.9 * *unit);
-        let shared = (stop.rank - self.best_rank) / *unit;
-        // Another part's narrower leaves may all rank better, yet this part must still be searched
-        // well enough to find a record that lies right at the query.
-        let own = (stop.rank - self.route.get(0)?.rank) / self.aim.rank_unit(group, f32::MIN);
+        trail.unit = self.aim.rank_unit(group, limit).max(0.9 * trail.unit);
+        let shared = (last.rank - self.best_rank) / trail.unit;
+        // Another part's narrower leaves may all rank better, yet this part deserves a look.
+        let own = (last.rank - self.route.get(0)?.rank) / self.aim.rank_unit(group, f32::MIN);
         // Copies of the query leave nothing to gain, and no unit either: `min` skips NaN.
         let gap = shared.min(own).min(f32::MAX);
         let ([share, late], in_burst) =
             (pool.shares(scanned / 2 + 1), self.aim.is_duplicate(group, limit));
-        Some(Progress { leaves: visit as u32, scanned, gap, late, share, in_burst })
+        Some(Progress {
+            blocks: trail.chosen as u32,
+            scanned,
+            gap,
+            late,
+            share,
+            chance: trail.chance,
+            in_burst,
+        })
     }
 }

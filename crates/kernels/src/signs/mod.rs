@@ -79,6 +79,12 @@ pub fn write_signs(block: &mut [u8], lane: usize, vector: &[f32]) {
     }
 }
 
+/// For each coordinate of a block's `lane`, whether it is positive.
+pub fn read_signs(block: &[u8], lane: usize) -> impl Iterator<Item = bool> {
+    let runs = block[..block.len() - FACTOR_BYTES].as_chunks::<LANES>().0;
+    runs.iter().flat_map(move |bytes| from_fn::<_, 8, _>(|bit| bytes[lane] >> bit & 1 == 1))
+}
+
 /// Copies one lane's signs and factors between blocks.
 pub fn copy_lane(from: &[u8], from_lane: usize, to: &mut [u8], to_lane: usize) {
     assert_eq!(from.len(), to.len());

@@ -7,7 +7,7 @@ use crate::Isa;
 use crate::simd::{Simd, dispatch};
 
 /// Many values are first cut down to the least of each of this many groups for each one wanted.
-const GROUPS_EACH: usize = 8;
+const GROUPS_EACH: usize = 12;
 
 /// The most vectors of such groups.
 const STRIPES: usize = 128;
@@ -57,14 +57,14 @@ fn pick<S: Simd>(s: S, values: &[f32], count: usize, positions: &mut Vec<u32>) {
 /// A finite number that `count` of the values are at most, and few more, or else all the finite.
 #[inline(always)]
 fn threshold<S: Simd>(s: S, vectors: &[[f32; LANES]], count: usize) -> f32 {
-    let (mut least, mut greatest) = (s.splat(f32::MAX), [f32::MIN; LANES]);
+    let (mut least, mut negated) = (s.splat(f32::MAX), s.splat(f32::MAX));
     for vector in vectors {
-        least = s.min(least, s.load(vector));
-        for (greatest, &value) in greatest.iter_mut().zip(vector) {
-            *greatest = if value > *greatest && value <= f32::MAX { value } else { *greatest };
-        }
+        let (value, finite) = (s.load(vector), s.min(s.load(vector), s.splat(f32::MAX)));
+        least = s.min(least, value);
+        // This is minus a finite value, and infinity for an infinite one.
+        negated = s.min(negated, s.sub(s.sub(value, finite), finite));
     }
-    let (mut low, mut high) = (s.least(least), -s.least(s.sub(s.splat(0.0), s.load(&greatest))));
+    let (mut low, mut high) = (s.least(least), -s.least(negated));
     let mut threshold = f32::MAX;
     for _ in 0..16 {
         let middle = low / 2.0 + high / 2.0;
@@ -77,7 +77,7 @@ fn threshold<S: Simd>(s: S, vectors: &[[f32; LANES]], count: usize) -> f32 {
         } else {
             (high, threshold) = (middle, middle);
         }
-        if (count..=count + count / 32).contains(&under) {
+        if (count..=count + count / 12).contains(&under) {
             break;
         }
     }

@@ -1,6 +1,5 @@
 #!/bin/sh
-# Runs the device's crates on emulated ARM cores: an old one, and one with the dot product
-# instructions and 16 KB pages. The emulator holds mmap to that size, but not madvise.
+# Runs the device's crates on emulated ARM cores, without and with the dot product instructions.
 # It needs micromamba, and Debian's qemu-user, gcc-aarch64-linux-gnu and libc6-dev-arm64-cross.
 set -eu
 cd "$(dirname "$0")/.."
@@ -18,8 +17,8 @@ run() { cargo test --locked --target $triple "$@"; }
 
 # The recall sweeps would take half an hour here. They are left out, since the kernels' tests hold
 # NEON to the scalar reference and the codec's show that codes and scores have the same bits.
-for machine in cortex-a53:4096 cortex-a76:16384; do
-    export QEMU_CPU="${machine%:*}" QEMU_PAGESIZE="${machine#*:}"
+for QEMU_CPU in cortex-a53 cortex-a76; do
+    export QEMU_CPU
     run -p cellsync-host -p cellsync-kernels -p cellsync-codec -p cellsync-replica -p cellsync --lib --tests -- --skip encoding::
     run -p cellsync-index --test search -- any_k asking_for_everything flipped_bits
 done

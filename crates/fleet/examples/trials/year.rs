@@ -50,7 +50,7 @@ pub struct Plan {
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
     queries: u64,
     /// The least time that a week takes
-    #[arg(long, default_value_t = 20.0)]
+    #[arg(long, default_value_t = 30.0)]
     week_s: f64,
 }
 
@@ -68,7 +68,7 @@ impl Plan {
         }
         // An import, and a tablet's upkeep, take as long as ever. Parts and packs must outlast them.
         publish.pack_retention = self.shorten(4 * publish.pack_retention);
-        publish.version_retention = self.shorten(14 * publish.version_retention);
+        publish.version_retention = self.shorten(7 * publish.version_retention);
         tuning.collect_interval = self.shorten(8 * tuning.collect_interval);
         tuning
     }

@@ -184,17 +184,11 @@ impl Tree {
         Ok(())
     }
 
-    /// Makes one base of a leaf's live entries and `fresh` ones.
-    pub fn rewrite(
-        &mut self,
-        place: Place,
-        fresh: &[(Entry, &[f32])],
-        records: &Records,
-        shelf: &mut Shelf,
-    ) -> Result<()> {
+    /// Makes one base of a leaf's live entries.
+    pub fn rewrite(&mut self, place: Place, records: &Records, shelf: &mut Shelf) -> Result<()> {
         let blobs =
             [self.checked(place, Leaf::BASE, shelf)?, self.checked(place, Leaf::TAIL, shelf)?];
-        self.put(place, Leaf::BASE, &self.merged(place, &blobs, fresh, records), shelf)?;
+        self.put(place, Leaf::BASE, &self.merged(place, &blobs, &[], records), shelf)?;
         self.put(place, Leaf::TAIL, &[], shelf)
     }
 

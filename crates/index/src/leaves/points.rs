@@ -22,7 +22,7 @@ pub(super) fn piece_len(width: usize) -> usize {
 /// Points of one width.
 #[derive(Debug)]
 pub(crate) struct Points {
-    width: usize,
+    pub(super) width: usize,
     pub(super) values: Vec<f32>,
 }
 

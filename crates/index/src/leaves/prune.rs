@@ -28,7 +28,7 @@ impl Tree {
                 dwindled.push(place);
                 homeless.extend(live);
             } else if held.saturating_sub(live.len()) * 2 * DEAD_ONE_IN > held {
-                self.rewrite(place, &[], records, shelf)?;
+                self.rewrite(place, records, shelf)?;
             }
         }
         if !dwindled.is_empty() {

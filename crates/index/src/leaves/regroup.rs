@@ -217,7 +217,7 @@ fn live_entries([firsts, seconds]: &Members, records: &Records) -> Vec<Entry> {
 }
 
 /// Branches for routing to `centres`, kept in memory alone.
-fn guide(space: &Space, centres: &[Leaf]) -> Vec<Arc<Branch>> {
+pub(super) fn guide(space: &Space, centres: &[Leaf]) -> Vec<Arc<Branch>> {
     let branch = |leaves: Vec<Leaf>| {
         let blob = aligned(&Branch::write(space, 0, &leaves));
         Arc::new(Branch::read(space, &blob).expect("the blob was made just now"))

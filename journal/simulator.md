@@ -66,7 +66,7 @@ in three places and blind in several.
   And no fault struck while tablets followed it.
 - It had no filters, `get`, bundles, revocations, changes of mode or erasure.
 
-100,000 seeds had passed before that. Afterwards these showed within 2,000:
+100,000 seeds had passed before that. Afterwards these showed within 8,000:
 
 | Bug | Seeds | Fix |
 | --- | --- | --- |
@@ -74,6 +74,8 @@ in three places and blind in several.
 | A tablet that had followed a restore, and then got an old index or an old bundle, was told of a fork for good | 1 in 140 | a lost version from before the restore is always led out |
 | A folder whose writes were confirmed by marks alone took a bundle's version without its receipts | 1 in 600 | any confirmed write needs receipts |
 | A bundle over a damaged index kept the tablet from opening | 1 in 1,500 | it scrubs and tries again, and opens either way |
+| A region's record stayed hidden after the held capture with its id was let go | 1 in 8,000; then 1 in 200, once tablets used the back office's ids | what is hidden is worked out again |
+| A replica that had gone back showed a record beside the capture that overrides it | 1 in 2,000 | its packs are checked against all the captures |
 
 Reading found two more. A damaged capture could be reported as safe in the cloud, if the tablet was killed
 just after stepping over it. And a delete of a promoted capture did nothing after a reassignment.
@@ -113,6 +115,9 @@ Each was planted alone, and the seeds were played in order until one failed.
 | Receipts aren't saved before their version is installed | model | 24 | 4 |
 | A poll's nonce isn't checked | a sync claims a version that misses a write | 106 | 15 |
 | A fork is told by version numbers alone | missed at first; now the restore check | 6 | 1 |
+| A region is never rewritten without its removed records | erasure: a blob still has one | 6 | 1 |
+| A revocation changes nothing | a revoked tablet syncs | 24 | 4 |
+| A filter isn't applied to the newest captures | it disagrees with a plain search | 1 | under 1 |
 | No check of the floor after a create | **not by 2,000 seeds**; by a staged test | | |
 
 The fork was missed because a restored store never wrote on past the tablets' versions. Now it does.

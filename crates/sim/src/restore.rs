@@ -110,9 +110,11 @@ impl Run {
                     ensure!(!(is_own && is_deleted) || tablet.is_scarred(), "{id} is back");
                     if cloud.get(id) != Some(&tag) {
                         ensure!(is_own, "{} still has {id}", tablet.name);
-                        // A full disk drops what was deleted, and an old disk may bring it back.
-                        let was_dropped = tablet.is_rolled_back && replaced.contains(&tag);
-                        let is_kept = holds && (is_fed(region, tag) || was_dropped);
+                        // An old disk may bring back an original that had expired, or that a full disk
+                        // had dropped after its delete, when later writes were sent again.
+                        let was_dropped = self.world.forgetful || replaced.contains(&tag);
+                        let is_kept = (holds && is_fed(region, tag))
+                            || (tablet.is_rolled_back && was_dropped);
                         lost.extend((!is_kept).then(|| (id.clone(), tag)));
                     }
                 }

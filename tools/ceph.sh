@@ -107,6 +107,13 @@ rgw_data = $data/rgw
 rgw_frontends = beast endpoint=$address:$s3_port tcp_nodelay=1
 # The default logs several lines for each request.
 debug_rgw = 0/0
+objecter_inflight_op_bytes = 1G
+
+# A virtual disk claims to spin, and Ceph would then throttle it like one that does.
+osd_op_num_shards = 8
+osd_op_num_threads_per_shard = 2
+bluestore_throttle_cost_per_io = 4000
+bluestore_prefer_deferred_size_hdd = 0
 
 # Quick failover. With Ceph's defaults, writes stall about twice as long in a fault.
 osd_heartbeat_interval = 1
@@ -161,11 +168,12 @@ all_disks_are_up() {
 }
 
 # One full disk stops all writes, and hashing alone fills some a third faster than the mean.
-make_data_pool() {
+make_pools() {
     local pool=default.rgw.buckets.data groups=8
-    while ((groups < 16 * ${#hosts[@]})); do groups=$((groups * 2)); done
+    while ((groups < 12 * ${#hosts[@]})); do groups=$((groups * 2)); done
     ceph osd set-require-min-compat-client luminous &&
         ceph osd pool create "$pool" "$groups" &&
+        ceph osd pool create default.rgw.buckets.index $((groups / 4)) &&
         ceph osd getmap -o "$data/osdmap" &&
         run osdmaptool "$data/osdmap" --upmap "$data/moves" --upmap-pool "$pool" \
             --upmap-deviation 1 --upmap-max 10000 &&
@@ -212,7 +220,7 @@ start() {
     # The first host makes the gateway's pools. Gateways that race to do so can disagree about them.
     if ((index == 0)) && [[ ! -e $data/joined ]]; then
         await all_disks_are_up
-        await make_data_pool
+        await make_pools
         await make_user
     fi
     start_gateway

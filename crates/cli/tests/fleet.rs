@@ -58,3 +58,24 @@ fn light_clients_lose_nothing_and_saved_results_can_be_joined() {
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("promises were broken"));
 }
+
+#[test]
+fn a_corpus_is_measured_at_each_size() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "--regions 1,3 --vectors 2000 --dim 32 --churn-s 1 --nodes 2 --json corpus.json";
+    let stdout = succeed(&format!("fleet corpus {flags}"), &folder);
+    assert!(stdout.contains("At 2,000 vectors") && stdout.contains("At 6,000 vectors"), "{stdout}");
+    let saved = fs::read(folder.path().join("corpus.json")).unwrap();
+    let saved: serde_json::Value = serde_json::from_slice(&saved).unwrap();
+    let import = &saved["results"]["corpus"]["sizes"][1]["works"][0];
+    assert!(import["written_bytes"].as_u64().unwrap() > 4000 * 32 * 4, "{import}");
+    assert!(import["heap_bytes"].as_u64().unwrap() > 0 && import["puts"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn deletes_get_through_among_shared_captures() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "--vectors 1000 --dim 32 --captures-per-day 5000000 --seconds 5";
+    let stdout = succeed(&format!("fleet share {flags}"), &folder);
+    assert!(stdout.lines().any(|line| line.contains("3. A delete") && line.ends_with(" held")));
+}

@@ -62,9 +62,7 @@ struct Corpus<'a> {
 /// Grows a corpus, and checks what it holds in the end.
 pub fn run(plan: &Plan) -> Result<Results> {
     ensure!(plan.regions.is_sorted_by(|a, b| a < b), "--regions must rise");
-    let rig = Rig::new(&plan.site)?;
-    let results = drive(plan, &rig);
-    rig.shut_down().and(results)
+    Rig::run(&plan.site, |rig| drive(plan, rig))
 }
 
 fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
@@ -114,7 +112,8 @@ impl Corpus<'_> {
         let (plan, clock) = (self.plan, self.rig.clock);
         let (rows, end) = (self.rows.take(Rows::PLENTY), Duration::from_secs(plan.churn_s as u64));
         let end = clock.now() + end;
-        let dues = arrivals(clock, plan.changes_per_hour as f64 / 3600.0, random(0, rows.start));
+        let dues =
+            arrivals(clock, plan.changes_per_hour as f64 / 3600.0, random(plan.seed, rows.end));
         let changes = Vec::from_iter(dues.take_while(|&due| due < end).zip(rows));
         let regions = Zipf::new(self.offices.len() as f64, 1.0)?;
         let change = |_, &(due, row): &(Time, u64)| {

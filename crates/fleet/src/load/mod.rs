@@ -67,9 +67,7 @@ pub struct Plan {
 
 /// Runs the load and checks it.
 pub fn run(plan: &Plan) -> Result<Results> {
-    let rig = Rig::new(&plan.site)?;
-    let results = drive(plan, &rig);
-    rig.shut_down().and(results)
+    Rig::run(&plan.site, |rig| drive(plan, rig))
 }
 
 fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {

@@ -60,6 +60,13 @@ struct Belongings {
 }
 
 impl Rig {
+    /// Does `work` on a new rig. A process that ended by itself explains a failure best.
+    pub fn run<T>(site: &Site, work: impl FnOnce(&Rig) -> Result<T>) -> Result<T> {
+        let rig = Rig::new(site)?;
+        let outcome = work(&rig);
+        rig.shut_down().and(outcome)
+    }
+
     pub fn new(site: &Site) -> Result<Rig> {
         // Links and light clients take thousands of sockets. Small runs do without.
         let most = getrlimit(Resource::Nofile).maximum;

@@ -22,6 +22,7 @@ const RECORDS_PER_TOPIC: u64 = 200;
 /// The numbers of queries, and of the directions that vectors are made from, start here.
 const QUERIES: u64 = 1 << 40;
 const DIRECTIONS: u64 = 1 << 41;
+const THREADS: u64 = 8;
 const SEARCH_INTERVAL: Duration = Duration::from_millis(2);
 const ADD_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -143,6 +144,21 @@ fn add_singly(args: &Args, device: &Device, dir: &Path) -> Result<[Vec<Duration>
     Ok([adds, syncs])
 }
 
+/// Times single adds from several threads that never pause, and says how many a second that makes.
+fn add_together(args: &Args, device: &Device) -> Result<(Vec<Duration>, f64)> {
+    let add = |thread: u64| {
+        let first = args.records + (1 + thread) * args.count;
+        (first..first + args.count).map(|number| args.add(device, &[number])).collect()
+    };
+    let started = Instant::now();
+    let times = thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|thread| scope.spawn(move || add(thread))));
+        let times = threads.into_iter().map(|thread| thread.join().expect("adds don't panic"));
+        times.collect::<Result<Vec<Vec<_>>>>()
+    })?;
+    Ok((times.concat(), (THREADS * args.count) as f64 / started.elapsed().as_secs_f64()))
+}
+
 fn main() -> Result<()> {
     let args = Args::parse();
     let scratch = tempfile::tempdir_in(&args.dir)?;
@@ -192,6 +208,10 @@ fn main() -> Result<()> {
         report("search, during adds", searching.join().expect("searches don't panic")?.1);
         report("durable add", adds);
         report("the disk's own append and sync", syncs);
-        Ok(())
-    })
+        Result::Ok(())
+    })?;
+    let (adds, rate) = add_together(&args, &device)?;
+    report(&format!("durable add, {THREADS} at once"), adds);
+    println!("\nadds a second from {THREADS} threads: {rate:.0}");
+    Ok(())
 }

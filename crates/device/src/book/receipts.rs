@@ -57,12 +57,16 @@ impl Book {
         self.ledger.confirmed = self.ledger.confirmed.max(end);
     }
 
-    /// Whether these receipts show that another copy of this device has added to the region.
+    /// Whether these receipts show that another copy of this device has added to the region: writes
+    /// that this one lacks, or ones that are logged out of turn.
     pub fn has_twin(&self, receipts: &[Receipt]) -> bool {
         receipts.iter().any(|receipt| match *receipt {
             Receipt::Logged { upto, shared: true } => {
                 let stream = self.streams.iter().rposition(|s| s.id == upto.stream);
-                stream.is_none_or(|i| self.number_in(i, upto.seq) - self.streams[i].base < upto.seq)
+                stream.is_none_or(|i| {
+                    let number = self.number_in(i, upto.seq);
+                    number - self.streams[i].base < upto.seq || number <= self.ledger.covered
+                })
             }
             _ => false,
         })

@@ -200,13 +200,18 @@ impl Region {
         let state = self.state();
         let is_due = self.fold_is_due(&state) || (is_short && !state.captures.stale.is_empty());
         drop(state);
-        let folded = if is_due { self.fold(&mut index) } else { Ok(()) };
+        if is_due { self.fold(&mut index) } else { Ok(()) }
+    }
+
+    /// Takes a step of the index's own upkeep, and says whether there was one.
+    pub(super) fn tend_index(&self) -> Result<bool> {
+        let Some(mut index) = self.index.try_lock() else { return Ok(false) };
         let is_busy = index.is_busy();
         self.state().captures.is_busy = is_busy;
         if is_busy {
             self.change_index(&mut index, Index::maintain)?;
         }
-        folded
+        Ok(is_busy)
     }
 
     /// Checks about `bytes` more of the index. Returns true at the end of a pass.

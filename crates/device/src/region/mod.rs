@@ -218,10 +218,18 @@ impl Region {
     /// One short step of each kind of upkeep. One kind's failure doesn't stop the others.
     pub fn maintain(&self) -> Result<()> {
         let log_bytes = self.state().log_bytes();
-        let outcomes = [self.tend_captures(), self.tend_log(), self.tend_replica()];
-        match outcomes.into_iter().collect() {
+        let has_tidied = self.tend_index();
+        // On a full disk the index's own upkeep goes first, since it makes the room for a fold.
+        let is_making_room = matches!(has_tidied, Ok(true)) && self.context.room.is_short();
+        let folded = if is_making_room { Ok(()) } else { self.tend_captures() };
+        match [has_tidied.map(drop), folded, self.tend_log(), self.tend_replica()]
+            .into_iter()
+            .collect()
+        {
             // The next step has more room, and shouldn't wait.
-            Err(Error::DiskFull) if self.state().log_bytes() < log_bytes => Ok(()),
+            Err(Error::DiskFull) if is_making_room || self.state().log_bytes() < log_bytes => {
+                Ok(())
+            }
             outcome => outcome,
         }
     }

@@ -33,8 +33,7 @@ fn a_full_disk_refuses_adds_until_a_delete_frees_space() {
         drop(engine);
         let engine = open(&disk, &wide()).unwrap();
         delete(&engine, (0..count).filter(|n| n % 3 > 0)).unwrap();
-        // The first steps may find no room, until one of them has made some.
-        assert!((0..5).any(|_| finish_upkeep(&engine).is_ok()));
+        finish_upkeep(&engine).unwrap();
         add(&engine, 1000..1010).unwrap();
         assert_eq!(found(&engine), set((0..count).step_by(3).chain(1000..1010)));
     }

@@ -3,10 +3,10 @@
 //! Joining a read that is under way would be cheaper, and wrong: it can miss a write that was
 //! confirmed before the caller asked.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// Each caller that shared a read puts off the next by this much. So a crowd costs the store a
@@ -15,21 +15,42 @@ const REST_PER_SHARER: Duration = Duration::from_millis(4);
 const MAX_REST: Duration = Duration::from_millis(60);
 
 /// The rounds of one repeated read.
+///
+/// Its callers are woken all at once. Passing a lock from each to the next would take a trip through
+/// the scheduler for each, which on a busy node is slower than they arrive.
 pub(crate) struct Coalesced<T> {
-    rounds_begun: AtomicU64,
-    last: Mutex<Option<Round<T>>>,
+    state: Mutex<State<T>>,
+    led: Notify,
+}
+
+struct State<T> {
+    rounds_begun: u64,
+    /// The callers since the last round began.
+    arrivals: u32,
+    has_leader: bool,
+    last: Option<Round<T>>,
 }
 
 struct Round<T> {
     number: u64,
     outcome: T,
-    ended: Instant,
-    sharers: u32,
+    rested: Instant,
+}
+
+/// The caller that makes a round. If it gives up, another takes over.
+struct Leader<'a, T>(&'a Coalesced<T>);
+
+impl<T> Drop for Leader<'_, T> {
+    fn drop(&mut self) {
+        self.0.state.lock().has_leader = false;
+        self.0.led.notify_waiters();
+    }
 }
 
 impl<T> Default for Coalesced<T> {
     fn default() -> Self {
-        Coalesced { rounds_begun: AtomicU64::new(0), last: Mutex::new(None) }
+        let state = State { rounds_begun: 0, arrivals: 0, has_leader: false, last: None };
+        Coalesced { state: Mutex::new(state), led: Notify::new() }
     }
 }
 
@@ -45,29 +66,45 @@ impl<T: Clone> Coalesced<T> {
         turn: impl Future,
         read: impl FnOnce() -> F,
     ) -> T {
-        let begun_before = self.rounds_begun.load(SeqCst);
-        let mut last = self.last.lock().await;
-        if let Some(round) = last.as_mut() {
-            if round.number > begun_before {
-                round.sharers += 1;
-                return round.outcome.clone();
+        let begun_before = {
+            let mut state = self.state.lock();
+            state.arrivals += 1;
+            state.rounds_begun
+        };
+        let (_leader, rested) = loop {
+            let led = self.led.notified();
+            {
+                let mut state = self.state.lock();
+                if let Some(round) = state.last.as_ref().filter(|last| last.number > begun_before) {
+                    return round.outcome.clone();
+                }
+                if !std::mem::replace(&mut state.has_leader, true) {
+                    break (Leader(self), state.last.as_ref().map(|round| round.rested));
+                }
             }
-            let rested = round.ended + (REST_PER_SHARER * round.sharers).min(MAX_REST);
-            if rested > Instant::now() {
-                tokio::time::sleep_until(rested).await;
-            }
+            led.await;
+        };
+        if let Some(rested) = rested.filter(|&rested| rested > Instant::now()) {
+            tokio::time::sleep_until(rested).await;
         }
         turn.await;
-        let number = self.rounds_begun.fetch_add(1, SeqCst) + 1;
+        let (number, sharers) = {
+            let mut state = self.state.lock();
+            state.rounds_begun += 1;
+            (state.rounds_begun, std::mem::take(&mut state.arrivals).saturating_sub(1))
+        };
         // Boxed, so that the thousands who only wait don't each carry room for it.
         let outcome = Box::pin(read()).await;
-        *last = Some(Round { number, outcome: outcome.clone(), ended: Instant::now(), sharers: 0 });
+        let rested = Instant::now() + (REST_PER_SHARER * sharers).min(MAX_REST);
+        self.state.lock().last = Some(Round { number, outcome: outcome.clone(), rested });
         outcome
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
     use futures::future::join_all;
     use tokio::time::sleep;
 

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 use super::gate::Tally;
 
-/// Too little for a frame. A device that only asks how far it has got is always answered.
-const TINY_BYTES: usize = 256;
+/// Too little for a frame. A device that only asks how far it has got needs no room.
+pub(crate) const QUERY_BYTES: usize = 256;
 /// Devices wait 10 s for a confirmation.
 const SLOW: Duration = Duration::from_secs(5);
 const QUICK: Duration = Duration::from_secs(2);
@@ -66,7 +66,7 @@ impl Budget {
     /// Lets in a request that expects to hold `bytes`, if its region has room.
     pub fn admit(self: &Arc<Self>, region: &str, bytes: usize) -> Option<Share> {
         let mut held = self.held.lock();
-        (bytes <= TINY_BYTES || self.has_room(&held, region)).then(|| {
+        (bytes <= QUERY_BYTES || self.has_room(&held, region)).then(|| {
             held.change(region, 0, bytes);
             Share { budget: self.clone(), region: region.into(), reserved: bytes, bytes }
         })

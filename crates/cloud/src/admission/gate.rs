@@ -35,6 +35,11 @@ pub(crate) struct Pass {
 }
 
 impl Gate {
+    /// How many callers have a request under way.
+    pub fn callers(&self) -> usize {
+        self.0.lock().0.len()
+    }
+
     /// Lets a request in, unless its caller has `limit` under way.
     pub fn enter(&self, caller: &str, limit: usize) -> Option<Pass> {
         let mut open = self.0.lock();

@@ -17,6 +17,7 @@ mod upload;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::HttpBody;
 use axum::extract::{FromRequestParts, MatchedPath, RawPathParams, Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
@@ -28,6 +29,7 @@ use cellsync_server::{ApiError, Json, discard, with_json_errors};
 use tokio::time::Instant;
 
 use crate::Error;
+use crate::admission::{QUERY_BYTES, Urgency};
 use crate::api::Role;
 use crate::cluster::PEER_KEY;
 use crate::context::stopped;
@@ -99,7 +101,13 @@ async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
     }
     let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
     let started = Instant::now();
-    let Some(mut response) = cloud.context.until_killed(next.run(request)).await else {
+    let answer = async {
+        match turned_away(&cloud, &request) {
+            Some(error) => refuse(request, error).await,
+            None => next.run(request).await,
+        }
+    };
+    let Some(mut response) = cloud.context.until_killed(answer).await else {
         return ApiError::from(stopped()).into_response();
     };
     let (metrics, seconds) = (&cloud.context.metrics, started.elapsed().as_secs_f64());
@@ -111,6 +119,18 @@ async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
         response.headers_mut().insert(PEER_KEY, key);
     }
     response
+}
+
+/// The refusal of a device's request for which the node has no time.
+fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
+    let kind = request.uri().path().strip_prefix("/sync/")?.rsplit('/').next()?;
+    let is_query =
+        request.body().size_hint().upper().is_some_and(|bytes| bytes <= QUERY_BYTES as u64);
+    let is_new = kind == "poll" || (kind == "upload" && is_query);
+    let urgency = if is_new { Urgency::New } else { Urgency::UnderWay };
+    let under_way = cloud.uploads.callers() + cloud.requests.callers();
+    let wait_s = cloud.shedder.turns_away(urgency, under_way)?;
+    Some(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))
 }
 
 /// Answers with `error` before the body has been read.

@@ -30,6 +30,8 @@ use crate::region::Upload;
 
 /// The most uploads that one device may have open on a node. A cut one lingers for a while.
 const MAX_OPEN: usize = 8;
+/// Checking a chunk of this size takes less than handing it to another thread.
+const SHORT_CHUNK_BYTES: usize = 128 << 10;
 /// A body that sends nothing for this long counts as cut.
 const STALL: Duration = Duration::from_secs(30);
 /// So does one that takes this long, however it trickles.
@@ -132,8 +134,9 @@ impl Receiver {
         }
         let (vectors, device) = (cloud.vectors(access.control())?, access.device.clone());
         let has_frames = !frames.is_empty();
+        let is_short = frames.iter().map(Bytes::len).sum::<usize>() <= SHORT_CHUNK_BYTES;
         let check = move || Upload::check(&device, frames, &vectors.collection, &vectors.space);
-        let (upload, refused) = cloud.compute(check).await?;
+        let (upload, refused) = if is_short { check() } else { cloud.compute(check).await }?;
         if has_frames {
             cloud.prepare(access.control(), region, None).await?;
         }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::Served;
 use super::health::HealthBoard;
-use crate::admission::{Budget, Gate, Outbox, Throttle};
+use crate::admission::{Budget, Gate, Outbox, Shedder, Throttle};
 use crate::cluster::Cluster;
 use crate::context::Context;
 use crate::control::{Control, Edit};
@@ -39,6 +39,7 @@ pub(crate) struct Cloud {
     pub requests: Gate,
     pub uploads: Gate,
     pub throttle: Throttle,
+    pub shedder: Shedder,
     /// Turns to put together a page of a feed, which takes tens of megabytes.
     pub feed_pages: Semaphore,
     pub health: HealthBoard,
@@ -69,6 +70,7 @@ impl Cloud {
             outbox: Outbox::new(context.tuning.download_buffer_bytes),
             requests: Gate::default(),
             uploads: Gate::default(),
+            shedder: Shedder::default(),
             throttle: Throttle::default(),
             feed_pages: Semaphore::new(FEED_PAGES),
             health: HealthBoard::new(context.clone()),

@@ -81,6 +81,11 @@ impl Node {
         self.cloud.context.until_killed(self.cloud.clone().upkeep()).map(drop)
     }
 
+    /// Watches for a shortage of processor time, which a virtual clock never shows.
+    pub(crate) async fn watch_load(self) {
+        self.cloud.shedder.watch().await;
+    }
+
     /// Hands this node's regions to the others. Drop [`Node::background`] first.
     pub async fn leave(&self) -> Result<()> {
         self.cloud.cluster.leave().await?;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use axum_server::Handle;
 use cellsync_host::Host;
 use cellsync_server::Key;
-use futures::future::join;
+use futures::future::join3;
 use url::Url;
 
 use crate::context::Metrics;
@@ -134,7 +134,8 @@ pub async fn serve(
     let serving = sockets::serve(listener, tls, node.router(), handle.clone());
     let stopping = async {
         // As a task of its own, so that a rush of connections can't delay its heartbeats.
-        let background = tokio::spawn(join(node.background(), keep_heap_trimmed()));
+        let background =
+            tokio::spawn(join3(node.background(), node.clone().watch_load(), keep_heap_trimmed()));
         shutdown.await;
         background.abort();
         _ = background.await;

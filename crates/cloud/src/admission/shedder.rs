@@ -1,0 +1,95 @@
+//! Turns devices away at the door while a node is short of processor time.
+//!
+//! Past that point every step of every request waits behind all the others, until none is answered
+//! in time. The sign is that tasks run late. New work goes first, so that drains under way go on.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+const TICK: Duration = Duration::from_millis(20);
+/// One pause of the whole machine, however long, is no overload.
+const LONGEST_TICK: Duration = Duration::from_millis(160);
+/// About how far back the mean lateness looks.
+const MEMORY: Duration = Duration::from_secs(1);
+/// With fewer requests under way, they are not what holds the node up.
+const CROWD: usize = 128;
+/// Those who are turned away are told to come back this far apart, up to a longest wait.
+const RETURN_GAP: Duration = Duration::from_millis(10);
+const MAX_WAIT: Duration = Duration::from_secs(60);
+
+/// How much is lost by turning a request away.
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    /// A poll, or the query that starts a drain.
+    New,
+    /// An upload or a download, which the device has already paid for on its link.
+    UnderWay,
+}
+
+impl Urgency {
+    fn tolerated_lateness(self) -> Duration {
+        Duration::from_millis(match self {
+            Urgency::New => 25,
+            Urgency::UnderWay => 100,
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Shedder {
+    lateness: Mutex<Duration>,
+    /// When the last who was turned away is due back.
+    last_return: Mutex<Option<Instant>>,
+}
+
+impl Shedder {
+    /// Measures how late tasks run. Never returns.
+    pub async fn watch(&self) {
+        loop {
+            let began = Instant::now();
+            sleep(TICK).await;
+            self.note(began.elapsed());
+        }
+    }
+
+    fn note(&self, tick: Duration) {
+        let tick = tick.min(LONGEST_TICK);
+        let (weight, mut lateness) = (tick.div_duration_f32(MEMORY), self.lateness.lock());
+        *lateness = lateness.mul_f32(1.0 - weight) + tick.saturating_sub(TICK).mul_f32(weight);
+    }
+
+    /// The seconds that a request should stay away, if it is not to join those `under_way`.
+    pub fn turns_away(&self, urgency: Urgency, under_way: usize) -> Option<u32> {
+        if under_way < CROWD || *self.lateness.lock() <= urgency.tolerated_lateness() {
+            return None;
+        }
+        let (mut last, now) = (self.last_return.lock(), Instant::now());
+        let due = (last.unwrap_or(now).max(now) + RETURN_GAP).min(now + MAX_WAIT);
+        *last = Some(due);
+        Some((due - now).as_secs_f32().ceil() as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_on_a_late_node_is_spread_out_and_new_work_goes_first() {
+        let shedder = Shedder::default();
+        let run_late = |ms| (0..200).for_each(|_| shedder.note(TICK + Duration::from_millis(ms)));
+        shedder.note(Duration::from_secs(10));
+        assert_eq!(shedder.turns_away(Urgency::New, CROWD), None);
+        run_late(60);
+        assert_eq!(shedder.turns_away(Urgency::New, CROWD - 1), None);
+        assert_eq!(shedder.turns_away(Urgency::UnderWay, CROWD), None);
+        let waits = Vec::from_iter((0..7000).flat_map(|_| shedder.turns_away(Urgency::New, CROWD)));
+        assert_eq!([waits[0], waits[999], waits[6999]], [1, 10, 60]);
+        run_late(500);
+        assert!(shedder.turns_away(Urgency::UnderWay, CROWD).is_some());
+        run_late(1);
+        assert_eq!(shedder.turns_away(Urgency::New, CROWD), None);
+    }
+}

@@ -127,7 +127,11 @@ impl Tablet {
             tail_records,
             max_tail_records: 2 * tail_records,
             segment_bytes: 256 << fate.among(0..6),
-            retention: Duration::from_secs(if world.forgetful { 5 } else { 1 << 30 }),
+            retention: if world.forgetful {
+                Duration::from_secs(5)
+            } else {
+                Tuning::default().retention
+            },
             reserve_bytes: RESERVE_BYTES,
             poll_interval: fate.millis(500..5000),
             frame_writes: fate.among(1..6) as usize,

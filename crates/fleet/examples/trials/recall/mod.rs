@@ -15,7 +15,7 @@ use crate::PROMISED_RECALL;
 
 #[derive(clap::Args)]
 pub struct Plan {
-    /// Only the sets whose names contain one of these
+    /// Only the sets with these names
     names: Vec<String>,
     /// Records in a set
     #[arg(long, default_value_t = 200_000)]
@@ -35,11 +35,12 @@ pub fn run(plan: &Plan) -> Result<()> {
     let size = Size { rows: plan.rows, queries: plan.queries };
     println!("| Data | Records | Recall | Settled | p50, µs | p99, µs | Sent, B | Disk, B |");
     println!("| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |");
-    let mut misses = Vec::new();
+    let (mut misses, mut unknown) = (Vec::new(), plan.names.clone());
     let mut measure = |name: &str, make: &dyn Fn() -> Result<DataSet>| -> Result<()> {
-        if !plan.names.is_empty() && !plan.names.iter().any(|part| name.contains(part)) {
+        if !plan.names.is_empty() && !plan.names.iter().any(|chosen| chosen == name) {
             return Ok(());
         }
+        unknown.retain(|chosen| chosen != name);
         let set = make()?;
         let trial::Outcome { first_recall, settled_recall, times, sent_bytes, disk_bytes } =
             trial::run(&set, plan.route)?;
@@ -58,7 +59,7 @@ pub fn run(plan: &Plan) -> Result<()> {
     };
     for folder in &plan.real {
         let name = folder.file_name().unwrap_or_default().display();
-        measure(&format!("{name} (real)"), &|| size.of_files(folder))?;
+        measure(&name.to_string(), &|| size.of_files(folder))?;
         measure(&format!("{name}, far queries"), &|| {
             Ok(size.of_files(folder)?.with_far_queries())
         })?;
@@ -66,6 +67,7 @@ pub fn run(plan: &Plan) -> Result<()> {
     for (name, make) in SYNTHETIC {
         measure(name, &|| Ok(make(size)))?;
     }
+    ensure!(unknown.is_empty(), "there is no set named: {}", unknown.join("; "));
     ensure!(misses.is_empty(), "recall is below {PROMISED_RECALL} on: {}", misses.join("; "));
     Ok(())
 }

@@ -40,8 +40,9 @@ impl Urgency {
 #[derive(Default)]
 pub(crate) struct Shedder {
     lateness: Mutex<Duration>,
-    /// When the last who was turned away is due back.
-    last_return: Mutex<Option<Instant>>,
+    /// When the last who was turned away is due back, by urgency. Drains that were interrupted come
+    /// back sooner than the crowd at the door, or the node would stand idle after shedding them.
+    last_returns: [Mutex<Option<Instant>>; 2],
 }
 
 impl Shedder {
@@ -65,7 +66,7 @@ impl Shedder {
         if under_way < CROWD || *self.lateness.lock() <= urgency.tolerated_lateness() {
             return None;
         }
-        let (mut last, now) = (self.last_return.lock(), Instant::now());
+        let (mut last, now) = (self.last_returns[urgency as usize].lock(), Instant::now());
         let due = (last.unwrap_or(now).max(now) + RETURN_GAP).min(now + MAX_WAIT);
         *last = Some(due);
         Some((due - now).as_secs_f32().ceil() as u32)
@@ -88,7 +89,7 @@ mod tests {
         let waits = Vec::from_iter((0..7000).flat_map(|_| shedder.turns_away(Urgency::New, CROWD)));
         assert_eq!([waits[0], waits[999], waits[6999]], [1, 10, 60]);
         run_late(500);
-        assert!(shedder.turns_away(Urgency::UnderWay, CROWD).is_some());
+        assert_eq!(shedder.turns_away(Urgency::UnderWay, CROWD), Some(1));
         run_late(1);
         assert_eq!(shedder.turns_away(Urgency::New, CROWD), None);
     }

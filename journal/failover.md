@@ -63,8 +63,35 @@ The first try at cutting confirmed *nothing* at ten times the load. Uploads were
 bytes, so hundreds passed whenever there was room for one, and a tablet that only asked for its marks
 was refused with the rest. An upload now reserves its memory as it begins, and a query is always let in.
 
+## Short of processor time
+
+A virtual clock can't show a node that is short of processor time. A real one, held to a fifth of a core,
+logged 17.6 MB/s from 700 light clients and 2.6 to 2.8 MB/s from 3,500. Most answers were 503, "can't reach
+the object store", though the store was idle. Checking the captures was 2% of the profile.
+
+- **The shared read was a convoy.** Its callers passed one lock from each to the next, a trip through the
+  scheduler each, and every poll and chunk starts with such a read. Once a trip takes 10 ms, a few hundred
+  pass a second. They are now woken all at once.
+- **The budget was the wrong tool.** It limits bytes of uploads, and can't go below 640 tablets' worth. But
+  those that it refuses go on polling, and come back within 4 s with a body that must be read past.
+
+So a node now measures how late its tasks run, and turns away the cheapest things to lose: polls, and the query
+that starts a drain. Each gets its own time to come back. With both changes, 3,500 clients got 18.7 to 19.8 MB/s;
+they weren't measured apart. The cost is that a node near its limit puts off some polls that it could have
+answered: 8% at 700 clients.
+
+With one queue of return times, 4,500 clients got 21.4, 16.1 and 12.0 MB/s, the last while other work took the cores.
+Whenever uploads were refused too, their tablets went to the back of a minute's queue, and the node stood idle.
+With a queue of their own it was 18.8 to 20.4 in five runs, against 21.5 at best with no overload. At ten
+times the capacity it was 15.1.
+
 ## Memory
 
 A node with 1,000 tablets held 48 MB of frames in an 810 MB process. We suspected malloc's arenas,
 but limiting them to two gave 760 MB. It was the futures: each waiting request carried room for every
 store call that it might make, 90 KB a copy. Boxing the calls brought the process to 370 MB.
+
+Downloads had no budget at all. A reply of 2 MB stays in memory for the 80 s that a slow link needs, so a node's
+3,300 tablets could hold 6.6 GB, and their sockets as much again. Streaming a reply from a scratch file would
+refuse nobody, but writes it once for each tablet. Instead equal downloads share one copy under a budget,
+which suits a shift change: the large packs are the shared ones.

@@ -24,7 +24,7 @@ two trees: 128 MB for 1,000 records. Not built.
 **One small log-structured tree, used ten times.** Chosen. The tree, its blobs and the cache take
 about 700 lines. Compaction, erasure and collection are written once.
 
-Measured on 2 million real text vectors: see the table in `docs/publishing.md`. One change is one
+Measured on 2 million real text vectors: see `docs/fleet.md`. One change is one
 blob and one slot of the chain.
 
 ## Decisions within it
@@ -71,3 +71,8 @@ No allocator fixed it alone, because 2,048 buffers of 50 KB are below every thre
 did, but an import then took 63 s instead of 34.
 
 `verify` at first read through the node's cache, so a warm node would have passed a damaged store.
+
+Those thresholds weren't the end of it. The first run under a cap, 2 GiB for regions of 2M vectors of
+32 values, was killed at its fourth import, and held 1.7 GB at rest after the second. Short records
+are small allocations, which no threshold returns, and a batch of 96 MB had 600,000 of them. With batches
+of 65,536 records at most, and the heap trimmed every 2 s, eight such regions peak at 0.7 GB.

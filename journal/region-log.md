@@ -29,7 +29,8 @@ An entry says what took effect, and the frames follow it in the same object. Nod
 the state read the first 16 KB. The alternative was for each node to store its own bodies and pass
 the writer only their names. That would save a hop for each byte, but orphans would then need a fence
 of their own, and repeats would be stored. It was not built. With full links that hop matters (see
-[failover](failover.md)), so it is the first thing to try if the network is the limit.
+[failover](failover.md)), so a reply now names the writer, and a tablet that has its URL goes there. A redirect
+was ruled out: it would send a token to a URL that the tablet was never given, and break behind a load balancer.
 
 One `PUT` at a time caps a region. On separate machines a region taking 30 MB/s confirmed in 0.7 s
 (p50), and the busiest may need five times that. So a body over 4 MiB goes first as parallel stripes,

@@ -31,7 +31,26 @@ that is kept. The cloud replays the packs on it as a tablet would, and notes whe
 A jump saves one list of moves for each epoch skipped. A week's inserts take several times as much
 and can't be skipped, so it is a modest gain.
 
-## What is not solved
+## Deletes behind shared captures
 
-Packs apply in order. In a region that shares more captures than its links can carry, a delete waits
-behind the inserts before it.
+Packs apply in order, so in a region that shares, a delete waits behind the inserts before it.
+
+**Let deletes overtake.** Rejected. A tablet that showed the delete of version V+1 without the inserts
+of V would answer from a partial delta. Nor can the cloud put the delete first, since any version
+that it names must cover the captures that it has confirmed.
+
+**Keep the order, and warn early.** Chosen. A real device and node on a virtual clock, with a link of
+200 kbps and no cuts, took 20 minutes of captures of about 455 bytes and 80 deletes at each rate:
+
+| Captures a second | Share of the link | A delete arrives: median, worst | Backlog at the end |
+| --- | --- | --- | --- |
+| 0 | 0 | 3 s, 7 s | 0 |
+| 12 | 22% | 5 s, 12 s | 0 |
+| 25 | 46% | 11 s, 19 s | 0.1 MB |
+| 37 | 67% | 18 s, 31 s | 0.2 MB |
+| 45 | 81% | 37 s, 57 s | 0.6 MB |
+| 50 | 90% | 66 s, 107 s | 1.3 MB |
+
+So the warning at 25% comes while deletes take seconds. But it looks at a mean over six hours, so that
+a shift change doesn't trip it, and a sudden 150% would take an hour to show. A second warning
+therefore looks at the tablets' own backlogs. `cellsync fleet share` measures the same with real processes.

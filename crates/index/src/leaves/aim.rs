@@ -1,7 +1,9 @@
 //! A point, prepared for measuring against centres and one-bit codes.
 
+use std::iter::once;
+
 use cellsync_codec::Metric;
-use cellsync_kernels::signs::{self, Sink, Table, Terms};
+use cellsync_kernels::signs::{self, Run, Table, Terms};
 use cellsync_kernels::{Isa, dense};
 
 use super::centre::{Centre, Shape, origin};
@@ -19,6 +21,9 @@ const WARINESS: f32 = 0.35;
 
 /// How much of its radius counts for a group under dot, where a wide one may hold a long point.
 const BOLDNESS: f32 = 0.2;
+
+/// How many standard deviations nearer than their groups' other members chance brings the best rows.
+const FLUKE: f32 = 4.0;
 
 /// How many times a record's squared distance from a centre that of a near copy may be.
 const NEAR_COPY: f32 = 1.02;
@@ -61,6 +66,18 @@ impl Aim {
     /// Starts on a point that is to be stored: groups are ranked by squared distance alone.
     pub fn at_record(&mut self, point: &[f32]) {
         self.set(point, Metric::L2, 0.0);
+    }
+
+    /// Ranks groups for a query whose neighbours are near it mostly by chance. A wide group then
+    /// has little to offer for its width. `nearest` gives the scale.
+    pub fn look_far(&mut self, nearest: Seen<'_>, dim: usize) {
+        let luck = FLUKE * (nearest.distance / nearest.centre.shape.spread / dim as f32).sqrt();
+        self.wariness = (1.0 - luck).max(WARINESS);
+    }
+
+    /// Whether distances alone would put groups in much the wrong order.
+    pub fn needs_spreads(&self) -> bool {
+        self.metric == Metric::Dot || self.wariness > WARINESS
     }
 
     fn set(&mut self, point: &[f32], metric: Metric, wariness: f32) {
@@ -145,7 +162,7 @@ impl Aim {
 
     /// Under dot, how much each unit of a group's radius improves its rank.
     #[inline]
-    pub fn boldness(&self) -> f32 {
+    fn boldness(&self) -> f32 {
         BOLDNESS * self.square.sqrt()
     }
 
@@ -158,27 +175,22 @@ impl Aim {
         }
     }
 
-    /// Turns the `distances` of some groups into their ranks.
+    /// Turns the `distances` of some groups into their ranks. Damage gives no NaN.
     #[inline]
     pub fn rank_each(&self, distances: &mut [f32], spreads: impl Iterator<Item = f32>) {
         for (distance, spread) in distances.iter_mut().zip(spreads) {
-            *distance = self.rank(*distance, spread);
+            *distance = self.rank(*distance, spread).min(f32::MAX);
         }
     }
 
     /// The share of a block's members that would be nearer than `limit` if their offsets from its
     /// mean were in random directions. Any structure in the data only raises it.
     #[inline]
-    pub fn chance(&self, leaf: Seen<'_>, rank: f32, spread: f32, limit: f32, dim: usize) -> f32 {
+    pub fn chance(&self, leaf: Focus<'_>, rank: f32, spread: f32, limit: f32, dim: usize) -> f32 {
+        let arm = leaf.error / SIGN_ERROR;
         let (usual, deviation) = match self.metric {
-            Metric::Dot => (rank + self.boldness() * spread.sqrt(), self.arm(leaf)),
-            Metric::L2 => (rank + (1.0 - self.wariness) * spread, 2.0 * self.arm(leaf)),
-            // On a sphere, only the part of the point that is at right angles to the centre counts.
-            Metric::Cosine => {
-                let square = leaf.centre.shape.square;
-                let across = leaf.distance - (square - 1.0 + leaf.distance).powi(2) / 4.0 / square;
-                (rank + (1.0 - self.wariness) * spread, 2.0 * across.max(0.0).sqrt())
-            }
+            Metric::Dot => (rank + self.boldness() * spread.sqrt(), arm),
+            _ => (rank + (1.0 - self.wariness) * spread, 2.0 * arm),
         };
         let score = (usual - limit) / (deviation * (spread / dim as f32).sqrt());
         // The normal distribution's tail, to within a fifth. NaN means that there is no spread.
@@ -212,53 +224,87 @@ impl Aim {
     /// What scanning a group's codes needs of the point, apart from a table.
     #[inline]
     pub fn focus<'a>(&self, group: Seen<'a>) -> Focus<'a> {
-        Focus { group, along: self.along(group), error: SIGN_ERROR * self.arm(group) }
+        let (along, error) = (self.along(group), SIGN_ERROR * self.arm(group));
+        Focus { tight: group.centre.floats(), offset: group.distance, along, error }
     }
 
-    /// Prepares to scan a group's codes.
+    /// A sharper focus for a leaf's rows. Under cosine they lie on a sphere, so their distances
+    /// from the centre give their products with it, and a far point's share of that is known.
     #[inline]
-    pub fn lens<'a>(&'a mut self, focus: Focus<'a>) -> Lens<'a> {
-        let Some(centre) = focus.group.centre.floats() else {
-            return Lens { table: &self.shared, focus };
-        };
+    pub fn focus_on_rows<'a>(&self, leaf: Seen<'a>) -> Focus<'a> {
+        let Seen { centre: Centre { shape, .. }, distance } = leaf;
+        let product = (1.0 + shape.square - distance) / 2.0;
+        if self.metric != Metric::Cosine
+            || leaf.centre.floats().is_some()
+            || product >= shape.square
+        {
+            return self.focus(leaf);
+        }
+        let along = (product / shape.square).max(0.0);
+        let arm = (1.0 - along * product).max(LEAST_ARM * LEAST_ARM * shape.spread).sqrt();
+        let offset = distance + (1.0 - along) * (1.0 - shape.square);
+        Focus { tight: None, offset, along, error: SIGN_ERROR * arm }
+    }
+
+    /// The table to scan a group's codes with.
+    #[inline]
+    pub fn table(&mut self, focus: &Focus<'_>) -> &Table {
+        match focus.tight {
+            None => &self.shared,
+            Some(centre) => self.own_table(centre, focus.along),
+        }
+    }
+
+    fn own_table(&mut self, centre: &[f32], along: f32) -> &Table {
         let address = centre.as_ptr().addr();
-        let known = self.owners.iter().position(|&owner| owner == address);
-        let at = known.unwrap_or_else(|| {
-            if self.owners.len() == OWN_TABLES {
-                self.owners.clear();
-            }
-            self.owners.push(address);
-            self.own.resize_with(self.own.len().max(self.owners.len()), Table::default);
-            self.shifted.clear();
-            self.shifted.extend(self.point.iter().zip(centre).map(|(p, c)| p - focus.along * c));
-            self.own[self.owners.len() - 1].fill(Isa::best(), &self.shifted);
-            self.owners.len() - 1
-        });
-        Lens { table: &self.own[at], focus }
+        if let Some(at) = self.owners.iter().position(|&owner| owner == address) {
+            return &self.own[at];
+        }
+        if self.owners.len() == OWN_TABLES {
+            self.owners.clear();
+        }
+        self.owners.push(address);
+        self.own.resize_with(self.own.len().max(self.owners.len()), Table::default);
+        self.shifted.clear();
+        self.shifted.extend(self.point.iter().zip(centre).map(|(p, c)| p - along * c));
+        let table = &mut self.own[self.owners.len() - 1];
+        table.fill(Isa::best(), &self.shifted);
+        table
+    }
+
+    /// Appends an estimate for each lane of a group's `blocks`, and meanwhile fetches `next`.
+    #[inline]
+    pub fn estimate(
+        &mut self,
+        focus: &Focus<'_>,
+        [blocks, next]: [&[u8]; 2],
+        estimates: &mut Vec<f32>,
+    ) {
+        let run = Run { blocks, next, terms: focus.terms(0.0, f32::INFINITY) };
+        signs::scan(Isa::best(), self.table(focus), once(run), estimates);
     }
 }
 
 /// An [`Aim`], focused on one group.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Focus<'a> {
-    pub group: Seen<'a>,
+    /// Its centre, if it needs a table of its own.
+    tight: Option<&'a [f32]>,
+    offset: f32,
     along: f32,
     /// The standard error of a code's distance, for each unit of its scale.
     pub error: f32,
 }
 
-/// A [`Focus`] with its table.
-pub(crate) struct Lens<'a> {
-    table: &'a Table,
-    pub focus: Focus<'a>,
-}
-
-impl Lens<'_> {
-    /// [`signs::scan`], with bounds that lie `errors` standard errors under the estimates.
+impl Focus<'_> {
+    /// The terms for bounds that lie `errors` standard errors under the estimates.
     #[inline]
-    pub fn scan(&self, blocks: [&[u8]; 2], errors: f32, limit: f32, sink: &mut impl Sink) {
-        let Focus { group, along, error } = self.focus;
-        let terms = Terms { offset: group.distance, weight: along, margin: errors * error, limit };
-        signs::scan(Isa::best(), self.table, blocks, terms, sink);
+    pub fn terms(&self, errors: f32, limit: f32) -> Terms {
+        Terms { offset: self.offset, weight: self.along, margin: errors * self.error, limit }
+    }
+
+    #[inline]
+    pub fn shares_table(&self, other: &Focus<'_>) -> bool {
+        self.tight.map(<[f32]>::as_ptr) == other.tight.map(<[f32]>::as_ptr)
     }
 }

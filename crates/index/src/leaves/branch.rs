@@ -70,8 +70,8 @@ pub(crate) struct Branch {
     pub number: u32,
     by_distance: Bytes,
     by_product: Bytes,
-    /// Under dot, each leaf's radius.
-    pub radii: Vec<f32>,
+    /// Each leaf's [`Shape::spread`].
+    pub spreads: Vec<f32>,
     pub strays: Vec<Strays>,
     /// By rising number.
     pub leaves: Vec<Leaf>,
@@ -126,10 +126,9 @@ impl Branch {
         });
         let Leaf { centre, number, .. } = leaves.next()??;
         let leaves: Vec<Leaf> = leaves.collect::<Option<_>>()?;
-        let radii = leaves.iter().filter(|_| space.metric() == Metric::Dot);
-        let radii = radii.map(|leaf| leaf.centre.shape.spread.sqrt()).collect();
+        let spreads = leaves.iter().map(|leaf| leaf.centre.shape.spread).collect();
         let mut branch =
-            Branch { centre, number, by_distance, by_product, radii, strays: Vec::new(), leaves };
+            Branch { centre, number, by_distance, by_product, spreads, strays: Vec::new(), leaves };
         for (leaf, &Head { shape, .. }) in (0..).zip(&heads[1..]) {
             if shape.strays >= 0.0 {
                 let scale = branch.scale(space.metric(), space.width(), leaf);

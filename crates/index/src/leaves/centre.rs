@@ -159,7 +159,7 @@ impl Encoder {
         self.encode_offset(&Vec::from_iter(self.offset(point)), block, lane);
     }
 
-    /// The same, from its offset. [`super::Lens::scan`] is the other half of this arithmetic.
+    /// The same, from its offset. [`super::Focus::terms`] is the other half of this arithmetic.
     pub fn encode_offset(&mut self, residual: &[f32], block: &mut [u8], lane: usize) {
         let dot = |a: &[f32], b: &[f32]| dense::dot(Isa::best(), a, b);
         let Encoder { centre, signs, .. } = self;

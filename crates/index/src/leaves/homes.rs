@@ -120,9 +120,9 @@ impl Finder {
         for stop in (0..NEAREST.ranked).map_while(|position| self.route.get(position)) {
             let leaf = tree.leaf(stop.place);
             let distance = self.aim.distance(&leaf.centre);
-            let lens = self.aim.lens(self.aim.focus(Seen { centre: &leaf.centre, distance }));
+            let focus = self.aim.focus(Seen { centre: &leaf.centre, distance });
             for sheet in leaf.sheets(tree.width()) {
-                lens.scan([sheet.blocks, &[]], 0.0, f32::INFINITY, &mut estimates);
+                self.aim.estimate(&focus, [sheet.blocks, &[]], &mut estimates);
                 rows.extend(sheet.rows.iter().map(Some));
                 rows.resize(estimates.len(), None);
             }

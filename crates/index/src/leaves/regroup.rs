@@ -46,9 +46,9 @@ pub(super) struct Regroup {
     rows: Range<Row>,
     /// By branch and leaf of `guide`, until each branch is gathered.
     members: Vec<Vec<Members>>,
-    /// What has been gathered: the next round's flocks, or at last the leaves.
+    /// What has been gathered: the next round's flocks, or at last each branch's leaves.
     next: Vec<Flock>,
-    leaves: Vec<Leaf>,
+    leaves: Vec<Vec<Leaf>>,
     /// Rows that those leaves have left out.
     evicted: Vec<Row>,
 }
@@ -182,20 +182,23 @@ impl Regroup {
             entries.par_chunks(piece(&tree.space)).flat_map_iter(heirs).collect()
         };
         let groups = members.par_iter().zip(&self.guide[self.members.len()].leaves);
+        let mut leaves = Vec::new();
         for sprout in groups.flat_map_iter(sprouts).collect::<Vec<_>>() {
             self.evicted.extend(&sprout.evicted);
             // Compaction may move a stored blob, so it is looked up at the swap.
-            self.leaves.push(Leaf { blobs: Default::default(), ..sprout.store(tree, shelf)? });
+            leaves.push(Leaf { blobs: Default::default(), ..sprout.store(tree, shelf)? });
         }
+        self.leaves.push(leaves);
         Ok(())
     }
 
     fn swap(mut self, tree: &mut Tree, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        self.leaves.iter_mut().for_each(|leaf| tree::attach(leaf, shelf));
-        tree.has_gaps = self.leaves.iter().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
+        self.leaves.iter_mut().flatten().for_each(|leaf| tree::attach(leaf, shelf));
+        tree.has_gaps = self.leaves.iter().flatten().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
         tree.branches = Arc::default();
         tree.tally = Tally { next: tree.tally.next, ..Tally::default() };
-        tree.add(&self.leaves, shelf)?;
+        // In the same branches, a leaf is estimated as it was when its rows chose it.
+        self.leaves.iter().try_for_each(|leaves| tree.add_branch(leaves, shelf))?;
         tree.drop_strays(shelf);
         self.evicted.retain(|&row| records.is_live(row));
         tree.house(&self.evicted, records, shelf)?;

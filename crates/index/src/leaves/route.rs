@@ -7,7 +7,6 @@
 use std::mem::replace;
 use std::sync::Arc;
 
-use cellsync_codec::Metric;
 use cellsync_kernels::signs::{self, LANES};
 use cellsync_kernels::{Isa, dense, prefetch};
 
@@ -19,8 +18,10 @@ use crate::search::Scored;
 /// many leave room for the leaves that have been made since.
 const OWN_LEAVES: usize = 8;
 
-/// How many standard errors an estimate may be too high by, when a record is looked for.
+/// How many standard errors an estimate may be too high by, in a leaf with strays, and in one
+/// whose members chose it by much the same estimate.
 const SURE: f32 = 4.5;
+const UNLUCKY: f32 = 3.0;
 
 /// How many centres are being fetched while one is measured.
 const CENTRES_AHEAD: usize = 8;
@@ -110,19 +111,17 @@ impl Route {
             let group = Seen { centre: &branch.centre, distance: aim.distance(&branch.centre) };
             let blocks = [branch.codes(metric), next.unwrap_or_default()];
             let start = self.estimates.len();
-            let lens = aim.lens(aim.focus(group));
-            lens.scan(blocks, 0.0, f32::INFINITY, &mut self.estimates);
-            let margin = SURE * lens.focus.error;
+            let focus = aim.focus(group);
+            aim.estimate(&focus, blocks, &mut self.estimates);
+            let margin = SURE * focus.error;
             for &Strays { leaf, shape, scale } in branch.strays.iter().filter(|_| aim.is_query()) {
                 let lane = start + leaf as usize;
                 if aim.may_be_stray(&shape, self.estimates[lane] - margin * scale) {
                     self.doubtful.push(lane as u32);
                 }
             }
-            if metric == Metric::Dot {
-                for (estimate, radius) in self.estimates[start..].iter_mut().zip(&branch.radii) {
-                    *estimate -= aim.boldness() * radius;
-                }
+            if aim.needs_spreads() {
+                aim.rank_each(&mut self.estimates[start..], branch.spreads.iter().copied());
             }
             let firsts = (0..branch.leaves.len() as u32).step_by(LANES);
             self.blocks.extend(firsts.map(|leaf| Place { branch: at, leaf }));
@@ -200,7 +199,7 @@ impl Route {
             let group = Seen { centre: &branch.centre, distance: aim.distance(&branch.centre) };
             let error =
                 aim.focus(group).error * branch.scale(aim.metric(), aim.width(), place.leaf);
-            let bound = (third.score() + SURE * error).min(f32::MAX);
+            let bound = (third.score() + UNLUCKY * error).min(f32::MAX);
             dense::positions_at_most(Isa::best(), &self.estimates, bound, &mut self.picked);
         }
         self.order.clear();

@@ -156,8 +156,18 @@ impl Tree {
         leaves.extend(fresh);
         let old = Arc::make_mut(&mut self.branches).swap_remove(branch as usize);
         shelf.remove(BlobId { kind: BRANCH, number: old.number });
+        self.write_branch(&leaves, shelf)
+    }
+
+    /// [`Tree::add`], in one branch unless they are too many.
+    pub fn add_branch(&mut self, leaves: &[Leaf], shelf: &mut Shelf) -> Result<()> {
+        self.count_in(leaves);
+        self.write_branch(leaves, shelf)
+    }
+
+    fn write_branch(&mut self, leaves: &[Leaf], shelf: &mut Shelf) -> Result<()> {
         let parts = if leaves.len() < 3 * BRANCH_LEAVES { 1 } else { leaves.len() / BRANCH_LEAVES };
-        self.write_branches(group(&self.space, &leaves, parts), shelf)
+        self.write_branches(group(&self.space, leaves, parts), shelf)
     }
 
     /// Adds leaves, whose blobs are on the shelf, in branches of their own.

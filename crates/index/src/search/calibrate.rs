@@ -17,11 +17,11 @@ const K: usize = 10;
 const TARGET: f32 = 0.972;
 
 /// The share of the top ten that may be lost by not scoring every candidate.
-const SCORING_LOSS: f32 = 0.002;
+const SCORING_LOSS: f32 = 0.003;
 
 /// The cap, over the least that would do if every query ran up to it. More lets the easy queries
 /// stop sooner, so it trades the median against p99.
-const SLACK: f32 = 1.22;
+const SLACK: f32 = 1.15;
 
 /// About what a query's own leaves hold.
 const LEAST_CAP: f32 = 1536.0;

@@ -1,7 +1,7 @@
 //! Scanning blocks into the pool, whole or as far as a filter selects them.
 
-use cellsync_kernels::prefetch;
-use cellsync_kernels::signs::{Factors, LANES, Sink, lanes};
+use cellsync_kernels::signs::{self, Factors, LANES, Run, Sink, lanes};
+use cellsync_kernels::{Isa, prefetch};
 
 use super::pool::{Candidate, Pool};
 use crate::filter::Selection;
@@ -16,20 +16,19 @@ const LUCK: f32 = 0.8;
 pub(super) struct Block<'a> {
     codes: &'a [u8],
     rows: &'a [[u8; 4]],
-    /// Its leaf's position in the route.
-    leaf: u32,
+    focus: Focus<'a>,
     /// A bit for each lane that may be a hit.
     lanes: u16,
 }
 
 impl<'a> Block<'a> {
     /// How many blocks are being fetched while one is scanned.
-    pub const AHEAD: usize = 6;
+    pub const AHEAD: usize = 8;
 
     #[inline]
-    pub fn of(sheet: &Sheet<'a>, block: u32, leaf: u32) -> Block<'a> {
+    pub fn of(sheet: &Sheet<'a>, block: u32, focus: Focus<'a>) -> Block<'a> {
         let (codes, rows) = sheet.block(block as usize);
-        Block { codes, rows, leaf, lanes: u16::MAX >> (LANES - rows.len()) }
+        Block { codes, rows, focus, lanes: u16::MAX >> (LANES - rows.len()) }
     }
 
     #[inline]
@@ -60,59 +59,58 @@ pub(super) struct Intake<'a> {
 }
 
 impl Intake<'_> {
-    /// Scans up to `count` blocks while it fetches the next, and returns how many codes that was.
-    pub fn take<'a>(
+    /// Scans `count` blocks while it fetches the next, and returns how many codes that was.
+    pub fn take(
         &mut self,
         aim: &mut Aim,
         blocks: &[Block<'_>],
         count: usize,
-        focus: impl Fn(u32) -> Focus<'a>,
         wanted: impl Fn(&Candidate) -> bool,
     ) -> u32 {
-        let (mut later, mut codes) = (blocks.iter().skip(Block::AHEAD), 0);
-        for run in blocks[..count.min(blocks.len())].chunk_by(|a, b| a.leaf == b.leaf) {
-            let lens = aim.lens(focus(run[0].leaf));
-            for block in run {
-                let next = later.next().inspect(|next| prefetch(next.rows));
-                let both = [block.codes, next.map_or(&[][..], |next| next.codes)];
+        let mut later = blocks.iter().skip(Block::AHEAD);
+        for alike in blocks[..count].chunk_by(|a, b| a.focus.shares_table(&b.focus)) {
+            let (table, mut rest) = (aim.table(&alike[0].focus), alike);
+            while !rest.is_empty() {
+                // The limit falls quickly at first.
+                let (some, after) = rest.split_at(rest.len().min(2 + self.scanned as usize / 32));
                 let (doubt, limit) = (self.doubt, self.pool.limit());
-                lens.scan(
-                    both,
-                    doubt,
-                    limit,
-                    &mut Offer { intake: self, block, error: lens.focus.error },
+                let runs = some.iter().map(|block| {
+                    let next = later.next().inspect(|next| prefetch(&next.rows[..1]));
+                    let next = next.map_or(&[][..], |next| next.codes);
+                    Run { blocks: block.codes, next, terms: block.focus.terms(doubt, limit) }
+                });
+                signs::scan(
+                    Isa::best(),
+                    table,
+                    runs,
+                    &mut Offer { intake: self, blocks: some.iter() },
                 );
-                self.scanned += block.lanes.count_ones();
-                codes += block.rows.len() as u32;
-            }
-            // The limit falls quickly at first.
-            if self.scanned < 1024 {
                 self.pool.settle(&wanted);
+                rest = after;
             }
         }
-        self.pool.settle(&wanted);
-        codes
+        blocks[..count].iter().map(|block| block.rows.len() as u32).sum()
     }
 }
 
-/// Offers the pool those of a block's rows that are within the limit.
+/// Offers the pool those of each block's rows that are within the limit.
 struct Offer<'a, 'b> {
     intake: &'a mut Intake<'b>,
-    block: &'a Block<'a>,
-    /// [`crate::leaves::Focus::error`].
-    error: f32,
+    blocks: std::slice::Iter<'a, Block<'a>>,
 }
 
 impl Sink for Offer<'_, '_> {
     #[inline(always)]
     fn take(&mut self, bounds: [f32; LANES], within: u16, factors: &[u8]) {
         let Intake { ref mut pool, part, doubt, scanned } = *self.intake;
-        for lane in lanes(within & self.block.lanes) {
-            let (bound, row) = (bounds[lane], Row::from_le_bytes(self.block.rows[lane]));
-            let error = Factors::read(factors, lane).scale * self.error;
+        let Some(block) = self.blocks.next() else { return };
+        for lane in lanes(within & block.lanes) {
+            let (bound, row) = (bounds[lane], Row::from_le_bytes(block.rows[lane]));
+            let error = Factors::read(factors, lane).scale * block.focus.error;
             let estimate = bound + doubt * error;
             let candidate = Candidate { bound, estimate, error, found_at: scanned, part, row };
             pool.offer(candidate, estimate + LUCK * error);
         }
+        self.intake.scanned += block.lanes.count_ones();
     }
 }

@@ -18,7 +18,6 @@ use std::sync::Arc;
 
 use cellsync_codec::Record;
 use cellsync_host::Paging;
-use cellsync_kernels::prefetch;
 
 use self::agenda::Agenda;
 pub(crate) use self::calibrate::Calibration;
@@ -27,7 +26,7 @@ pub(crate) use self::pool::Scored;
 use self::pool::{Candidate, Pool};
 use self::rescore::{Best, Rescorer};
 pub(crate) use self::rule::Rule;
-use self::rule::{Brake, Patient, Ruled};
+use self::rule::{Brake, Patient, Ruled, Thorough};
 use self::walk::Walk;
 pub(crate) use self::watch::Watch;
 use crate::filter::Selection;
@@ -93,6 +92,10 @@ pub(crate) struct Part<'a> {
 }
 
 impl Part<'_> {
+    fn dim(&self) -> usize {
+        self.records.anchors().space().dim()
+    }
+
     fn leaves(&self) -> usize {
         self.branches.iter().map(|branch| branch.leaves.len()).sum()
     }
@@ -103,9 +106,6 @@ impl Part<'_> {
         (2 + (share * self.leaves() as f32) as usize).clamp(12, 192)
     }
 }
-
-/// How many candidates are first read from the disk together. More would often be read in vain.
-const PAGED_BATCH: usize = 32;
 
 /// An index of no more rows is taken to be in memory: asking costs a system call.
 const RESIDENT_ROWS: usize = 150_000;
@@ -200,33 +200,41 @@ impl Searcher {
         brake: &mut impl Brake,
         work: &mut Work,
     ) {
-        self.scan_once(task, f32::MIN, &wanted, brake, work);
-        // Near-duplicates in a wide leaf share one error. If it flatters them, they pull the limit
-        // under their own distance, and shut out nearer rows whose estimates are exact.
-        if let best @ [first, ..] = self.rescorer.best()
-            && let Some(last) = best.last()
-            && last.distance > self.pool.limit()
-            && last.distance - first.distance < BUNCHED * self.pool.error()
-        {
-            self.scan_once(task, last.distance, &wanted, brake, work);
+        let Task { parts, point, k, .. } = task;
+        let wanted = |candidate: &Candidate| wanted(candidate.part, candidate.row);
+        let paging =
+            parts.iter().any(|part| part.firsts > RESIDENT_ROWS) && self.paging.is_likely();
+        self.aim.at_query(point, parts[0].records.anchors().space().metric());
+        self.rescorer.start(parts, point, k, paging);
+        self.pool.start(k);
+        self.walk(task, wanted, brake, work);
+        self.rescorer.drain(parts, &mut self.pool, wanted, brake, work);
+
+        // The best estimates were mostly lucky ones, and have shut out nearer rows. That happens
+        // when no row is much nearer than the rest, or near-duplicates share one error.
+        let best = self.rescorer.best();
+        let Some((first, last)) = best.first().zip(best.get(k - 1)) else { return };
+        let is_flattered = last.distance > self.pool.limit();
+        let is_bunched = last.distance - first.distance < BUNCHED * self.pool.error();
+        if (is_flattered && is_bunched) || brake.is_unsure(is_flattered) {
+            let nearest = self.routes[self.order[0].index()].get(0);
+            if let Some(stop) = nearest {
+                let part = parts[self.order[0].index()];
+                self.aim.look_far(stop.seen(part.branches), part.dim());
+            }
+            self.walk(task, wanted, &mut Thorough { k, least: work.scanned }, work);
         }
     }
 
-    /// One pass of [`Searcher::scan`], which considers every row that may be as near as `floor`.
-    fn scan_once(
+    /// Takes every part's best blocks into the pool.
+    fn walk<B: Brake>(
         &mut self,
-        task: Task<'_>,
-        floor: f32,
-        wanted: impl Fn(u32, Row) -> bool,
-        brake: &mut impl Brake,
+        Task { parts, selections, .. }: Task<'_>,
+        wanted: impl Fn(&Candidate) -> bool + Copy,
+        brake: &mut B,
         work: &mut Work,
     ) {
-        let Searcher { aim, routes, order, agenda, pool, rescorer, paging } = self;
-        let Task { parts, point, k, selections } = task;
-        let branches = parts.iter().flat_map(|part| part.branches);
-        branches.for_each(|branch| prefetch(&branch.centre.coordinates));
-        let paging = parts.iter().any(|part| part.firsts > RESIDENT_ROWS) && paging.is_likely();
-        aim.at_query(point, parts[0].records.anchors().space().metric());
+        let Searcher { aim, routes, order, agenda, pool, rescorer, .. } = self;
         routes.resize_with(parts.len().max(routes.len()), Route::default);
         order.clear();
         for (number, (part, route)) in parts.iter().zip(&mut *routes).enumerate() {
@@ -235,42 +243,30 @@ impl Searcher {
             order.extend(route.get(0).map(|first| Scored::new(first.rank, number)));
         }
         order.sort_unstable();
-
-        let wanted = |candidate: &Candidate| wanted(candidate.part, candidate.row);
-        pool.start(k, floor);
         for number in order.iter().map(|part| part.index()) {
-            let (part, route) = (parts[number], &mut routes[number]);
+            let (part, route, paging) = (parts[number], &mut routes[number], rescorer.is_paging());
             let selection = selections.map(|selections| &selections[number]);
+            pool.next_part();
+            if B::SCORES_AT_ONCE {
+                pool.lead_with(rescorer.best(), number as u32);
+            }
+            let settle = |pool: &mut Pool, brake: &mut B, work: &mut Work| {
+                if B::SCORES_AT_ONCE {
+                    rescorer.drain(parts, pool, wanted, brake, work);
+                    pool.lead_with(rescorer.best(), number as u32);
+                }
+            };
             let intake = Intake { pool, part: number as u32, doubt: brake.doubt(), scanned: 0 };
             let best_rank = order[0].score();
             Walk { part, selection, aim, route, agenda, intake, best_rank, paging }
-                .run(wanted, brake, work);
-        }
-        rescorer.start(parts, point);
-        pool.close(brake.doubt());
-        // Seldom are more candidates needed than the first batch, so the rest aren't even sorted.
-        let mut batch = if paging { PAGED_BATCH } else { brake.depth().saturating_mul(3) / 2 };
-        while let Some(finalists) = pool.next_finalists(batch, wanted) {
-            if paging {
-                rescore::fetch(parts, finalists);
-            }
-            if !rescorer.score(
-                parts,
-                finalists,
-                k,
-                |scored, best| brake.ends_scoring(scored, best),
-                work,
-            ) {
-                break;
-            }
-            batch = batch.saturating_add(batch / 4);
+                .run(wanted, settle, brake, work);
         }
     }
 
     /// Leaves the best `wanted` rows in the rescorer, by scoring every live or selected one.
     fn score_all(&mut self, task: Task<'_>, wanted: impl Fn(u32, Row) -> bool, work: &mut Work) {
         let Task { parts, point, k, selections } = task;
-        self.rescorer.start(parts, point);
+        self.rescorer.start(parts, point, k, false);
         for (part, Part { records, .. }) in (0..).zip(parts) {
             let rows: &mut dyn Iterator<Item = Row> = match selections {
                 Some(selections) => &mut selections[part as usize].rows(),
@@ -287,7 +283,7 @@ impl Searcher {
             let mut candidates = rows.filter(|&row| wanted(part, row)).map(candidate).peekable();
             while candidates.peek().is_some() {
                 let batch: Vec<Candidate> = candidates.by_ref().take(1024).collect();
-                self.rescorer.score(parts, &batch, k, |_, _| false, work);
+                self.rescorer.score(parts, &batch, |_, _| false, work);
             }
         }
     }

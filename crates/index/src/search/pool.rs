@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasherDefault, Hasher};
 
+use super::rescore::Best;
 use crate::records::Row;
 
 /// Candidates are thinned out when there are twice this many, beyond those needed for `k`.
@@ -55,7 +56,7 @@ pub(super) struct Candidate {
 
 impl Candidate {
     #[inline]
-    fn key(&self) -> u64 {
+    pub fn key(&self) -> u64 {
         u64::from(self.part) << 32 | u64::from(self.row)
     }
 }
@@ -92,8 +93,8 @@ pub(super) struct Pool {
     leaders: Vec<Scored>,
     /// The estimate that a row must beat to lead. It is infinite until there are enough leaders.
     limit: f32,
-    /// The least that the limit may become.
-    floor: f32,
+    /// Whether the leaders have been scored.
+    is_exact: bool,
     /// Every row whose bound was within the limit of its day, wanted or not, and maybe twice.
     candidates: Vec<Candidate>,
     /// Positions in `candidates`, by estimate or by bound.
@@ -104,16 +105,33 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    /// Starts a search for the top `k`, whose limit stays at `floor` or above.
-    pub fn start(&mut self, k: usize, floor: f32) {
+    /// Starts a search for the top `k`.
+    pub fn start(&mut self, k: usize) {
         self.k = k.max(10);
         (self.settle_at, self.error) = (2 * self.k, 0.0);
-        (self.limit, self.floor) = (f32::INFINITY, floor);
+        (self.limit, self.is_exact) = (f32::INFINITY, false);
         self.leaders.clear();
         self.candidates.clear();
         self.queue.clear();
         self.seen.clear();
         self.seen.shrink_to(128 * self.k);
+    }
+
+    /// Forgets every candidate, and makes rows that have been scored the leaders of a walk through
+    /// `part`. The last of them sets the limit, which no estimate will lower.
+    pub fn lead_with(&mut self, best: &[Best], part: u32) {
+        let leader = |&Best { distance, candidate, .. }| {
+            Scored::new(
+                distance,
+                if candidate.part == part { candidate.found_at as usize + 1 } else { 0 },
+            )
+        };
+        self.leaders.clear();
+        self.leaders.extend(best.iter().map(leader));
+        self.limit = best.last().map_or(f32::INFINITY, |last| last.distance);
+        self.is_exact = true;
+        self.candidates.clear();
+        self.queue.clear();
     }
 
     /// Starts on another part.
@@ -134,7 +152,7 @@ impl Pool {
     /// Takes a row whose bound is within the limit.
     #[inline]
     pub fn offer(&mut self, candidate: Candidate, estimate: f32) {
-        if estimate < self.limit {
+        if estimate < self.limit && !self.is_exact {
             self.queue.push(Scored::new(estimate, self.candidates.len()));
         }
         self.candidates.push(candidate);
@@ -177,7 +195,6 @@ impl Pool {
         if let Some(last) = self.leaders.get(2 * self.k - 1) {
             self.limit = self.limit.min(last.score());
         }
-        self.limit = self.limit.max(self.floor);
         let kept = self.leaders.partition_point(|leader| leader.score() <= self.limit);
         self.leaders.truncate(kept.max(self.k));
         self.settle_at = self.leaders.len() + 1 + self.k / 4;

@@ -3,7 +3,8 @@
 use cellsync_codec::Scorer;
 use cellsync_kernels::prefetch;
 
-use super::pool::Candidate;
+use super::pool::{Candidate, Pool};
+use super::rule::Brake;
 use super::{Part, Work};
 use crate::records::Records;
 
@@ -12,6 +13,9 @@ use crate::records::Records;
 const PLACES_AHEAD: usize = 24;
 const CODES_AHEAD: usize = 12;
 const ANCHORS_AHEAD: usize = 4;
+
+/// How many candidates are first read from the disk together. More would often be read in vain.
+const PAGED_BATCH: usize = 32;
 
 /// Scoring may be cut short only at a candidate whose bound is within this many of its standard
 /// errors of the kth distance. Near-duplicates, which one-bit codes can't order, are seldom so.
@@ -34,10 +38,13 @@ pub(super) struct Rescorer {
     /// The best so far, nearest first, and the earliest found of equals.
     best: Vec<Best>,
     scored: usize,
+    k: usize,
+    /// Whether records are likely to be on the disk and not in memory.
+    paging: bool,
 }
 
 impl Rescorer {
-    pub fn start(&mut self, parts: &[Part<'_>], point: &[f32]) {
+    pub fn start(&mut self, parts: &[Part<'_>], point: &[f32], k: usize, paging: bool) {
         if self.scorers.len() < parts.len() {
             self.scorers.resize_with(parts.len(), Scorer::default);
         }
@@ -45,11 +52,40 @@ impl Rescorer {
             scorer.aim(part.records.anchors(), point);
         }
         self.best.clear();
-        self.scored = 0;
+        (self.k, self.paging) = (k, paging);
     }
 
     pub fn best(&self) -> &[Best] {
         &self.best
+    }
+
+    pub fn is_paging(&self) -> bool {
+        self.paging
+    }
+
+    /// Scores the pool's `wanted` candidates, for as long as they can get in and `brake` allows.
+    pub fn drain(
+        &mut self,
+        parts: &[Part<'_>],
+        pool: &mut Pool,
+        wanted: impl Fn(&Candidate) -> bool,
+        brake: &mut impl Brake,
+        work: &mut Work,
+    ) {
+        pool.close(brake.doubt());
+        self.scored = 0;
+        // Seldom are more candidates needed than the first batch, so the rest aren't even sorted.
+        let mut batch = if self.paging { PAGED_BATCH } else { brake.depth().saturating_mul(3) / 2 };
+        while let Some(finalists) = pool.next_finalists(batch, &wanted) {
+            if self.paging {
+                fetch(parts, finalists);
+            }
+            if !self.score(parts, finalists, |scored, best| brake.ends_scoring(scored, best), work)
+            {
+                break;
+            }
+            batch = batch.saturating_add(batch / 4);
+        }
     }
 
     /// Merges `candidates`, lowest bound first, into the best `k`, until no more can get in or
@@ -58,11 +94,11 @@ impl Rescorer {
         &mut self,
         parts: &[Part<'_>],
         candidates: &[Candidate],
-        k: usize,
         mut enough: impl FnMut(usize, &[Best]) -> bool,
         work: &mut Work,
     ) -> bool {
-        let Rescorer { scorers, best, scored } = self;
+        let Rescorer { scorers, best, scored, k, .. } = self;
+        let k = *k;
         let mut codes: [&[u8]; 16] = [&[]; _];
         for step in 0..candidates.len() + PLACES_AHEAD {
             let worst = best.get(k - 1).map_or(f32::INFINITY, |worst| worst.distance);
@@ -93,7 +129,13 @@ impl Rescorer {
             work.rescored += 1;
             let distance =
                 scorers[candidate.part as usize].distance(records.anchors(), codes[position % 16]);
-            if distance <= worst && distance.is_finite() {
+            // A second walk meets again what the first found, and both copies of a row.
+            let is_known = || {
+                let equals = &best[best.partition_point(|other| other.distance < distance)..];
+                let mut equals = equals.iter().take_while(|other| other.distance == distance);
+                equals.any(|other| other.candidate.key() == candidate.key())
+            };
+            if distance <= worst && distance.is_finite() && !is_known() {
                 let before = |other: &Best| {
                     (other.distance, other.candidate.found_at) <= (distance, candidate.found_at)
                 };
@@ -110,7 +152,7 @@ impl Rescorer {
 }
 
 /// Asks the disk for all of `candidates` at once, so that scoring waits twice and not for each.
-pub(super) fn fetch(parts: &[Part<'_>], candidates: &[Candidate]) {
+fn fetch(parts: &[Part<'_>], candidates: &[Candidate]) {
     for stage in [Records::fetch_place, Records::fetch_record] {
         candidates.iter().for_each(|one| stage(parts[one.part as usize].records, one.row));
     }

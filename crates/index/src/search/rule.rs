@@ -4,6 +4,7 @@
 //! first; the more it has found lately, the farther that must be. A few queries would go on for
 //! very long, so there is also a cap, which stretches whenever it is costing too much recall.
 
+use cellsync_kernels::signs::LANES;
 use serde::{Deserialize, Serialize};
 
 use super::Part;
@@ -37,6 +38,9 @@ pub(super) const STILL_FINDING: f32 = 0.3;
 
 /// No search ends while as many codes again would hold this share of its hits by chance alone.
 const LEFT_TO_CHANCE: f32 = 0.05;
+
+/// A search that is still among chance hits at this many times the cap starts again, thoroughly.
+const LOST: f32 = 2.0;
 
 /// Fewer than one trial in a hundred scans this many times the cap.
 const OUTLIER: f32 = 1.5;
@@ -85,6 +89,9 @@ pub(crate) struct Rule {
 
 /// Decides when a search has done enough.
 pub(super) trait Brake {
+    /// Whether candidates are scored as they are met, which makes the pool's limit exact.
+    const SCORES_AT_ONCE: bool = false;
+
     /// About how many candidates it will let be scored.
     fn depth(&self) -> usize {
         usize::MAX
@@ -100,6 +107,11 @@ pub(super) trait Brake {
 
     /// Whether to skip the candidates after the first `scored`.
     fn ends_scoring(&mut self, _scored: usize, _best: &[Best]) -> bool {
+        false
+    }
+
+    /// Whether a [`Thorough`] walk must follow, given whether estimates have flattered the leaders.
+    fn is_unsure(&mut self, _flattered: bool) -> bool {
         false
     }
 }
@@ -127,6 +139,9 @@ pub(super) struct Ruled<'a> {
     overrun: f32,
     /// This search's share of [`Rule::forgone`].
     forgone: f32,
+    /// Whether a cap has ended a scan, and whether one has been given up as lost among chance hits.
+    capped: bool,
+    lost: bool,
 }
 
 impl<'a> Ruled<'a> {
@@ -135,7 +150,16 @@ impl<'a> Ruled<'a> {
         let stretch = largest(parts).map_or(1.0, |part| part.watch.stretch());
         let depth = parts.iter().filter_map(|part| Some(part.rule?.depth)).max();
         let depth = depth.map_or(f32::MAX, |depth| depth as f32 * wider);
-        Ruled { parts, wider, stretch, depth, overrun: 0.0, forgone: 0.0 }
+        Ruled {
+            parts,
+            wider,
+            stretch,
+            depth,
+            overrun: 0.0,
+            forgone: 0.0,
+            capped: false,
+            lost: false,
+        }
     }
 
     /// Notes how the search went.
@@ -178,15 +202,58 @@ impl Brake for Ruled<'_> {
         self.overrun = self.overrun.max(now.scanned as f32 / cap);
         // A part that holds few of the neighbours is worth less work.
         let worth = || (cap * now.share.max(0.1).cbrt()).max(cap.min(2048.0));
-        now.gap > rule.least_gap
-            && now.is_past_luck(10.0 * self.wider)
-            && (now.pressure(cap) > rule.reach * crowding
-                || (now.scanned as f32 >= worth() * self.stretch && self.forgo(now.late)))
+        if !now.is_past_luck(10.0 * self.wider) {
+            let is_lost = now.scanned as f32 > LOST * cap;
+            self.lost |= is_lost;
+            return is_lost;
+        }
+        if now.gap <= rule.least_gap || now.pressure(cap) > rule.reach * crowding {
+            return now.gap > rule.least_gap;
+        }
+        let ends = now.scanned as f32 >= worth() * self.stretch && self.forgo(now.late);
+        self.capped |= ends;
+        ends
     }
 
     #[inline]
     fn ends_scoring(&mut self, scored: usize, best: &[Best]) -> bool {
-        scored >= self.depth() && self.forgo(scored_late(scored, best))
+        scored >= self.depth() && (self.lost || self.forgo(scored_late(scored, best)))
+    }
+
+    fn is_unsure(&mut self, flattered: bool) -> bool {
+        let is_unsure = self.lost || (self.capped && flattered);
+        if is_unsure {
+            self.forgone = 0.0;
+        }
+        is_unsure
+    }
+}
+
+/// Stops the second walk of a search whose hits are little nearer than chance would bring rows.
+/// Calibration knows nothing of such a query, but chance can be calculated.
+pub(super) struct Thorough {
+    pub k: usize,
+    /// The codes that the first walk scanned.
+    pub least: u32,
+}
+
+/// Bounds needn't be wide against an exact limit.
+const THOROUGH_DOUBT: f32 = 2.0;
+
+/// The share of [`LEFT_TO_CHANCE`] that is left, since all of such a query's hits are chance ones.
+const THOROUGH_SHARE: f32 = 0.4;
+
+impl Brake for Thorough {
+    const SCORES_AT_ONCE: bool = true;
+
+    fn doubt(&self) -> f32 {
+        THOROUGH_DOUBT
+    }
+
+    fn ends_scan(&mut self, _: u32, now: Progress) -> bool {
+        now.blocks >= self.least / LANES as u32
+            && now.late < STILL_FINDING
+            && now.is_past_luck(THOROUGH_SHARE * self.k.max(10) as f32)
     }
 }
 

@@ -9,7 +9,7 @@ use cellsync_kernels::signs::LANES;
 
 use super::agenda::{Agenda, Item};
 use super::intake::{Block, Intake};
-use super::pool::Candidate;
+use super::pool::{Candidate, Pool};
 use super::rule::{Brake, Progress};
 use super::{Part, Work};
 use crate::filter::Selection;
@@ -20,7 +20,7 @@ const LEAVES_AHEAD: usize = 4;
 const PAGED_AHEAD: usize = 16;
 
 /// How many blocks are ranked for each that is scanned.
-const RANKED_EACH: usize = 4;
+const RANKED_EACH: usize = 3;
 
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
@@ -66,17 +66,18 @@ struct Trail<'a> {
 }
 
 impl<'a> Walk<'a> {
-    /// Scans the point's own leaves, and goes on until `brake` says so.
-    pub fn run(
+    /// Scans the point's own leaves, and goes on until `brake` says so. Before it is asked,
+    /// the pool may `settle` further.
+    pub fn run<B: Brake>(
         mut self,
         wanted: impl Fn(&Candidate) -> bool,
-        brake: &mut impl Brake,
+        mut settle: impl FnMut(&mut Pool, &mut B, &mut Work),
+        brake: &mut B,
         work: &mut Work,
     ) {
         let Some(first) = self.route.get(0) else { return };
         let group = first.seen(self.part.branches);
         self.agenda.start(first.rank, self.aim.rank_unit(group, f32::MIN));
-        self.intake.pool.next_part();
         let mut trail = Trail {
             opened: Vec::with_capacity(128),
             queue: Vec::with_capacity(128),
@@ -90,9 +91,9 @@ impl<'a> Walk<'a> {
             let (due, more) = (trail.queue.len(), self.choose(&mut trail));
             let count =
                 trail.queue.len().saturating_sub(if more { Block::AHEAD } else { 0 }).max(due);
-            let focus = |leaf: u32| trail.opened[leaf as usize].focus;
-            work.scanned += self.intake.take(self.aim, &trail.queue, count, focus, &wanted);
+            work.scanned += self.intake.take(self.aim, &trail.queue, count, &wanted);
             trail.queue.drain(..count);
+            settle(self.intake.pool, brake, work);
             if !more
                 || self
                     .progress(&mut trail)
@@ -110,18 +111,16 @@ impl<'a> Walk<'a> {
         let (known, count) = (trail.queue.len(), (trail.chosen / 16).max(16));
         let ranked = (trail.popped + count) * RANKED_EACH;
         while self.agenda.pushed() < ranked && self.open(trail) {}
-        let items = (0..count).map_while(|_| self.agenda.pop());
-        let more = items
-            .map(|item| {
-                trail.queue.push(Block::of(
-                    &trail.opened[item.leaf as usize].base,
-                    item.block,
-                    item.leaf,
-                ));
-                trail.last = Some(item);
-            })
-            .count()
-            == count;
+        let mut more = true;
+        for _ in 0..count {
+            let Some(item) = self.agenda.pop() else {
+                more = false;
+                break;
+            };
+            let Opened { base, focus } = &trail.opened[item.leaf as usize];
+            trail.queue.push(Block::of(base, item.block, *focus));
+            trail.last = Some(item);
+        }
         trail.popped += count;
         self.select(trail, known);
         more || self.route.get(trail.opened.len()).is_some()
@@ -159,7 +158,8 @@ impl<'a> Walk<'a> {
         }
         let later = base_at(at + LEAVES_AHEAD).map_or(&[][..], |base| base.head);
 
-        let focus = self.aim.focus(stop.seen(self.part.branches));
+        let group = stop.seen(self.part.branches);
+        let focus = self.aim.focus_on_rows(group);
         let [base, tail] = &stop.place.of(self.part.branches).blobs;
         let (base, leaf) = (Sheet::new(base, width), at as u32);
         let sure = match base.guides {
@@ -167,14 +167,14 @@ impl<'a> Walk<'a> {
             _ if at < self.route.own() => base.firsts().div_ceil(LANES) as u32,
             _ => 0,
         };
-        trail.queue.extend((0..sure).map(|block| Block::of(&base, block, leaf)));
+        trail.queue.extend((0..sure).map(|block| Block::of(&base, block, focus)));
         if !tail.is_empty() {
             let tail = Sheet::new(tail, width);
-            trail.queue.extend((0..tail.block_count()).map(|block| Block::of(&tail, block, leaf)));
+            trail.queue.extend((0..tail.block_count()).map(|block| Block::of(&tail, block, focus)));
         }
 
         trail.distances.clear();
-        self.aim.lens(focus).scan([base.guides, later], 0.0, f32::INFINITY, &mut trail.distances);
+        self.aim.estimate(&self.aim.focus(group), [base.guides, later], &mut trail.distances);
         self.aim.rank_each(&mut trail.distances, base.spreads());
         let ranks = trail.distances.iter().zip(0..base.block_count()).skip(sure as usize);
         self.agenda.extend(ranks.map(|(&rank, block)| Item { rank, leaf, block }));
@@ -192,9 +192,10 @@ impl<'a> Walk<'a> {
     fn progress(&self, trail: &mut Trail<'_>) -> Option<Progress> {
         let Intake { ref pool, scanned, .. } = self.intake;
         let (limit, last) = (Some(pool.limit()).filter(|limit| limit.is_finite())?, trail.last?);
-        let Opened { focus: Focus { group, .. }, base } = trail.opened[last.leaf as usize];
-        let dim = self.part.records.anchors().space().dim();
-        let chance = self.aim.chance(group, last.rank, base.spread(last.block), limit, dim);
+        let Opened { focus, base } = trail.opened[last.leaf as usize];
+        let group = self.route.get(last.leaf as usize)?.seen(self.part.branches);
+        let chance =
+            self.aim.chance(focus, last.rank, base.spread(last.block), limit, self.part.dim());
         trail.chance = chance.max((trail.chance + chance) / 2.0);
         // One narrow leaf mustn't end a search that wider ones behind it still deserve.
         trail.unit = self.aim.rank_unit(group, limit).max(0.9 * trail.unit);

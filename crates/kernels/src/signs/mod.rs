@@ -134,41 +134,37 @@ pub fn lanes(mut bits: u16) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Gives `sink` the bounds of each whole block of `blocks`, in order. Meanwhile it fetches `next`,
-/// the blocks that will be scanned after them.
-pub fn scan(
-    isa: Isa,
-    table: &Table,
-    [blocks, next]: [&[u8]; 2],
-    terms: Terms,
-    sink: &mut impl Sink,
-) {
-    let scan =
-        Scan { table, blocks, next, terms, step: table.step, base: table.bias + terms.margin };
-    match isa.level() {
-        Level::Scalar => scan.run(sink, |block| scalar_bounds(&scan, block)),
-        // SAFETY: an `Isa` proves that this processor runs its level.
-        #[cfg(target_arch = "x86_64")]
-        Level::Avx2 => unsafe { x86::scan_avx2(&scan, sink) },
-        // SAFETY: as above.
-        #[cfg(target_arch = "x86_64")]
-        Level::Avx512 => unsafe { x86::scan_avx512(&scan, sink) },
-        // SAFETY: as above.
-        #[cfg(target_arch = "aarch64")]
-        Level::Neon | Level::NeonDot => unsafe { neon::scan(&scan, sink) },
-    }
+/// Whole blocks that share their terms.
+#[derive(Clone, Copy, Debug)]
+pub struct Run<'a> {
+    /// The blocks.
+    pub blocks: &'a [u8],
+    /// Bytes that will be scanned later, and are fetched meanwhile.
+    pub next: &'a [u8],
+    /// How their codes become bounds.
+    pub terms: Terms,
 }
 
-/// One call of [`scan`]. A sum of table entries stands for `<y, query> + margin` as
-/// `sum * step + base`.
-#[derive(Clone, Copy)]
-struct Scan<'a> {
-    table: &'a Table,
-    blocks: &'a [u8],
-    next: &'a [u8],
-    terms: Terms,
-    step: f32,
-    base: f32,
+/// Gives `sink` the bounds of each block of `runs`, in order.
+#[inline]
+pub fn scan<'a>(
+    isa: Isa,
+    table: &Table,
+    runs: impl Iterator<Item = Run<'a>>,
+    sink: &mut impl Sink,
+) {
+    match isa.level() {
+        Level::Scalar => each_block(table, runs, sink, |block| scalar_bounds(table, block)),
+        // SAFETY: an `Isa` proves that this processor runs its level.
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx2 => unsafe { x86::scan_avx2(table, runs, sink) },
+        // SAFETY: as above.
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx512 => unsafe { x86::scan_avx512(table, runs, sink) },
+        // SAFETY: as above.
+        #[cfg(target_arch = "aarch64")]
+        Level::Neon | Level::NeonDot => unsafe { neon::scan(table, runs, sink) },
+    }
 }
 
 /// One block, taken apart.
@@ -176,37 +172,47 @@ struct Scan<'a> {
 struct Block<'a> {
     signs: &'a [Stripe],
     factors: &'a [u8; FACTOR_BYTES],
+    /// `[step, base, offset, weight, limit]`. A sum of table entries stands for
+    /// `<y, query> + margin` as `sum * step + base`.
+    terms: [f32; 5],
 }
 
-impl Scan<'_> {
-    /// The loop that every level shares. `bounds` gives a block's bounds, and a bit for each lane
-    /// that is within the limit.
-    #[inline(always)]
-    fn run(&self, sink: &mut impl Sink, bounds: impl Fn(Block<'_>) -> ([f32; LANES], u16)) {
-        let blocks = self.blocks.chunks_exact(block_bytes(self.table.width()));
-        let steps = blocks.len();
-        for (step, block) in blocks.enumerate() {
-            ahead::fetch(self.next, step, steps);
-            let (signs, factors) = block.split_last_chunk().expect("a block ends in its factors");
-            let (bounds, within) = bounds(Block { signs: signs.as_chunks().0, factors });
+/// The loop that every level shares. `bounds` gives a block's bounds, and a bit for each lane that
+/// is within the limit.
+#[inline(always)]
+fn each_block<'a>(
+    table: &Table,
+    runs: impl Iterator<Item = Run<'a>>,
+    sink: &mut impl Sink,
+    bounds: impl Fn(Block<'_>) -> ([f32; LANES], u16),
+) {
+    let bytes = block_bytes(table.width());
+    for Run { mut blocks, next, terms: Terms { offset, weight, margin, limit } } in runs {
+        let terms = [table.step, table.bias + margin, offset, weight, limit];
+        let steps = if blocks.len() == bytes { 1 } else { blocks.len() / bytes };
+        for step in 0..steps {
+            ahead::fetch(next, step, steps);
+            let block = blocks.split_off(..bytes).and_then(<[u8]>::split_last_chunk);
+            let (signs, factors) = block.expect("the steps are whole blocks");
+            let (bounds, within) = bounds(Block { signs: signs.as_chunks().0, factors, terms });
             sink.take(bounds, within, factors);
         }
     }
 }
 
-fn scalar_bounds(scan: &Scan<'_>, block: Block<'_>) -> ([f32; LANES], u16) {
+fn scalar_bounds(table: &Table, block: Block<'_>) -> ([f32; LANES], u16) {
     let mut sums = [0_u32; LANES];
-    for (signs, entries) in block.signs.iter().zip(scan.table.stripes()) {
+    for (signs, entries) in block.signs.iter().zip(table.stripes()) {
         for (at, &byte) in signs.iter().enumerate() {
             let (run, lane) = (at / LANES * LANES, at % LANES);
             sums[lane] += u32::from(entries.low[run + usize::from(byte & 15)]);
             sums[lane] += u32::from(entries.high[run + usize::from(byte >> 4)]);
         }
     }
-    let Terms { offset, weight, limit, .. } = scan.terms;
+    let [step, base, offset, weight, limit] = block.terms;
     let bounds = from_fn(|lane| {
         let Factors { add, scale } = Factors::read(block.factors, lane);
-        let product = (sums[lane] as f32).mul_add(scan.step, scan.base);
+        let product = (sums[lane] as f32).mul_add(step, base);
         (-scale).mul_add(product, weight.mul_add(add, offset))
     });
     (bounds, (0..LANES).map(|lane| u16::from(bounds[lane] <= limit) << lane).sum())

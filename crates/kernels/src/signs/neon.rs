@@ -4,16 +4,14 @@ use std::arch::aarch64::*;
 
 use bytemuck::{cast, pod_read_unaligned as load};
 
-use super::{Block, Scan, Sink};
+use super::{Block, Run, Sink, Table, each_block};
 
 #[target_feature(enable = "neon")]
-pub(super) fn scan(scan: &Scan<'_>, sink: &mut impl Sink) {
+pub(super) fn scan<'a>(table: &Table, runs: impl Iterator<Item = Run<'a>>, sink: &mut impl Sink) {
     let nibble = vdupq_n_u8(15);
-    let Scan { table, terms, step, base, .. } = *scan;
-    let [step, base, offset, weight, limit] =
-        [step, base, terms.offset, terms.weight, terms.limit].map(|value| vdupq_n_f32(value));
     let stripes = table.stripes();
-    scan.run(sink, |Block { signs, factors }| {
+    each_block(table, runs, sink, |Block { signs, factors, terms }| {
+        let [step, base, offset, weight, limit] = terms.map(|value| vdupq_n_f32(value));
         let (mut first, mut second) = (vdupq_n_u16(0), vdupq_n_u16(0));
         for (signs, entries) in signs.iter().zip(stripes) {
             let look_up = |at: usize| {

@@ -13,7 +13,7 @@ fn vector(rng: &mut ChaCha8Rng, width: usize) -> Vec<f32> {
 fn scanned(isa: Isa, query: &[f32], blocks: &[u8], terms: Terms) -> Vec<f32> {
     let (mut table, mut bounds) = (Table::default(), Vec::new());
     table.fill(isa, query);
-    scan(isa, &table, [blocks, blocks], terms, &mut bounds);
+    scan(isa, &table, [Run { blocks, next: blocks, terms }].into_iter(), &mut bounds);
     bounds
 }
 

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::{cast, pod_read_unaligned as load};
 
-use super::{Block, Scan, Sink};
+use super::{Block, Run, Sink, Table, each_block};
 
 /// Gathers each lane's four bytes of a 64-byte row into one 32-bit word.
 const BY_LANE: [u8; 64] = {
@@ -17,20 +17,24 @@ const BY_LANE: [u8; 64] = {
     order
 };
 
-#[target_feature(enable = "avx512f,avx512bw,avx512vbmi,avx512vnni,bmi2")]
-pub(super) fn scan_avx512(scan: &Scan<'_>, sink: &mut impl Sink) {
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi,avx512vnni,gfni,bmi2,popcnt")]
+pub(super) fn scan_avx512<'a>(
+    table: &Table,
+    runs: impl Iterator<Item = Run<'a>>,
+    sink: &mut impl Sink,
+) {
     let (nibble, ones) = (_mm512_set1_epi8(15), _mm512_set1_epi8(1));
-    let Scan { table, terms, step, base, .. } = *scan;
-    let [step, base, offset, weight, limit] =
-        [step, base, terms.offset, terms.weight, terms.limit].map(|value| _mm512_set1_ps(value));
+    // The matrix of bits that shifts a byte right by four.
+    let shift = _mm512_set1_epi64(0x1020_4080_0000_0000);
     let stripes = table.stripes();
-    scan.run(sink, |Block { signs, factors }| {
+    each_block(table, runs, sink, |Block { signs, factors, terms }| {
+        let [step, base, offset, weight, limit] = terms.map(|value| _mm512_set1_ps(value));
         let mut sums = _mm512_setzero_si512();
         for (signs, entries) in signs.iter().zip(stripes) {
             let look_up = |at: usize| {
                 let bytes: __m512i = load(&signs[at..][..64]);
                 let low = _mm512_and_si512(bytes, nibble);
-                let high = _mm512_and_si512(_mm512_srli_epi16::<4>(bytes), nibble);
+                let high = _mm512_gf2p8affine_epi64_epi8::<0>(bytes, shift);
                 _mm512_add_epi8(
                     _mm512_shuffle_epi8(load(&entries.low[at..][..64]), low),
                     _mm512_shuffle_epi8(load(&entries.high[at..][..64]), high),
@@ -48,14 +52,16 @@ pub(super) fn scan_avx512(scan: &Scan<'_>, sink: &mut impl Sink) {
     });
 }
 
-#[target_feature(enable = "avx2,fma,bmi2")]
-pub(super) fn scan_avx2(scan: &Scan<'_>, sink: &mut impl Sink) {
+#[target_feature(enable = "avx2,fma,bmi2,popcnt")]
+pub(super) fn scan_avx2<'a>(
+    table: &Table,
+    runs: impl Iterator<Item = Run<'a>>,
+    sink: &mut impl Sink,
+) {
     let nibble = _mm256_set1_epi8(15);
-    let Scan { table, terms, step, base, .. } = *scan;
-    let [step, base, offset, weight, limit] =
-        [step, base, terms.offset, terms.weight, terms.limit].map(|value| _mm256_set1_ps(value));
     let stripes = table.stripes();
-    scan.run(sink, |Block { signs, factors }| {
+    each_block(table, runs, sink, |Block { signs, factors, terms }| {
+        let [step, base, offset, weight, limit] = terms.map(|value| _mm256_set1_ps(value));
         // Bytes are summed in pairs, as 16-bit words. The odd lanes' share comes out afterwards.
         let (mut pairs, mut odd) = (_mm256_setzero_si256(), _mm256_setzero_si256());
         for (signs, entries) in signs.iter().zip(stripes) {

@@ -14,12 +14,14 @@ TRAINING_ROWS = 650_000
 
 
 class Setting(NamedTuple):
-    """How hard a search tries. Recall rises with both."""
+    """How hard a search tries. Recall rises with each."""
 
     effort: int
     """Lists probed, or the width of a graph's beam."""
     rescored: int
     """Candidates scored again in higher precision, or 0 where there is no such stage."""
+    beam: int = 0
+    """The least width of the search for lists, where they are found through a graph."""
 
 
 class Engine(ABC):
@@ -50,6 +52,7 @@ class Peer(Engine):
     """An engine that needs tuning."""
 
     rescored_options: tuple[int, ...] = (0,)
+    beam_options: tuple[int, ...] = (0,)
     least_effort = 1
 
     @abstractmethod
@@ -117,6 +120,7 @@ class FaissIvf(Faiss):
     """Inverted lists found through a graph, scanned by FastScan, and refined from 8-bit codes."""
 
     rescored_options = (20, 40, 80, 160, 320, 640)
+    beam_options = (16, 64, 256, 1024)
 
     def __init__(self, name: str, rotation: str, codes: str) -> None:
         self.name, self.rotation, self.codes = name, rotation, codes
@@ -125,10 +129,13 @@ class FaissIvf(Faiss):
         import faiss
 
         faiss.omp_set_num_threads(threads)
-        lists = 2 ** round(math.log2(len(base) / 128))
-        recipe = f"{self.rotation},IVF{lists}_HNSW32,{self.codes},Refine(SQ8)"
+        count = 2 ** round(math.log2(len(base) / 128))
+        recipe = f"{self.rotation},IVF{count}_HNSW32,{self.codes},Refine(SQ8)"
         index = faiss.index_factory(DIM, recipe)
         index.train(base[:TRAINING_ROWS])
+        # At its default width the graph of centroids puts many rows in the wrong list.
+        lists = faiss.extract_index_ivf(index.base_index)
+        faiss.downcast_index(lists.quantizer).hnsw.efSearch = 256
         index.add(base)
         faiss.write_index(index, str(folder / "index"))
 
@@ -137,11 +144,12 @@ class FaissIvf(Faiss):
 
         lists = faiss.extract_index_ivf(self.index.base_index)
         lists.nprobe = min(setting.effort, lists.nlist)
-        faiss.downcast_index(lists.quantizer).hnsw.efSearch = max(32, lists.nprobe)
+        faiss.downcast_index(lists.quantizer).hnsw.efSearch = max(setting.beam, lists.nprobe)
         self.index.k_factor = setting.rescored / K
 
     def describe(self, setting: Setting) -> str:
-        return f"nprobe {setting.effort}, refine {setting.rescored}"
+        beam = max(setting.beam, setting.effort)
+        return f"nprobe {setting.effort}, efSearch {beam}, refine {setting.rescored}"
 
 
 class Scann(Peer):

@@ -80,33 +80,40 @@ class Tuner:
             self.path.write_text(json.dumps(self.known))
         return self.known[key]
 
-    def least_effort(self, rescored: int, target: float, most: int) -> Setting:
-        """The least effort that reaches `target`, to 3%; or where recall stops rising."""
+    def least_effort(self, rest: Setting, target: float, most: int) -> Setting:
+        """`rest` with the least effort that reaches `target`, to 3%, or at which recall levels."""
         low, high, before = self.peer.least_effort - 1, self.peer.least_effort, -1.0
-        while (reached := self.recall_at(Setting(high, rescored))) < target:
+        while (reached := self.recall_at(rest._replace(effort=high))) < target:
             if high >= most or (high >= 16 and reached - before < (target - reached) / 10):
-                return Setting(high, rescored)
+                return rest._replace(effort=high)
             low, high, before = high, 2 * high, reached
         while high - low > math.ceil(0.03 * high):
             middle = (low + high) // 2
-            if self.recall_at(Setting(middle, rescored)) >= target:
+            if self.recall_at(rest._replace(effort=middle)) >= target:
                 high = middle
             else:
                 low = middle
-        return Setting(high, rescored)
+        return rest._replace(effort=high)
 
     def best(self, target: float) -> Setting:
         """The quickest setting that reaches `target`, or else the one that comes nearest."""
         reaching: list[Setting] = []
-        for rescored in reversed(self.peer.rescored_options):
-            # Fewer candidates can't save as much as four times the effort costs.
-            most = 4 * reaching[0].effort if reaching else MOST_EFFORT
-            setting = self.least_effort(rescored, target, most)
-            if self.recall_at(setting) < target:
-                break
-            reaching.append(setting)
+        short: list[Setting] = []
+        for beam in self.peer.beam_options:
+            most = MOST_EFFORT
+            for rescored in reversed(self.peer.rescored_options):
+                setting = self.least_effort(Setting(0, rescored, beam), target, most)
+                if self.recall_at(setting) < target:
+                    short.append(setting)
+                    break
+                reaching.append(setting)
+                # Fewer candidates can't save as much as four times the effort costs.
+                most = min(most, 4 * setting.effort)
+        if not reaching:
+            return max(short, key=self.recall_at)
+        distinct = {self.peer.describe(setting): setting for setting in reaching}
         with pinned(self.bench.core):
-            return min(reaching, key=self.trial_us, default=setting)
+            return min(distinct.values(), key=self.trial_us)
 
     def settings(self, our_recall: float) -> Iterator[tuple[str, float, Setting]]:
         """Those to time, each with its purpose and the recall that it must reach."""

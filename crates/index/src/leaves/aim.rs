@@ -7,6 +7,7 @@ use cellsync_kernels::signs::{self, Run, Table, Terms};
 use cellsync_kernels::{Isa, dense};
 
 use super::centre::{Centre, Shape, origin};
+use super::sheet::Guide;
 
 /// The standard error of `<y, v>` for a unit vector `v`: `sqrt(1 - 2/π)`.
 const SIGN_ERROR: f32 = 0.603;
@@ -28,8 +29,8 @@ const FLUKE: f32 = 4.0;
 /// How many times a record's squared distance from a centre that of a near copy may be.
 const NEAR_COPY: f32 = 1.02;
 
-/// How many tight groups' tables are kept. A search comes back to each leaf for block after block.
-const OWN_TABLES: usize = 256;
+/// How many tables' memory is kept from one point to the next.
+const KEPT_TABLES: usize = 256;
 
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
@@ -41,12 +42,12 @@ pub(crate) struct Aim {
     wariness: f32,
     bytes: Vec<i8>,
     step: f32,
-    shared: Table,
+    /// The point's table, and then one for each tight group that has been focused on. Those after
+    /// the `filled` ones are spare.
+    tables: Vec<Table>,
+    filled: usize,
     /// The point less a tight group's centre.
     shifted: Vec<f32>,
-    /// The tables for the latest such groups, and the addresses of their centres.
-    own: Vec<Table>,
-    owners: Vec<usize>,
 }
 
 /// A group of codes, seen from an [`Aim`].
@@ -87,8 +88,9 @@ impl Aim {
         self.square = dense::dot(isa, point, point);
         self.bytes.resize(point.len(), 0);
         self.step = dense::quantize(isa, point, origin(point.len()), &mut self.bytes);
-        self.shared.fill(isa, point);
-        self.owners.clear();
+        self.tables.resize_with(self.tables.len().clamp(1, KEPT_TABLES), Table::default);
+        self.tables[0].fill(isa, point);
+        self.filled = 1;
     }
 
     pub fn is_query(&self) -> bool {
@@ -183,19 +185,23 @@ impl Aim {
         }
     }
 
-    /// The share of a block's members that would be nearer than `limit` if their offsets from its
-    /// mean were in random directions. Any structure in the data only raises it.
+    /// The share of a block's members that would be nearer than `limit` if they strayed from what
+    /// its guide says in random directions. Any structure in the data only raises it.
     #[inline]
-    pub fn chance(&self, leaf: Focus<'_>, rank: f32, spread: f32, limit: f32, dim: usize) -> f32 {
-        let arm = leaf.error / SIGN_ERROR;
-        let (usual, deviation) = match self.metric {
+    pub fn chance(&self, leaf: Focus, rank: f32, guide: Guide, limit: f32, dim: usize) -> f32 {
+        let (Guide { spread, scale }, arm) = (guide, leaf.error / SIGN_ERROR);
+        let (usual, slope) = match self.metric {
             Metric::Dot => (rank + self.boldness() * spread.sqrt(), arm),
             _ => (rank + (1.0 - self.wariness) * spread, 2.0 * arm),
         };
-        let score = (usual - limit) / (deviation * (spread / dim as f32).sqrt());
-        // The normal distribution's tail, to within a fifth. NaN means that there is no spread.
+        let variance = slope * slope * spread / dim as f32 + (scale * leaf.error).powi(2);
+        let score = (usual - limit) / variance.sqrt();
+        // Nearly the normal distribution's tail, but no product exceeds its factors' lengths.
+        let most = 1.5 * dim as f32;
         match score {
-            0.0..6.0 => (-score * score / 2.0).exp() / (2.0 + 2.1 * score),
+            0.0..6.0 => {
+                (1.0 - score * score / most).max(0.0).powf(most / 2.0) / (2.0 + 2.1 * score)
+            }
             ..0.0 => 0.5,
             _ => 0.0,
         }
@@ -221,65 +227,53 @@ impl Aim {
         neighbour < self.squared(&group.centre.shape, group.distance) / 3.0
     }
 
-    /// What scanning a group's codes needs of the point, apart from a table.
+    /// The standard error of the distance of one of a group's codes, for each unit of its scale.
     #[inline]
-    pub fn focus<'a>(&self, group: Seen<'a>) -> Focus<'a> {
-        let (along, error) = (self.along(group), SIGN_ERROR * self.arm(group));
-        Focus { tight: group.centre.floats(), offset: group.distance, along, error }
+    pub fn error(&self, group: Seen<'_>) -> f32 {
+        SIGN_ERROR * self.arm(group)
     }
 
-    /// A sharper focus for a leaf's rows. Under cosine they lie on a sphere, so their distances
-    /// from the centre give their products with it, and a far point's share of that is known.
+    /// Prepares to scan a group's codes.
     #[inline]
-    pub fn focus_on_rows<'a>(&self, leaf: Seen<'a>) -> Focus<'a> {
+    pub fn focus(&mut self, group: Seen<'_>) -> Focus {
+        let along = self.along(group);
+        let table = group.centre.floats().map_or(0, |centre| self.add_table(centre, along));
+        Focus { table, offset: group.distance, along, error: self.error(group) }
+    }
+
+    fn add_table(&mut self, centre: &[f32], along: f32) -> u32 {
+        self.shifted.clear();
+        self.shifted.extend(self.point.iter().zip(centre).map(|(p, c)| p - along * c));
+        self.filled += 1;
+        self.tables.resize_with(self.tables.len().max(self.filled), Table::default);
+        self.tables[self.filled - 1].fill(Isa::best(), &self.shifted);
+        self.filled as u32 - 1
+    }
+
+    /// Sharpens the `focus` on a leaf for its rows. Under cosine they lie on a sphere, so their
+    /// distances from the centre give their products with it, which codes needn't estimate.
+    #[inline]
+    pub fn sharpen(&self, focus: Focus, leaf: Seen<'_>) -> Focus {
         let Seen { centre: Centre { shape, .. }, distance } = leaf;
         let product = (1.0 + shape.square - distance) / 2.0;
-        if self.metric != Metric::Cosine
-            || leaf.centre.floats().is_some()
-            || product >= shape.square
-        {
-            return self.focus(leaf);
+        if self.metric != Metric::Cosine || focus.table != 0 || product >= shape.square {
+            return focus;
         }
         let along = (product / shape.square).max(0.0);
         let arm = (1.0 - along * product).max(LEAST_ARM * LEAST_ARM * shape.spread).sqrt();
         let offset = distance + (1.0 - along) * (1.0 - shape.square);
-        Focus { tight: None, offset, along, error: SIGN_ERROR * arm }
+        Focus { table: 0, offset, along, error: SIGN_ERROR * arm }
     }
 
     /// The table to scan a group's codes with.
     #[inline]
-    pub fn table(&mut self, focus: &Focus<'_>) -> &Table {
-        match focus.tight {
-            None => &self.shared,
-            Some(centre) => self.own_table(centre, focus.along),
-        }
-    }
-
-    fn own_table(&mut self, centre: &[f32], along: f32) -> &Table {
-        let address = centre.as_ptr().addr();
-        if let Some(at) = self.owners.iter().position(|&owner| owner == address) {
-            return &self.own[at];
-        }
-        if self.owners.len() == OWN_TABLES {
-            self.owners.clear();
-        }
-        self.owners.push(address);
-        self.own.resize_with(self.own.len().max(self.owners.len()), Table::default);
-        self.shifted.clear();
-        self.shifted.extend(self.point.iter().zip(centre).map(|(p, c)| p - along * c));
-        let table = &mut self.own[self.owners.len() - 1];
-        table.fill(Isa::best(), &self.shifted);
-        table
+    pub fn table(&self, focus: &Focus) -> &Table {
+        &self.tables[focus.table as usize]
     }
 
     /// Appends an estimate for each lane of a group's `blocks`, and meanwhile fetches `next`.
     #[inline]
-    pub fn estimate(
-        &mut self,
-        focus: &Focus<'_>,
-        [blocks, next]: [&[u8]; 2],
-        estimates: &mut Vec<f32>,
-    ) {
+    pub fn estimate(&self, focus: &Focus, [blocks, next]: [&[u8]; 2], estimates: &mut Vec<f32>) {
         let run = Run { blocks, next, terms: focus.terms(0.0, f32::INFINITY) };
         signs::scan(Isa::best(), self.table(focus), once(run), estimates);
     }
@@ -287,16 +281,16 @@ impl Aim {
 
 /// An [`Aim`], focused on one group.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Focus<'a> {
-    /// Its centre, if it needs a table of its own.
-    tight: Option<&'a [f32]>,
+pub(crate) struct Focus {
+    /// Its position among the aim's tables.
+    table: u32,
     offset: f32,
     along: f32,
-    /// The standard error of a code's distance, for each unit of its scale.
+    /// [`Aim::error`].
     pub error: f32,
 }
 
-impl Focus<'_> {
+impl Focus {
     /// The terms for bounds that lie `errors` standard errors under the estimates.
     #[inline]
     pub fn terms(&self, errors: f32, limit: f32) -> Terms {
@@ -304,7 +298,7 @@ impl Focus<'_> {
     }
 
     #[inline]
-    pub fn shares_table(&self, other: &Focus<'_>) -> bool {
-        self.tight.map(<[f32]>::as_ptr) == other.tight.map(<[f32]>::as_ptr)
+    pub fn shares_table(&self, other: &Focus) -> bool {
+        self.table == other.table
     }
 }

@@ -197,8 +197,7 @@ impl Route {
             let place = self.measured[third.index()].place;
             let branch = &branches[place.branch as usize];
             let group = Seen { centre: &branch.centre, distance: aim.distance(&branch.centre) };
-            let error =
-                aim.focus(group).error * branch.scale(aim.metric(), aim.width(), place.leaf);
+            let error = aim.error(group) * branch.scale(aim.metric(), aim.width(), place.leaf);
             let bound = (third.score() + UNLUCKY * error).min(f32::MAX);
             dense::positions_at_most(Isa::best(), &self.estimates, bound, &mut self.picked);
         }

@@ -26,6 +26,14 @@ pub(crate) struct Entry {
     pub first: bool,
 }
 
+/// How far a block's members may lie from where its guide puts their mean.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Guide {
+    pub spread: f32,
+    /// The [`Factors::scale`] of the guide's code.
+    pub scale: f32,
+}
+
 /// A view of such a blob. Any bytes make one.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sheet<'a> {
@@ -77,9 +85,12 @@ impl<'a> Sheet<'a> {
         self.spreads.iter().map(|&spread| f32::from_le_bytes(spread))
     }
 
+    /// What is known of a block, which must have a guide.
     #[inline]
-    pub fn spread(&self, block: u32) -> f32 {
-        self.spreads.get(block as usize).map_or(0.0, |&spread| f32::from_le_bytes(spread))
+    pub fn guide(&self, block: u32) -> Guide {
+        let (at, lane) = (block as usize / LANES, block as usize % LANES);
+        let scale = Factors::read(&self.guides[..(at + 1) * self.block_bytes], lane).scale;
+        Guide { spread: f32::from_le_bytes(self.spreads[block as usize]), scale }
     }
 
     /// Starts loading the count of first copies.

@@ -16,7 +16,7 @@ const LUCK: f32 = 0.8;
 pub(super) struct Block<'a> {
     codes: &'a [u8],
     rows: &'a [[u8; 4]],
-    focus: Focus<'a>,
+    focus: Focus,
     /// A bit for each lane that may be a hit.
     lanes: u16,
 }
@@ -26,7 +26,7 @@ impl<'a> Block<'a> {
     pub const AHEAD: usize = 8;
 
     #[inline]
-    pub fn of(sheet: &Sheet<'a>, block: u32, focus: Focus<'a>) -> Block<'a> {
+    pub fn of(sheet: &Sheet<'a>, block: u32, focus: Focus) -> Block<'a> {
         let (codes, rows) = sheet.block(block as usize);
         Block { codes, rows, focus, lanes: u16::MAX >> (LANES - rows.len()) }
     }
@@ -62,7 +62,7 @@ impl Intake<'_> {
     /// Scans `count` blocks while it fetches the next, and returns how many codes that was.
     pub fn take(
         &mut self,
-        aim: &mut Aim,
+        aim: &Aim,
         blocks: &[Block<'_>],
         count: usize,
         wanted: impl Fn(&Candidate) -> bool,

@@ -222,7 +222,7 @@ impl Searcher {
                 let part = parts[self.order[0].index()];
                 self.aim.look_far(stop.seen(part.branches), part.dim());
             }
-            self.walk(task, wanted, &mut Thorough { k, least: work.scanned }, work);
+            self.walk(task, wanted, &mut Thorough { k, least: work.scanned, is_bunched }, work);
         }
     }
 

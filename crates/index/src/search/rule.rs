@@ -235,24 +235,29 @@ pub(super) struct Thorough {
     pub k: usize,
     /// The codes that the first walk scanned.
     pub least: u32,
+    /// Whether the hits are near-duplicates.
+    pub is_bunched: bool,
 }
 
 /// Bounds needn't be wide against an exact limit.
-const THOROUGH_DOUBT: f32 = 2.0;
+const THOROUGH_DOUBT: f32 = 2.2;
 
 /// The share of [`LEFT_TO_CHANCE`] that is left, since all of such a query's hits are chance ones.
-const THOROUGH_SHARE: f32 = 0.4;
+const THOROUGH_SHARE: f32 = 0.2;
+
+/// Real data has luckier directions than chance allows for, and they show as late hits.
+const THOROUGH_LATE: f32 = 0.05;
 
 impl Brake for Thorough {
     const SCORES_AT_ONCE: bool = true;
 
     fn doubt(&self) -> f32 {
-        THOROUGH_DOUBT
+        if self.is_bunched { SURE } else { THOROUGH_DOUBT }
     }
 
     fn ends_scan(&mut self, _: u32, now: Progress) -> bool {
         now.blocks >= self.least / LANES as u32
-            && now.late < STILL_FINDING
+            && now.late < THOROUGH_LATE
             && now.is_past_luck(THOROUGH_SHARE * self.k.max(10) as f32)
     }
 }

@@ -29,7 +29,7 @@ pub(super) fn depth(leaves: usize) -> Depth {
 
 /// A leaf whose blocks are on the agenda.
 pub(super) struct Opened<'a> {
-    focus: Focus<'a>,
+    focus: Focus,
     base: Sheet<'a>,
 }
 
@@ -159,7 +159,8 @@ impl<'a> Walk<'a> {
         let later = base_at(at + LEAVES_AHEAD).map_or(&[][..], |base| base.head);
 
         let group = stop.seen(self.part.branches);
-        let focus = self.aim.focus_on_rows(group);
+        let wide = self.aim.focus(group);
+        let focus = self.aim.sharpen(wide, group);
         let [base, tail] = &stop.place.of(self.part.branches).blobs;
         let (base, leaf) = (Sheet::new(base, width), at as u32);
         let sure = match base.guides {
@@ -174,7 +175,7 @@ impl<'a> Walk<'a> {
         }
 
         trail.distances.clear();
-        self.aim.estimate(&self.aim.focus(group), [base.guides, later], &mut trail.distances);
+        self.aim.estimate(&wide, [base.guides, later], &mut trail.distances);
         self.aim.rank_each(&mut trail.distances, base.spreads());
         let ranks = trail.distances.iter().zip(0..base.block_count()).skip(sure as usize);
         self.agenda.extend(ranks.map(|(&rank, block)| Item { rank, leaf, block }));
@@ -195,7 +196,7 @@ impl<'a> Walk<'a> {
         let Opened { focus, base } = trail.opened[last.leaf as usize];
         let group = self.route.get(last.leaf as usize)?.seen(self.part.branches);
         let chance =
-            self.aim.chance(focus, last.rank, base.spread(last.block), limit, self.part.dim());
+            self.aim.chance(focus, last.rank, base.guide(last.block), limit, self.part.dim());
         trail.chance = chance.max((trail.chance + chance) / 2.0);
         // One narrow leaf mustn't end a search that wider ones behind it still deserve.
         trail.unit = self.aim.rank_unit(group, limit).max(0.9 * trail.unit);

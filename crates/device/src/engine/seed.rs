@@ -36,7 +36,7 @@ impl Engine {
             region.save_ledger()?;
         }
         if self.install_bundle(region, bundle).await?.is_err() {
-            // The replica may have damage that nothing has found yet.
+            // The replica, or what an earlier try staged, may have damage that nothing has found yet.
             while !region.scrub_replica(u64::MAX)? {}
             self.install_bundle(region, bundle).await??;
         }
@@ -52,7 +52,10 @@ impl Engine {
         let mut download = region.begin(step.clone())?;
         loop {
             self.0.context.room.admit(0)?;
-            let part = download.next(bundle).await?;
+            let part = match download.next(bundle).await {
+                Ok(part) => part,
+                Err(error) => return Ok(Err(error)),
+            };
             let is_last = part.is_last();
             let outcome = region.install(&step, part, false)?;
             if is_last || outcome.is_err() {

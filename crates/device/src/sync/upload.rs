@@ -22,6 +22,9 @@ use crate::engine::Activity;
 use crate::region::Region;
 use crate::{Engine, Error, Result};
 
+/// No more pending writes than this are just the latest captures, and no backlog.
+const BACKLOG_WRITES: u64 = 64;
+
 /// What uploads remember between requests.
 #[derive(Debug, Default)]
 pub struct Uploads {
@@ -30,8 +33,23 @@ pub struct Uploads {
     known: BTreeSet<Arc<str>>,
     /// The region of a request that was cut, and its last confirmed write before that.
     cut: Option<(Arc<str>, u64)>,
+    /// The end of the backlog that is being drained. No request runs past it, or the backlog would
+    /// be confirmed only with the captures that have been made meanwhile.
+    backlog: Option<(Arc<str>, u64)>,
     /// A request that set off before the last one was answered.
     follower: Option<Flight>,
+}
+
+impl Uploads {
+    /// The last write to send for now. A new backlog begins once the cloud can be reached.
+    fn backlog_end(&mut self, region: &Region, is_reached: bool) -> u64 {
+        let book = &region.state().book;
+        self.backlog.take_if(|(name, end)| *name != region.name || *end <= book.ledger().confirmed);
+        if is_reached && book.pending() > BACKLOG_WRITES {
+            self.backlog.get_or_insert((region.name.clone(), book.last()));
+        }
+        self.backlog.as_ref().map_or(u64::MAX, |(_, end)| *end)
+    }
 }
 
 /// What a request carries.
@@ -114,6 +132,7 @@ impl Engine {
         let was_known = uploads.known.remove(&region.name);
         let is_doubted = cloud.doubted.lock().contains(&region.name);
         let (knows_marks, full) = (was_known && !is_doubted, uploads.pace.request_bytes());
+        let last = last.min(uploads.backlog_end(region, knows_marks));
         let is_usable = |flight: &Flight| Arc::ptr_eq(&flight.cargo.region, region) && !is_doubted;
         let follower = uploads.follower.take().filter(is_usable);
         let followed = follower.is_some();
@@ -121,7 +140,7 @@ impl Engine {
             Some(follower) => follower,
             None => {
                 let bytes = knows_marks.then_some((full as u64).min(max_bytes) as usize);
-                let (cargo, body) = self.prepare(region, None, bytes).await?;
+                let (cargo, body) = self.prepare(region, None, last, bytes).await?;
                 Flight::new(cloud, &uploads.pace, cargo, body)
             }
         };
@@ -141,7 +160,7 @@ impl Engine {
             {
                 sleep_until(started + delay).await;
                 // A short one might reach the log first. An error will come again in its turn.
-                let next = self.prepare(region, cargo.end, Some(full)).await.ok();
+                let next = self.prepare(region, cargo.end, last, Some(full)).await.ok();
                 if let Some((cargo, body)) = next.filter(|(cargo, _)| cargo.bytes >= full / 4) {
                     let follower = Flight::new(cloud, &uploads.pace, cargo, body);
                     (&mut uploads.follower.insert(follower).reply).await;
@@ -220,19 +239,21 @@ impl Engine {
         &self,
         region: &Arc<Region>,
         behind: Option<(u64, Position)>,
+        last: u64,
         bytes: Option<usize>,
     ) -> Result<(Cargo, Vec<u8>)> {
         let region = region.clone();
-        self.offload(move |engine| prepare(&engine.0.context, region, behind, bytes)).await
+        self.offload(move |engine| prepare(&engine.0.context, region, behind, last, bytes)).await
     }
 }
 
 /// Makes a request with at least one frame and about `bytes` in all, or with no frames. It starts
-/// after the write `behind`, or else after the last confirmed one.
+/// after the write `behind`, or else after the last confirmed one, and ends with the frame of `last`.
 fn prepare(
     context: &Context,
     region: Arc<Region>,
     behind: Option<(u64, Position)>,
+    last: u64,
     bytes: Option<usize>,
 ) -> Result<(Cargo, Vec<u8>)> {
     let offers = bytes.is_some() && !region.state().book.ledger().offered;
@@ -251,7 +272,7 @@ fn prepare(
     let head = UploadHead { nonce: context.host.random(), streams };
     let mut body = seal(&head);
     let mut end = None;
-    while bytes.is_some_and(|bytes| end.is_none() || body.len() < bytes) {
+    while bytes.is_some_and(|bytes| end.is_none() || (body.len() < bytes && sent < last)) {
         let numbers = next_frame(context, &region, sent, &head.streams);
         let originals: Vec<_> = region.read(&numbers)?.into_iter().map_while(|read| read).collect();
         let first = numbers.first().and_then(|&number| {

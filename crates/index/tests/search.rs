@@ -511,3 +511,23 @@ fn every_record_of_many_small_topics_is_found_by_its_own_vector() {
     later.chunks(500).for_each(|batch| model.add(batch));
     model.assert_finds(0..model.next_id);
 }
+
+#[test]
+fn too_many_matches_to_score_are_found_far_from_the_query() {
+    const MATCHES: usize = 31_000;
+    let mut source = Source::new();
+    let mut vectors = source.blob(200_000, 16);
+    vectors.sort_by(|a, b| a[0].total_cmp(&b[0]));
+    let model = Model::of(Metric::L2, &vectors);
+    let filter = Filter::try_from(serde_json::json!({"n": {"lt": MATCHES}})).unwrap();
+    let (snapshot, mut right) = (model.index.snapshot(), 0);
+    for point in model.points.values().rev().step_by(2000).take(50) {
+        let mut exact = Vec::from_iter(0..MATCHES);
+        let distance = |id: &usize| model.space.distance(point, &model.points[id]);
+        exact.select_nth_unstable_by(10, |a, b| distance(a).total_cmp(&distance(b)));
+        let found = search(&[&snapshot], Query { point, k: 10, filter: Some(&filter) });
+        assert!(found.work.rescored < MATCHES as u32 / 4);
+        right += ids(&found).iter().filter(|id| exact[..10].contains(id)).count();
+    }
+    assert!(right >= 485, "{right} of 500");
+}

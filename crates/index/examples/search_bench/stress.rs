@@ -1,9 +1,11 @@
 //! Search under filters, beside many captures, in a hot cell, and after half the records go.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use cellsync_codec::kmeans::Centroids;
 use cellsync_codec::{Cell, Key};
 use cellsync_host::Host;
 use cellsync_index::{Filter, Index, Snapshot};
@@ -18,8 +20,10 @@ use crate::measure::{Run, settle};
 /// Queries whose answers are checked. Exact search for all would take minutes.
 const CHECKED: usize = 500;
 
-/// Payloads hold two numbers under this: one at random, and one that follows the topic.
+/// Payloads hold three numbers under this: one at random, and two that follow the topic.
 const GRADES: usize = 10_000;
+const FIELDS: [&str; 3] = ["random", "topic", "cluster"];
+const CLUSTERS: usize = 50;
 
 type Cells = [(Cell, Vec<usize>)];
 
@@ -28,15 +32,15 @@ pub fn run(mut corpus: Corpus, dir: &Path) -> Result<()> {
     let all: Vec<usize> = (0..corpus.base.rows).collect();
     let (captures, region): (Vec<usize>, Vec<usize>) = all.iter().partition(|&row| row % 10 == 0);
     let (cells, queries) = (corpus.cells(&region)?, corpus.queries.clone());
-    let grades = grades(&corpus);
+    let grades = grades(&corpus)?;
     let payload =
-        |row: usize| json!({"random": grades[row][0], "topic": grades[row][1]}).to_string();
+        |row: usize| json!(BTreeMap::from_iter(FIELDS.into_iter().zip(grades[row]))).to_string();
     let mut index = build(&corpus, &dir.join("region"), &cells, payload)?;
     let fresh = index.snapshot();
     report("fresh", &corpus, &[&fresh], &region, &queries, None)?;
 
-    for (field, name) in ["random", "topic"].into_iter().enumerate() {
-        for under in [1, 100, 200, 1000, 5000] {
+    for (field, name) in FIELDS.into_iter().enumerate() {
+        for under in [1, 100, 200, 500, 1000, 2500, 5000] {
             let filter = Filter::try_from(json!({name: {"lt": under}}))?;
             let rows: Vec<usize> =
                 region.iter().copied().filter(|&row| grades[row][field] < under).collect();
@@ -108,17 +112,27 @@ pub fn run(mut corpus: Corpus, dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Each row's two numbers. The second is its rank by nearness to the first row.
-fn grades(corpus: &Corpus) -> Vec<[usize; 2]> {
+/// Each row's numbers. The second is its rank by nearness to the first row, and the third goes by
+/// its cluster.
+fn grades(corpus: &Corpus) -> Result<Vec<[usize; 3]>> {
     let (rows, mut random) = (corpus.base.rows, ChaCha8Rng::seed_from_u64(2));
     let product = |row| corpus.vector(row).iter().zip(corpus.vector(0)).map(|(a, b)| a * b).sum();
     let mut order: Vec<(f32, usize)> = (0..rows).map(|row| (product(row), row)).collect();
     order.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let mut grades = vec![[0; 2]; rows];
+    let mut grades = vec![[0; 3]; rows];
     for (rank, (_, row)) in order.into_iter().enumerate() {
-        grades[row] = [random.random_range(..GRADES), rank * GRADES / rows];
+        grades[row] = [random.random_range(..GRADES), rank * GRADES / rows, 0];
     }
-    grades
+    let all = Vec::from_iter(0..rows);
+    let sample = corpus.points(&Vec::from_iter((0..rows).step_by(100)))?;
+    let (clusters, share) =
+        (Centroids::train(corpus.space.width(), &sample, CLUSTERS, 1), GRADES / CLUSTERS);
+    for piece in all.chunks(1 << 14) {
+        for (&row, (cluster, _)) in piece.iter().zip(clusters.assign(&corpus.points(piece)?)) {
+            grades[row][2] = cluster as usize * share + grades[row][0] % share;
+        }
+    }
+    Ok(grades)
 }
 
 fn build(

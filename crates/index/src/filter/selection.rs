@@ -2,9 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+use cellsync_kernels::{Isa, signs};
+
 use super::term::Term;
 use super::{Filter, SEGMENT_ROWS, Segment};
-use crate::records::{Records, Row, count_set, is_set};
+use crate::records::{Records, Row, count_set};
 
 /// The live rows that match. It errs only where hashes collide or the disk has flipped a bit, so
 /// [`Filter::accepts`] has the last word on each hit.
@@ -20,7 +22,8 @@ impl Selection {
             conditions.map(|(field, condition)| condition.terms(field)).collect();
         wanted.extend(Term::of_owner(&filter.id_prefix).map(|term| vec![term..=term]));
 
-        let mut bits = records.live_words().to_vec();
+        let mut bits = Vec::with_capacity(records.live_words().len() + 1);
+        bits.extend(records.live_words());
         let (segments, unindexed) = records.segments();
         for (rows, segment) in segments {
             let Some(words) = bits.get_mut(rows.start as usize / 64..) else { break };
@@ -32,13 +35,15 @@ impl Selection {
                 bits[row as usize / 64] &= !(1 << (row % 64));
             }
         }
+        // Any row that damage has put past the end is looked up here.
+        bits.push(0);
         Selection { count: count_set(&bits), bits }
     }
 
-    /// One bit test.
+    /// Appends a word for each block of `rows`, with a bit for each row that it contains.
     #[inline]
-    pub fn contains(&self, row: Row) -> bool {
-        is_set(&self.bits, row)
+    pub fn test(&self, rows: &[[u8; 4]], lanes: &mut Vec<u16>) {
+        signs::members(Isa::best(), bytemuck::cast_slice(&self.bits), rows, lanes);
     }
 
     /// How many rows it contains.

@@ -186,6 +186,18 @@ impl Route {
         self.ranked = depth.ranked.min(self.order.len());
     }
 
+    /// Every leaf, in about the order of their ranks. It measures no more of them.
+    pub fn rough_order<'a>(&self, branches: &'a [Arc<Branch>]) -> Vec<&'a Leaf> {
+        let unmeasured = self.estimates.iter().enumerate().filter(|(_, it)| **it < f32::INFINITY);
+        let mut rest = Vec::from_iter(unmeasured.map(|(at, &estimate)| Scored::new(estimate, at)));
+        rest.sort_unstable();
+        let rest = rest.iter().filter_map(|lane| {
+            let Place { branch, leaf } = self.blocks[lane.index() / LANES];
+            branches[branch as usize].leaves.get(leaf as usize + lane.index() % LANES)
+        });
+        self.measured.iter().map(|stop| stop.place.of(branches)).chain(rest).collect()
+    }
+
     /// Picks the leaves that could be among the three nearest, were their estimates unlucky.
     fn pick_rivals(&mut self, branches: &[Arc<Branch>], aim: &Aim) {
         // Under dot the estimates are of ranks.

@@ -93,6 +93,12 @@ impl<'a> Sheet<'a> {
         Guide { spread: f32::from_le_bytes(self.spreads[block as usize]), scale }
     }
 
+    /// The rows of the first copies.
+    #[inline]
+    pub fn first_rows(&self) -> &'a [[u8; 4]] {
+        &self.rows[..self.firsts()]
+    }
+
     /// Starts loading the count of first copies.
     #[inline]
     pub fn prefetch_firsts(&self) {

@@ -31,6 +31,12 @@ impl<'a> Block<'a> {
         Block { codes, rows, focus, lanes: u16::MAX >> (LANES - rows.len()) }
     }
 
+    /// The same, of which only `lanes` may be hits.
+    #[inline]
+    pub fn only(self, lanes: u16) -> Block<'a> {
+        Block { lanes, ..self }
+    }
+
     #[inline]
     pub fn prefetch(&self) {
         prefetch(self.codes);
@@ -39,11 +45,10 @@ impl<'a> Block<'a> {
 
     /// Narrows `queue[start..]` to the selected rows, which are a thirteenth of a block's bytes.
     pub fn keep_matching(queue: &mut Vec<Block<'_>>, start: usize, selection: &Selection) {
-        let selected = |row: &[u8; 4]| u16::from(selection.contains(Row::from_le_bytes(*row)));
         queue[start..].iter().for_each(|block| prefetch(block.rows));
-        for block in &mut queue[start..] {
-            block.lanes = block.rows.iter().rfold(0, |bits, row| bits << 1 | selected(row));
-        }
+        let mut lanes = Vec::with_capacity(queue.len() - start);
+        queue[start..].iter().for_each(|block| selection.test(block.rows, &mut lanes));
+        queue[start..].iter_mut().zip(lanes).for_each(|(block, lanes)| block.lanes = lanes);
         queue.retain(|block| block.lanes != 0);
     }
 }

@@ -10,6 +10,7 @@ mod intake;
 mod pool;
 mod rescore;
 mod rule;
+mod sweep;
 mod walk;
 mod watch;
 

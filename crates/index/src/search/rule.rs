@@ -15,7 +15,7 @@ use crate::filter::Selection;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Progress {
     /// Blocks visited and codes scanned so far. Under a filter, only matching codes count.
-    pub blocks: u32,
+    pub leaves: u32,
     pub scanned: u32,
     /// How far that leaf ranks behind the first, in [`crate::leaves::Aim::rank_unit`]s.
     pub gap: f32,
@@ -270,8 +270,8 @@ pub(super) struct Patient<'a> {
     pub k: usize,
 }
 
-/// After this many blocks, which take about a millisecond, one leader in twenty may be late.
-const TIRING_BLOCKS: f32 = 16_000.0;
+/// After this many leaves, which take about a millisecond, one leader in twenty may be late.
+const TIRING_LEAVES: f32 = 1000.0;
 
 impl Brake for Patient<'_> {
     fn ends_scan(&mut self, part: u32, now: Progress) -> bool {
@@ -283,6 +283,6 @@ impl Brake for Patient<'_> {
         let share = selection.at_most() as f32 / part.firsts as f32;
         now.scanned as f32 >= rule.cap * size.sqrt()
             && now.gap > rule.reach
-            && now.late <= (now.blocks as f32 / TIRING_BLOCKS / 20.0 + share / 8.0).min(0.15)
+            && now.late <= (now.leaves as f32 / TIRING_LEAVES / 20.0 + share / 6.0).min(0.15)
     }
 }

@@ -22,6 +22,12 @@ const PAGED_AHEAD: usize = 16;
 /// How many blocks are ranked for each that is scanned.
 const RANKED_EACH: usize = 3;
 
+/// A walk turns into a sweep if under a sixth of the rows match, and it has met under 0.6 of the
+/// matches that chance would have given. With 150 to expect, chance itself all but never does that.
+const SWEPT_SHARE: f32 = 1.0 / 6.0;
+const BARREN: f32 = 0.6;
+const TELLING_MATCHES: f32 = 150.0;
+
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
     Depth { ranked: leaves, measured: 12 + leaves + leaves / 5 }
@@ -101,9 +107,22 @@ impl<'a> Walk<'a> {
             {
                 break;
             }
+            if let Some(selection) = self.selection.filter(|it| self.is_barren(&trail, it)) {
+                self.sweep(selection, &wanted, work);
+                break;
+            }
             self.intake.doubt = brake.doubt();
         }
         work.leaves += trail.opened.len() as u32;
+    }
+
+    /// Whether the matches are few, and the leaves so far have had less than their share of them.
+    fn is_barren(&self, trail: &Trail<'_>, selection: &Selection) -> bool {
+        let share = selection.at_most() as f32 / self.part.firsts as f32;
+        let expected = share * (trail.chosen * LANES) as f32;
+        share < SWEPT_SHARE
+            && expected > TELLING_MATCHES
+            && (self.intake.scanned as f32) < BARREN * expected
     }
 
     /// Queues the next best blocks, a sixteenth as many as so far. Returns whether there are more.
@@ -208,7 +227,7 @@ impl<'a> Walk<'a> {
         let ([share, late], in_burst) =
             (pool.shares(scanned / 2 + 1), self.aim.is_duplicate(group, limit));
         Some(Progress {
-            blocks: trail.chosen as u32,
+            leaves: trail.opened.len() as u32,
             scanned,
             gap,
             late,

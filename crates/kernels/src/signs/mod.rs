@@ -12,6 +12,7 @@
 //! multiplies four coordinates of a whole block.
 
 mod ahead;
+mod members;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod select;
@@ -25,6 +26,7 @@ use std::array::from_fn;
 
 use half::bf16;
 
+pub use self::members::members;
 pub use self::select::smallest;
 pub use self::table::Table;
 use crate::{Isa, Level};

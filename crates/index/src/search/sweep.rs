@@ -1,0 +1,92 @@
+//! Searching a part whose matches lie far from the point.
+//!
+//! A walk would rank and open thousands of leaves that hold no match. And a guide says little of
+//! how near the few matches in its block are, so it would also stop too soon. A *sweep* reads only
+//! the rows of a leaf's first copies, and scans every block that has a match.
+
+use cellsync_host::fetch;
+use cellsync_kernels::prefetch;
+
+use super::Work;
+use super::intake::{Block, Intake};
+use super::pool::Candidate;
+use super::walk::Walk;
+use crate::filter::Selection;
+use crate::leaves::{Leaf, Seen, Sheet};
+
+/// How many leaves are taken at a time, and how many sheets' rows are fetched ahead.
+const BATCH_LEAVES: usize = 128;
+const SHEETS_AHEAD: usize = 4;
+/// A sweep scans this many matches at least, or three quarters of them.
+const LEAST_MATCHES: u32 = 50_000;
+/// The share of the best rows that may be late grows, and would be all of them after this many.
+const TIRING_MATCHES: f32 = 200_000.0;
+
+impl<'a> Walk<'a> {
+    /// Goes through the leaves in about the order of their ranks, until the matches stop improving.
+    pub fn sweep(
+        &mut self,
+        selection: &Selection,
+        wanted: impl Fn(&Candidate) -> bool,
+        work: &mut Work,
+    ) {
+        let (leaves, start) = (self.route.rough_order(self.part.branches), self.intake.scanned);
+        let least = LEAST_MATCHES.min(selection.at_most() as u32 / 4 * 3);
+        let (mut blocks, mut focuses) = (Vec::new(), Vec::new());
+        for batch in leaves.chunks(BATCH_LEAVES) {
+            blocks.clear();
+            focuses.clear();
+            focuses.extend(self.sift(batch, selection, &mut blocks).into_iter().map(|leaf| {
+                self.aim
+                    .focus(Seen { centre: &leaf.centre, distance: self.aim.distance(&leaf.centre) })
+            }));
+            blocks.iter().take(Block::AHEAD).for_each(Block::prefetch);
+            let focus = |leaf: u32| focuses[leaf as usize];
+            work.scanned += self.intake.take(self.aim, &blocks, blocks.len(), focus, &wanted);
+            work.leaves += batch.len() as u32;
+
+            let Intake { ref pool, scanned, .. } = self.intake;
+            let swept = scanned - start;
+            let is_calm = || pool.shares(start + swept / 2 + 1)[1] <= swept as f32 / TIRING_MATCHES;
+            if swept >= least && pool.limit().is_finite() && is_calm() {
+                return;
+            }
+        }
+    }
+
+    /// Finds the blocks of `leaves` that have a match, and returns the leaves that those refer to.
+    fn sift(
+        &self,
+        leaves: &[&'a Leaf],
+        selection: &Selection,
+        blocks: &mut Vec<Block<'a>>,
+    ) -> Vec<&'a Leaf> {
+        leaves.iter().for_each(|leaf| prefetch(&leaf.blobs));
+        let mut sheets = Vec::with_capacity(2 * leaves.len());
+        for &leaf in leaves {
+            for blob in leaf.blobs.iter().filter(|blob| !blob.is_empty()) {
+                if self.paging {
+                    fetch(blob);
+                }
+                let sheet = Sheet::new(blob, self.aim.width());
+                sheet.prefetch_firsts();
+                sheets.push((leaf, sheet));
+            }
+        }
+        let (mut found, mut lanes) = (Vec::new(), Vec::new());
+        for (at, (leaf, sheet)) in sheets.iter().enumerate() {
+            sheets.get(at + SHEETS_AHEAD).inspect(|(_, later)| prefetch(later.first_rows()));
+            lanes.clear();
+            selection.test(sheet.first_rows(), &mut lanes);
+            if lanes.iter().any(|&lanes| lanes != 0) {
+                let matching = (0..).zip(&lanes).filter(|(_, lanes)| **lanes != 0);
+                let block =
+                    |(block, &lanes)| Block::of(sheet, block, found.len() as u32).only(lanes);
+                blocks.extend(matching.map(block));
+                prefetch(&leaf.centre.coordinates);
+                found.push(*leaf);
+            }
+        }
+        found
+    }
+}

@@ -15,6 +15,11 @@ pub fn fetch(bytes: &[u8]) {
     bytes.chunks(REQUEST_BYTES).for_each(|piece| _ = advise_memory(piece, libc::MADV_WILLNEED));
 }
 
+/// Waits for mapped bytes, and has them outlast the pages that are only read. It costs system calls.
+pub fn keep(bytes: &[u8]) {
+    system::promote(bytes);
+}
+
 /// Tells one thread whether [`fetch`] is worth its cost, from whether it has waited on the disk.
 #[derive(Debug, Default)]
 pub struct Paging {

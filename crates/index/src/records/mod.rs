@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record, Space};
-use cellsync_host::fetch;
+use cellsync_host::{fetch, keep};
 use cellsync_kernels::prefetch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -214,6 +214,11 @@ impl Records {
     /// Starts reading a row's whole record from the disk. It waits for the row's place.
     pub fn fetch_record(&self, row: Row) {
         self.fetches.fetch_add(1, Ordering::Relaxed);
+        // A page of places serves hundreds of rows, and a page of records a dozen.
+        self.pages
+            .find(row)
+            .and_then(|(page, at)| page::slot(page, at))
+            .inspect(|&slot| keep(slot));
         if let Some((bytes, _)) = self.pages.find(row).and_then(|(page, at)| page::record(page, at))
         {
             fetch(bytes);

@@ -14,8 +14,8 @@ const PLACES_AHEAD: usize = 24;
 const CODES_AHEAD: usize = 12;
 const ANCHORS_AHEAD: usize = 4;
 
-/// How many candidates are first read from the disk together. More would often be read in vain.
-const PAGED_BATCH: usize = 32;
+/// How many candidates are read from the disk together. More would often be read in vain.
+const PAGED_BATCH: usize = 20;
 
 /// Scoring may be cut short only at a candidate whose bound is within this many of its standard
 /// errors of the kth distance. Near-duplicates, which one-bit codes can't order, are seldom so.
@@ -78,13 +78,23 @@ impl Rescorer {
         let mut batch = if self.paging { PAGED_BATCH } else { brake.depth().saturating_mul(3) / 2 };
         while let Some(finalists) = pool.next_finalists(batch, &wanted) {
             if self.paging {
-                fetch(parts, finalists);
+                self.fetch(parts, finalists);
             }
             if !self.score(parts, finalists, |scored, best| brake.ends_scoring(scored, best), work)
             {
                 break;
             }
-            batch = batch.saturating_add(batch / 4);
+            batch = batch.saturating_add(if self.paging { 0 } else { batch / 4 });
+        }
+    }
+
+    /// Asks the disk at once for the `candidates` that could get in, so that scoring waits twice and
+    /// not for each.
+    fn fetch(&self, parts: &[Part<'_>], candidates: &[Candidate]) {
+        let worst = self.best.get(self.k - 1).map_or(f32::INFINITY, |worst| worst.distance);
+        for stage in [Records::fetch_place, Records::fetch_record] {
+            let hopeful = candidates.iter().filter(|one| one.bound < worst);
+            hopeful.for_each(|one| stage(parts[one.part as usize].records, one.row));
         }
     }
 
@@ -148,12 +158,5 @@ impl Rescorer {
             *scored += 1;
         }
         true
-    }
-}
-
-/// Asks the disk for all of `candidates` at once, so that scoring waits twice and not for each.
-fn fetch(parts: &[Part<'_>], candidates: &[Candidate]) {
-    for stage in [Records::fetch_place, Records::fetch_record] {
-        candidates.iter().for_each(|one| stage(parts[one.part as usize].records, one.row));
     }
 }

@@ -14,8 +14,10 @@ use crate::filter::Selection;
 /// How far a search has come, as it is about to scan another leaf.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Progress {
-    /// Blocks visited and codes scanned so far. Under a filter, only matching codes count.
+    /// Leaves opened, blocks visited and codes scanned so far. Under a filter, only matching codes
+    /// count.
     pub leaves: u32,
+    pub blocks: u32,
     pub scanned: u32,
     /// How far that leaf ranks behind the first, in [`crate::leaves::Aim::rank_unit`]s.
     pub gap: f32,

@@ -32,17 +32,17 @@ impl<'a> Walk<'a> {
     ) {
         let (leaves, start) = (self.route.rough_order(self.part.branches), self.intake.scanned);
         let least = LEAST_MATCHES.min(selection.at_most() as u32 / 4 * 3);
-        let (mut blocks, mut focuses) = (Vec::new(), Vec::new());
+        let mut blocks = Vec::new();
         for batch in leaves.chunks(BATCH_LEAVES) {
             blocks.clear();
-            focuses.clear();
-            focuses.extend(self.sift(batch, selection, &mut blocks).into_iter().map(|leaf| {
-                self.aim
-                    .focus(Seen { centre: &leaf.centre, distance: self.aim.distance(&leaf.centre) })
-            }));
+            for (leaf, sheet, lanes) in self.sift(batch, selection) {
+                let (centre, distance) = (&leaf.centre, self.aim.distance(&leaf.centre));
+                let focus = self.aim.focus(Seen { centre, distance });
+                let matching = (0..).zip(lanes).filter(|&(_, lanes)| lanes != 0);
+                blocks.extend(matching.map(|(at, lanes)| Block::of(&sheet, at, focus).only(lanes)));
+            }
             blocks.iter().take(Block::AHEAD).for_each(Block::prefetch);
-            let focus = |leaf: u32| focuses[leaf as usize];
-            work.scanned += self.intake.take(self.aim, &blocks, blocks.len(), focus, &wanted);
+            work.scanned += self.intake.take(self.aim, &blocks, blocks.len(), &wanted);
             work.leaves += batch.len() as u32;
 
             let Intake { ref pool, scanned, .. } = self.intake;
@@ -54,13 +54,12 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Finds the blocks of `leaves` that have a match, and returns the leaves that those refer to.
+    /// The sheets of `leaves` that have a match, each with its leaf and its blocks' matching lanes.
     fn sift(
         &self,
         leaves: &[&'a Leaf],
         selection: &Selection,
-        blocks: &mut Vec<Block<'a>>,
-    ) -> Vec<&'a Leaf> {
+    ) -> Vec<(&'a Leaf, Sheet<'a>, Vec<u16>)> {
         leaves.iter().for_each(|leaf| prefetch(&leaf.blobs));
         let mut sheets = Vec::with_capacity(2 * leaves.len());
         for &leaf in leaves {
@@ -79,12 +78,8 @@ impl<'a> Walk<'a> {
             lanes.clear();
             selection.test(sheet.first_rows(), &mut lanes);
             if lanes.iter().any(|&lanes| lanes != 0) {
-                let matching = (0..).zip(&lanes).filter(|(_, lanes)| **lanes != 0);
-                let block =
-                    |(block, &lanes)| Block::of(sheet, block, found.len() as u32).only(lanes);
-                blocks.extend(matching.map(block));
                 prefetch(&leaf.centre.coordinates);
-                found.push(*leaf);
+                found.push((*leaf, *sheet, lanes.clone()));
             }
         }
         found

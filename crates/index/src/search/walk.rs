@@ -17,7 +17,7 @@ use crate::leaves::{Aim, Depth, Focus, Leaf, Route, Sheet};
 
 /// How many leaves ahead are being read from memory, and from the disk when memory is short.
 const LEAVES_AHEAD: usize = 4;
-const PAGED_AHEAD: usize = 16;
+const PAGED_AHEAD: usize = 8;
 
 /// How many blocks are ranked for each that is scanned.
 const RANKED_EACH: usize = 3;
@@ -107,7 +107,10 @@ impl<'a> Walk<'a> {
             {
                 break;
             }
-            if let Some(selection) = self.selection.filter(|it| self.is_barren(&trail, it)) {
+            if let Some(selection) = self.selection
+                && !B::SCORES_AT_ONCE
+                && self.is_barren(&trail, selection)
+            {
                 self.sweep(selection, &wanted, work);
                 break;
             }
@@ -228,6 +231,7 @@ impl<'a> Walk<'a> {
             (pool.shares(scanned / 2 + 1), self.aim.is_duplicate(group, limit));
         Some(Progress {
             leaves: trail.opened.len() as u32,
+            blocks: trail.chosen as u32,
             scanned,
             gap,
             late,

@@ -1,0 +1,89 @@
+//! A cloud of one node, on a store in memory.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use axum::body::{Body, to_bytes};
+use bytes::Bytes;
+use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
+use cellsync_host::{Host, MemoryDisk};
+use futures::TryStreamExt;
+use http::{Request, Response};
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde_json::Value;
+use tower::ServiceExt;
+
+use crate::Files;
+
+const ADMIN_KEY: &str = "the-public-key-of-these-fixtures";
+
+/// A node. Its clones share it.
+#[derive(Clone)]
+pub struct Cloud {
+    node: Node,
+    store: Arc<InMemory>,
+}
+
+struct Alone;
+
+#[async_trait::async_trait]
+impl Peers for Alone {
+    async fn send(&self, _: &str, _: Request<Bytes>) -> io::Result<Response<Bytes>> {
+        Err(io::ErrorKind::ConnectionRefused.into())
+    }
+}
+
+impl Cloud {
+    /// Starts on a store that holds `objects`. It does no background work.
+    pub async fn start(objects: Files, tuning: Tuning, seed: u64) -> Result<Cloud> {
+        let store = Arc::new(InMemory::new());
+        for (name, bytes) in objects {
+            store.put(&name.into(), bytes.into()).await?;
+        }
+        let parts = NodeParts {
+            store: store.clone(),
+            host: Host::simulated(MemoryDisk::new(seed), seed),
+            cache: "/cache".into(),
+            url: "https://cloud.example".into(),
+            admin_key: ADMIN_KEY.parse()?,
+            peers: Arc::new(Alone),
+            tuning,
+        };
+        Ok(Cloud { node: Node::start(parts).await?, store })
+    }
+
+    /// Stops the node, and returns what its store holds.
+    pub async fn stop(self) -> Result<Files> {
+        self.node.leave().await?;
+        let mut objects = Files::new();
+        for object in self.store.list(None).try_collect::<Vec<_>>().await? {
+            let bytes = self.store.get(&object.location).await?.bytes().await?;
+            objects.insert(object.location.into(), bytes);
+        }
+        Ok(objects)
+    }
+
+    /// The node's whole answer to any request.
+    pub async fn send(&self, request: Request<Bytes>) -> Result<Response<Bytes>> {
+        let Ok(reply) = self.node.router().oneshot(request.map(Body::from)).await;
+        let (head, body) = reply.into_parts();
+        Ok(Response::from_parts(head, to_bytes(body, usize::MAX).await?))
+    }
+
+    /// The answer to an admin's request, such as `GET /v1/status`, which must succeed.
+    pub async fn fetch(&self, route: &str, body: impl Into<Bytes>) -> Result<Bytes> {
+        let (method, path) = route.split_once(' ').unwrap_or_default();
+        let request = Request::builder().method(method).uri(path);
+        let request = request.header("authorization", format!("Bearer {ADMIN_KEY}"));
+        let reply = self.send(request.body(body.into())?).await?;
+        ensure!(reply.status().is_success(), "{route}: {reply:?}");
+        Ok(reply.into_body())
+    }
+
+    /// The same, with JSON each way.
+    pub async fn call(&self, route: &str, body: Value) -> Result<Value> {
+        Ok(serde_json::from_slice(&self.fetch(route, body.to_string()).await?)?)
+    }
+}

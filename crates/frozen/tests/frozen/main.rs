@@ -1,0 +1,86 @@
+//! Today's code on the files and messages of release 0.1.0.
+
+mod files;
+mod sync;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellsync::{Engine, Filter, HttpTransport, Search, SyncOptions, Transport};
+use cellsync_frozen::story::{self, DIM};
+use cellsync_frozen::{Cloud, open_tablet, read_files, write_files};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+fn frozen(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("0.1.0").join(name)
+}
+
+fn token(name: &str) -> String {
+    std::fs::read_to_string(frozen(&format!("{name}.token"))).unwrap()
+}
+
+fn copy_of(name: &str) -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    write_files(dir.path(), &read_files(&frozen(name)).unwrap()).unwrap();
+    dir
+}
+
+/// A link for a tablet that is never asked to sync.
+fn unused_link() -> Arc<dyn Transport> {
+    Arc::new(HttpTransport::new(None).unwrap())
+}
+
+/// Today's tablet, with other randomness than the frozen one had.
+fn tablet(dir: &TempDir, link: Arc<dyn Transport>) -> Engine {
+    open_tablet(dir.path(), &token("tablet"), link, 7).unwrap()
+}
+
+/// Today's node on the frozen store.
+async fn cloud() -> Cloud {
+    Cloud::start(read_files(&frozen("store")).unwrap(), Default::default(), 8).await.unwrap()
+}
+
+async fn sync(tablet: &Engine) {
+    let status = tablet.sync(SyncOptions::within(Duration::from_secs(600))).await.unwrap();
+    assert_eq!((status.pending, status.last_error), (0, None));
+}
+
+/// Checks that a tablet has exactly these records, and finds each by its vector, payload and id.
+#[track_caller]
+fn assert_holds(tablet: &Engine, numbers: &BTreeSet<u64>) {
+    let status = tablet.status();
+    assert!(status.complete && status.damage.is_empty(), "{status:?}");
+    assert_eq!(status.count, numbers.len() as u64);
+    for &n in numbers {
+        let (id, vector) = (story::id(n), story::vector(n, DIM));
+        let filter: Filter = serde_json::from_value(json!({"n": n})).unwrap();
+        for search in [Search::new(&vector, 1), Search::new(&vector, 2).filter(&filter)] {
+            let hits = tablet.search(search).unwrap().hits;
+            assert!(
+                matches!(&hits[..], [hit] if hit.id == id && hit.score > 0.99),
+                "{n}: {hits:?}"
+            );
+        }
+        let record = tablet.get(&id).unwrap().unwrap();
+        assert_eq!(record.payload, Some(story::payload(n).to_string()));
+        assert!(record.vector.is_none_or(|original| original == vector));
+    }
+}
+
+/// The number of a record that the cloud gave, which must be as it was written.
+fn number(record: &Value) -> u64 {
+    let n = record["payload"]["n"].as_u64().unwrap();
+    let vector: Vec<f32> = serde_json::from_value(record["vector"].clone()).unwrap();
+    assert_eq!((&record["id"], &record["payload"]), (&json!(story::id(n)), &story::payload(n)));
+    assert_eq!(vector, story::vector(n, DIM));
+    n
+}
+
+/// The numbers in the feed of `north`, in order.
+async fn feed(cloud: &Cloud) -> Vec<u64> {
+    let page = cloud.call("GET /v1/regions/north/captures?limit=1000", json!({})).await.unwrap();
+    page["captures"].as_array().unwrap().iter().map(number).collect()
+}

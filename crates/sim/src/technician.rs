@@ -13,6 +13,8 @@ use crate::office::Office;
 use crate::tablet::Tablet;
 use crate::world::{EVERYTHING, Payload, REGIONS, tag_in};
 
+const MAX_UPKEEP_STEPS: u32 = 10_000;
+
 /// By region and id.
 pub(crate) type Contents = BTreeMap<&'static str, BTreeMap<String, Tag>>;
 
@@ -205,7 +207,11 @@ impl Tablet {
         for _ in 0..2 {
             while !engine.scrub(4096)? {}
         }
-        while engine.maintain()? {}
+        // No time passes here, so the run's own limit would never end it.
+        let mut steps = 0..MAX_UPKEEP_STEPS;
+        while engine.maintain()? {
+            assert!(steps.next().is_some(), "{}'s upkeep never ends", self.name);
+        }
         self.bruised = false;
         Ok(())
     }

@@ -103,16 +103,16 @@ impl Run {
                 ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
 
                 let holds = self.world.model(region).mode != Mode::Shares;
-                let replaced = BTreeSet::from_iter(self.world.model(region).replaced());
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
-                    let is_deleted = owed.get(region).and_then(|all| all.get(id)) == Some(&None);
+                    let standing = owed.get(region).and_then(|all| all.get(id));
+                    let is_deleted = standing == Some(&None);
                     ensure!(!(is_own && is_deleted) || tablet.is_scarred(), "{id} is back");
                     if cloud.get(id) != Some(&tag) {
                         ensure!(is_own, "{} still has {id}", tablet.name);
                         // An old disk may bring back an original that had expired, or that a full disk
                         // had dropped after its delete, when later writes were sent again.
-                        let was_dropped = self.world.forgetful || replaced.contains(&tag);
+                        let was_dropped = standing != Some(&Some(tag));
                         let is_kept = (holds && is_fed(region, tag))
                             || (tablet.is_rolled_back && was_dropped);
                         lost.extend((!is_kept).then(|| (id.clone(), tag)));

@@ -89,4 +89,5 @@ download and after two weeks of captures:
 | threshold fixed at 256 KiB | 15 MB | 20 MB |
 
 1 MiB won, since a filtered search of 2M records allocates a 250 KB bitmap, which shouldn't be mapped afresh each time.
-The setting is the whole process's, so a plain embedded index leaves it alone.
+After that, half of a full tablet's heap was still free pages inside the threads' arenas, so `malloc_trim` runs every
+two seconds while the indexes are changing. The setting is the whole process's, so a plain embedded index leaves it alone.

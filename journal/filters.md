@@ -45,3 +45,22 @@ list searched the whole segment for each value, at a p50 of 5.5 ms, and now gall
 ## What was refused
 The device wanted the keys of its own captures from this index, to hide them by. Segments are read unchecked, so a
 flipped bit could have shown a deleted record. It got one checksummed bit for each id prefix instead.
+
+## Matches that lie far away
+The first tests matched at random, or by nearness to one row. A filter on whole clusters is harder, and commoner. With
+2% of 2M text vectors matching, a walk through the leaves opened most of them, and still missed the promise. p99 in ms
+on one core, and recall:
+
+| Design | 2%, clusters | 5%, clusters | 10%, clusters | 2%, by nearness |
+| --- | --- | --- | --- | --- |
+| the usual walk, skipping blocks with no match | 12.3, 0.924 | 7.0, 0.944 | 5.9, 0.954 | 15.2, 0.935 |
+| far leaves' rows are tested first, and only matching blocks ranked | 9.6, 0.938 | 6.6, 0.954 | 5.0, 0.960 | 9.3, 0.948 |
+| test every leaf's rows, then rank the leaves that match | 4.8, 0.989 | 6.2, 0.972 | 7.1, 0.965 | 5.8, 0.986 |
+| **test leaves in rough order, scan all that match, stop after 50,000** | 4.4, 0.988 | 4.0, 0.970 | 3.3, 0.962 | 5.2, 0.986 |
+
+I had guessed that better ranking would save time. But a leaf's centre and a block's guide describe the rows that
+don't match, so ranking was both the cost and the cause of the misses. Scanning all 40,000 matches takes less time than
+finding them. The row test is one gather for 16 rows, once its index is known to fit 32 bits.
+
+A sweep would be slow for matches that lie everywhere, so a search starts as a walk, and changes over when it has met
+under 0.6 of the matches that chance predicts. At 0.8, chance itself tripped it, and p99 doubled for random matches.

@@ -50,5 +50,18 @@ Searches evicted the warmed pages within seconds, and each commit loaded them ag
 for their pages in batches. They know when to from the thread's own count of blocks read, which also covers a cold
 start and a camera app, where a look at the control group would not.
 
-A search still reads about 800 KB, because record pages that are used once push leaves out. Dropping them after use
-might halve that. It is not built.
+An eMMC disk is limited by requests, so those were counted next, with `perf record -e block:block_bio_queue`.
+
+| Design | Requests, p50 / p99 | Of up to 8 KB |
+| --- | --- | --- |
+| as above | 111 / 284 | 85 / 243 |
+| pages of slots are marked as used | 92 / 250 | 71 / 221 |
+| and candidates come 20 at a time, only those that can still get in; leaves 8 ahead | 72 / 207 | 53 / 170 |
+
+I had expected leaves to be the cost. They are most of the bytes, but records are most of the requests: one for the
+slot and one for the record. Dropping record pages after use, so that leaves stay, was worked out and not built: the
+leaves alone are larger than the cache, and would miss nearly as often.
+
+## The tail of a shift change
+Background threads ran at a low priority, which still lets one interrupt a search as it wakes. They now use
+`SCHED_BATCH`, which doesn't. `SCHED_IDLE` was ruled out: a busy app would starve a thread that holds the index's lock.

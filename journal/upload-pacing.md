@@ -47,6 +47,11 @@ A fixed lead overlaps the two bodies, and a cut of the first one's connection in
 With the right lead, every other request still had none: its speed was measured with the reply's delay, so the reply
 came before the follower was due. When the link's speed keeps changing two- or threefold, followers waste up to a tenth.
 
+On real sockets, followers alone gained nothing on a short drain: 121 s at the median for 2,000 captures, against 120 s.
+I had blamed the idle link. The cause was that the last request also carried the captures made since the reconnection,
+7 s of them, and the backlog was confirmed only with those. A request now ends where the backlog does: 116 s, and 121 s
+for the slowest of eight tablets, against a raw time of 123 s.
+
 ## Frames
 
 A cut wastes the frame in flight, and small frames pack worse.

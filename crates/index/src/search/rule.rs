@@ -272,8 +272,9 @@ pub(super) struct Patient<'a> {
     pub k: usize,
 }
 
-/// After this many leaves, which take about a millisecond, one leader in twenty may be late.
-const TIRING_LEAVES: f32 = 1000.0;
+/// After this many leaves, which take about a millisecond, one leader in twenty may be late, and
+/// a smaller gap will do.
+const TIRING_LEAVES: f32 = 700.0;
 
 impl Brake for Patient<'_> {
     fn ends_scan(&mut self, part: u32, now: Progress) -> bool {
@@ -283,8 +284,9 @@ impl Brake for Patient<'_> {
         let size = selection.at_most() as f32 * part.firsts as f32 * self.k.max(10) as f32 / 10.0;
         // The more rows match, the more a search is like the trials.
         let share = selection.at_most() as f32 / part.firsts as f32;
+        let tiredness = now.leaves as f32 / TIRING_LEAVES;
         now.scanned as f32 >= rule.cap * size.sqrt()
-            && now.gap > rule.reach
-            && now.late <= (now.leaves as f32 / TIRING_LEAVES / 20.0 + share / 6.0).min(0.15)
+            && now.gap * tiredness.max(1.0) > rule.reach
+            && now.late <= (tiredness / 20.0 + share / 6.0).min(0.15)
     }
 }

@@ -17,10 +17,10 @@ use crate::leaves::{Leaf, Seen, Sheet};
 /// How many leaves are taken at a time, and how many sheets' rows are fetched ahead.
 const BATCH_LEAVES: usize = 128;
 const SHEETS_AHEAD: usize = 4;
-/// A sweep scans this many matches at least, or three quarters of them.
-const LEAST_MATCHES: u32 = 50_000;
+/// A sweep scans this many matches and a seventh of all at least, or else three quarters.
+const LEAST_MATCHES: u32 = 22_000;
 /// The share of the best rows that may be late grows, and would be all of them after this many.
-const TIRING_MATCHES: f32 = 200_000.0;
+const TIRING_MATCHES: f32 = 150_000.0;
 
 impl<'a> Walk<'a> {
     /// Goes through the leaves in about the order of their ranks, until the matches stop improving.
@@ -31,7 +31,8 @@ impl<'a> Walk<'a> {
         work: &mut Work,
     ) {
         let (leaves, start) = (self.route.rough_order(self.part.branches), self.intake.scanned);
-        let least = LEAST_MATCHES.min(selection.at_most() as u32 / 4 * 3);
+        let matches = selection.at_most() as u32;
+        let least = (LEAST_MATCHES + matches / 7).min(matches / 4 * 3);
         let mut blocks = Vec::new();
         for batch in leaves.chunks(BATCH_LEAVES) {
             blocks.clear();

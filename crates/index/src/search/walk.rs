@@ -13,7 +13,7 @@ use super::pool::{Candidate, Pool};
 use super::rule::{Brake, Progress};
 use super::{Part, Work};
 use crate::filter::Selection;
-use crate::leaves::{Aim, Depth, Focus, Leaf, Route, Sheet};
+use crate::leaves::{Aim, Depth, Focus, Leaf, Route, Seen, Sheet};
 
 /// How many leaves ahead are being read from memory, and from the disk when memory is short.
 const LEAVES_AHEAD: usize = 4;
@@ -27,6 +27,10 @@ const RANKED_EACH: usize = 3;
 const SWEPT_SHARE: f32 = 1.0 / 6.0;
 const BARREN: f32 = 0.6;
 const TELLING_MATCHES: f32 = 150.0;
+
+/// A thorough walk that has scanned a code for every so many rows would mostly go on to a third of
+/// them or more. Scanning every row once, in the order that they lie in, is then quicker.
+const WHOLE_AT: usize = 24;
 
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
@@ -115,6 +119,15 @@ impl<'a> Walk<'a> {
                 break;
             }
             self.intake.doubt = brake.doubt();
+            if B::SCORES_AT_ONCE
+                && trail.chosen * LANES > (self.part.firsts / WHOLE_AT).max(1 << 15)
+            {
+                for branch in self.part.branches {
+                    work.scanned += self.scan_whole(&branch.leaves, &mut trail, &wanted);
+                    settle(self.intake.pool, brake, work);
+                }
+                break;
+            }
         }
         work.leaves += trail.opened.len() as u32;
     }
@@ -126,6 +139,34 @@ impl<'a> Walk<'a> {
         share < SWEPT_SHARE
             && expected > TELLING_MATCHES
             && (self.intake.scanned as f32) < BARREN * expected
+    }
+
+    /// Scans every first copy in `leaves`, and returns how many codes that was.
+    fn scan_whole(
+        &mut self,
+        leaves: &'a [Leaf],
+        trail: &mut Trail<'a>,
+        wanted: impl Fn(&Candidate) -> bool,
+    ) -> u32 {
+        let width = self.aim.width();
+        for blob in leaves.iter().flat_map(|leaf| &leaf.blobs) {
+            if self.paging {
+                fetch(blob);
+            }
+            Sheet::new(blob, width).prefetch_firsts();
+        }
+        trail.queue.clear();
+        for leaf in leaves {
+            let group = Seen { centre: &leaf.centre, distance: self.aim.distance(&leaf.centre) };
+            let focus = self.aim.focus(group);
+            let focus = self.aim.sharpen(focus, group);
+            for sheet in leaf.sheets(width) {
+                let blocks = 0..sheet.firsts().div_ceil(LANES) as u32;
+                trail.queue.extend(blocks.map(|block| Block::of(&sheet, block, focus)));
+            }
+        }
+        self.select(trail, 0);
+        self.intake.take(self.aim, &trail.queue, trail.queue.len(), wanted)
     }
 
     /// Queues the next best blocks, a sixteenth as many as so far. Returns whether there are more.

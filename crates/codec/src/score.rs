@@ -21,7 +21,7 @@ const DIFFERENCES: usize = 24;
 struct CacheLine([f32; 16]);
 
 /// Scores codes against one query at a time. Reusing it avoids allocation.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Scorer {
     /// The query, and then the query minus each anchor in `differences`.
     rows: Vec<CacheLine>,
@@ -118,7 +118,7 @@ fn at_least(rows: &mut Vec<CacheLine>, values: usize) -> &mut [f32] {
 }
 
 /// What is known about the query and each anchor that it has met. The origin's is the default.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 struct Memo<T> {
     entries: Vec<Entry<T>>,
     /// Where an id's entry may be, by its low bits. Stale hints do no harm.

@@ -2,7 +2,6 @@
 
 use cellsync_kernels::signs::{self, Factors, LANES, Run, Sink, lanes};
 use cellsync_kernels::{Isa, prefetch};
-use rayon::prelude::*;
 
 use super::pool::{Candidate, Pool};
 use crate::filter::Selection;
@@ -11,9 +10,6 @@ use crate::records::Row;
 
 /// How many standard errors the estimates that win tend to be too low by.
 const LUCK: f32 = 0.8;
-
-/// The fewest blocks that are worth another thread.
-const THREAD_BLOCKS: usize = 128;
 
 /// Up to [`LANES`] codes that are to be scanned.
 #[derive(Clone, Copy, Debug)]
@@ -70,32 +66,6 @@ pub(super) struct Intake<'a> {
 impl Intake<'_> {
     /// Scans `count` blocks while it fetches the next, and returns how many codes that was.
     pub fn take(
-        &mut self,
-        aim: &Aim,
-        blocks: &[Block<'_>],
-        count: usize,
-        wanted: impl Fn(&Candidate) -> bool,
-    ) -> u32 {
-        if count < 2 * THREAD_BLOCKS || self.pool.fork().is_none() {
-            return self.take_here(aim, blocks, count, wanted);
-        }
-        let Intake { part, doubt, scanned, .. } = *self;
-        let take = |some: &[Block<'_>]| {
-            let mut pool = self.pool.fork()?;
-            let mut intake = Intake { pool: &mut pool, part, doubt, scanned };
-            let codes = intake.take_here(aim, some, some.len(), |_| true);
-            Some((intake.scanned - scanned, codes, pool))
-        };
-        let forks: Vec<_> = blocks[..count].par_chunks(THREAD_BLOCKS).filter_map(take).collect();
-        let join = |(matches, codes, fork)| {
-            self.scanned += matches;
-            self.pool.join(fork);
-            codes
-        };
-        forks.into_iter().map(join).sum()
-    }
-
-    fn take_here(
         &mut self,
         aim: &Aim,
         blocks: &[Block<'_>],

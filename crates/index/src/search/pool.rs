@@ -134,21 +134,6 @@ impl Pool {
         self.queue.clear();
     }
 
-    /// An empty pool with the same limit for another thread, if no offer can change the limit.
-    pub fn fork(&self) -> Option<Pool> {
-        self.is_exact.then(|| Pool {
-            limit: self.limit,
-            is_exact: true,
-            settle_at: usize::MAX,
-            ..Pool::default()
-        })
-    }
-
-    /// Takes the candidates of a [`Pool::fork`].
-    pub fn join(&mut self, mut fork: Pool) {
-        self.candidates.append(&mut fork.candidates);
-    }
-
     /// Starts on another part.
     pub fn next_part(&mut self) {
         self.leaders.iter_mut().for_each(|leader| *leader = Scored::new(leader.score(), 0));

@@ -2,7 +2,6 @@
 
 use cellsync_codec::Scorer;
 use cellsync_kernels::prefetch;
-use rayon::prelude::*;
 
 use super::pool::{Candidate, Pool};
 use super::rule::Brake;
@@ -18,9 +17,6 @@ const ANCHORS_AHEAD: usize = 4;
 /// How many candidates are read from the disk together. More would often be read in vain.
 const PAGED_BATCH: usize = 20;
 
-/// The fewest candidates that are worth another thread.
-const THREAD_CANDIDATES: usize = 96;
-
 /// Scoring may be cut short only at a candidate whose bound is within this many of its standard
 /// errors of the kth distance. Near-duplicates, which one-bit codes can't order, are seldom so.
 const LONG_SHOT: f32 = 1.4;
@@ -35,7 +31,7 @@ pub(super) struct Best {
 }
 
 /// Reusing one avoids allocation.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Rescorer {
     /// One for each part.
     scorers: Vec<Scorer>,
@@ -68,12 +64,12 @@ impl Rescorer {
     }
 
     /// Scores the pool's `wanted` candidates, for as long as they can get in and `brake` allows.
-    pub fn drain<B: Brake>(
+    pub fn drain(
         &mut self,
         parts: &[Part<'_>],
         pool: &mut Pool,
         wanted: impl Fn(&Candidate) -> bool,
-        brake: &mut B,
+        brake: &mut impl Brake,
         work: &mut Work,
     ) {
         pool.close(brake.doubt());
@@ -84,9 +80,6 @@ impl Rescorer {
             if self.paging {
                 self.fetch(parts, finalists);
             }
-            let is_long = B::SCORES_AT_ONCE && finalists.len() >= 2 * THREAD_CANDIDATES;
-            let sifted = is_long.then(|| self.sift(parts, finalists, work));
-            let finalists = sifted.as_deref().unwrap_or(finalists);
             if !self.score(parts, finalists, |scored, best| brake.ends_scoring(scored, best), work)
             {
                 break;
@@ -103,24 +96,6 @@ impl Rescorer {
             let hopeful = candidates.iter().filter(|one| one.bound < worst);
             hopeful.for_each(|one| stage(parts[one.part as usize].records, one.row));
         }
-    }
-
-    /// Those of `candidates` that would get in, found on several threads.
-    fn sift(
-        &self,
-        parts: &[Part<'_>],
-        candidates: &[Candidate],
-        work: &mut Work,
-    ) -> Vec<Candidate> {
-        let sift = |some: &[Candidate]| {
-            let mut fork = self.clone();
-            fork.score(parts, some, |_, _| false, &mut Work::default());
-            let got_in =
-                |one: &&Candidate| fork.best.iter().any(|best| best.candidate.key() == one.key());
-            Vec::from_iter(some.iter().filter(got_in).copied())
-        };
-        work.rescored += candidates.len() as u32;
-        candidates.par_chunks(THREAD_CANDIDATES).flat_map_iter(sift).collect()
     }
 
     /// Merges `candidates`, lowest bound first, into the best `k`, until no more can get in or

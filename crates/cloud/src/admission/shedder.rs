@@ -10,9 +10,9 @@ use tokio::time::{Instant, sleep};
 
 const TICK: Duration = Duration::from_millis(20);
 /// One pause of the whole machine, however long, is no overload.
-const LONGEST_TICK: Duration = Duration::from_millis(160);
+const LONGEST_TICK: Duration = Duration::from_millis(420);
 /// About how far back the mean lateness looks.
-const MEMORY: Duration = Duration::from_secs(1);
+const MEMORY: Duration = Duration::from_secs(2);
 /// With fewer requests under way, they are not what holds the node up.
 const CROWD: usize = 128;
 /// Those who are turned away are told to come back this far apart, up to a longest wait.
@@ -31,8 +31,8 @@ pub(crate) enum Urgency {
 impl Urgency {
     fn tolerated_lateness(self) -> Duration {
         Duration::from_millis(match self {
-            Urgency::New => 25,
-            Urgency::UnderWay => 100,
+            Urgency::New => 100,
+            Urgency::UnderWay => 300,
         })
     }
 }
@@ -80,10 +80,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_crowd_on_a_late_node_is_spread_out_and_new_work_goes_first() {
         let shedder = Shedder::default();
-        let run_late = |ms| (0..200).for_each(|_| shedder.note(TICK + Duration::from_millis(ms)));
+        let run_late = |ms| (0..500).for_each(|_| shedder.note(TICK + Duration::from_millis(ms)));
         shedder.note(Duration::from_secs(10));
         assert_eq!(shedder.turns_away(Urgency::New, CROWD), None);
-        run_late(60);
+        run_late(200);
         assert_eq!(shedder.turns_away(Urgency::New, CROWD - 1), None);
         assert_eq!(shedder.turns_away(Urgency::UnderWay, CROWD), None);
         let waits = Vec::from_iter((0..7000).flat_map(|_| shedder.turns_away(Urgency::New, CROWD)));

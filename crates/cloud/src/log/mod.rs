@@ -2,7 +2,7 @@
 //!
 //! A slot is won by creating it. That alone would do if slots were never removed. But a writer
 //! that was paused can create a slot that has been collected, and a reader can take a collected
-//! slot for the end. So a collector first raises the [floor](floor), and nobody trusts a create or
+//! slot for the end. So a collector first raises the [floor], and nobody trusts a create or
 //! a read until they have seen, afterwards, that the floor is not above it.
 //!
 //! ```text

@@ -85,6 +85,11 @@ Whenever uploads were refused too, their tablets went to the back of a minute's 
 With a queue of their own it was 18.8 to 20.4 in five runs, against 21.5 at best with no overload. At ten
 times the capacity it was 15.1.
 
+Those runs shed at 25 and 100 ms, **which was too eager.** Beside a retrain, a node turned away 1,600 of 2,000
+tablets that it could have served, and their drain took 44 s instead of 19. At 100 and 300 ms it refuses none
+there. Its best rises to 24.7 MB/s, and 5,000 clients get 19.8 to 21.2, since more of the first rush gets in.
+Interrupting only every second upload was meant to soften the dip that follows. It gave 18.2 to 19.1, and was dropped.
+
 ## Memory
 
 A node with 1,000 tablets held 48 MB of frames in an 810 MB process. We suspected malloc's arenas,

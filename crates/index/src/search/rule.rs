@@ -44,8 +44,8 @@ const LEFT_TO_CHANCE: f32 = 0.05;
 /// A search that is still among chance hits at this many times the cap starts again, thoroughly.
 const LOST: f32 = 2.0;
 
-/// Fewer than one trial in a hundred scans this many times the cap.
-const OUTLIER: f32 = 1.5;
+/// Past this many times the cap, a search may end only when ever less is still turning up.
+const OUTLIER: f32 = 4.0;
 
 /// A search that has scanned this many times the cap has neighbours all over the index. A lull
 /// there is luck, so only its gap can end it.

@@ -1,7 +1,7 @@
 # What breaks first as the fleet grows
 
 The trail of the load and fault tests across machines. All ran on 8-core AMD EPYC VMs whose traffic passes
-through tunnels in user space. One pair of them carried 160 MB/s, measured once while others were busy.
+through tunnels in user space. One of them could take in 240 to 300 MB/s.
 
 ## Light clients, or more real tablets
 
@@ -40,8 +40,38 @@ gain. It was not run with 40,000.
 **Below the network's limit** the same build as B scaled evenly: 2,000 clients a node on 3, 6 and 12 nodes, with
 no refusal, and confirmations as quick on 12 as on 3 at the median.
 
-The next thing to try is to send a tablet straight to its region's writer, which halves a node's traffic. It
-needs the tablet to have that node's URL, which it may not.
+### Straight to the writer
+
+Replies now name the region's writer, and a client that was given that URL goes there. A byte crosses a node's
+link twice and no longer four times. Each node also got a gateway of its own, on loopback.
+
+| Run | Ceph | Confirmed in mid-run | All drained | Refused | A sentry's longest wait |
+| --- | --- | --- | --- | --- | --- |
+| D, `672e22d` | 20 machines, default tuning | about 750 MB/s | 115 s | 46,000 | 26 s |
+| E, the same build | 20, tuned | about 850 MB/s | 95 s | 9,600 | 19 s |
+| F, `a6f4c24`, 1,200 captures at 220 kbps | 40, tuned | 968 MB/s | 102 s | 7,800 | 11 s |
+
+Each had one failover a node. A client drains in 55 s at best in D and E, and in 60 s in F.
+
+**The bottleneck moved to the store.** In D no machine was short of processor time, yet some store calls took 8 s.
+`rados bench` got 1.5 GB/s from the same Ceph, with the queues piling up on one machine, so I first blamed that
+machine. But it carried only half as much in my load as in the bench. Ceph had taken the virtual disks for spinning
+ones and throttled them, the bucket's index was on 8 placement groups, and a gateway allowed 100 MB in flight. I
+changed all three at once, so I don't know which mattered. In E reads were quick and only long writes had a tail,
+so F spread the same cores over twice the machines. That helped less than I hoped: on the busiest nodes 2% of
+writes still took over 2 s. Three nodes took half this load with no such tail, at a higher rate each, so what is
+left is probably the network that all the machines share, which carries 4 GB/s in F. That is not shown.
+
+**A region's commits go one after another,** and a striped one waits for its slowest stripe and then for its slot.
+So one slow write in fifty is enough to make a sentry wait 5 to 9 s. Starting the next commit's stripes early would
+hide some of that, and was not tried.
+
+**The hint has a price.** All tablets of a region are now on one node, and when it vanishes they all sit out an
+upload's timeout of 26 s, though the region takes writes after 3.6 s. That is the p99 of confirmations. Giving an
+upload up when a poll stalls would cut it to 10 s, but would also end healthy uploads under overload.
+
+**Clients can't time a failover** for the same reason, which is why each region has a sentry that waits for nobody.
+At the full load the store's tail hid the failover from them too. With a quick store their longest wait was 2.9 s.
 
 ## 1,000 real tablets
 
@@ -49,7 +79,41 @@ The full run (990 tablets of 100,000 vectors and 10 of 2M, 15,000 captures each,
 mistakes of mine. I sized Ceph by its total, and one of its twelve disks filled while the mean was at 70%, so the
 store took no write for ten minutes in mid-drain. The tablets waited, and went on draining once there was room.
 But the workload's back office had given up after five minutes, and its error threw away every history before the
-checker saw it. It now records a refused write and goes on. There was time only for a smaller run.
+checker saw it. It now records a refused write and goes on. A smaller run (30,000 vectors, 2,000 captures) kept
+every promise, but drained in 128 s against a raw time of 123.
+
+The second full run, at `5b6c673`, had a Ceph with twice the room and its placement groups evened out, and met every
+target. Its tablets overlap their uploads. A third of its half hour went on waiting: small imports queued behind the two
+full ones, since a node imports one region at a time, and then 990 tablets waited five minutes for ten to regroup
+their first download on shared cores. Search took 305 µs at p50 and 3,460 at p99 on the small tablets, eleven to a
+core, against 3,340 when idle. On the full ones, five to 8 cores, it took 751 and 1,330 µs, against 1,260. The search was
+rewritten after this run, so those times are not the release's.
+
+## The corpus
+
+The first run to 60M showed an import waiting on the store and not the processor: 2 of 8 cores were busy, one 4 MB write
+was in flight, and the 3 GB of originals were read twice. After the publisher overlapped those, the same run gave:
+
+| | Before | After |
+| --- | --- | --- |
+| The first three regions, which hashed unevenly | 190 s | 99 s |
+| The next 27 | 1,182 s | 992 s |
+| Read for those | 185 GB | 100 GB |
+| A node's heap at rest, at 6M and 60M | 548, 854 MB | 405, 619 MB |
+
+The gain at 27 is smaller than I expected. Each region spends about 40 s being sent, and often waits for another on
+the same node. The surprise in the costs is that an idle cloud's heartbeats cost more than its corpus and changes.
+
+## Beside the baseline
+
+On one idle VM, `baseline` and `a6f4c24` ran in turn three times. With 3,000 light clients on 3 nodes and a folder,
+both drained in 28 s. A confirmation took 51 ms at the median on the baseline and 106 to 138 ms after it, probably
+because a busy node now paces its commits to spare the store.
+
+Eight real tablets showed two faults that no other test had. The overlapped uplink gained nothing on a short drain
+(121 s against 120), because its last request also carried captures made since the reconnection; ending it at the
+backlog's end gave 116 s. My guess had been that a cut wastes both requests. And a small tablet's search p99 had gone from
+2.0 to 4.6 ms. A later change took it from 2.3 times the baseline's to 1.5 times.
 
 ## The heal is worse than the fault
 
@@ -70,3 +134,7 @@ alone had a cap. The report has shown bytes read from disk since then.
 Reading 40M captures back is 190 GB of JSON. At first every region's reader began with the same node, which took
 five minutes. The checker also scanned the whole history once for each sync, which took minutes after a ten-minute
 fault test.
+
+The feed can now give vectors as base64, and 48M captures are read back and checked in about 100 s. One more run of a
+lost node, with 8,000 clients on 3 nodes and Ceph, gave no result: two thirds of its readers fell back on the same
+survivor, and its machines were given up before they had finished. Its logs show the takeover after 3.6 s.

@@ -117,7 +117,7 @@ impl Leaves {
     /// removes rows calls it with none, since what is left may need a wider search.
     pub fn insert(&mut self, rows: Range<Row>, records: &Records, shelf: &mut Shelf) -> Result<()> {
         let rows: Vec<Row> = rows.filter(|&row| records.is_live(row)).collect();
-        if rows.is_empty() && !self.is_rule_outdated(records) {
+        if rows.is_empty() && !self.tree.has_gaps && !self.is_rule_outdated(records) {
             return Ok(());
         }
         self.state.loose += self.tree.insert(&rows, records, shelf)?;
@@ -142,7 +142,11 @@ impl Leaves {
         shelf: &mut Shelf,
     ) -> Result<()> {
         self.tree.scatter(rows, Points::of_rows(records, rows), homes, records, shelf)?;
-        self.finish_adding(rows.len(), records, shelf)
+        // Gaps wait for the insert that follows, or its rows would be taken for lost and put in twice.
+        let has_gaps = std::mem::take(&mut self.tree.has_gaps);
+        self.finish_adding(rows.len(), records, shelf)?;
+        self.tree.has_gaps = has_gaps;
+        Ok(())
     }
 
     fn finish_adding(&mut self, added: usize, records: &Records, shelf: &mut Shelf) -> Result<()> {

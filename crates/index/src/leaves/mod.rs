@@ -87,6 +87,8 @@ pub(crate) struct Leaves {
     job: Arc<Mutex<Option<(u64, Job)>>>,
     steps: u64,
     has_job: bool,
+    /// When the last sweep ended. Another would free nothing until more rows change.
+    swept_at: Option<u64>,
 }
 
 /// How many rows have ever been added, plus how many have died.
@@ -105,7 +107,8 @@ impl Leaves {
             None => (Tree::clear(space, shelf), State::default()),
         };
         let (watch, job) = Default::default();
-        let mut leaves = Leaves { tree, state, watch, job, steps: 0, has_job: false };
+        let mut leaves =
+            Leaves { tree, state, watch, job, steps: 0, has_job: false, swept_at: None };
         leaves.tree.has_gaps |= leaves.tree.tally.firsts < records.count();
         if leaves.tree.has_gaps {
             leaves.finish(records, shelf)?;
@@ -158,9 +161,13 @@ impl Leaves {
     /// Whether [`Leaves::maintain`] has anything to do. It is quick.
     pub fn has_work(&self, records: &Records) -> bool {
         self.has_job
-            || self.tree.needs_sweep(records)
+            || self.needs_sweep(records)
             || self.needs_regroup(records)
             || self.needs_calibration(records)
+    }
+
+    fn needs_sweep(&self, records: &Records) -> bool {
+        self.swept_at != Some(churn(records)) && self.tree.needs_sweep(records)
     }
 
     fn needs_regroup(&self, records: &Records) -> bool {
@@ -200,11 +207,11 @@ impl Leaves {
         let current = std::mem::take(&mut self.has_job);
         match held {
             Some((stamp, job)) if current && stamp == self.steps => Some(job),
-            _ if self.tree.needs_sweep(records) => Some(Job::Sweep(u32::MAX)),
+            _ if self.needs_sweep(records) => Some(Job::Sweep(u32::MAX)),
             _ if self.needs_regroup(records) => {
                 // An abandoned regroup may have left some.
                 self.tree.drop_strays(shelf);
-                Some(Job::Regroup(Regroup::new(&self.tree, records)))
+                Some(Job::Regroup(Regroup::new(&self.tree, records, shelf)))
             }
             _ if self.needs_calibration(records) => {
                 Some(Job::Calibrate(Calibration::full(self.part(records))))
@@ -221,7 +228,10 @@ impl Leaves {
                     self.tree.sweep(branch, records, shelf)?;
                     return Ok(Some(Job::Sweep(branch)));
                 }
-                None => self.tree.recount(),
+                None => {
+                    self.tree.recount();
+                    self.swept_at = Some(churn(records));
+                }
             },
             Job::Regroup(regroup) => {
                 if let Some(rest) = regroup.step(&mut self.tree, records, shelf)? {

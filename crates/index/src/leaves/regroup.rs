@@ -55,14 +55,16 @@ pub(super) struct Regroup {
 
 impl Regroup {
     /// Starts from the leaves of a tree that has some. Damage to them can only misplace centres.
-    pub fn new(tree: &Tree, records: &Records) -> Regroup {
+    pub fn new(tree: &Tree, records: &Records, shelf: &Shelf) -> Regroup {
         let flock = |leaf: &Leaf| {
             let entries = leaf.sheets(tree.width()).into_iter().flat_map(|sheet| sheet.entries());
             let mut rows = Vec::from_iter(entries.filter(|one| one.first).map(|one| one.row));
             rows.shrink_to_fit();
             Flock { centre: leaf.centre.clone(), rows }
         };
-        Regroup::round(&tree.space, records.end(), ROUNDS, tree.leaves().map(flock).collect())
+        // Each round reads every record twice, in no order, which is slow if they are on the disk.
+        let rounds = if shelf.is_starved() { 1 } else { ROUNDS };
+        Regroup::round(&tree.space, records.end(), rounds, tree.leaves().map(flock).collect())
     }
 
     fn round(space: &Space, end: Row, rounds_left: u32, mut flocks: Vec<Flock>) -> Regroup {

@@ -123,6 +123,10 @@ impl Cache {
         self.limit.is_some()
     }
 
+    pub fn is_starved(&self) -> bool {
+        self.has_limit() && self.plan.is_empty()
+    }
+
     pub fn is_cold(&self) -> bool {
         !self.cold.is_empty()
     }

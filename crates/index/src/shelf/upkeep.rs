@@ -156,6 +156,11 @@ impl Shelf {
         self.cache.has_limit()
     }
 
+    /// Whether memory holds less than half of what searches read.
+    pub fn is_starved(&self) -> bool {
+        self.cache.is_starved()
+    }
+
     /// Notes that about `bytes` were read that searches don't need.
     pub fn pass(&mut self, bytes: usize) {
         self.cache.pass(bytes as u64, &self.volumes);

@@ -178,6 +178,8 @@ struct Recorder {
 }
 
 impl Brake for Recorder {
+    const DATES_ROWS: bool = true;
+
     fn ends_scan(&mut self, _: u32, now: Progress) -> bool {
         self.progress.push(now);
         if now.late > 0.0 {

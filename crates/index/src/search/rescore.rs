@@ -64,18 +64,19 @@ impl Rescorer {
     }
 
     /// Scores the pool's `wanted` candidates, for as long as they can get in and `brake` allows.
-    pub fn drain(
+    pub fn drain<B: Brake>(
         &mut self,
         parts: &[Part<'_>],
         pool: &mut Pool,
         wanted: impl Fn(&Candidate) -> bool,
-        brake: &mut impl Brake,
+        brake: &mut B,
         work: &mut Work,
     ) {
         pool.close(brake.doubt());
         self.scored = 0;
         // Seldom are more candidates needed than the first batch, so the rest aren't even sorted.
-        let mut batch = if self.paging { PAGED_BATCH } else { brake.depth().saturating_mul(3) / 2 };
+        let is_paged = self.paging && !B::DATES_ROWS;
+        let mut batch = if is_paged { PAGED_BATCH } else { brake.depth().saturating_mul(3) / 2 };
         while let Some(finalists) = pool.next_finalists(batch, &wanted) {
             if self.paging {
                 self.fetch(parts, finalists);
@@ -84,7 +85,7 @@ impl Rescorer {
             {
                 break;
             }
-            batch = batch.saturating_add(if self.paging { 0 } else { batch / 4 });
+            batch = batch.saturating_add(if is_paged { 0 } else { batch / 4 });
         }
     }
 

@@ -91,6 +91,9 @@ pub(crate) struct Rule {
 
 /// Decides when a search has done enough.
 pub(super) trait Brake {
+    /// Whether it must know when each row was first met. A row's two copies are compared only
+    /// within a batch of candidates, so all are then one batch, even if they are on the disk.
+    const DATES_ROWS: bool = false;
     /// Whether candidates are scored as they are met, which makes the pool's limit exact.
     const SCORES_AT_ONCE: bool = false;
 

@@ -7,7 +7,7 @@ info:
     nothing has changed; after a 5xx the outcome is unknown.
 
     Vectors are float32, and come back bit for bit. A payload comes back as it was written, less the
-    white space between its tokens, and is measured against its limit in that form.
+    white space between its tokens and with `\u` escapes written out. Its limit applies to that form.
 servers:
   - url: http://127.0.0.1:7701
 security:

@@ -59,3 +59,22 @@ I expected the chosen shape to get easier at 2M, as its small topics fill up. It
 Waits are counted from when a request was due. Tokio's timers tick in milliseconds, twice the whole budget
 for a search, so each client is a thread with a blocking HTTP call. Links and light clients need to be many
 and cancellable, and a millisecond is nothing to them, so they are tasks.
+
+## A second opinion
+
+The checker and the workload were written beside the product, so an engineer who had written neither made
+another pair in Python, from the HTTP API and the commands alone. It is not kept: one checker is enough to maintain.
+
+It differs in how it looks. Records carry a group of about 120, and most searches filter by one group with
+k = 1,000. So each answer shows *all* that its version holds of the group, where a probe shows one record, and two
+parties that name one version must agree on every write. Its tablets also add from several threads, change
+regions and tokens, lose their indexes and take bundles. A dropped hit, a raised version, a doubled capture and a
+revived delete were each planted in a record of it, and each was named.
+
+In eight runs on one machine, with about 160,000 searches and 630 kills and pauses, it found nothing. Its one
+complaint, in a rehearsal, was its own error: it wanted ten hits from a region that was still empty. Every bug of that day came from
+reading or from the simulator, and nearly all of them needed a damaged disk or a restore, which real processes rarely meet.
+
+It also played three traps once at full size. A region that grew from 100 to 200,000 records on new topics, with no
+retrain, kept a recall of 0.976 or more. A filter found the best ten of its 25 matches every time. And that tablet's
+folder gave the same hits and scores on AVX-512 and, under `qemu-x86_64`, on AVX2 and on SSE2 alone.

@@ -66,7 +66,7 @@ in three places and blind in several.
   And no fault struck while tablets followed it.
 - It had no filters, `get`, bundles, revocations, changes of mode or erasure.
 
-100,000 seeds had passed before that. Afterwards these showed within 8,000:
+100,000 seeds had passed before that. Afterwards these showed, in about 70,000:
 
 | Bug | Seeds | Fix |
 | --- | --- | --- |
@@ -76,6 +76,12 @@ in three places and blind in several.
 | A bundle over a damaged index kept the tablet from opening | 1 in 1,500 | it scrubs and tries again, and opens either way |
 | A region's record stayed hidden after the held capture with its id was let go | 1 in 8,000; then 1 in 200, once tablets used the back office's ids | what is hidden is worked out again |
 | A replica that had gone back showed a record beside the capture that overrides it | 1 in 2,000 | its packs are checked against all the captures |
+| After a restore and a rolled-back disk, a capture that was logged out of turn was a hit twice | 1 in 9,000 | such a pack is checked the same way |
+| A flipped bit in a staged header made seeding fail | 1 in 12,000 | it tries again |
+| A damaged leaf, met in the middle of a commit, put a new row in twice, and upkeep then wrote for ever | 1 in 15,000 | gaps are filled after the last new row |
+
+The last of these didn't fail its seed. It hung it, since no virtual time passed, and one busy thread was all that
+showed. The simulator now bounds the steps of upkeep.
 
 Reading found two more. A damaged capture could be reported as safe in the cloud, if the tablet was killed
 just after stepping over it. And a delete of a promoted capture did nothing after a reassignment.

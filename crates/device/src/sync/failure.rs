@@ -65,7 +65,10 @@ impl Failure {
     pub fn rejects_request(&self) -> bool {
         match self {
             Failure::Status { status, message: Some(_), .. } => {
-                matches!(*status, StatusCode::NOT_FOUND | StatusCode::CONFLICT)
+                matches!(
+                    *status,
+                    StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::CONFLICT
+                )
             }
             failure => matches!(failure, Failure::Lasting(Error::Unauthorized(_))),
         }

@@ -5,7 +5,7 @@ use cellsync::{Error, ErrorKind};
 use cellsync_protocol::{Action, Frame, open, seal, sealed_len};
 use serde_json::json;
 
-use crate::link::{Fate, carries_writes};
+use crate::link::{Fate, carries_writes, reply};
 use crate::site::*;
 
 const MODES: [&str; 2] = ["share", "hold"];
@@ -203,6 +203,21 @@ async fn a_cloud_from_a_backup_is_reported_and_sent_what_it_lost() {
         assert_eq!(tablet.found(), set((0..51).chain(100..120)));
         assert_eq!(tablet.restart(|_, _| {}).found(), set((0..51).chain(100..120)));
     }
+}
+
+/// After a restore, a download that was begun before it can name what its version doesn't have.
+#[tokio::test(start_paused = true)]
+async fn a_download_that_the_cloud_calls_invalid_gives_way_to_a_poll() {
+    let site = Site::new("hold").await;
+    let (tablet, mut polls) = (site.tablet().await, 0);
+    let invalid = r#"{"error": {"code": "invalid", "message": "the version has no anchor 1"}}"#;
+    tablet.link.meddle(move |request| {
+        polls += u32::from(request.uri().path().ends_with("/poll"));
+        let is_refused = polls == 1 && request.uri().path().ends_with("/fetch");
+        if is_refused { Fate::Answered(reply(400, &[], invalid)) } else { Fate::Passes }
+    });
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set(0..50));
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ are the better guide.
 | --- | --- | --- |
 | a full search for each vector's neighbours, 2,048 at a time | 60 s, 133 s | 571 s |
 | a search of three leaves; whole calls at a time; leaves merged and split in parallel | 15 s, 48 s | 156 s, 578 s |
-| neighbours from the leaves that the vector will join; even groups | 12 s, 38 s | @2M@ |
+| neighbours from the leaves that the vector will join; even groups | 12 s, 38 s | 99 s, 415 s |
 
 **The neighbours needn't be the nearest.** A code only has to know how crowded its place is, and what matters most
 is a near-duplicate, which was given the same leaves. One-bit estimates in those leaves find it with no scoring.
@@ -30,6 +30,10 @@ Two other designs were dropped on paper.
 | --- | --- |
 | Only log large adds, search the log exactly, and build as the cloud does once they stop | The first search after a load would read 3 GB. |
 | Give each call leaves of its own, and merge them as they double | Near-duplicates in different calls never meet, so their codes are too coarse until the merge. |
+
+**The aim of a minute was missed.** The last figure is with the files in memory. On a disk that others were writing to,
+the same load took 215 s. At 2M, routing is the largest cost, and it grows with the index. The next thing to try is to
+route a whole call at once, as one matrix product.
 
 What is left on one thread is the log, the key table and storing blobs: about 12 µs a vector.
 

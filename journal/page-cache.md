@@ -62,6 +62,13 @@ I had expected leaves to be the cost. They are most of the bytes, but records ar
 slot and one for the record. Dropping record pages after use, so that leaves stay, was worked out and not built: the
 leaves alone are larger than the cache, and would miss nearly as often.
 
+### A calibration that paged
+Two whole shift changes under the cap had a p99 of 14 and 20 ms, at a recall of over 0.98 where 0.97 is usual. I took the
+first for a noisy disk. But the same folder was three times too slow with no cap as well. Calibration dates a row by the
+earlier of its two copies, and compared them only within a batch of candidates. Paging makes batches small, so rows
+seemed to be found late, and the rule came out far too wide. Trials now score in one batch: 7 ms.
+
 ## The tail of a shift change
 Background threads ran at a low priority, which still lets one interrupt a search as it wakes. They now use
 `SCHED_BATCH`, which doesn't. `SCHED_IDLE` was ruled out: a busy app would starve a thread that holds the index's lock.
+The gain wasn't measured on its own: in the benchmark, p99 during the shift change is 1.03 times the idle one.

@@ -21,7 +21,7 @@ from .engines import Engine, Peer, Setting, peers
 
 PROMISED_RECALL = 0.95
 CURVE_FACTORS = (0.25, 0.5, 2)
-"""The plot also shows each peer at these multiples of its effort at cellsync's recall."""
+"""The plot also shows each peer at these multiples of its effort at the shared recall."""
 MOST_EFFORT = 1024
 TRIAL_QUERIES = 300
 ROUNDS = 3
@@ -115,10 +115,10 @@ class Tuner:
         with pinned(self.bench.core):
             return min(distinct.values(), key=self.trial_us)
 
-    def settings(self, our_recall: float) -> Iterator[tuple[str, float, Setting]]:
+    def settings(self, shared: float) -> Iterator[tuple[str, float, Setting]]:
         """Those to time, each with its purpose and the recall that it must reach."""
-        equal = self.best(our_recall)
-        yield "equal", our_recall, equal
+        equal = self.best(shared)
+        yield "equal", shared, equal
         yield "promised", PROMISED_RECALL, self.best(PROMISED_RECALL)
         for factor in CURVE_FACTORS:
             effort = max(self.peer.least_effort, round(factor * equal.effort))
@@ -127,6 +127,16 @@ class Tuner:
     def trial_us(self, setting: Setting) -> float:
         trials = (time_queries(self.peer, setting, self.queries[:TRIAL_QUERIES]) for _ in range(2))
         return min(float(np.median(took)) for took, _ in trials)
+
+
+def shared_recall(tuners: list[Tuner], ours: float) -> float:
+    """Our recall, or if no peer reaches it, the last hundredth that one does."""
+    most = 0.0
+    for tuner in tuners:
+        most = max(most, tuner.recall_at(tuner.best(ours)))
+        if most >= ours:
+            return ours
+    return math.floor(100 * most) / 100
 
 
 def resident_mb() -> float:
@@ -162,9 +172,11 @@ def compare(ours: Engine, bench: Bench) -> dict[str, Any]:
     runs: list[tuple[Engine, Setting, dict[str, Any]]] = [
         (ours, DEFAULTS, {"goal": "equal", "target": our_recall, "setting": "defaults"})
     ]
-    for peer in rivals:
+    tuners = [Tuner(peer, bench) for peer in rivals]
+    shared = shared_recall(tuners, our_recall)
+    for peer, tuner in zip(rivals, tuners, strict=True):
         log(f"{dataset.name}: tuning {peer.name}")
-        for goal, target, setting in Tuner(peer, bench).settings(our_recall):
+        for goal, target, setting in tuner.settings(shared):
             point: dict[str, Any] = {"goal": goal, "target": target}
             point["setting"] = peer.describe(setting)
             runs.append((peer, setting, point))

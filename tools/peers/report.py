@@ -32,13 +32,11 @@ def summary_row(name: str, points: list[Point]) -> list[object]:
     row: list[object] = [name, f"{ours['recall']:.3f}", times]
     for goal in ("equal", "promised"):
         able = [point for point in rivals if point["goal"] == goal and reached(point)]
-        if not able:
-            row += ["none reaches it", ""]
-            continue
         best = [min((median(p[figure]), p["engine"]) for p in able) for figure in figures]
         engines = " / ".join(dict.fromkeys(engine for _, engine in best))
         ratios = (median(ours[f]) / time for f, (time, _) in zip(figures, best, strict=True))
-        row.append(f"{' / '.join(f'{time:,.0f}' for time, _ in best)} ({engines})")
+        at = f"at {able[0]['target']:.3f}: " if goal == "equal" else ""
+        row.append(f"{at}{' / '.join(f'{time:,.0f}' for time, _ in best)} ({engines})")
         row.append(f"**{' / '.join(f'{ratio:.2f}' for ratio in ratios)}**")
     return row
 
@@ -46,10 +44,9 @@ def summary_row(name: str, points: list[Point]) -> list[object]:
 def timing_row(point: Point) -> list[object]:
     spans = (f"{median(point[f]):,.0f} ({max(point[f]):,.0f})" for f in ("p50_us", "p99_us"))
     recall = f"{point['recall']:.3f}" + ("" if reached(point) else " (its most)")
-    goal = "cellsync's" if point["goal"] == "equal" else point["target"]
     return [
         point["engine"],
-        "" if point["engine"] == OURS else goal,
+        "" if point["engine"] == OURS else f"{point['target']:.3f}",
         point["setting"],
         recall,
         *spans,
@@ -70,7 +67,7 @@ def cost_row(engine: str, cost: dict[str, float]) -> list[object]:
 def markdown(results: Results) -> str:
     parts = [
         table(
-            "Set | Recall | p50 / p99 µs | Best peer at that recall | Ratio | At only 0.95 | Ratio",
+            "Set | Recall | p50 / p99 µs | Best peer | Ratio | At only 0.95 | Ratio",
             (summary_row(name, result["points"]) for name, result in results.items()),
         ),
         "![Recall against latency](peers.png)\n",

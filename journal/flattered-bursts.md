@@ -18,3 +18,5 @@ Those frames had joined wide leaves, before the burst had leaves of its own.
    other, the search runs once more with the limit held at the last hit. That gives 0.991.
 
 On 100,000 text vectors and on three synthetic sets, p50 and p99 stayed within the noise.
+
+That second scan has since become the [second walk](blocks.md), which scores rows as it meets them.

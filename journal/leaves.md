@@ -55,25 +55,8 @@ Under dot, a leaf's mean spread hid a few long vectors among many short ones: re
 log-normal lengths, straight after adds. A leaf now has its greatest radius, is made anew when a
 member exceeds it, and the radius counts in the estimates too: 0.97.
 
-### Records that their own vector doesn't find
-
-On 2M generated vectors, 56 of about 4,500 searches for a stored vector missed it. A query could open
-fewer branches than placement had, so it now opens as many: 32 missed. Then each limit was widened in
-turn, one run each, on EPYC machines:
-
-| A query's first look | Missed | Recall |
-| --- | ---: | ---: |
-| as placement: 4,096 leaves estimated, 48 measured | 26 | 0.964 |
-| 12 nearest leaves ranked by distance alone, not 3 | 41 | 0.961 |
-| at least 16 leaves scanned, not 2 | 31 | 0.962 |
-| 200 measured | 45 | 0.962 |
-| **8,192 estimated** (chosen) | 5 | 0.967 |
-| every leaf estimated | 8 | 0.967 |
-| every leaf estimated, and all the others too | 13 | 0.968 |
-
-My first guess, that wide leaves rank too late, was wrong: most misses lay in branches that were never
-opened. Two more runs of the chosen setting missed 13 and 14, so the 5 was partly luck. The rest have another
-cause, which no wider routing removes and which isn't yet known.
+Skipping branches turned out to lose records, and every leaf is now estimated: see
+[own-vector.md](own-vector.md). [blocks.md](blocks.md) has what made up for the cost, and why leaves grew to 192 rows.
 
 ## Building
 

@@ -17,10 +17,9 @@ and spent twelve minutes on three and a half peers. It now tunes for the two rec
 refinement and stops at the first that falls short, and draws the plot's curve from multiples of the tuned effort. Recalls
 are saved beside each index.
 
-**One gap is open.** On 2M clusters both IVF indexes level off at 0.855, against 0.97 on 100,000. A side trial with 2,048
-lists instead of 16,384 was far worse (lopsided lists: 5 ms at nprobe 2), but it showed that the graph of centroids matters:
-at nprobe 4, widening its search from 16 to 128 raised recall from 0.75 to 0.93. The tuner should treat that width as a third
-setting. At 0.855 those indexes already take 600 µs, against 379 µs for HNSW at 0.95, so the best peer is unlikely to change.
+**The IVF indexes were handicapped on clusters.** At 2M both levelled off at 0.855, against 0.97 on 100,000. They find
+their lists through a graph, and separate clusters give a graph nothing to climb. Rows had been added at its default width
+of 16, into the wrong lists. They are now added at 256, and the width at search time is a third setting: both reach 0.972.
 
 **The binding is not the cost.** At k = 10 a search from Python takes 2 µs more than the library reports on small sets, and
 5 µs more at 2M, where the search has pushed the interpreter out of the cache. The

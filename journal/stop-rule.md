@@ -60,8 +60,8 @@ directions on 2M text, where the codes alone give 0.970:
 | as that, but past 8 times the cap only by its gap (chosen) | 0.970 |
 
 The fourth row surprised me. A stricter test did worse, because a stop at *late* = 0 adds no debt, so
-the caps never stretched, and a lull by luck ended the scan. Such queries now scan every first copy.
-That holds the promise and misses the latency target by far; nothing cheaper that I tried did both.
+the caps never stretched, and a lull by luck ended the scan. Such queries scanned every first copy;
+[blocks.md](blocks.md) has what they do now.
 
 Calibrating on recent hard queries was built too, and 3c2164c removed it. A spell of far queries left a
 rule that would slow ordinary ones until the next calibration, and searching made the index busy. A
@@ -69,6 +69,21 @@ simulated year that still had it saw its median double against a fresh build's, 
 
 A second index of 200,000 captures took its own full cap, for 1.7 times the codes at p99. A part's cap now
 goes by the cube root of its share of the best rows.
+
+## What chance alone would leave
+
+The debt failed on a mix. A query on a topic with five records finds those at once, so *late* is 0, and the cap ends it
+with the other five unfound. Easy queries paid off what little debt it showed, and a drifted index fell to 0.930.
+
+Its tenth neighbour is no nearer than chance brings a row, and that can be calculated: if a block's members lay around
+its mean in random directions, how many would beat the limit? Structure only raises that share, so it is a floor that
+needs no calibration and no memory. No search ends while as many codes again would hold half a hit. The same index
+gave 0.981, and ordinary text queries pay nothing. At first the floor left out the error of a block's guide; a block
+of near-duplicates has no other spread, and new scenes among bursts fell to 0.942.
+
+With the floor, the threshold on *late* needs to fall only past four times the cap, not 1.5. On generated topics the
+cap is small, and a fiftieth of the queries had run on to seven times it: p99 went from 262 to 168 µs, for 0.002 of
+recall. I had blamed the floor for that tail, and eight times its allowance changed nothing.
 
 ## Scoring
 

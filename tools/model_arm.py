@@ -82,10 +82,12 @@ def memory_ms(printed: str) -> float:
     leaves, scanned, rescored = (
         int(re.findall(rf"{name} (\d+)", printed)[-1]) for name in ("leaves", "scanned", "rescored")
     )
-    # Routing estimates and measures at most this many leaves, having ranked up to twice as many.
-    estimated, measured = 2048 + 64 * leaves, 128 + 16 + 3 * leaves
-    size = 56 * scanned + 52 * estimated + 448 * measured + 640 * rescored
-    misses = 2 * leaves + 2 * measured + 4 * rescored
+    # Routing estimates every leaf, of about 170 rows, and measures every branch and at most twice
+    # the leaves that are opened. Each of those has two blocks of guides.
+    estimated = int(re.findall(r"records: (\d+)", printed)[-1]) // 170
+    measured = estimated // 128 + 12 + 2 * leaves
+    size = 56 * scanned + 52 * estimated + 512 * measured + 1792 * leaves + 640 * rescored
+    misses = scanned // 16 + leaves + 2 * measured + 4 * rescored
     return size / BYTES_PER_MS + misses * MISS_MS
 
 

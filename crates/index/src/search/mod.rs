@@ -1,6 +1,6 @@
 //! The top k over several snapshots at once.
 //!
-//! A search ranks each snapshot's leaves and `walk`s them, nearest first, until its `rule` says
+//! A search ranks each snapshot's leaves and `walk`s their best blocks, until its `rule` says
 //! that it has seen enough. One-bit codes give each row an estimate and a lower bound, the `pool`
 //! keeps the rows whose bounds are good enough, and `rescore` orders those by their full codes.
 

@@ -1,7 +1,7 @@
 //! When a search has scanned enough.
 //!
-//! Leaves are scanned nearest first. A search stops once the next leaf is far enough behind the
-//! first; the more it has found lately, the farther that must be. A few queries would go on for
+//! Blocks are scanned best first. A search stops once the next is far enough behind the first
+//! leaf; the more it has found lately, the farther that must be. A few queries would go on for
 //! very long, so there is also a cap, which stretches whenever it is costing too much recall.
 
 use cellsync_kernels::signs::LANES;
@@ -11,7 +11,7 @@ use super::Part;
 use super::rescore::Best;
 use crate::filter::Selection;
 
-/// How far a search has come, as it is about to scan another leaf.
+/// How far a search has come, as it is about to scan more blocks.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Progress {
     /// Leaves opened, blocks visited and codes scanned so far. Under a filter, only matching codes
@@ -19,7 +19,7 @@ pub(super) struct Progress {
     pub leaves: u32,
     pub blocks: u32,
     pub scanned: u32,
-    /// How far that leaf ranks behind the first, in [`crate::leaves::Aim::rank_unit`]s.
+    /// How far those rank behind the first leaf, in [`crate::leaves::Aim::rank_unit`]s.
     pub gap: f32,
     /// The share of the best rows so far that came in the second half of the scan. On average it
     /// is about the share that is still to be found, whatever the data.

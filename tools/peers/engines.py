@@ -181,7 +181,7 @@ class Scann(Peer):
         self.index = scann.scann_ops_pybind.load_searcher(str(folder))
 
     def searcher(self, setting: Setting) -> Callable[[Floats], Any]:
-        search, (leaves, rescored) = self.index.search, setting
+        search, leaves, rescored = self.index.search, setting.effort, setting.rescored
         return lambda query: search(query, K, rescored, leaves)
 
     def search_all(self, queries: Floats, setting: Setting, threads: int) -> Rows:

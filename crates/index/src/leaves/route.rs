@@ -18,6 +18,16 @@ use crate::search::Scored;
 /// many leave room for the leaves that have been made since.
 const OWN_LEAVES: usize = 8;
 
+/// An outlier is about as near to many leaves, whose order changes whenever their centres move. So
+/// up to this many are its own, if their squared distances are within this ratio of the third's.
+const TIED_LEAVES: usize = 24;
+const TIED: f32 = 1.035;
+
+/// Their estimates change too, so a query measures up to this many times the leaves that placing
+/// does. Among few leaves, few can overtake one.
+const DRIFT: usize = 4;
+const MEASURED_ONE_IN: usize = 32;
+
 /// How many standard errors an estimate may be too high by, in a leaf with strays, and in one
 /// whose members chose it by much the same estimate.
 const SURE: f32 = 4.5;
@@ -143,7 +153,9 @@ impl Route {
     /// Puts first the leaves that could hold a record that lies right at the point: the
     /// nearest few, and any whose strays are as far out as the point.
     pub fn rank_own(&mut self, branches: &[Arc<Branch>], aim: &Aim, depth: Depth) {
-        self.pick(depth.measured.max(Depth::PLACING.measured));
+        let placing = Depth::PLACING.measured;
+        let least = (self.estimates.len() / MEASURED_ONE_IN).clamp(placing, DRIFT * placing);
+        self.pick(depth.measured.max(least));
         self.picked.append(&mut self.doubtful);
         self.measure(branches, aim);
         self.pick_rivals(branches, aim);
@@ -151,10 +163,14 @@ impl Route {
         let shape = |stop: &Stop| &stop.place.of(branches).centre.shape;
         let by_distance = self.measured.iter().map(|stop| aim.squared(shape(stop), stop.distance));
         self.order.extend(by_distance.zip(0..).map(|(square, at)| Scored::new(square, at)));
-        self.ranked = OWN_LEAVES.min(self.order.len());
-        if self.ranked < self.order.len() {
-            self.order.select_nth_unstable(self.ranked);
+        let nearest = TIED_LEAVES.min(self.order.len());
+        if nearest < self.order.len() {
+            self.order.select_nth_unstable(nearest);
         }
+        self.order[..nearest].sort_unstable();
+        let tied = self.order.get(2).map_or(0.0, |third| TIED * third.score());
+        let ties = self.order[..nearest].partition_point(|leaf| leaf.score() < tied);
+        self.ranked = ties.max(OWN_LEAVES).min(nearest);
         for position in 0..self.order.len() {
             let at = self.order[position].index();
             let stop = &self.measured[at];

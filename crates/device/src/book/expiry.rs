@@ -69,14 +69,14 @@ impl Book {
     }
 
     /// Drops the writes that have expired and are no longer searched. With `short_of_space`, a
-    /// deleted capture goes as soon as it is confirmed. With `has_replica`, a delete stays for as
-    /// long as it has to hide a record.
-    pub fn forget(&mut self, short_of_space: bool, has_replica: bool) {
+    /// deleted capture goes as soon as it is confirmed. A delete stays for as long as it may have to
+    /// hide a record, also in a region that was left and may come back from an old bundle.
+    pub fn forget(&mut self, short_of_space: bool) {
         let ledger = &self.ledger;
         let is_spent = |slot: &Slot| match slot.fate {
             Fate::Live => false,
             Fate::Deleted | Fate::Touched if short_of_space => slot.number <= ledger.confirmed,
-            Fate::Delete if has_replica && slot.number > ledger.covered => false,
+            Fate::Delete if slot.number > ledger.covered => false,
             Fate::Delete if self.is_refused(slot) && self.overrides(slot.key) => false,
             _ => slot.number <= ledger.ages.expired,
         };

@@ -242,9 +242,10 @@ impl Book {
         self.newest(key).is_some_and(|slot| match slot.fate {
             Fate::Live => true,
             Fate::Delete => slot.number > self.ledger.covered || self.is_refused(slot),
-            // A capture that was lost may have come after a delete, which must still hold.
+            // A capture that was lost or let go may have come after a delete, which must still hold.
             Fate::Evicted => {
-                slot.number > self.ledger.covered && self.ledger.skipped.contains_key(&slot.number)
+                let uncovered = self.after(self.ledger.covered);
+                uncovered.iter().any(|write| write.key == key && write.fate == Fate::Delete)
             }
             _ => false,
         })

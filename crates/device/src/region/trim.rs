@@ -111,7 +111,7 @@ impl Region {
         let pressure = is_short.then(|| (state.book.last(), state.book.ledger().confirmed));
         let is_pressed = std::mem::replace(&mut chores.pressure, pressure) != pressure;
         if has_aged || is_pressed || state.book.loose_bytes() > worthwhile {
-            state.book.forget(is_short, state.records.is_some());
+            state.book.forget(is_short);
             state.to_compact = state.wasteful_segments(is_short);
         }
     }

@@ -3,29 +3,42 @@
 ## How time passes
 
 Retentions on the tablet and in the cloud are guarded by the monotonic clock, so a faked calendar
-expires nothing. The example instead shortens every retention to match a week of a few seconds. The
+expires nothing. The trial instead shortens every retention to match a week of half a minute. The
 tablet is a process of its own, since its heap can't be told from a node's within one.
+
+Shortening misled me once: a retrain seemed to cost 14.5 MB. The tablet had spent six minutes on upkeep,
+which was longer than the shortened life of packs, so it had to compare every cell. Packs now last longer.
 
 ## What it found
 
-Three runs, each on the code of its hour, on a machine with a load average of 50 to 120.
+Each run was on the code of its hour, on a machine with a load average of 40 to 120.
 
-| Run | Recall | p99 | Heap |
-| --- | --- | --- | --- |
-| 2 million, 6 weeks | 0.958 to 0.981 | 0.2 ms in week 0, then 10 to 18 ms | 171 to 210 MB |
-| 2 million, 16 weeks, with a cap on a query's work | 0.948 in week 1, **0.927** in week 5, 0.975 or more from week 7 | 0.2 ms, rising to 9 ms | 78 to 124 MB, flat from week 7 |
-| 500,000, 52 weeks, with the cap relaxed | 0.955 to 0.991 | 0.35 ms, then 1.4 to 8 ms | 34 to 73 MB |
+| Run | Recall | Heap |
+| --- | --- | --- |
+| 2M, 6 weeks | 0.958 to 0.981 | 171 to 210 MB |
+| 2M, 16 weeks, with a cap on a query's work | 0.948 in week 1, **0.927** in week 5 | 78 to 124 MB |
+| 500,000, 52 weeks, with the cap relaxed | 0.955 to 0.991, and p50 tripled by week 39 | 34 to 73 MB |
+| 2M, the index alone, week 30 | **0.929** | |
+| 2M, 52 weeks, after all that follows (`14ca95d`) | see [recall.md](../docs/recall.md#over-a-year) | |
 
-The first showed that the allocator kept freed memory, on tablets and nodes alike. The second broke
-the promise of recall: queries about a topic that has only just appeared have their neighbours all
-over the index, and the cap gave up on them. Search now lets such a query run on. In that run, disk
-(1,390 MB) and the week's download (3.4 MB) were flat from week 6, and the tablet wrote about 430 MB
-a week for 54 MB of captures.
+**The tripled p50** was a regroup that came too late: [regroup.md](regroup.md).
+
+**The heap** was no leak, though I looked for one in anchors and dead rows. With 104 MB resident, glibc had
+56 MB in use, and one `malloc_trim` gave back 30 MB. Over 12 weeks of a smaller run the bytes in use stayed at
+about 27 MB, while each of eight threads' arenas crept up to its own high-water mark. A device now trims after
+its upkeep, and the trial gives the tablet its four cores, and so two such threads.
+
+**Recall** broke twice on queries about a topic that has only just appeared, whose neighbours lie all over
+the index. At first the cap on work gave up on them. The second time, better leaves made it worse: a query found
+two to six of its topic's records at once, nothing for a while, and stopped with a tenth hit no nearer than
+chance. A search now goes on for as long as chance alone predicts better rows, which gave 0.981.
+
+**p99** is that of the same queries, and a fresh build has it too: they have fewer than ten real neighbours, so
+the rest can be anywhere. Plotting the first topics' p99 as well separates the index's age from the data's
+difficulty. Seeding tiny leaves at the strays would gather topics of 10 to 30 records. It was not built, since
+topics of fewer still make up over 1% of queries, and p99 wouldn't move.
 
 ## Open
 
-In the third run, p50 rose from 0.13 ms to 0.40 ms by week 39 while recall sagged to 0.955, and both
-recovered in week 40. A fresh build stayed at 0.11 to 0.14 ms. So something in the leaves wears under
-drift and is renewed too late. I have not found what. The heap's slow growth is also unexplained.
-
-The full-size year was not finished: a week took 40 s, and the code under it was still changing.
+The heap's weekly peak rose from about 80 MB to 98 MB while the idle heap stayed level. It comes in weeks with
+no regroup of the region too, so it belongs to the upkeep of the captures. It was not profiled.

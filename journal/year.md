@@ -33,7 +33,21 @@ the index. At first the cap on work gave up on them. The second time, better lea
 two to six of its topic's records at once, nothing for a while, and stopped with a tenth hit no nearer than
 chance. A search now goes on for as long as chance alone predicts better rows, which gave 0.981.
 
-**p99** is that of the same queries, and a fresh build has it too: they have fewer than ten real neighbours, so
+It broke a third time on the *fresh* build of week 39: 0.9499 in the year, and 0.935 after the next changes
+to search. Stored rows are mostly easy, so calibration chose a cap of a few thousand codes. It cut short the
+queries on topics of 10 to 40 records, whose hits are nearer than chance, but not by much. On that tablet:
+
+| Change | Recall | Codes at p99 on 2M text |
+| --- | ---: | ---: |
+| none | 0.935 | 11,300 |
+| undoing the last change to the rule, which I had blamed | 0.936 | |
+| no allowance in the watch, or half as much reach again | 0.935 | |
+| giving up on a walk at 8 times the cap, not 2 | 0.950 | 11,300 |
+| … and 8 times the cap while chance predicts over 0.001 hits (chosen) | **0.966** | 12,100 |
+| … over 0.0001 | 0.968 | 14,800 |
+| … over 0.000001 | 0.973 | 32,400 |
+
+**p99** is that of queries on the smallest topics, and a fresh build has it too: they have fewer than ten real neighbours, so
 the rest can be anywhere. Plotting the first topics' p99 as well separates the index's age from the data's
 difficulty. Seeding tiny leaves at the strays would gather topics of 10 to 30 records. It was not built, since
 topics of fewer still make up over 1% of queries, and p99 wouldn't move.

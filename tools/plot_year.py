@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 
 MEGABYTE = 1e6
 PROMISED_RECALL = 0.95
-RECALL = "Recall@10, straight after the sync"
+RECALL = "Recall@10, the lower of at once and settled"
 # A first download is hundreds of times a week's traffic, and would flatten these lines.
 DOWNLOADED = "Downloaded in the week, MB"
 WRITTEN = "Written in the week, MB"
@@ -22,7 +22,7 @@ def weekly_megabytes(line: dict[str, Any], field: str) -> float:
 
 
 PANELS: dict[str, Callable[[dict[str, Any]], float]] = {
-    RECALL: lambda line: line["recall"],
+    RECALL: lambda line: min(line["recall"], line["settled_recall"]),
     "p99 of the week's queries, ms": lambda line: line["times"]["p99_us"] / 1e3,
     "p50 of the week's queries, ms": lambda line: line["times"]["p50_us"] / 1e3,
     "p99 on the first topics, ms": lambda line: line["first_topics"]["p99_us"] / 1e3,

@@ -54,4 +54,5 @@ chance, and scores as it goes. The full codes allow 0.961:
 The third row looked best until photos gave 0.941 with it: real data has luckier directions than chance allows for.
 A block that is picked by rank costs four times one that is read in order, so ranking stops paying early.
 
-THREADS
+Threads lost as built: a step is one branch, about half a millisecond's worth at most, and waking a thread costs a good
+part of that. Larger steps would scale, but searches would then share a pool with upkeep, whose steps take up to 260 ms.

@@ -31,11 +31,13 @@ Misses in a million on 2M generated vectors, after upkeep. Each row includes the
 | … and scan the 12 nearest leaves, not 4 | 58 | |
 | … or measure the best fiftieth, or thirtieth, of all leaves, and scan 8 | 11, 4 | |
 | … or measure every leaf within 3, or 4.5, standard errors of the third nearest (3 kept) | 10, 5 | nothing on text |
-| a regroup keeps the branches that rows were placed by, and 8 leaves are scanned (kept) | 0 in 2M | none |
+| a regroup keeps the branches that rows were placed by, and 8 leaves are scanned (kept) | 0 after two regroups, 15 after one | none |
+| measure 192 leaves, not 48, and scan up to 24 that tie within 3.5% (kept) | 0 | 8 µs at the median on text, 17 here |
 
 I took the 98 for rows that ranked fifth or sixth, and they were: but scanning more leaves hardly helped, since
-their leaves had never been measured. More measuring only shrinks a tail. Making the query's estimate the one that
-the row itself saw removes it.
+their leaves had never been measured. Then I reported zero from an index that had been regrouped twice, where
+centres hardly move. A fresh one still missed 30 of 2M: 24 whose leaves' estimates had slipped to between 51st and 134th,
+and six whose leaves were 9th to 12th nearest, within 3% of the third. So this is a tail pushed out of sight, not a proof.
 
 Leaves from a bulk commit keep the note until the regroup, because later commits can bring nearer leaves. That took
 misses after a first download from 10 in 20,000 to none in 50,000.
@@ -45,5 +47,5 @@ signs, tight clusters fill one bucket, and every insert would write to it.
 
 ## What is not guaranteed
 
-A row keeps its leaf while others are made around it. If more than five come to be nearer before the next regroup,
+A row keeps its leaf while others are made around it. If eight come to be clearly nearer before the next regroup,
 the row is found only as any other neighbour is.

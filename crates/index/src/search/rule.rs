@@ -41,12 +41,13 @@ pub(super) const STILL_FINDING: f32 = 0.3;
 /// No search ends while as many codes again would hold this share of its hits by chance alone.
 const LEFT_TO_CHANCE: f32 = 0.05;
 
-/// While as many codes again would hold this many hits by chance alone, the cap is [`LOST`] times as
+/// While as many codes again would hold this many hits by chance alone, the cap is [`THIN`] times as
 /// wide. Such hits are of a topic with few rows, which lie apart, and few trials are like that.
 const NEAR_CHANCE: f32 = 0.001;
+const THIN: f32 = 8.0;
 
-/// A search that is still among chance hits at this many times the cap starts again, thoroughly.
-const LOST: f32 = 8.0;
+/// A search that is still among chance hits at this many times the cap gets a thorough walk too.
+const LOST: f32 = 2.0;
 
 /// Past this many times the cap, a search may end only when ever less is still turning up.
 const OUTLIER: f32 = 4.0;
@@ -212,14 +213,13 @@ impl Brake for Ruled<'_> {
         // A part that holds few of the neighbours is worth less work.
         let worth = || (cap * now.share.max(0.1).cbrt()).max(cap.min(2048.0));
         if !now.is_past_luck(10.0 * self.wider) {
-            let is_lost = now.scanned as f32 > LOST * cap;
-            self.lost |= is_lost;
-            return is_lost;
+            self.lost |= now.scanned as f32 > LOST * cap;
+            return now.scanned as f32 > THIN * cap;
         }
         if now.gap <= rule.least_gap || now.pressure(cap) > rule.reach * crowding {
             return now.gap > rule.least_gap;
         }
-        let thin = if now.chance * now.scanned as f32 > NEAR_CHANCE { LOST } else { 1.0 };
+        let thin = if now.chance * now.scanned as f32 > NEAR_CHANCE { THIN } else { 1.0 };
         let ends = now.scanned as f32 >= worth() * self.stretch * thin && self.forgo(now.late);
         self.capped |= ends;
         ends

@@ -47,6 +47,9 @@ queries on topics of 10 to 40 records, whose hits are nearer than chance, but no
 | … over 0.0001 | 0.968 | 14,800 |
 | … over 0.000001 | 0.973 | 32,400 |
 
+That cost far queries their thorough walk, straight after a sync: 0.951, from 0.968. A walk is now marked as lost
+at twice the cap, as before, but runs on to eight times. That gave 0.968 there, and 0.976 on this tablet.
+
 **p99** is that of queries on the smallest topics, and a fresh build has it too: they have fewer than ten real neighbours, so
 the rest can be anywhere. Plotting the first topics' p99 as well separates the index's age from the data's
 difficulty. Seeding tiny leaves at the strays would gather topics of 10 to 30 records. It was not built, since

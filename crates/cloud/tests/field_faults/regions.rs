@@ -2,6 +2,7 @@
 
 use cellsync::{Error, ErrorKind, Scope};
 use cellsync_host::Fault;
+use cellsync_replica::Bundle;
 use serde_json::{Value, json};
 
 use crate::link::{Fate, reply};
@@ -141,6 +142,31 @@ async fn a_delete_reaches_the_region_that_has_its_id_or_is_refused() {
     tablet.sync().await;
     assert_eq!(tablet.found(), set((0..50).chain([200])));
     assert_eq!(site.call("GET", "regions/r", Value::Null).await["count"], 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_holds_in_a_region_that_was_left_and_comes_back_from_an_older_bundle() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..102);
+    tablet.sync().await;
+    let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
+    tablet.engine.delete(&["t/100", "t/101"]).unwrap();
+    tablet.try_add("101", 201).unwrap();
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    for _ in 0..2 {
+        tablet.sync().await;
+        tablet.finish_upkeep();
+    }
+    tokio::time::advance(10 * DAY).await;
+    tablet.finish_upkeep();
+
+    let token = site.token("t", &["r"]).await;
+    let tablet = tablet.restart(|_, options| options.token = Some(token));
+    tablet.engine.seed(&bundle).await.unwrap();
+    assert_eq!(tablet.found(), set(0..50));
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain([201])));
 }
 
 #[tokio::test(start_paused = true)]

@@ -71,10 +71,14 @@ parties that name one version must agree on every write. Its tablets also add fr
 regions and tokens, lose their indexes and take bundles. A dropped hit, a raised version, a doubled capture and a
 revived delete were each planted in a record of it, and each was named.
 
-In eight runs on one machine, with about 160,000 searches and 630 kills and pauses, it found nothing. Its one
-complaint, in a rehearsal, was its own error: it wanted ten hits from a region that was still empty. Every bug of that day came from
-reading or from the simulator, and nearly all of them needed a damaged disk or a restore, which real processes rarely meet.
+In eight runs on one machine, with about 160,000 searches and 630 kills and pauses, it found nothing. Its only
+complaint, there and across machines, was its own error: it wanted ten hits from versions that came before a region's
+first record. Every bug of that review came from reading or from the simulator, and most of them needed a damaged disk or a restore, which real processes rarely meet.
 
 It also played three traps once at full size. A region that grew from 100 to 200,000 records on new topics, with no
 retrain, kept a recall of 0.976 or more. A filter found the best ten of its 25 matches every time. And that tablet's
 folder gave the same hits and scores on AVX-512 and, under `qemu-x86_64`, on AVX2 and on SSE2 alone.
+
+Across machines the two ran side by side twice, for 13 and 9 minutes, and neither found a fault. The first run's
+waits were like the second's, which are in the manual, except that a paused Ceph machine cost 10.6 s and a slow
+one 10.2 s. A `verify` of that run's store, of about 40,000 writes, had not answered after a minute and a half and was stopped.

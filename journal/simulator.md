@@ -66,7 +66,7 @@ in three places and blind in several.
   And no fault struck while tablets followed it.
 - It had no filters, `get`, bundles, revocations, changes of mode or erasure.
 
-100,000 seeds had passed before that. Afterwards these showed, in about 70,000:
+100,000 seeds had passed before that. Afterwards these showed, in about 350,000:
 
 | Bug | Seeds | Fix |
 | --- | --- | --- |
@@ -79,9 +79,21 @@ in three places and blind in several.
 | After a restore and a rolled-back disk, a capture that was logged out of turn was a hit twice | 1 in 9,000 | such a pack is checked the same way |
 | A flipped bit in a staged header made seeding fail | 1 in 12,000 | it tries again |
 | A damaged leaf, met in the middle of a commit, put a new row in twice, and upkeep then wrote for ever | 1 in 15,000 | gaps are filled after the last new row |
+| A download that was begun before a restore was answered 400 for ever, so the tablet never polled again | 1 in 100,000 | it gives way to a poll |
+| A tablet's own delete was undone by leaving the region and coming back from an older bundle | 1 in 100,000 | a delete holds until a version covers it |
 
-The last of these didn't fail its seed. It hung it, since no virtual time passed, and one busy thread was all that
+The endless upkeep didn't fail its seed. It hung it, since no virtual time passed, and one busy thread was all that
 showed. The simulator now bounds the steps of upkeep.
+
+Three runs of 100,000 then failed 1, 1 and 0 times. Each fix changes what a seed plays, so every run tries
+new histories, and a rarer fault of this kind may well remain: most took a restore, a reassignment or a bundle
+*and* a damaged or rolled-back disk.
+
+The simulator was wrong itself four times, and each excuse is as narrow
+as its cause. A rolled-back tablet takes no bundle until it has synced, since it can't know what it had uploaded.
+It may hold a capture whose original had expired or been dropped when the restored cloud was refilled. A tablet
+that rejoins a region from an old replica passes versions that lack the captures it let go. And with a retention
+of decades, one jump of the calendar ended a damage report; tablets now have the real one.
 
 Reading found two more. A damaged capture could be reported as safe in the cloud, if the tablet was killed
 just after stepping over it. And a delete of a promoted capture did nothing after a reassignment.

@@ -85,7 +85,7 @@ in three places and blind in several.
 The endless upkeep didn't fail its seed. It hung it, since no virtual time passed, and one busy thread was all that
 showed. The simulator now bounds the steps of upkeep.
 
-Three runs of 100,000 then failed 1, 1 and 0 times. Each fix changes what a seed plays, so every run tries
+Four runs of 100,000 then failed 1, 1, 0 and 0 times. A fix changes what seeds play, so later runs try
 new histories, and a rarer fault of this kind may well remain: most took a restore, a reassignment or a bundle
 *and* a damaged or rolled-back disk.
 

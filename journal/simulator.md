@@ -144,3 +144,14 @@ The floor needs a writer to sleep through a takeover, a retention and a collecti
 before its store call and its client have both timed out. Shorter retentions and longer timeouts
 didn't get there in 2,000 seeds. `a_paused_writer_confirms_nothing_in_a_slot_that_was_collected`
 stages exactly that pause, and fails in 0.04 s with the check removed.
+
+## Three excuses that are too wide
+
+Four checks were relaxed because they asked more than is promised. A second reading, by a model that
+didn't write them, accepted the tablets' real retention and rejected the other three. They are not yet mended.
+
+| Change | A history that it wrongly passes | The mend |
+| --- | --- | --- |
+| No bundle after a rollback (`tablet.rs`) | Seeding a rolled-back disk drops a pending capture. That is never played. | Seed anyway, and excuse only the forgotten deletes. |
+| `is_rolled_back && was_dropped` (`restore.rs`) | After a rollback a capture is never uploaded, or a delete that the restored store has never takes effect. Nothing checks expiry, and the flag never clears. | Excuse only what was confirmed before the restore and then expired, and never one whose delete the store kept. |
+| `release_shared` (`technician.rs`) | Reassign, seed, add offline, and a search omits the add. One tablet's fault releases every reassigned tablet's adds. | Track it by tablet and region, and release only what could have been confirmed before leaving. |

@@ -167,7 +167,6 @@ impl Source for Pipe {
         sink: &mut Sink<'_>,
     ) -> replica::Result<()> {
         self.flush().await?;
-        let bytes = self.served.publication.resource("", resource).await;
-        sink(&bytes.map_err(|error| replica::Error::Source(error.into()))?[offset as usize..])
+        self.served.publication.read(resource, offset, sink).await
     }
 }

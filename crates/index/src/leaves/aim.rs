@@ -105,6 +105,12 @@ impl Aim {
         self.metric
     }
 
+    /// Measures the group around `centre`.
+    #[inline]
+    pub fn see<'a>(&self, centre: &'a Centre) -> Seen<'a> {
+        Seen { centre, distance: self.distance(centre) }
+    }
+
     /// [`cellsync_codec::Space::distance`] to a centre.
     #[inline]
     pub fn distance(&self, centre: &Centre) -> f32 {

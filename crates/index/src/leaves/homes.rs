@@ -9,7 +9,7 @@ use std::sync::Arc;
 use cellsync_kernels::{Isa, dense, signs};
 use rayon::prelude::*;
 
-use super::aim::{Aim, Seen};
+use super::aim::Aim;
 use super::branch::Branch;
 use super::centre::Centre;
 use super::points::THREAD_POINTS;
@@ -119,8 +119,7 @@ impl Finder {
         self.aim.at_query(point, tree.space.metric());
         for stop in (0..NEAREST.ranked).map_while(|position| self.route.get(position)) {
             let leaf = tree.leaf(stop.place);
-            let distance = self.aim.distance(&leaf.centre);
-            let focus = self.aim.focus(Seen { centre: &leaf.centre, distance });
+            let focus = self.aim.focus(self.aim.see(&leaf.centre));
             for sheet in leaf.sheets(tree.width()) {
                 self.aim.estimate(&focus, [sheet.blocks, &[]], &mut estimates);
                 rows.extend(sheet.rows.iter().map(Some));

@@ -27,7 +27,7 @@ use cellsync_codec::Space;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::aim::{Aim, Focus, Seen};
+pub(crate) use self::aim::{Aim, Focus};
 pub(crate) use self::branch::{Branch, Leaf};
 pub(crate) use self::homes::Homes;
 pub(crate) use self::points::Points;

@@ -118,7 +118,7 @@ impl Route {
                 .get(at as usize + 1)
                 .inspect(|next| prefetch(&next.centre.coordinates))
                 .map(|next| next.codes(metric));
-            let group = Seen { centre: &branch.centre, distance: aim.distance(&branch.centre) };
+            let group = aim.see(&branch.centre);
             let blocks = [branch.codes(metric), next.unwrap_or_default()];
             let start = self.estimates.len();
             let focus = aim.focus(group);
@@ -224,7 +224,7 @@ impl Route {
             let third = *self.order.select_nth_unstable(2).1;
             let place = self.measured[third.index()].place;
             let branch = &branches[place.branch as usize];
-            let group = Seen { centre: &branch.centre, distance: aim.distance(&branch.centre) };
+            let group = aim.see(&branch.centre);
             let error = aim.error(group) * branch.scale(aim.metric(), aim.width(), place.leaf);
             let bound = (third.score() + UNLUCKY * error).min(f32::MAX);
             dense::positions_at_most(Isa::best(), &self.estimates, bound, &mut self.picked);

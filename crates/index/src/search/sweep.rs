@@ -12,7 +12,7 @@ use super::intake::{Block, Intake};
 use super::pool::Candidate;
 use super::walk::Walk;
 use crate::filter::Selection;
-use crate::leaves::{Leaf, Seen, Sheet};
+use crate::leaves::{Leaf, Sheet};
 
 /// How many leaves are taken at a time, and how many sheets' rows are fetched ahead.
 const BATCH_LEAVES: usize = 128;
@@ -37,8 +37,7 @@ impl<'a> Walk<'a> {
         for batch in leaves.chunks(BATCH_LEAVES) {
             blocks.clear();
             for (leaf, sheet, lanes) in self.sift(batch, selection) {
-                let (centre, distance) = (&leaf.centre, self.aim.distance(&leaf.centre));
-                let focus = self.aim.focus(Seen { centre, distance });
+                let focus = self.aim.focus(self.aim.see(&leaf.centre));
                 let matching = (0..).zip(lanes).filter(|&(_, lanes)| lanes != 0);
                 blocks.extend(matching.map(|(at, lanes)| Block::of(&sheet, at, focus).only(lanes)));
             }

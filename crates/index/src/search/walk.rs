@@ -13,7 +13,7 @@ use super::pool::{Candidate, Pool};
 use super::rule::{Brake, Progress};
 use super::{Part, Work};
 use crate::filter::Selection;
-use crate::leaves::{Aim, Depth, Focus, Leaf, Route, Seen, Sheet};
+use crate::leaves::{Aim, Depth, Focus, Leaf, Route, Sheet};
 
 /// How many leaves ahead are being read from memory, and from the disk when memory is short.
 const LEAVES_AHEAD: usize = 4;
@@ -157,7 +157,7 @@ impl<'a> Walk<'a> {
         }
         trail.queue.clear();
         for leaf in leaves {
-            let group = Seen { centre: &leaf.centre, distance: self.aim.distance(&leaf.centre) };
+            let group = self.aim.see(&leaf.centre);
             let focus = self.aim.focus(group);
             let focus = self.aim.sharpen(focus, group);
             for sheet in leaf.sheets(width) {

@@ -5,9 +5,6 @@ use std::time::Duration;
 use axum::extract::{FromRequest, Request};
 use axum::response::Response;
 use cellsync_index::{Filter, MAX_K};
-use lexical_parse_float::FromLexicalWithOptions;
-use lexical_parse_float::format::JSON;
-use lexical_parse_float::options::JSON as NUMBERS;
 use serde::{Deserialize, Serialize};
 
 use crate::json::json_response;
@@ -58,8 +55,8 @@ impl<S: Sync> FromRequest<S> for SearchRequest {
     }
 }
 
-/// Reads the vector with a float parser several times as quick as `serde_json`'s, which would take
-/// longer than most searches. It gives up on any body that is unusual or wrong.
+/// Reads the vector apart, because `serde_json` would take longer over it than most searches do.
+/// It gives up on any body that is unusual or wrong.
 fn parse_usual(body: &[u8]) -> Option<SearchRequest> {
     const FIELD: &[u8] = br#""vector""#;
     let (before, rest) = body.split_at(body.windows(FIELD.len()).position(|text| text == FIELD)?);
@@ -68,21 +65,9 @@ fn parse_usual(body: &[u8]) -> Option<SearchRequest> {
         return None;
     }
     let list = rest[FIELD.len()..].trim_ascii_start().strip_prefix(b":")?;
-    let mut rest = list.trim_ascii_start().strip_prefix(b"[")?;
-    let mut values = Vec::with_capacity(rest.len() / 8);
-    let after = loop {
-        rest = rest.trim_ascii_start();
-        let (value, length) =
-            f32::from_lexical_partial_with_options::<JSON>(rest, &NUMBERS).ok()?;
-        values.push(Some(value).filter(|value| value.is_finite())?);
-        match rest[length..].trim_ascii_start() {
-            [b',', more @ ..] => rest = more,
-            [b']', after @ ..] => break after,
-            _ => return None,
-        }
-    };
+    let (vector, after) = Vector::split_from(list.trim_ascii_start())?;
     let others = serde_json::from_slice(&[before, FIELD, b":[]", after].concat()).ok()?;
-    Some(SearchRequest { vector: Vector(values), ..others })
+    Some(SearchRequest { vector, ..others })
 }
 
 /// One hit of an answer.

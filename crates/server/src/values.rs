@@ -1,5 +1,8 @@
 //! A record's vector and payload as they travel in JSON.
 
+use lexical_parse_float::FromLexicalWithOptions;
+use lexical_parse_float::format::JSON;
+use lexical_parse_float::options::JSON as NUMBERS;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::{self, SerializeSeq};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -9,6 +12,7 @@ use crate::json::outside_strings;
 
 /// Far above any collection's dimension. It stops a long list of zeros from filling memory.
 const MAX_VALUES: usize = 1 << 16;
+const USUAL_VALUES: usize = 512;
 /// The one float32 whose shortest decimal turns into its neighbour when read by way of a float64,
 /// as Python and JavaScript do.
 const DOUBLY_ROUNDED: f32 = 7.038531e-26;
@@ -16,6 +20,27 @@ const DOUBLY_ROUNDED: f32 = 7.038531e-26;
 /// A list of float32 values, which survive the trip bit for bit.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Vector(pub Vec<f32>);
+
+impl Vector {
+    /// The list of finite numbers that `json` starts with, and what follows it. It is several times
+    /// as quick as `serde_json`, but can't say what is wrong with a list.
+    pub fn split_from(json: &[u8]) -> Option<(Vector, &[u8])> {
+        let mut rest = json.strip_prefix(b"[")?;
+        let mut values = Vec::with_capacity(USUAL_VALUES);
+        while values.len() < MAX_VALUES {
+            rest = rest.trim_ascii_start();
+            let (value, length) =
+                f32::from_lexical_partial_with_options::<JSON>(rest, &NUMBERS).ok()?;
+            values.push(Some(value).filter(|value| value.is_finite())?);
+            match rest[length..].trim_ascii_start() {
+                [b',', more @ ..] => rest = more,
+                [b']', after @ ..] => return Some((Vector(values), after)),
+                _ => break,
+            }
+        }
+        None
+    }
+}
 
 impl Serialize for Vector {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

@@ -10,6 +10,9 @@ use super::Entry;
 
 const VECTOR_NAMES: [&str; 5] = ["vector", "embedding", "embeddings", "emb", "values"];
 
+/// A row's fields, each as JSON text.
+pub type Object = BTreeMap<String, Box<RawValue>>;
+
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Fields {
     /// The field that holds the vector [default: vector, embedding, embeddings, emb or values]
@@ -53,14 +56,10 @@ impl Fields {
     }
 
     /// Makes an entry of a vector and its row's other fields.
-    pub(super) fn entry(
-        &mut self,
-        vector: Vec<f32>,
-        mut others: BTreeMap<String, &RawValue>,
-    ) -> Result<Entry> {
+    pub(super) fn entry(&mut self, vector: Vec<f32>, mut others: Object) -> Result<Entry> {
         // Lower case sorts last, so `id` goes before `ID`.
         let id_name = others.keys().rfind(|name| self.is_id(name)).cloned();
-        let id = id_name.as_ref().map(|name| id_text(others[name])).transpose()?;
+        let id = id_name.as_ref().map(|name| id_text(&others[name])).transpose()?;
         if let (Some(name), None) = (&self.id_field, &id) {
             bail!("it has no field {name:?}");
         }

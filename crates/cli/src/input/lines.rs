@@ -1,10 +1,11 @@
 //! The lines of a text file, which may be gzipped, in UTF-8 or whatever its byte order mark says.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use flate2::read::MultiGzDecoder;
 
@@ -48,4 +49,9 @@ impl Lines {
             }
         }
     }
+}
+
+/// An error from a parser that was given one line, and so would call it line 1.
+pub fn within_line(error: impl Display) -> Error {
+    anyhow!(error.to_string().replace(" at line 1 column ", " at column "))
 }

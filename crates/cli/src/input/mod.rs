@@ -16,7 +16,7 @@ use cellsync_protocol::{check_id, check_payload};
 use cellsync_server::Payload;
 
 use fields::Fields;
-use lines::Lines;
+use lines::{Lines, within_line};
 
 /// How to read a file of vectors.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -131,7 +131,7 @@ impl Input {
         let source: Box<dyn Source> = match options.format.map_or_else(|| Format::of(path), Ok)? {
             Format::Npy => Box::new(npy::Npy::open(File::open(path)?)?),
             Format::Parquet => Box::new(parquet::Parquet::open(File::open(path)?, &fields)?),
-            Format::Jsonl => Box::new(jsonl::Jsonl(Lines::open(path)?)),
+            Format::Jsonl => Box::new(jsonl::Jsonl::new(Lines::open(path)?)),
             Format::Fvecs => Box::new(fvecs::Fvecs::new(File::open(path)?)),
         };
         let beside = |path: &Path| {
@@ -173,7 +173,7 @@ impl Input {
             ensure!(payload.is_empty(), "it has a payload of its own, so --payloads can't apply");
             let line = payloads.next().context("--payloads")?;
             let line = line.context("--payloads has too few lines")?;
-            let parsed = serde_json::from_str::<Payload>(line);
+            let parsed = serde_json::from_str::<Payload>(line).map_err(within_line);
             payload = parsed.with_context(|| format!("--payloads: line {}", payloads.number()))?.0;
         }
         if *self.named.get_or_insert(id.is_some()) != id.is_some() {

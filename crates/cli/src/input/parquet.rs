@@ -87,7 +87,7 @@ impl Parquet {
             }
         }
         let names = self.other_columns.iter().map(|column| column.name().to_owned());
-        fields.entry(vector, names.zip(values.iter().map(Box::as_ref)).collect()).map(Some)
+        fields.entry(vector, names.zip(values).collect()).map(Some)
     }
 
     fn next_vector(&mut self) -> Result<Option<Vec<f32>>> {

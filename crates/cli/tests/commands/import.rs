@@ -22,6 +22,8 @@ fn a_bad_file_is_explained_and_changes_nothing() {
         ("not.parquet", whole.clone(), &["not a Parquet file"]),
         ("ragged.jsonl", (line("") + r#"{"vector": [1]}"#).into(), &["row 1", "1 values"]),
         ("cut.jsonl", (line("") + "\n{\"vec").into(), &["row 1", "line 3", "bad JSON"]),
+        ("bare.jsonl", b"[1, 2]\n[3, NaN]".into(), &["row 1", "line 2", "column 5"]),
+        ("list.json", format!("[{}]", line("")).into(), &["line 1", "jq -c"]),
         ("some.jsonl", (line(r#", "id": 1"#) + &line("")).into(), &["row 1", "others don't"]),
         ("again.jsonl", line(r#", "id": "twin""#).repeat(2).into(), &["row 1", "twin"]),
         ("id.jsonl", line(&format!(r#", "id": "{:129}""#, "")).into(), &["row 0", "129 bytes"]),
@@ -43,6 +45,33 @@ fn a_bad_file_is_explained_and_changes_nothing() {
 
     let status = site.cloud().get("/v1/status");
     assert_eq!((&status["regions"], &status["collection"]["dim"]), (&json!([]), &json!(null)));
+}
+
+#[test]
+fn a_long_file_of_lines_keeps_its_order_and_its_other_lists() {
+    let site = Site::with_cloud();
+    let vector = |row: usize| Vec::from_iter((0..40).map(|column| (row + column) as f32 / 7.0));
+    let (decoy, note) = (vec![1; 50], "n".repeat(3000));
+    let payloads = [
+        json!({"note": note}),
+        json!({"list": decoy, "note": note}),
+        json!({"inner": {"vector": decoy}, "note": note}),
+        json!({"quote": format!("\"vector\": {decoy:?}"), "note": note}),
+    ];
+    let line =
+        |row| format!("{{\"payload\": {}, \"vector\": {:?}}}\n", payloads[row % 4], vector(row));
+    let lines = String::from_iter((0..4000).map(line));
+    site.write("bad.jsonl", [lines.as_bytes(), b"\n\xff\n"].concat());
+    site.refuses("import --region north bad.jsonl", &["row 4000", "line 4002", "UTF-8"]);
+    site.write("rows.jsonl", lines);
+    assert!(site.run("import --region north rows.jsonl").contains("has 4000"));
+    for row in (0..4000).step_by(333) {
+        let record = site.cloud().get(&format!("/v1/regions/north/records/{row}"));
+        assert_eq!(
+            (floats(&record["vector"]), &record["payload"]),
+            (vector(row), &payloads[row % 4])
+        );
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! The commands that are one request to the cloud.
 
 use anyhow::{Result, bail};
+use cellsync_cloud::Client;
 use cellsync_cloud::api::{Enrolment, Retrained, Role};
 
-use crate::connect::Connection;
+use crate::connect::{Connection, ask};
 use crate::console::{note, print, table, waiting};
 
 #[derive(clap::Args)]
@@ -23,7 +24,11 @@ pub struct Enroll {
 impl Enroll {
     pub async fn run(self) -> Result<()> {
         let Enroll { name, regions, replace, cloud } = self;
-        print(cloud.client()?.enroll(vec![Enrolment { name, regions, replace }]).await?.concat())
+        let cloud = cloud.client()?;
+        let tokens = ask(cloud.enroll(vec![Enrolment { name, regions: regions.clone(), replace }]));
+        print(tokens.await?.concat())?;
+        note_absent(&cloud, &regions).await;
+        Ok(())
     }
 }
 
@@ -40,7 +45,20 @@ pub struct Reassign {
 
 impl Reassign {
     pub async fn run(self) -> Result<()> {
-        Ok(self.cloud.client()?.reassign(&self.name, self.regions).await?)
+        let cloud = self.cloud.client()?;
+        ask(cloud.reassign(&self.name, self.regions.clone())).await?;
+        note_absent(&cloud, &self.regions).await;
+        Ok(())
+    }
+}
+
+/// A device may be given a region before its first write, but the name is more often mistyped.
+async fn note_absent(cloud: &Client, regions: &[String]) {
+    for region in regions {
+        let status = ask(cloud.region(region)).await.err().and_then(|error| error.status());
+        if status.is_some_and(|status| status == 404) {
+            note(format_args!("there is no region {region} yet, so the device will find it empty"));
+        }
     }
 }
 
@@ -54,7 +72,7 @@ pub struct Revoke {
 
 impl Revoke {
     pub async fn run(self) -> Result<()> {
-        Ok(self.cloud.client()?.revoke(&self.name).await?)
+        Ok(ask(self.cloud.client()?.revoke(&self.name)).await?)
     }
 }
 
@@ -110,7 +128,7 @@ impl Keys {
         let cloud = self.cloud.client()?;
         match self.action {
             KeyAction::List => {
-                let rows = cloud.keys().await?.into_iter().map(|key| {
+                let rows = ask(cloud.keys()).await?.into_iter().map(|key| {
                     let role = if key.role == Role::Admin { "admin" } else { "read-only" };
                     [key.id, role.into(), if key.current { "this one" } else { "" }.into()]
                 });
@@ -118,11 +136,11 @@ impl Keys {
             }
             KeyAction::Create { read_only } => {
                 let role = if read_only { Role::ReadOnly } else { Role::Admin };
-                let created = cloud.create_key(role).await?;
+                let created = ask(cloud.create_key(role)).await?;
                 note(format_args!("the key's id is {}; the key can't be shown again", created.id));
                 print(created.key)
             }
-            KeyAction::Revoke { id } => Ok(cloud.revoke_key(&id).await?),
+            KeyAction::Revoke { id } => Ok(ask(cloud.revoke_key(&id)).await?),
         }
     }
 }

@@ -40,23 +40,28 @@ pub struct Node {
 }
 
 impl Node {
-    /// Starts the node that is `number` in `dir`, and waits until it answers. It stops by itself
-    /// when its stdin closes, as it does if this process dies.
-    pub async fn start(dir: &Path, number: u16, port: u16, key: &Key) -> Result<Node> {
-        let mut child = Command::new(std::env::current_exe()?)
+    /// The command of the node that is `number` in `dir`.
+    pub fn command(dir: &Path, number: u16, port: u16, key: &Key) -> Result<Command> {
+        let (mut command, dir) =
+            (Command::new(std::env::current_exe()?), std::path::absolute(dir)?);
+        command
             .args(["cloud", "--until-stdin-closes", "--listen", &format!("127.0.0.1:{port}")])
             .arg("--store")
-            .arg(std::path::absolute(dir)?.join("store"))
+            .arg(dir.join("store"))
             .arg("--cache")
-            .arg(std::path::absolute(dir)?.join(format!("node-{number}")))
-            .env(ADMIN_KEY, key.expose())
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()?;
+            .arg(dir.join(format!("node-{number}")))
+            .env(ADMIN_KEY, key.expose());
+        Ok(command)
+    }
+
+    /// Starts a node, and waits until it answers. It stops by itself when its stdin closes, as it
+    /// does if this process dies.
+    pub async fn start(command: &mut Command) -> Result<Node> {
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
         let stdout = child.stdout.take().context("a node has no stdout")?;
         let url = BufReader::new(stdout).lines().next_line().await?;
-        Ok(Node { child, url: url.with_context(|| format!("node {number} didn't start"))? })
+        Ok(Node { child, url: url.context("a node didn't start")? })
     }
 
     async fn exit(mut self) -> (String, std::io::Result<ExitStatus>) {
@@ -68,8 +73,9 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let mut terminated = pin!(termination()?);
         let key = given_or_saved_key(ADMIN_KEY, &self.dir.join("admin.key"))?;
-        let start = |number| {
-            Node::start(&self.dir, number, self.first_port.map_or(0, |first| first + number), &key)
+        let start = async |number| {
+            let port = self.first_port.map_or(0, |first| first + number);
+            Node::start(&mut Node::command(&self.dir, number, port, &key)?).await
         };
         let mut nodes = tokio::select! {
             nodes = futures::future::try_join_all((0..self.nodes).map(start)) => nodes?,

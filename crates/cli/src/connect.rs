@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use cellsync_cloud::Client;
 
+use crate::console::waiting;
 use crate::process::{ADMIN_KEY, read_file, secret};
 
 #[derive(clap::Args)]
@@ -33,4 +34,9 @@ impl Connection {
         let ca = self.ca.as_deref().map(read_file).transpose()?;
         Ok(Client::new(urls, key.parse()?, ca.as_deref())?)
     }
+}
+
+/// Awaits a request that is usually quick. One to a cloud that is down is repeated for ten seconds.
+pub async fn ask<T>(request: impl Future<Output = T>) -> T {
+    waiting("waiting for the cloud", request).await
 }

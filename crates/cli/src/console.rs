@@ -10,8 +10,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+
+pub const LOG_FILTER: &str = "CELLSYNC_LOG";
 
 const REDRAW_EVERY: Duration = Duration::from_millis(250);
 const LINE_EVERY: Duration = Duration::from_secs(2);
@@ -21,6 +25,21 @@ const CLEAR_LINE: &str = "\r\x1b[K";
 /// Writes a line of the result.
 pub fn print(line: impl Display) -> Result<()> {
     writeln!(io::stdout(), "{line}").context("cannot write to stdout")
+}
+
+/// Writes the result as JSON.
+pub fn print_json(result: &impl Serialize) -> Result<()> {
+    print(serde_json::to_string_pretty(result)?)
+}
+
+/// A number or an enum, as the API spells it.
+pub fn word(value: impl Serialize) -> String {
+    serde_json::to_string(&value).unwrap_or_default().replace('"', "")
+}
+
+/// The enum that the API spells so.
+pub fn parse_word<T: DeserializeOwned>(word: &str) -> serde_json::Result<T> {
+    serde_json::from_value(word.into())
 }
 
 /// Writes a line for people. A closed stderr is no reason to stop.
@@ -34,7 +53,7 @@ pub fn note(line: impl Display) {
 pub fn start_logging() -> WorkerGuard {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(QUEUED_LOG_LINES);
     let (writer, guard) = queue.finish(io::stderr());
-    let filter = EnvFilter::try_from_env("CELLSYNC_LOG");
+    let filter = EnvFilter::try_from_env(LOG_FILTER);
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| "warn,cellsync=info".into()))
         .with_writer(writer)
@@ -118,8 +137,9 @@ pub fn table<const N: usize>(
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
     let rows: Vec<_> = [header.map(String::from)].into_iter().chain(rows).collect();
-    let widths: [usize; N] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
     let line = |row: &[String; N]| {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         cells.collect::<String>().replace(char::is_control, " ").trim_end().to_owned()

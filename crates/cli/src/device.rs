@@ -9,7 +9,7 @@ use cellsync_server::{device_router, serve};
 use tokio::net::{TcpListener, lookup_host};
 use tokio::task::spawn_blocking;
 
-use crate::console::{note, print, waiting};
+use crate::console::{note, parse_word, print, waiting};
 use crate::process::{given_or_saved_key, read_file, secret, termination};
 
 #[derive(clap::Args)]
@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     dim: Option<usize>,
     /// cosine, l2 or dot; with a token it is only checked [default: cosine]
-    #[arg(long, value_parser = parse_metric)]
+    #[arg(long, value_parser = parse_word::<Metric>)]
     metric: Option<Metric>,
     /// The app's embedding model; a collection that names another is refused
     #[arg(long, value_name = "NAME")]
@@ -47,10 +47,6 @@ pub struct Args {
     /// Allow plain HTTP off loopback, to the cloud and on --listen; the network then sees the keys
     #[arg(long)]
     plain_http: bool,
-}
-
-pub fn parse_metric(name: &str) -> serde_json::Result<Metric> {
-    serde_json::from_value(name.into())
 }
 
 impl Args {

@@ -17,8 +17,7 @@ use serde::Serialize;
 use tokio::task::block_in_place;
 
 use crate::cluster::Node;
-use crate::console::{Progress, print, table};
-use crate::device::parse_metric;
+use crate::console::{LOG_FILTER, Progress, parse_word, print, print_json, table};
 use crate::import::import;
 use crate::input::{Input, InputOptions, Row};
 use crate::process::interruptible;
@@ -43,7 +42,7 @@ pub struct Args {
     #[arg(short, long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=MAX_K as i64))]
     k: u16,
     /// cosine, l2 or dot
-    #[arg(long, default_value = "cosine", value_parser = parse_metric)]
+    #[arg(long, default_value = "cosine", value_parser = parse_word::<Metric>)]
     metric: Metric,
     /// Print the result as JSON
     #[arg(long)]
@@ -72,7 +71,7 @@ impl Args {
         // As a task it can block while this one waits for a signal.
         let measuring = async { tokio::spawn(async move { self.measure(&path).await }).await? };
         let report = interruptible(measuring).await?;
-        print(if json { serde_json::to_string_pretty(&report)? } else { report.describe() })
+        if json { print_json(&report) } else { print(report.describe()) }
     }
 
     async fn measure(&self, dir: &Path) -> Result<Report> {
@@ -82,7 +81,7 @@ impl Args {
         let dim = first.with_context(|| unreadable(&self.file))?.vector.len();
         let (space, queries) = self.read_queries(dim).with_context(|| unreadable(&self.queries))?;
         let key = Key::generate(&Host::real());
-        let node = Node::start(dir, 0, 0, &key).await?;
+        let node = Node::start(Node::command(dir, 0, 0, &key)?.env(LOG_FILTER, "warn")).await?;
         let cloud = Client::new(&node.url, key, None)?;
         let (dim, metric) = (Some(space.dim()), self.metric);
         cloud.put_collection(&CollectionSettings { dim, metric, ..Default::default() }).await?;

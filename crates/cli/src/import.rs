@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::connect::Connection;
+use crate::connect::{Connection, ask};
 use crate::console::{Progress, print, waiting};
 use crate::input::{Input, InputOptions};
 
@@ -63,7 +63,7 @@ pub async fn import(
     let steps = async {
         check_name(region)?;
         let input = Input::open(file, options)?;
-        let collection = cloud.collection().await?;
+        let collection = ask(cloud.collection()).await?;
         let rows = block_in_place(|| check(input, &collection))?;
         let parts = send(cloud, region, Input::open(file, options)?, rows).await?;
         let request = Import { parts, overwrite };

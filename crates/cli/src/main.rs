@@ -12,6 +12,7 @@ mod import;
 mod input;
 mod process;
 mod recovery;
+mod settings;
 mod status;
 
 use std::process::ExitCode;
@@ -36,6 +37,10 @@ enum Command {
     Cluster(cluster::Args),
     /// Run one tablet, with its local API
     Device(device::Args),
+    /// Show or set the collection's dimension, metric, model and dtype
+    Collection(settings::Collection),
+    /// Show a region, or set what it does with captures
+    Region(settings::Region),
     /// Load a file of vectors into a region, and return once devices can sync them
     Import(import::Args),
     /// Enrol a device, and print its token
@@ -73,6 +78,8 @@ impl Command {
             Command::Cloud(args) => run(args.run()),
             Command::Cluster(args) => run(args.run()),
             Command::Device(args) => run(args.run()),
+            Command::Collection(args) => run(args.run()),
+            Command::Region(args) => run(args.run()),
             Command::Import(args) => run(args.run()),
             Command::Enroll(args) => run(args.run()),
             Command::Reassign(args) => run(args.run()),

@@ -1,6 +1,6 @@
 //! `cellsync verify`, `backup` and `restore`, which work with or without a running node.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use cellsync::Device;
@@ -27,14 +27,11 @@ impl StoreAccess {
 #[command(after_help = "It changes nothing. It prints each fault, and fails if there is any.")]
 pub struct Verify {
     /// A store or a closed tablet's folder [default: the running cloud's store]
-    #[arg(value_name = "DIR_OR_URL", conflicts_with_all = ["store", "dir"])]
+    #[arg(value_name = "DIR_OR_URL")]
     place: Option<String>,
-    /// A store, read directly
-    #[arg(long, value_name = "DIR_OR_URL", conflicts_with = "dir")]
+    /// A store, even one too damaged to look like one
+    #[arg(long, value_name = "DIR_OR_URL", conflicts_with = "place")]
     store: Option<String>,
-    /// A closed tablet's folder
-    #[arg(long)]
-    dir: Option<PathBuf>,
     #[command(flatten)]
     access: StoreAccess,
     #[command(flatten)]
@@ -51,17 +48,12 @@ impl Verify {
 
     /// The faults, and what was checked.
     async fn check(self) -> Result<(Vec<String>, String)> {
-        let (store, dir) = match self.place {
-            Some(place) if is_store(&place) => (Some(place), None),
-            Some(place) => (None, Some(place.into())),
-            None => (self.store, self.dir),
-        };
-        let found = match (store, dir) {
-            (_, Some(dir)) => {
+        let found = match (self.place, self.store) {
+            (Some(dir), _) if !is_store(&dir) => {
                 let faults = spawn_blocking(|| Device::verify(dir)).await??;
                 return Ok((faults, "the tablet's captures and index".into()));
             }
-            (Some(store), None) => self.access.at(&store).verify().await?,
+            (Some(store), _) | (_, Some(store)) => self.access.at(&store).verify().await?,
             (None, None) => self.cloud.client()?.verify().await?,
         };
         Ok((found.faults, format!("regions {}, log slots {}", found.regions, found.slots)))

@@ -2,10 +2,9 @@
 
 use anyhow::Result;
 use cellsync_cloud::api::{DeviceStatus, Status};
-use serde::Serialize;
 
-use crate::connect::Connection;
-use crate::console::{print, table};
+use crate::connect::{Connection, ask};
+use crate::console::{print, print_json, table, word};
 
 /// The devices that most need attention are listed; `--json` has them all.
 const LISTED_DEVICES: usize = 50;
@@ -21,8 +20,8 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let status = self.cloud.client()?.status().await?;
-        print(if self.json { serde_json::to_string_pretty(&status)? } else { describe(status) })
+        let status = ask(self.cloud.client()?.status()).await?;
+        if self.json { print_json(&status) } else { print(describe(status)) }
     }
 }
 
@@ -62,9 +61,4 @@ fn device_row(device: DeviceStatus) -> [String; 5] {
     let regions = device.regions.iter().map(held).collect::<Vec<_>>().join(",");
     let pending = device.pending.map(word).unwrap_or_default();
     [device.name, regions, pending, word(device.condition), device.reason]
-}
-
-/// A number or an enum, as the API spells it.
-fn word(value: impl Serialize) -> String {
-    serde_json::to_string(&value).unwrap_or_default().replace('"', "")
 }

@@ -81,6 +81,28 @@ fn a_read_only_key_works_until_it_is_revoked() {
 }
 
 #[test]
+fn settings_change_only_where_they_are_given() {
+    let site = Site::with_cloud();
+    let shown = |line| serde_json::from_str::<Value>(&site.run(line)).unwrap();
+    site.run("collection --metric l2 --model mini");
+    let collection = json!({"dim": 8, "metric": "l2", "model": "mini", "dtype": "f16"});
+    assert_eq!(shown("collection --dim 8 --dtype f16"), collection);
+    assert_eq!(site.cloud().get("/v1/collection"), collection);
+
+    site.refuses("region north", &["no region north"]);
+    site.refuses("region north --captures keep", &["share", "hold"]);
+    site.run("region north --captures hold");
+    let region = shown("region north --keep-captures 7");
+    assert_eq!((&region["captures"], &region["keep_captures"]), (&json!("hold"), &json!(7)));
+
+    let enrolled = site.command("enroll tablet --region north --region suoth").output().unwrap();
+    let notes = String::from_utf8(enrolled.stderr).unwrap();
+    assert!(enrolled.status.success() && notes.contains("suoth") && !notes.contains("north"));
+    site.refuses("collection --metric dot", &["in use"]);
+    assert_eq!(shown("collection"), collection);
+}
+
+#[test]
 fn enrolling_needs_a_dim_and_a_new_name() {
     let site = Site::with_cloud();
     site.refuses("enroll tablet --region north", &["dim"]);

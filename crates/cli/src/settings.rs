@@ -1,0 +1,72 @@
+//! `cellsync collection` and `cellsync region`: show settings, after changing those that are given.
+
+use anyhow::Result;
+use cellsync::Metric;
+use cellsync_cloud::api::{CaptureMode, CollectionSettings, RegionSettings};
+use cellsync_protocol::Dtype;
+
+use crate::connect::{Connection, ask};
+use crate::console::{parse_word, print_json};
+
+#[derive(clap::Args)]
+#[command(after_help = "The first write or enrolment fixes these settings.")]
+pub struct Collection {
+    /// Values in a vector; otherwise the first write sets it
+    #[arg(long, value_name = "N")]
+    dim: Option<usize>,
+    /// cosine, l2 or dot
+    #[arg(long, value_parser = parse_word::<Metric>)]
+    metric: Option<Metric>,
+    /// The embedding model's name, which a device can check
+    #[arg(long, value_name = "NAME")]
+    model: Option<String>,
+    /// f32, so that captures arrive bit for bit, or f16, which halves uploads
+    #[arg(long, value_parser = parse_word::<Dtype>)]
+    dtype: Option<Dtype>,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Collection {
+    pub async fn run(self) -> Result<()> {
+        let cloud = self.cloud.client()?;
+        let old = ask(cloud.collection()).await?;
+        let new = CollectionSettings {
+            dim: self.dim.or(old.dim),
+            metric: self.metric.unwrap_or(old.metric),
+            model: self.model.or(old.model.clone()),
+            dtype: self.dtype.unwrap_or(old.dtype),
+        };
+        if new != old {
+            ask(cloud.put_collection(&new)).await?;
+        }
+        print_json(&new)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Giving a setting creates the region if need be.")]
+pub struct Region {
+    /// The region's name
+    name: String,
+    /// share: they join the region; hold: each stays searchable on its own tablet only
+    #[arg(long, value_name = "MODE", value_parser = parse_word::<CaptureMode>)]
+    captures: Option<CaptureMode>,
+    /// How many confirmed held captures each tablet goes on searching
+    #[arg(long, value_name = "N")]
+    keep_captures: Option<u64>,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Region {
+    pub async fn run(self) -> Result<()> {
+        let cloud = self.cloud.client()?;
+        let settings =
+            RegionSettings { captures: self.captures, keep_captures: self.keep_captures };
+        if settings != RegionSettings::default() {
+            ask(cloud.put_region(&self.name, &settings)).await?;
+        }
+        print_json(&ask(cloud.region(&self.name)).await?)
+    }
+}

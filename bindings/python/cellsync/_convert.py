@@ -1,7 +1,9 @@
 """Turns what callers pass into float32 arrays and JSON text."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from itertools import islice
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -35,9 +37,28 @@ def as_vector(query: ArrayLike) -> NDArray[np.float32]:
     return rows.reshape(-1)
 
 
+def as_column(given: Iterable[Any] | None, name: str, rows: int) -> list[Any]:
+    """One item for each of `rows` vectors."""
+    if given is None:
+        return [None] * rows
+    # These can be iterated, but give letters, column names, or an order of their own.
+    if isinstance(given, str | bytes | Mapping | set | frozenset) or hasattr(given, "columns"):
+        kind = type(given).__name__
+        raise InvalidError(f"{name} must be a list with one item for each vector, not {kind}")
+    items = list(islice(given, rows + 1))
+    if len(items) != rows:
+        raise InvalidError(f"{name} must have one item for each of the {rows} vectors")
+    return items
+
+
 def _plain(value: object) -> object:
-    if isinstance(value, np.generic | np.ndarray):
-        return value.tolist()
+    # As in an import, a float32 of 0.1 is 0.1. No filter would ask for 0.10000000149011612.
+    if isinstance(value, np.floating):
+        return float(np.format_float_scientific(value))
+    if isinstance(value, np.ndarray):
+        return list(value) if value.ndim else value[()]
+    if isinstance(value, np.generic):
+        return value.item()
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"it holds a {type(value).__name__}")
@@ -48,9 +69,9 @@ _ENCODER = json.JSONEncoder(
 )
 
 
-def to_json(value: object, what: str) -> str:
+def to_json(value: object, what: str) -> bytes:
     """Compact JSON, with NumPy values as plain ones. An error calls the value `what`."""
     try:
-        return _ENCODER.encode(value)
+        return _ENCODER.encode(value).encode()
     except (TypeError, ValueError, RecursionError) as error:
         raise InvalidError(f"{what} is not JSON: {error}") from None

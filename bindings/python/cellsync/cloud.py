@@ -1,8 +1,10 @@
 """A small client of the cloud's admin API."""
 
+import base64
 import json
 import os
 import ssl
+import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Literal, NamedTuple
@@ -12,7 +14,7 @@ import numpy as np
 import urllib3
 from numpy.typing import ArrayLike, NDArray
 
-from ._convert import as_matrix, as_vector, to_json
+from ._convert import as_column, as_matrix, as_vector, to_json
 from .errors import CloudError, ConflictError, ForbiddenError, InvalidError, NotFoundError
 
 _ERRORS = {
@@ -23,14 +25,8 @@ _ERRORS = {
     409: ConflictError,
     413: InvalidError,
 }
-# Every write carries an idempotency key, so any request is safe to send again.
-_RETRY = urllib3.Retry(
-    total=6,
-    allowed_methods=None,
-    status_forcelist=(429, 502, 503, 504),
-    backoff_factor=0.1,
-    raise_on_status=False,
-)
+_TRANSIENT = (429, 502, 503, 504)
+_ATTEMPTS = 8
 
 
 class Original(NamedTuple):
@@ -50,10 +46,11 @@ class Page(NamedTuple):
 
 
 class Cloud:
-    """Talks to one node or balancer: the first, if `url` lists several. Threads may share it.
+    """Talks to any node of a cloud. Threads may share it.
 
-    The defaults are `CELLSYNC_URL`, `CELLSYNC_ADMIN_KEY` and `CELLSYNC_CA`. Requests that fail for
-    load or the network are sent again, and a write takes effect once.
+    The defaults are `CELLSYNC_URL`, `CELLSYNC_ADMIN_KEY` and `CELLSYNC_CA`. A request that fails
+    for load or the network is sent again, to each URL in turn if `url` has several with commas
+    between. A write takes effect once.
     """
 
     def __init__(
@@ -69,16 +66,24 @@ class Cloud:
         ca = ca or os.environ.get("CELLSYNC_CA")
         if not url or not key:
             raise InvalidError("give url and key, or set CELLSYNC_URL and CELLSYNC_ADMIN_KEY")
-        self.url = url.partition(",")[0].strip().rstrip("/")
-        # urllib3 would take a bare host for plain HTTP, and show the key to the network.
-        if not self.url.startswith(("https://", "http://")):
-            raise InvalidError(f"the URL {self.url!r} must start with https:// or http://")
+        self._urls = [one.strip().rstrip("/") for one in url.split(",")]
+        self._turn = 0
+        for one in self._urls:
+            # urllib3 would take a bare host for plain HTTP, and show the key to the network.
+            if not one.startswith(("https://", "http://")):
+                raise InvalidError(f"the URL {one!r} must start with https:// or http://")
         self._headers = {"Authorization": f"Bearer {key.strip()}"}
         self._http = urllib3.PoolManager(
             maxsize=8,
+            retries=False,
             timeout=urllib3.Timeout(connect=5, read=timeout_s),
             ssl_context=ssl.create_default_context(cafile=ca) if ca else None,
         )
+
+    @property
+    def url(self) -> str:
+        """The URL that the next request goes to."""
+        return self._urls[self._turn % len(self._urls)]
 
     def set_collection(
         self,
@@ -113,41 +118,44 @@ class Cloud:
         payloads: Iterable[Any] | None = None,
     ) -> int:
         """Write up to 10,000 records, all or none. Return the first version that has them."""
-        names, rows = _strings(ids), as_matrix(vectors)
-        given = [None] * len(rows) if payloads is None else list(payloads)
-        if not len(names) == len(rows) == len(given):
-            raise InvalidError("ids, vectors and payloads must have the same length")
-        for row in np.flatnonzero(~np.isfinite(rows).all(axis=1)):
+        rows = as_matrix(vectors)
+        names = as_column([ids] if isinstance(ids, str) else ids, "ids", len(rows))
+        for row in np.flatnonzero(~np.isfinite(rows).all(axis=1)).tolist():
             raise InvalidError(f"record {row} (id {names[row]!r}): the vector is not finite")
-        records = [
-            {"id": name, "vector": row, "payload": payload}
-            for name, row, payload in zip(names, rows, given, strict=True)
-        ]
-        return self._change(region, upsert=records)
+        # Nine digits keep a float32 exactly, and are far quicker to write than `json`'s seventeen.
+        form = b'{"id":%b,"payload":%b,"vector":[' + b",".join([b"%.9g"] * rows.shape[1]) + b"]}"
+        records = []
+        for row, payload in enumerate(as_column(payloads, "payloads", len(rows))):
+            name = to_json(names[row], f"record {row}: the id")
+            text = to_json(payload, f"record {row}: the payload")
+            records.append(form % (name, text, *rows[row].tolist()))
+        return self._change(region, b'{"upsert":[%b]}' % b",".join(records))
 
     def delete(self, region: str, ids: str | Iterable[str]) -> int:
         """Delete up to 10,000 ids. Return the first version that lacks them."""
-        return self._change(region, delete=_strings(ids))
+        return self._change(region, to_json({"delete": _strings(ids)}, "ids"))
 
     def record(self, region: str, id: str) -> Original:
-        return _original(self._call("GET", _path("regions", region, "records", id)))
+        record = self._call("GET", _path("regions", region, "records", id))
+        return Original(record["id"], np.array(record["vector"], np.float32), record["payload"])
 
     def search(
         self, region: str, query: ArrayLike, k: int = 10, *, filter: Mapping[str, Any] | None = None
     ) -> dict[str, Any]:
         """The answer of the HTTP API: `hits`, `versions`, `complete` and `took_us`."""
         path = _path("regions", region, "search")
-        return self._call("POST", path, vector=as_vector(query), k=k, filter=filter)
+        return self._call("POST", path, vector=as_vector(query).tolist(), k=k, filter=filter)
 
     def captures(self, region: str, after: str | None = None, limit: int = 1000) -> Iterator[Page]:
         """Every confirmed add once and in order, a page at a time, until the present."""
         while True:
-            query = urlencode({"limit": limit} | ({} if after is None else {"after": after}))
+            cursor = {} if after is None else {"after": after}
+            query = urlencode({"limit": limit, "encoding": "base64"} | cursor)
             page = self._call("GET", f"{_path('regions', region, 'captures')}?{query}")
             if not page["captures"]:
                 return
             after = str(page["next"])
-            yield Page([_original(record) for record in page["captures"]], after)
+            yield Page([_capture(capture) for capture in page["captures"]], after)
 
     def enroll(self, name: str, regions: str | Iterable[str], *, replace: bool = False) -> str:
         """Return a device's token. It writes to its first region."""
@@ -168,28 +176,41 @@ class Cloud:
         """Nodes, regions, epochs and devices."""
         return self._call("GET", "status")
 
-    def _change(self, region: str, **changes: object) -> int:
-        return int(self._call("POST", _path("regions", region, "changes"), **changes)["version"])
+    def _change(self, region: str, body: bytes) -> int:
+        return int(self._ask("POST", _path("regions", region, "changes"), body)["version"])
 
     def _call(self, method: str, path: str, /, **fields: object) -> dict[str, Any]:
+        return self._ask(method, path, to_json(fields, "the request") if fields else None)
+
+    def _ask(self, method: str, path: str, body: bytes | None) -> dict[str, Any]:
+        response = self._send(method, path, body)
         try:
-            response = self._http.request(
-                method,
-                f"{self.url}/v1/{path}",
-                body=to_json(fields, "the request").encode() if fields else None,
-                headers=self._headers | {"Idempotency-Key": uuid.uuid4().hex},
-                retries=_RETRY,
-                redirect=False,
-            )
             answer: dict[str, Any] = response.json()
             if response.status < 300:
                 return answer
             message = answer["error"]["message"]
-        except urllib3.exceptions.HTTPError as error:
-            raise CloudError(f"cannot reach the cloud: {error}") from error
         except (json.JSONDecodeError, UnicodeDecodeError, KeyError, TypeError) as error:
-            raise CloudError(f"what answered at {self.url} is not a cellsync node") from error
+            cause = f"what answered at {self.url} is not a cellsync node (HTTP {response.status})"
+            raise CloudError(cause) from error
         raise _ERRORS.get(response.status, CloudError)(message)
+
+    def _send(self, method: str, path: str, body: bytes | None) -> urllib3.BaseHTTPResponse:
+        # Every attempt has the same idempotency key, so any request is safe to send again.
+        headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex}
+        pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
+        while True:
+            url, turn = f"{self.url}/v1/{path}", self._turn
+            try:
+                response = self._http.request(method, url, body, headers=headers, redirect=False)
+                if response.status not in _TRANSIENT or not pauses:
+                    return response
+                asked = urllib3.Retry().get_retry_after(response) or 0
+            except urllib3.exceptions.HTTPError as error:
+                if not pauses:
+                    raise CloudError(f"cannot reach the cloud: {error}") from error
+                asked = 0
+            self._turn = turn + 1
+            time.sleep(max(pauses.pop(0), asked))
 
 
 def _path(*segments: str) -> str:
@@ -201,5 +222,6 @@ def _strings(one_or_many: str | Iterable[str]) -> list[str]:
     return [one_or_many] if isinstance(one_or_many, str) else list(one_or_many)
 
 
-def _original(record: Mapping[str, Any]) -> Original:
-    return Original(record["id"], np.array(record["vector"], np.float32), record["payload"])
+def _capture(capture: Mapping[str, Any]) -> Original:
+    vector = np.frombuffer(base64.b64decode(capture["vector"]), "<f4").astype(np.float32)
+    return Original(capture["id"], vector, capture["payload"])

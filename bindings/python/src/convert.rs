@@ -3,10 +3,10 @@
 use numpy::{PyArray1, PyArray2, PyArrayMethods, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::PyString;
+use pyo3::types::{PyList, PyString};
 
 /// Calls the function of that name in `cellsync._convert`.
-macro_rules! helper {
+macro_rules! in_python {
     ($py:expr, $name:ident $arguments:tt) => {{
         static FUNCTION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         FUNCTION.import($py, "cellsync._convert", stringify!($name))?.call1($arguments)?
@@ -21,7 +21,7 @@ pub fn vector(given: &Bound<'_, PyAny>) -> PyResult<Vec<f32>> {
     {
         return Ok(values);
     }
-    Ok(helper!(given.py(), as_vector(given,)).cast::<PyArray1<f32>>()?.to_vec()?)
+    Ok(in_python!(given.py(), as_vector(given,)).cast::<PyArray1<f32>>()?.to_vec()?)
 }
 
 /// Rows of equal length.
@@ -33,7 +33,7 @@ pub struct Matrix {
 
 impl Matrix {
     pub fn new(given: &Bound<'_, PyAny>) -> PyResult<Matrix> {
-        let array = helper!(given.py(), as_matrix(given,)).cast_into::<PyArray2<f32>>()?;
+        let array = in_python!(given.py(), as_matrix(given,)).cast_into::<PyArray2<f32>>()?;
         Ok(Matrix { values: array.to_vec()?, rows: array.shape()[0], dim: array.shape()[1] })
     }
 
@@ -44,7 +44,20 @@ impl Matrix {
 
 /// The JSON text of a value. An error calls it `what`.
 pub fn to_json(value: &Bound<'_, PyAny>, what: &str) -> PyResult<String> {
-    helper!(value.py(), to_json(value, what)).extract()
+    Ok(String::from_utf8(in_python!(value.py(), to_json(value, what)).extract()?)?)
+}
+
+/// One optional text for each of `rows` vectors.
+pub fn column(
+    given: Option<&Bound<'_, PyAny>>,
+    name: &str,
+    rows: usize,
+    text: impl Fn(usize, &Bound<'_, PyAny>) -> PyResult<String>,
+) -> PyResult<Vec<Option<String>>> {
+    let Some(given) = given else { return Ok(vec![None; rows]) };
+    let items = in_python!(given.py(), as_column(given, name, rows)).cast_into::<PyList>()?;
+    let cell = |(row, item): (usize, Bound<'_, PyAny>)| (!item.is_none()).then(|| text(row, &item));
+    items.iter().enumerate().map(cell).map(Option::transpose).collect()
 }
 
 /// The value of some JSON text.

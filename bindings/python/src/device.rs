@@ -6,10 +6,10 @@ use std::{mem, process};
 
 use cellsync::{Capture, Filter, MAX_K, Options, Scope, Search, SyncOptions};
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyString, PyTuple};
+use pyo3::types::PyTuple;
 
 use crate::answers::{Found, Record, Status};
-use crate::convert::{self, Matrix, strings, to_json};
+use crate::convert::{self, Matrix, column, strings, to_json};
 use crate::error::{ClosedError, invalid, raise};
 
 /// A tablet's index, in one folder. Threads may share it.
@@ -205,23 +205,4 @@ fn read_ca(path: PathBuf) -> PyResult<Vec<u8>> {
 fn parse_filter(filter: &Bound<'_, PyAny>) -> PyResult<Filter> {
     serde_json::from_str(&to_json(filter, "the filter")?)
         .map_err(|error| invalid(format!("the filter: {error}")))
-}
-
-/// One optional text for each of `rows` vectors.
-fn column(
-    given: Option<&Bound<'_, PyAny>>,
-    name: &str,
-    rows: usize,
-    text: impl Fn(usize, &Bound<'_, PyAny>) -> PyResult<String>,
-) -> PyResult<Vec<Option<String>>> {
-    let Some(given) = given else { return Ok(vec![None; rows]) };
-    if given.is_instance_of::<PyString>() || given.is_instance_of::<PyDict>() {
-        return Err(invalid(format!("{name} must be a list, with one item for each vector")));
-    }
-    let items = given.try_iter()?.take(rows + 1).collect::<PyResult<Vec<_>>>()?;
-    if items.len() != rows {
-        return Err(invalid(format!("{name} must have one item for each of the {rows} vectors")));
-    }
-    let cell = |(row, item): (usize, &Bound<'_, PyAny>)| (!item.is_none()).then(|| text(row, item));
-    items.iter().enumerate().map(cell).map(Option::transpose).collect()
 }

@@ -68,6 +68,35 @@ def test_the_client_administers(cloud: Cloud, vectors: Floats) -> None:
         Cloud(cloud.url.removeprefix("http://"))
 
 
+def test_an_upsert_arrives_bit_for_bit_past_a_node_that_is_down(cloud: Cloud) -> None:
+    bits = np.random.default_rng(3).integers(0, 1 << 32, 4000, np.uint32).view(np.float32)
+    awkward = np.array([-0.0, 1e-45, 7.038531e-26, 16777216, 3.4028235e38], np.float32)
+    vector = np.concatenate([bits[np.isfinite(bits)], awkward])
+    with socket.socket() as down:
+        down.bind(("127.0.0.1", 0))
+        either = Cloud(f"http://127.0.0.1:{down.getsockname()[1]}, {cloud.url}")
+        either.upsert("north", "100%d", vector, [{"depth": np.float32(0.1)}])
+    record = either.record("north", "100%d")
+    assert (record.vector.tobytes(), record.payload) == (vector.tobytes(), {"depth": 0.1})
+
+
+def test_what_is_no_list_is_not_taken_for_one(
+    cloud: Cloud, tmp_path: Path, vectors: Floats
+) -> None:
+    class Frame(list[str]):
+        columns = ("a", "b")
+
+    with cellsync.Device.open(tmp_path / "t", dim=16) as device:
+        for odd in ({"a": 1, "b": 2}, {"a", "b"}, "ab", b"ab", Frame("ab")):
+            with pytest.raises(cellsync.InvalidError, match="must be a list"):
+                device.add(vectors[:2], payloads=odd)
+            with pytest.raises(cellsync.InvalidError, match="must be a list"):
+                cloud.upsert("north", ["a", "b"], vectors[:2], odd)
+        with pytest.raises(cellsync.InvalidError, match="must be a list"):
+            cloud.upsert("north", {"a", "b"}, vectors[:2])
+        assert (device.status().count, cloud.status()["regions"]) == (0, [])
+
+
 def test_a_sync_can_be_stopped(cloud: Cloud, tmp_path: Path, vectors: Floats) -> None:
     cloud.set_collection(16)
     token = cloud.enroll("tablet", "north")

@@ -30,14 +30,14 @@ const TAIL_CODES: usize = 2 * LANES;
 /// How many of a new leaf's members are asked whether they would rather join the old leaves.
 const ASKED: usize = 6;
 
-/// How many leaves' new blobs are made side by side before they are stored.
-const MERGED_AT_ONCE: usize = 1024;
+/// How many leaves' new blobs are made side by side before they are stored. Bases take about 20 KB.
+const MERGED_AT_ONCE: usize = 128;
 const SPLIT_AT_ONCE: usize = 64;
 /// The fewest tails that are worth another thread.
-const THREAD_LEAVES: usize = 16;
+const THREAD_LEAVES: usize = 4;
 
-/// A leaf, and the entries that it is to get with their points.
-type Arrivals<'a> = (Place, Vec<(Entry, &'a [f32])>);
+/// A leaf, and the entries that it is to get.
+type Arrivals = (Place, Vec<Entry>);
 
 impl Tree {
     /// Adds live rows, and says how many went into new leaves, with no second copy.
@@ -56,9 +56,8 @@ impl Tree {
     /// Adds live rows to the leaves that there are.
     pub fn house(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<()> {
         for piece in rows.chunks(piece_len(self.width())) {
-            let points = Points::of_rows(records, piece);
-            let homes = homes::find(&self.branches, &Vec::from_iter(points.iter()), true);
-            self.scatter(piece, points, &homes, records, shelf)?;
+            let homes = homes::of_rows(&self.branches, piece, records);
+            self.scatter(piece, &homes, records, shelf)?;
         }
         Ok(())
     }
@@ -120,14 +119,13 @@ impl Tree {
     pub fn scatter(
         &mut self,
         rows: &[Row],
-        points: Points,
         homes: &[Homes],
         records: &Records,
         shelf: &mut Shelf,
     ) -> Result<()> {
-        let mut arrivals: BTreeMap<Place, Vec<(Entry, &[f32])>> = BTreeMap::new();
+        let mut arrivals: BTreeMap<Place, Vec<Entry>> = BTreeMap::new();
         let mut outgrown = BTreeSet::new();
-        for ((&row, point), homes) in rows.iter().zip(points.iter()).zip(homes) {
+        for (&row, homes) in rows.iter().zip(homes) {
             // Under dot a leaf is ranked by its radius, so a member far beyond that would be missed.
             let spread = self.leaf(homes.first).centre.shape.spread;
             if self.space.metric() == Metric::Dot && homes.distance > 1.5 * spread {
@@ -135,7 +133,7 @@ impl Tree {
             }
             for (place, first) in [(Some(homes.first), true), (homes.second, false)] {
                 if let Some(place) = place {
-                    arrivals.entry(place).or_default().push((Entry { row, first }, point));
+                    arrivals.entry(place).or_default().push(Entry { row, first });
                 }
             }
         }
@@ -150,15 +148,13 @@ impl Tree {
                 outgrown.insert(place);
             }
         }
-        drop(arrivals);
-        drop(points);
         self.split(&Vec::from_iter(outgrown), records, shelf)
     }
 
     /// Puts fresh entries in their leaves' tails, or with those in the bases.
     fn append(
         &mut self,
-        arrivals: &[Arrivals<'_>],
+        arrivals: &[Arrivals],
         records: &Records,
         shelf: &mut Shelf,
     ) -> Result<()> {
@@ -196,13 +192,20 @@ impl Tree {
         &self,
         place: Place,
         old: &[Bytes; 2],
-        fresh: &[(Entry, &[f32])],
+        fresh: &[Entry],
         records: &Records,
     ) -> Vec<u8> {
         let mut encoder = Encoder::new(&self.leaf(place).centre, self.width(), self.space.metric());
         let old = old.each_ref().map(|blob| Sheet::new(blob, self.width()));
         let live = |row| records.is_live(row);
-        sheet::write(self.width(), &old, live, &mut encoder, fresh.iter().copied())
+        let points = Batch::decode(fresh, records).points;
+        sheet::write(
+            self.width(),
+            &old,
+            live,
+            &mut encoder,
+            fresh.iter().copied().zip(points.iter()),
+        )
     }
 
     /// The live entries of a leaf.

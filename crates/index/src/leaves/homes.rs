@@ -12,10 +12,10 @@ use rayon::prelude::*;
 use super::aim::Aim;
 use super::branch::Branch;
 use super::centre::Centre;
-use super::points::THREAD_POINTS;
+use super::points::{Points, THREAD_POINTS};
 use super::route::{Depth, Place, Route, Stop};
 use super::tree::Tree;
-use crate::records::Row;
+use crate::records::{Records, Row};
 
 /// How much a second leaf loses for an offset that is parallel to the first.
 const SKEW: f32 = 1.5;
@@ -46,6 +46,12 @@ pub(super) fn find(branches: &[Arc<Branch>], points: &[&[f32]], seconds: bool) -
     points
         .map_init(Finder::default, |finder, point| finder.find(branches, point, seconds))
         .collect()
+}
+
+/// Both homes of each row, with only a few points in memory.
+pub(super) fn of_rows(branches: &[Arc<Branch>], rows: &[Row], records: &Records) -> Vec<Homes> {
+    let homes = |rows| find(branches, &Vec::from_iter(Points::of_rows(records, rows).iter()), true);
+    rows.par_chunks(THREAD_POINTS).flat_map_iter(homes).collect()
 }
 
 /// Each point's homes, and about the `k` nearest rows by their one-bit codes, live or not. Those

@@ -144,7 +144,7 @@ impl Leaves {
         records: &Records,
         shelf: &mut Shelf,
     ) -> Result<()> {
-        self.tree.scatter(rows, Points::of_rows(records, rows), homes, records, shelf)?;
+        self.tree.scatter(rows, homes, records, shelf)?;
         // Gaps wait for the insert that follows, or its rows would be taken for lost and put in twice.
         let has_gaps = std::mem::take(&mut self.tree.has_gaps);
         self.finish_adding(rows.len(), records, shelf)?;

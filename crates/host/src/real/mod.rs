@@ -4,6 +4,7 @@
 #[cfg_attr(not(any(target_os = "linux", target_os = "android")), path = "other.rs")]
 pub(crate) mod system;
 
+use std::fmt;
 use std::fs;
 use std::io;
 use std::ops::Range;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use memmap2::{Mmap, MmapOptions, UncheckedAdvice};
+use memmap2::{Mmap, MmapOptions};
 use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, flock};
 use rustix::param::page_size;
@@ -156,37 +157,23 @@ impl Drop for FolderLock {
     }
 }
 
-#[derive(Debug)]
 struct RealFile {
     file: fs::File,
     view: Mutex<View>,
 }
 
 /// The newest mapping of a file. Older ones last as long as the bytes cut from them.
-#[derive(Debug, Default)]
+#[derive(Default)]
 struct View {
-    mapping: Option<Arc<Mmap>>,
+    mapping: Bytes,
     /// The file is at least this long. Reading a mapping past the file's end kills the process.
     known_size: u64,
 }
 
-/// Keeps a mapping alive for as long as one range of it is in use.
-struct Window(Arc<Mmap>, Range<usize>);
-
-impl Window {
-    #[allow(unsafe_code)]
-    fn unmap(&self) -> io::Result<()> {
-        let Window(mapping, range) = self;
-        // SAFETY: the mapping is shared and read-only, so a later read finds the same bytes.
-        unsafe {
-            mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, range.start, range.len())
-        }
-    }
-}
-
-impl AsRef<[u8]> for Window {
-    fn as_ref(&self) -> &[u8] {
-        &self.0[self.1.clone()]
+impl fmt::Debug for RealFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // Showing the mapping would read past the file's end.
+        self.file.fmt(formatter)
     }
 }
 
@@ -194,21 +181,6 @@ impl RealFile {
     fn wrap(file: fs::File) -> Arc<dyn File> {
         system::read_sparingly(&file);
         Arc::new(RealFile { file, view: Mutex::default() })
-    }
-
-    fn window(&self, range: Range<u64>) -> io::Result<Window> {
-        let mut view = self.view.lock();
-        if range.end > view.known_size {
-            view.known_size = self.size()?;
-        }
-        if range.end > view.known_size || range.start > range.end {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        let mapping = match view.mapping.clone() {
-            Some(mapping) if range.end <= mapping.len() as u64 => mapping,
-            _ => view.mapping.insert(Arc::new(self.map_with_room(view_len(range.end)?)?)).clone(),
-        };
-        Ok(Window(mapping, range.start as usize..range.end as usize))
     }
 
     #[allow(unsafe_code)]
@@ -222,19 +194,20 @@ impl RealFile {
     }
 
     fn try_advise(&self, range: Range<u64>, advice: Advice) -> io::Result<()> {
-        let window = self.window(range.clone())?;
+        let bytes = self.map(range.clone())?;
         match advice {
-            Advice::Warm => map_pages(window.as_ref()),
+            Advice::Warm => map_pages(&bytes),
             Advice::Hot => {
                 let has_huge_pages = system::load_huge(&self.file, range).is_ok();
-                map_pages(window.as_ref());
+                map_pages(&bytes);
                 if has_huge_pages {
-                    system::collapse(window.as_ref());
+                    system::collapse(&bytes);
                 }
             }
             Advice::Passed => system::evict(&self.file, range),
             Advice::Cold => {
-                window.unmap()?;
+                // The mapping is shared and read-only, so a later read finds the same bytes.
+                advise_memory(&bytes, libc::MADV_DONTNEED)?;
                 system::evict(&self.file, range);
             }
         }
@@ -298,7 +271,18 @@ impl File for RealFile {
     }
 
     fn map(&self, range: Range<u64>) -> io::Result<Bytes> {
-        Ok(Bytes::from_owner(self.window(range)?))
+        let mut view = self.view.lock();
+        if range.end > view.known_size {
+            view.known_size = self.size()?;
+        }
+        if range.end > view.known_size || range.start > range.end {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if view.mapping.is_empty() || range.end > view.mapping.len() as u64 {
+            view.mapping = Bytes::from_owner(self.map_with_room(view_len(range.end)?)?);
+        }
+        // A slice allocates nothing. A small allocation for each blob would pin pages of the heap.
+        Ok(view.mapping.slice(range.start as usize..range.end as usize))
     }
 
     fn advise(&self, range: Range<u64>, advice: Advice) {
@@ -310,6 +294,6 @@ impl File for RealFile {
 
     fn touch(&self, range: Range<u64>) -> bool {
         let offset = range.start;
-        self.window(range).is_ok_and(|window| system::touch(&self.file, offset, window.as_ref()))
+        self.map(range).is_ok_and(|bytes| system::touch(&self.file, offset, &bytes))
     }
 }

@@ -3,6 +3,7 @@
 use std::slice::ChunksExact;
 
 use cellsync_codec::kmeans::{self, Centroids};
+use cellsync_kernels::{Isa, dense, prefetch};
 use rayon::prelude::*;
 
 use super::branch::Leaf;
@@ -13,6 +14,12 @@ const PIECE_BYTES: usize = 12 << 20;
 
 /// The fewest points that are worth another thread.
 pub(super) const THREAD_POINTS: usize = 64;
+
+/// How many codes are being fetched while one is decoded.
+const CODES_AHEAD: usize = 4;
+
+/// Only damage makes a point's squared length greater, and then sums might overflow.
+const MOST_SQUARE: f32 = 1e36;
 
 /// How many points are decoded at once. It always covers an overfull leaf.
 pub(super) fn piece_len(width: usize) -> usize {
@@ -31,15 +38,22 @@ impl Points {
     pub fn of_rows(records: &Records, rows: &[Row]) -> Points {
         let width = records.anchors().space().width();
         let mut values = vec![0.0; rows.len() * width];
-        let decode = |(point, &row): (&mut [f32], &Row)| {
-            let decoded = records.code(row).map(|code| records.anchors().decode(code, point));
-            if decoded != Some(Ok(()))
-                || !point.iter().fold(true, |sane, v| sane & (v.abs() < 1e17))
-            {
-                point.fill(0.0);
+        let decode = |(points, rows): (&mut [f32], &[Row])| {
+            rows.iter().for_each(|&row| records.prefetch_place(row));
+            let codes =
+                Vec::from_iter(rows.iter().map(|&row| records.code(row).unwrap_or_default()));
+            for (at, point) in points.chunks_mut(width).enumerate() {
+                codes.get(at + CODES_AHEAD).inspect(|later| prefetch(later));
+                let is_sound = records.anchors().decode(codes[at], point).is_ok()
+                    && dense::dot(Isa::best(), point, point) < MOST_SQUARE;
+                if !is_sound {
+                    point.fill(0.0);
+                }
             }
         };
-        values.par_chunks_mut(width).zip(rows).with_min_len(8 * THREAD_POINTS).for_each(decode);
+        let pieces =
+            values.par_chunks_mut(THREAD_POINTS * width).zip(rows.par_chunks(THREAD_POINTS));
+        pieces.with_min_len(8).for_each(decode);
         Points { width, values }
     }
 

@@ -1,22 +1,36 @@
-//! Finding the nearest centres of rows that lie together, for a tenth of what routing costs.
+//! Finding the homes of rows that lie together, for as little as a tenth of what routing costs.
+//!
+//! Rows are routed, the farthest out first, for as long as their homes keep turning up outside the
+//! flock's neighbourhood. The rest are compared with that neighbourhood alone, in one batch.
 
 use std::sync::Arc;
 
 use cellsync_codec::kmeans::Centroids;
+use cellsync_kernels::{Isa, dense};
 
 use super::branch::Branch;
 use super::centre::Centre;
-use super::homes;
+use super::homes::{self, Finder, Homes};
 use super::points::Points;
-use super::route::Place;
+use super::route::Depth;
 use crate::records::{Records, Row};
 
-/// How many centres around a flock's own are compared with all of its rows.
-const NEIGHBOURS: usize = 384;
+/// How hard a round looks for homes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Care {
+    /// How many centres around a flock's own make up its neighbourhood.
+    neighbours: usize,
+    /// How many rows are routed at least, and again for each that has a home outside.
+    checks: usize,
+    seconds: bool,
+}
 
-/// A row whose squared distance from the best of those is this many times the farthest one's from
-/// the flock's centre has little to do with the flock, and is routed on its own.
-const MISFIT: f32 = 2.0;
+impl Care {
+    /// For moving the centres.
+    pub const ROUGH: Care = Care { neighbours: 384, checks: 4, seconds: false };
+    /// For making the leaves, where a search for a row must find it.
+    pub const FINAL: Care = Care { neighbours: 768, checks: 16, seconds: true };
+}
 
 /// The rows that shared a leaf.
 #[derive(Debug)]
@@ -26,30 +40,52 @@ pub(super) struct Flock {
 }
 
 impl Flock {
-    /// For each live row, the leaf of `branches` that is very likely the nearest.
-    pub fn disperse(&self, branches: &[Arc<Branch>], records: &Records) -> Vec<(Row, Place)> {
+    /// The homes of each live row among `branches`.
+    pub fn disperse(
+        &self,
+        branches: &[Arc<Branch>],
+        care: Care,
+        records: &Records,
+    ) -> Vec<(Row, Homes)> {
         let rows = Vec::from_iter(self.rows.iter().copied().filter(|&row| records.is_live(row)));
         let points = Points::of_rows(records, &rows);
-        rows.into_iter().zip(homes_around(&self.centre, &points, branches)).collect()
+        rows.into_iter().zip(homes_around(&self.centre, &points, branches, care)).collect()
     }
 }
 
-fn homes_around(centre: &Centre, points: &Points, branches: &[Arc<Branch>]) -> Vec<Place> {
+fn homes_around(
+    centre: &Centre,
+    points: &Points,
+    branches: &[Arc<Branch>],
+    care: Care,
+) -> Vec<Homes> {
     let mut middle = vec![0.0; points.width];
     centre.decode(&mut middle);
-    let near = homes::nearest(branches, &middle, NEIGHBOURS);
-    let Some(last) = near.last() else { return Vec::new() };
-    let reach = if near.len() < NEIGHBOURS { f32::INFINITY } else { MISFIT * last.distance };
-    let centres = Points::of_centres(points.width, near.iter().map(|stop| stop.place.of(branches)));
-    let best = Centroids::new(points.width, centres.values).assign(&points.values);
-    let home = |(point, (nearest, distance)): (&[f32], (u32, f32))| {
-        if distance <= reach {
-            near[nearest as usize].place
-        } else {
-            homes::find(branches, &[point], false)[0].first
-        }
-    };
-    points.iter().zip(best).map(home).collect()
+    let mut near = homes::nearest(branches, &middle, care.neighbours);
+    near.sort_unstable();
+    let distance = |point| dense::squared_distance(Isa::best(), point, &middle);
+    let mut waiting = Vec::from_iter(points.iter().map(distance).zip(0..));
+    waiting.sort_by(|a, b| a.0.total_cmp(&b.0));
+
+    let mut homes = vec![Homes::default(); waiting.len()];
+    let (mut finder, mut checks) = (Finder::default(), care.checks);
+    while let Some((_, at)) = waiting.pop_if(|_| checks > 0) {
+        homes[at] = finder.find(branches, points.get(at), care.seconds);
+        let is_near = homes[at].places().all(|place| near.binary_search(&place).is_ok());
+        checks = checks - 1 + if is_near { 0 } else { care.checks };
+    }
+    if waiting.is_empty() {
+        return homes;
+    }
+
+    let centres = Points::of_centres(points.width, near.iter().map(|place| place.of(branches)));
+    let ranked = if care.seconds { Depth::PLACING.ranked.min(near.len()) } else { 1 };
+    let nearest = Centroids::new(points.width, centres.values).nearest(&points.values, ranked);
+    for (_, at) in waiting {
+        let best = nearest[at * ranked..][..ranked].iter();
+        homes[at] = Homes::among(branches, best.map(|&(leaf, far)| (near[leaf as usize], far)));
+    }
+    homes
 }
 
 #[cfg(test)]
@@ -64,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_row_finds_its_leaf_among_the_neighbours_or_far_beyond_them() {
-        const CROWD: u32 = NEIGHBOURS as u32 + 16;
+        const CROWD: u32 = Care::ROUGH.neighbours as u32 + 16;
         let (space, mut random) =
             (Space::new(64, Metric::L2, 1).unwrap(), ChaCha8Rng::seed_from_u64(1));
         // A crowd of leaves near the origin, and as many that are ten times as far out.
@@ -75,9 +111,9 @@ mod tests {
         };
         let leaves = Vec::from_iter((0..2 * CROWD).map(&mut leaf));
         let (branches, own) = (guide(&space, &leaves), &leaves[0].centre);
-        let asked = [0, CROWD, CROWD + 1, 2 * CROWD - 1];
+        let asked = [0, 0, 0, 0, 0, 0, 0, 0, CROWD, CROWD + 1, 2 * CROWD - 1];
         let points = Points::of_centres(64, asked.iter().map(|&number| &leaves[number as usize]));
-        let homes = homes_around(own, &points, &branches);
-        assert_eq!(Vec::from_iter(homes.iter().map(|home| home.of(&branches).number)), asked);
+        let homes = homes_around(own, &points, &branches, Care::ROUGH);
+        assert_eq!(Vec::from_iter(homes.iter().map(|home| home.first.of(&branches).number)), asked);
     }
 }

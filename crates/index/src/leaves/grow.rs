@@ -131,10 +131,8 @@ impl Tree {
             if self.space.metric() == Metric::Dot && homes.distance > 1.5 * spread {
                 outgrown.insert(homes.first);
             }
-            for (place, first) in [(Some(homes.first), true), (homes.second, false)] {
-                if let Some(place) = place {
-                    arrivals.entry(place).or_default().push(Entry { row, first });
-                }
+            for (place, first) in homes.places().zip([true, false]) {
+                arrivals.entry(place).or_default().push(Entry { row, first });
             }
         }
         let arrivals = Vec::from_iter(arrivals);

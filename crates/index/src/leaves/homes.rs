@@ -13,7 +13,7 @@ use super::aim::Aim;
 use super::branch::Branch;
 use super::centre::Centre;
 use super::points::{Points, THREAD_POINTS};
-use super::route::{Depth, Place, Route, Stop};
+use super::route::{Depth, Place, Route};
 use super::tree::Tree;
 use crate::records::{Records, Row};
 
@@ -40,6 +40,35 @@ pub(crate) struct Homes {
     pub second: Option<Place>,
 }
 
+impl Homes {
+    /// The first, and then any second.
+    pub(super) fn places(self) -> impl Iterator<Item = Place> {
+        [self.first].into_iter().chain(self.second)
+    }
+
+    /// Chooses from the leaves around a point and their squared distances, nearest first.
+    pub(super) fn among(
+        branches: &[Arc<Branch>],
+        mut nearest: impl Iterator<Item = (Place, f32)>,
+    ) -> Homes {
+        // Only a damaged branch ranks nothing, and then any leaf will do until it is mended.
+        let Some((first, distance)) = nearest.next() else { return Homes::default() };
+        let (mut least, mut second) = (WORST_LOSS * distance, None);
+        for (place, other) in nearest {
+            if other >= least {
+                break;
+            }
+            let apart = squared_distance(&first.of(branches).centre, &place.of(branches).centre);
+            let along = (distance + other - apart) / 2.0;
+            let loss = other + SKEW * (along / distance) * along;
+            if loss < least {
+                (least, second) = (loss, Some(place));
+            }
+        }
+        Homes { first, distance, second }
+    }
+}
+
 /// The homes of each point among `branches`, of which there must be one at least.
 pub(super) fn find(branches: &[Arc<Branch>], points: &[&[f32]], seconds: bool) -> Vec<Homes> {
     let points = points.par_iter().with_min_len(THREAD_POINTS);
@@ -64,11 +93,11 @@ pub(super) fn survey(tree: &Tree, points: &[&[f32]], k: usize) -> Vec<(Homes, Ve
 }
 
 /// The `count` leaves that are nearest to a point, or all of them.
-pub(super) fn nearest(branches: &[Arc<Branch>], point: &[f32], count: usize) -> Vec<Stop> {
+pub(super) fn nearest(branches: &[Arc<Branch>], point: &[f32], count: usize) -> Vec<Place> {
     let mut finder = Finder::default();
     finder.aim.at_record(point);
     finder.rank(branches, Depth { ranked: count, measured: count + count / 2 });
-    (0..).map_while(|position| finder.route.get(position)).collect()
+    (0..).map_while(|position| finder.route.get(position)).map(|stop| stop.place).collect()
 }
 
 /// Makes a test of whether a point, whose leaf in `branches` had an `old` centre, would be a stray
@@ -88,8 +117,9 @@ pub(super) fn stray_test(
     }
 }
 
+/// Routes one point after another.
 #[derive(Default)]
-struct Finder {
+pub(super) struct Finder {
     aim: Aim,
     route: Route,
 }
@@ -100,23 +130,12 @@ impl Finder {
         self.route.deepen(branches, &self.aim, depth);
     }
 
-    fn find(&mut self, branches: &[Arc<Branch>], point: &[f32], seconds: bool) -> Homes {
+    pub fn find(&mut self, branches: &[Arc<Branch>], point: &[f32], seconds: bool) -> Homes {
         self.aim.at_record(point);
         self.rank(branches, if seconds { Depth::PLACING } else { NEAREST });
-        // Only a damaged branch ranks nothing, and then any leaf will do until it is mended.
-        let Some(first) = self.route.get(0) else {
-            return Homes::default();
-        };
-        let centre = &first.place.of(branches).centre;
-        let losses = (1..).map_while(|position| self.route.get(position)).map(|other| {
-            let apart = squared_distance(centre, &other.place.of(branches).centre);
-            let along = (first.distance + other.distance - apart) / 2.0;
-            (other.distance + SKEW * (along / first.distance) * along, other.place)
-        });
-        let second = losses
-            .filter(|&(loss, _)| loss < WORST_LOSS * first.distance)
-            .min_by(|a, b| a.0.total_cmp(&b.0));
-        Homes { first: first.place, distance: first.distance, second: second.map(|best| best.1) }
+        let stops = (0..).map_while(|position| self.route.get(position));
+        let wanted = if seconds { usize::MAX } else { 1 };
+        Homes::among(branches, stops.take(wanted).map(|stop| (stop.place, stop.distance)))
     }
 
     /// Scans the leaves that [`Finder::find`] has just ranked first.

@@ -1,10 +1,11 @@
 //! Bringing all the leaves to the quality of one k-means over the whole index, a step at a time.
 //!
-//! A few quick rounds give each [`Flock`]'s rows to the centres around it, and then move, split or
-//! drop the centres, all in memory. A last round routes every row and writes new leaves, beside the
-//! old ones that searches go on using, and then swaps them. An interrupted regroup starts again.
+//! A few quick rounds give each [`Flock`]'s rows to their nearest centres, and then move, split or
+//! drop the centres, all in memory. A last round finds both of each row's homes and writes new
+//! leaves, beside the old ones that searches go on using, and then swaps them. An interrupted
+//! regroup starts again.
 
-use std::ops::Range;
+use std::mem::replace;
 use std::sync::Arc;
 
 use cellsync_codec::Space;
@@ -12,9 +13,8 @@ use rayon::prelude::*;
 
 use super::branch::{Branch, Leaf};
 use super::centre::{Shape, aligned};
-use super::flock::Flock;
-use super::homes;
-use super::points::{Points, piece_len};
+use super::flock::{Care, Flock};
+use super::points::piece_len;
 use super::route::Place;
 use super::sheet::Entry;
 use super::sprout::{Batch, FEWEST_ROWS, Sprout, parts_for};
@@ -41,55 +41,51 @@ pub(super) struct Regroup {
     rounds_left: u32,
     /// The centres of this round.
     guide: Vec<Arc<Branch>>,
-    /// Who is yet to be given to them: flocks while the centres move, and then every row.
+    /// Who is yet to be given to them.
     flocks: Vec<Flock>,
-    rows: Range<Row>,
     /// By branch and leaf of `guide`, until each branch is gathered.
     members: Vec<Vec<Members>>,
     /// What has been gathered: the next round's flocks, or at last each branch's leaves.
     next: Vec<Flock>,
     leaves: Vec<Vec<Leaf>>,
-    /// Rows that those leaves have left out.
-    evicted: Vec<Row>,
+    /// Rows that those leaves have left out, or that damage had taken from the old ones.
+    homeless: Vec<Row>,
 }
 
 impl Regroup {
     /// Starts from the leaves of a tree that has some. Damage to them can only misplace centres.
     pub fn new(tree: &Tree, records: &Records, shelf: &Shelf) -> Regroup {
+        let mut is_listed = vec![false; records.end() as usize];
         let flock = |leaf: &Leaf| {
             let entries = leaf.sheets(tree.width()).into_iter().flat_map(|sheet| sheet.entries());
             let mut rows = Vec::from_iter(entries.filter(|one| one.first).map(|one| one.row));
+            rows.retain(|&row| {
+                records.is_live(row) && !replace(&mut is_listed[row as usize], true)
+            });
             rows.shrink_to_fit();
             Flock { centre: leaf.centre.clone(), rows }
         };
+        let flocks = tree.leaves().map(flock).collect();
+        let lost =
+            (0..records.end()).filter(|&row| records.is_live(row) && !is_listed[row as usize]);
         // Each round reads every record twice, in no order, which is slow if they are on the disk.
         let rounds = if shelf.is_starved() { 1 } else { ROUNDS };
-        Regroup::round(&tree.space, records.end(), rounds, tree.leaves().map(flock).collect())
+        Regroup {
+            homeless: lost.collect(),
+            ..Regroup::round(&tree.space, records.end(), rounds, flocks)
+        }
     }
 
-    fn round(space: &Space, end: Row, rounds_left: u32, mut flocks: Vec<Flock>) -> Regroup {
+    fn round(space: &Space, end: Row, rounds_left: u32, flocks: Vec<Flock>) -> Regroup {
         // A centre with too few rows is given up, unless all are such.
         let most = flocks.iter().map(|flock| flock.rows.len()).max().unwrap_or(0);
         let kept = flocks.iter().filter(|flock| flock.rows.len() >= most.min(FEWEST_ROWS));
         let guide =
             guide(space, &Vec::from_iter(kept.map(|one| Leaf::bare(0, one.centre.clone()))));
         let members = guide.iter().map(|branch| vec![Members::default(); branch.leaves.len()]);
-        let mut rows = 0..0;
-        if rounds_left == 0 {
-            (flocks, rows) = (Vec::new(), 0..end);
-        }
-        let (members, next, leaves) = (members.collect(), Vec::new(), Vec::new());
-        Regroup {
-            end,
-            rounds_left,
-            guide,
-            flocks,
-            rows,
-            members,
-            next,
-            leaves,
-            evicted: Vec::new(),
-        }
+        let (members, next, leaves, homeless) =
+            (members.collect(), Vec::new(), Vec::new(), Vec::new());
+        Regroup { end, rounds_left, guide, flocks, members, next, leaves, homeless }
     }
 
     /// Takes one step, and returns what is left to do.
@@ -101,8 +97,6 @@ impl Regroup {
     ) -> Result<Option<Regroup>> {
         if !self.flocks.is_empty() {
             self.disperse(records);
-        } else if !self.rows.is_empty() {
-            self.place(tree, records);
         } else if let Some(members) = self.members.pop() {
             match self.rounds_left {
                 0 => self.make_leaves(&members, tree, records, shelf)?,
@@ -116,27 +110,18 @@ impl Regroup {
             return Ok(None);
         } else {
             drop(self.guide);
-            self = Regroup::round(&tree.space, self.end, self.rounds_left - 1, self.next);
+            let next = Regroup::round(&tree.space, self.end, self.rounds_left - 1, self.next);
+            self = Regroup { homeless: self.homeless, ..next };
         }
         Ok(Some(self))
     }
 
     fn disperse(&mut self, records: &Records) {
         let flocks = self.flocks.split_off(self.flocks.len().saturating_sub(STEP_FLOCKS));
-        let homes = flocks.par_iter().flat_map_iter(|flock| flock.disperse(&self.guide, records));
-        for (row, place) in homes.collect::<Vec<_>>() {
-            self.enlist(row, 0, place);
-        }
-    }
-
-    /// Gives some rows both of their homes, by the routing that a search for one would take.
-    fn place(&mut self, tree: &Tree, records: &Records) {
-        let live = self.rows.by_ref().filter(|&row| records.is_live(row));
-        let rows: Vec<Row> = live.take(piece_len(tree.width()) / 2).collect();
-        let points = Points::of_rows(records, &rows);
-        let homes = homes::find(&self.guide, &Vec::from_iter(points.iter()), true);
-        for (row, homes) in rows.into_iter().zip(homes) {
-            for (copy, place) in [homes.first].into_iter().chain(homes.second).enumerate() {
+        let care = if self.rounds_left == 0 { Care::FINAL } else { Care::ROUGH };
+        let homes = flocks.par_iter().flat_map_iter(|one| one.disperse(&self.guide, care, records));
+        for (row, homes) in homes.collect::<Vec<_>>() {
+            for (copy, place) in homes.places().enumerate() {
                 self.enlist(row, copy, place);
             }
         }
@@ -186,7 +171,7 @@ impl Regroup {
         let groups = members.par_iter().zip(&self.guide[self.members.len()].leaves);
         let mut leaves = Vec::new();
         for sprout in groups.flat_map_iter(sprouts).collect::<Vec<_>>() {
-            self.evicted.extend(&sprout.evicted);
+            self.homeless.extend(&sprout.evicted);
             // Compaction may move a stored blob, so it is looked up at the swap.
             leaves.push(Leaf { blobs: Default::default(), ..sprout.store(tree, shelf)? });
         }
@@ -202,8 +187,8 @@ impl Regroup {
         // In the same branches, a leaf is estimated as it was when its rows chose it.
         self.leaves.iter().try_for_each(|leaves| tree.add_branch(leaves, shelf))?;
         tree.drop_strays(shelf);
-        self.evicted.retain(|&row| records.is_live(row));
-        tree.house(&self.evicted, records, shelf)?;
+        self.homeless.retain(|&row| records.is_live(row));
+        tree.house(&self.homeless, records, shelf)?;
         let since: Vec<Row> =
             (self.end..records.end()).filter(|&row| records.is_live(row)).collect();
         tree.insert(&since, records, shelf).map(drop)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use cellsync_host::{Advice, Host, RealDisk, lower_priority};
 use cellsync_protocol::Collection;
-use cellsync_replica::Bundle;
+use cellsync_replica::{Bundle, BundleHead};
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::BoxFuture;
@@ -228,12 +228,15 @@ fn seed(engine: &Engine, path: &Path) -> Result<()> {
     };
     let file = RealDisk::open_read_only(path).map_err(|error| unusable(&error))?;
     let bytes = file.size().and_then(|size| file.map(0..size)).map_err(|error| unusable(&error))?;
+    let unsound = |error: cellsync_replica::Error| unusable(error.source().unwrap_or(&error));
+    // Checking a whole bundle takes seconds, which an app that always names one would pay each time.
+    let BundleHead { collection, region, manifest } = BundleHead::of(&bytes).map_err(unsound)?;
+    let held = engine.status().versions.get(&region).copied();
+    if collection == *engine.collection() && held >= Some(manifest.version) {
+        return Ok(());
+    }
     let size = bytes.len() as u64;
-    block_on(
-        engine.seed(
-            &Bundle::open(bytes).map_err(|error| unusable(error.source().unwrap_or(&error)))?,
-        ),
-    )?;
+    block_on(engine.seed(&Bundle::open(bytes).map_err(unsound)?))?;
     drop(file);
     // Now that nothing maps it, its pages can make way for the index's.
     RealDisk::open_read_only(path)?.advise(0..size, Advice::Passed);

@@ -16,21 +16,32 @@ use serde::{Deserialize, Serialize};
 use crate::compare::{anchor_batches, record_batches, whole_cells};
 use crate::{Error, Result, Sink, Source};
 
+/// What a bundle says that it holds.
 #[derive(Debug, Serialize, Deserialize)]
-struct Head {
-    collection: Collection,
-    region: String,
-    manifest: Manifest,
+pub struct BundleHead {
+    /// The collection that it was made from.
+    pub collection: Collection,
+    /// The region.
+    pub region: String,
+    /// The version of that region.
+    pub manifest: Manifest,
 }
 
-impl Message for Head {
+impl BundleHead {
+    /// Reads only the start of a bundle's file.
+    pub fn of(bytes: &Bytes) -> Result<BundleHead> {
+        Ok(open(&next_envelope(&mut bytes.clone())?)?)
+    }
+}
+
+impl Message for BundleHead {
     const KIND: Kind = Kind::BundleHead;
 }
 
 /// A checked bundle, which serves as the [`Source`] of its own [`Bundle::step`]. It holds no secret.
 #[derive(Debug)]
 pub struct Bundle {
-    head: Head,
+    head: BundleHead,
     table: Bytes,
     anchors: Vec<Bytes>,
     cells: BTreeMap<Cell, Vec<Bytes>>,
@@ -46,7 +57,7 @@ impl Bundle {
         source: &dyn Source,
     ) -> Result<()> {
         let (collection, region) = (collection.clone(), region.to_owned());
-        out.write_all(&seal(&Head { collection, region, manifest: manifest.clone() }))?;
+        out.write_all(&seal(&BundleHead { collection, region, manifest: manifest.clone() }))?;
 
         let version = manifest.version;
         let table: Table = open(&read_whole(source, &Resource::Table { version }).await?)?;
@@ -67,7 +78,7 @@ impl Bundle {
 
     /// Checks a whole file, which is best mapped.
     pub fn open(mut bytes: Bytes) -> Result<Bundle> {
-        let head: Head = open(&next_envelope(&mut bytes)?)?;
+        let head: BundleHead = open(&next_envelope(&mut bytes)?)?;
         let table = next_envelope(&mut bytes)?;
         open::<Table>(&table)?;
         let mut bundle = Bundle { head, table, anchors: Vec::new(), cells: BTreeMap::new() };
@@ -101,6 +112,16 @@ impl Bundle {
     pub fn step(&self) -> Step {
         let target = self.head.manifest.clone();
         Step { target, route: Route::Compare, receipts_after: None, restored: false }
+    }
+
+    /// Whether any of its records has an id that `is_wanted`. It reads them all.
+    pub fn has_id(&self, is_wanted: impl Fn(&str) -> bool) -> Result<bool> {
+        for &cell in self.cells.keys() {
+            if self.records(cell)?.iter().any(|record| is_wanted(record.id)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn records(&self, cell: Cell) -> Result<Vec<Record<'_>>> {

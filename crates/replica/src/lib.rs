@@ -16,7 +16,7 @@ mod replica;
 mod source;
 mod staging;
 
-pub use bundle::Bundle;
+pub use bundle::{Bundle, BundleHead};
 pub use download::{Download, Part};
 pub use error::{Error, Result};
 pub use replica::{Replica, View};

@@ -1,5 +1,6 @@
 //! What goes wrong in the field, played by a real device against a real node on a virtual clock.
 
+mod bundles;
 mod histories;
 mod link;
 mod links;

@@ -1,5 +1,7 @@
 //! A first download from a file.
 
+use cellsync_codec::Key;
+use cellsync_protocol::split_capture_id;
 use cellsync_replica::Bundle;
 
 use crate::region::Region;
@@ -22,19 +24,42 @@ impl Engine {
                 "the bundle is of region {name}, which is not this device's"
             )));
         };
-        let (step, standing) = (bundle.step(), region.standing()?);
-        let needs_receipts = {
-            let book = &region.state().book;
-            (book.ledger().offered || book.ledger().confirmed > 0) && book.expects_receipts()
-        };
-        let held = standing.manifest.map(|manifest| manifest.version);
-        if held >= Some(step.target.version) || (held.is_some() && needs_receipts) {
+        let version = Some(bundle.step().target.version);
+        let held = region.standing()?.manifest.map(|manifest| manifest.version);
+        // The replica may have been lost since a newer bundle, whose deletes were acknowledged.
+        let seeded = region.state().book.ledger().seeded;
+        if held >= version || seeded > version {
             return Ok(());
         }
-        if !needs_receipts {
-            region.state().book.edit_ledger().seeded = Some(step.target.version);
-            region.save_ledger()?;
+        if self.needs_receipts(region, bundle)? {
+            return if held.is_none() {
+                self.mend_and_install(region, bundle).await
+            } else {
+                Ok(())
+            };
         }
+        let outcome = match region.vouch_for(version) {
+            Ok(()) => self.mend_and_install(region, bundle).await,
+            failure => failure,
+        };
+        outcome.inspect_err(|_| _ = region.vouch_for(seeded))
+    }
+
+    /// Whether any of the region's local writes may have reached the cloud. A disk from a backup may
+    /// not know, and then only one of their ids in the bundle can show it.
+    fn needs_receipts(&self, region: &Region, bundle: &Bundle) -> Result<bool> {
+        let state = region.state();
+        let (has_writes, ledger) = (state.book.expects_receipts(), state.book.ledger());
+        let has_uploaded = ledger.offered || ledger.confirmed > 0;
+        drop(state);
+        let is_written = |id: &str| {
+            split_capture_id(id).is_some_and(|(owner, _)| owner == self.0.context.device)
+                && region.state().book.newest(Key::of(id)).is_some()
+        };
+        Ok(has_writes && (has_uploaded || bundle.has_id(is_written)?))
+    }
+
+    async fn mend_and_install(&self, region: &Region, bundle: &Bundle) -> Result<()> {
         if self.install_bundle(region, bundle).await?.is_err() {
             // The replica, or what an earlier try staged, may have damage that nothing has found yet.
             while !region.scrub_replica(u64::MAX)? {}

@@ -168,6 +168,15 @@ impl Region {
         Ok(outcome)
     }
 
+    /// Says which bundle's version needs no receipts, before it is installed.
+    pub fn vouch_for(&self, seeded: Option<u64>) -> Result<()> {
+        let mut state = self.state();
+        state.book.edit_ledger().seeded = seeded;
+        self.publish(&mut state);
+        drop(state);
+        self.save_ledger()
+    }
+
     /// Takes a poll's word that the device is at the head with all its receipts. So those of the
     /// writes up to `confirmed` that are still live are held.
     pub fn settle(&self, version: u64, confirmed: u64, keep_captures: u64) {

@@ -1,0 +1,64 @@
+//! Bundles that meet a tablet which already has a past.
+
+use std::path::Path;
+
+use cellsync::ErrorKind;
+use cellsync_host::Disk;
+use cellsync_replica::Bundle;
+use serde_json::Value;
+
+use crate::site::*;
+
+async fn bundle(site: &Site) -> Bundle {
+    Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_before_its_uploads_claims_no_bundle_that_has_one_of_its_ids() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..102);
+    let old = tablet.copy(1);
+    tablet.sync().await;
+    site.upsert("r", [("t/100".into(), 200)]).await;
+    old.add([102]);
+
+    old.engine.seed(&bundle(&site).await).await.unwrap();
+    assert!(old.engine.status().versions.is_empty());
+    assert!(old.found().is_superset(&set((0..50).chain([101, 102]))));
+    old.sync().await;
+    assert_eq!(old.found(), set((0..50).chain([200, 101, 102])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_bundle_brings_back_nothing_that_a_newer_one_deleted() {
+    let site = Site::new("hold").await;
+    let (tablet, older) = (site.tablet().await, bundle(&site).await);
+    site.delete(&["r0"]).await;
+    let newer = bundle(&site).await;
+    tablet.add([100]);
+    tablet.engine.seed(&newer).await.unwrap();
+
+    let tablet = tablet.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+    tablet.engine.seed(&older).await.unwrap();
+    assert_eq!(tablet.found(), set([100]));
+    tablet.engine.seed(&newer).await.unwrap();
+    assert_eq!(tablet.found(), set((1..50).chain([100])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_that_has_no_room_leaves_the_tablet_its_version() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    let before = tablet.sync().await;
+    tablet.finish_upkeep();
+    site.insert("r", 50..900).await;
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + 4096));
+
+    let refusal = tablet.engine.seed(&bundle(&site).await).await.unwrap_err();
+    assert_eq!(refusal.kind(), ErrorKind::DiskFull);
+    let now = tablet.engine.status();
+    for status in [now, tablet.restart(|_, _| {}).engine.status()] {
+        assert_eq!((&status.versions, status.complete), (&before.versions, true));
+    }
+}

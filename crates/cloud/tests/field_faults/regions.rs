@@ -145,6 +145,33 @@ async fn a_delete_reaches_the_region_that_has_its_id_or_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delete_reaches_a_region_that_was_left_however_long_ago() {
+    for (has_seen_it_shared, days) in [(false, 0), (false, 10), (true, 0), (true, 10)] {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..102);
+        if has_seen_it_shared {
+            tablet.sync().await;
+        }
+        site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+        for _ in 0..2 {
+            tablet.sync().await;
+            tablet.finish_upkeep();
+        }
+        tokio::time::advance(days * DAY).await;
+        tablet.finish_upkeep();
+
+        tablet.add([102]);
+        tablet.engine.delete(&["t/102"]).unwrap();
+        assert_eq!(tablet.engine.status().pending, 2, "the old region never had this one");
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.sync().await;
+        let count = &site.call("GET", "regions/r", Value::Null).await["count"];
+        assert_eq!(count, 51, "{has_seen_it_shared}, {days} days");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_delete_holds_in_a_region_that_was_left_and_comes_back_from_an_older_bundle() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;

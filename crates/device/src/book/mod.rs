@@ -237,6 +237,11 @@ impl Book {
         self.newest(key).filter(|slot| matches!(slot.fate, Fate::Live | Fate::Shared))
     }
 
+    /// Whether any write is no longer kept.
+    pub fn has_forgotten_some(&self) -> bool {
+        (self.slots.len() as u64) < self.last
+    }
+
     /// Whether a local write takes precedence over the region's record with this key.
     pub fn overrides(&self, key: Key) -> bool {
         self.newest(key).is_some_and(|slot| match slot.fate {

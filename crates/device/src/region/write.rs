@@ -154,7 +154,7 @@ impl Region {
     }
 
     /// Whether the device holds a capture with this key.
-    pub fn has_capture(&self, key: Key) -> bool {
+    fn has_capture(&self, key: Key) -> bool {
         self.state().book.capture(key).is_some()
     }
 

@@ -1,5 +1,6 @@
 //! The cloud's machines, and what befalls them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +12,11 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::fate::{Calendar, Fault};
+use crate::model::Tag;
 use crate::network::PeerLink;
 use crate::process::Process;
 use crate::store::FaultyStore;
-use crate::world::{ADMIN_KEY, Payload, REGIONS, World};
+use crate::world::{ADMIN_KEY, Payload, World};
 
 const NEVER: Duration = Duration::from_secs(3650 * 24 * 3600);
 
@@ -22,7 +24,8 @@ pub(crate) struct Cluster {
     world: Arc<World>,
     objects: Arc<InMemory>,
     machines: Vec<Machine>,
-    backup: Option<InMemory>,
+    /// With the writes that it has replaced.
+    backup: Option<(InMemory, BTreeSet<Tag>)>,
     tuning: Tuning,
 }
 
@@ -69,7 +72,7 @@ impl Cluster {
         while !world.is_over() {
             fate.wait_ms(0..3000).await;
             if self.backup.is_none() && fate.wills(Fault::CloudRestored, 0.05) {
-                self.backup = Some(self.objects.fork());
+                self.backup = Some((self.objects.fork(), world.replaced()));
             }
             let mut partitions = world.network.partitions.lock().clone();
             if fate.wills(Fault::NodeCutOff, 0.1) {
@@ -123,22 +126,23 @@ impl Cluster {
         let waits = waits.into_iter().map(|wait| wait + self.tuning.collect_interval);
         tokio::time::sleep(2 * waits.sum::<Duration>()).await;
 
-        let replaced = REGIONS.map(|region| Vec::from_iter(self.world.model(region).replaced()));
+        let replaced = self.world.replaced();
         for object in self.objects.list(None).try_collect::<Vec<_>>().await? {
             let bytes = self.objects.get(&object.location).await?.bytes().await?;
-            let left = replaced.iter().flatten().find(|&&tag| Payload::is_in(&bytes, tag));
+            let left = Payload::tags_in(&bytes).into_iter().find(|tag| replaced.contains(tag));
             ensure!(left.is_none(), "{} still has the record {left:?}", object.location);
         }
         Ok(())
     }
 
-    /// Stops the nodes and puts the store back to its backup, if one was taken.
-    pub fn go_back(&mut self) -> bool {
-        let Some(backup) = self.backup.take() else { return false };
+    /// Stops the nodes and puts the store back to its backup, if one was taken. Returns the writes
+    /// that had been replaced by then.
+    pub fn go_back(&mut self) -> Option<BTreeSet<Tag>> {
+        let (backup, replaced) = self.backup.take()?;
         self.world.fate.count(Fault::CloudRestored);
         self.stop();
         self.objects = Arc::new(backup);
-        true
+        Some(replaced)
     }
 
     pub fn stop(&mut self) {

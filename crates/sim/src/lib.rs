@@ -15,6 +15,7 @@ mod run;
 mod store;
 mod tablet;
 mod technician;
+mod witness;
 mod world;
 
 use std::cell::RefCell;

@@ -34,10 +34,21 @@ pub(crate) enum Saved {
     Yes,
     /// The call failed.
     Maybe,
-    /// It may have stopped searching it, for damage or for newer held captures, but must upload it.
+    /// It may have stopped searching it, for damage, for newer held captures or with its region,
+    /// but must upload it.
     Released,
     /// The disk has gone back to before it.
     No,
+}
+
+/// How far a capture has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Trip {
+    Unsent(Tag),
+    /// It may have been confirmed.
+    Sent,
+    /// And then its tablet left the region.
+    LeftBehind,
 }
 
 const NEVER: u64 = u64::MAX;
@@ -49,6 +60,8 @@ struct Outcome {
     confirmed: bool,
     /// For a tablet's write.
     author: Option<(String, Saved)>,
+    /// For a capture.
+    trip: Option<Trip>,
     /// What the region did with it. A held capture makes no version, and any other write is shared.
     mode: Mode,
 }
@@ -59,6 +72,16 @@ impl Outcome {
             Some((author, Saved::Released)) if viewer == Some(author) => Saved::Maybe,
             Some((author, saved)) if viewer == Some(author) => *saved,
             _ => Saved::No,
+        }
+    }
+
+    fn is_sent(&self) -> bool {
+        matches!(self.trip, Some(Trip::Sent | Trip::LeftBehind))
+    }
+
+    fn release(&mut self) {
+        if let Some((_, saved @ Saved::Yes)) = &mut self.author {
+            *saved = Saved::Released;
         }
     }
 
@@ -116,32 +139,50 @@ impl Model {
         let mode = if tag.is_some() { self.mode } else { Mode::Shares };
         let batch = self.open(Some((tablet.to_owned(), saved)), mode);
         self.writes.entry(id.to_owned()).or_default().push((batch, tag));
-        self.release(tablet, self.keep_captures);
+        self.outcomes[batch.0].trip = tag.map(Trip::Unsent);
     }
 
-    /// Lets a tablet stop searching its held captures, all but the `newest`.
-    pub fn release(&mut self, tablet: &str, newest: usize) {
-        let held = self.outcomes.iter_mut().filter(|outcome| outcome.mode != Mode::Shares);
-        let own = held.flat_map(|outcome| &mut outcome.author).filter(|own| own.0 == tablet);
-        for (_, saved) in own.rev().skip(newest).filter(|own| own.1 == Saved::Yes) {
-            *saved = Saved::Released;
-        }
+    /// A tablet's writes from `since` on.
+    fn own(&mut self, tablet: &str, since: Batch) -> impl DoubleEndedIterator<Item = &mut Outcome> {
+        let is_own = move |outcome: &&mut Outcome| {
+            outcome.author.as_ref().is_some_and(|(author, _)| author == tablet)
+        };
+        self.outcomes[since.0..].iter_mut().filter(is_own)
     }
 
-    /// Lets a tablet stop searching its shared captures, in versions that lack them.
-    pub fn release_shared(&mut self, tablet: &str) {
-        for (batch, _) in self.writes.values().flatten().filter(|write| write.1.is_some()) {
-            if let Some((author, saved @ Saved::Yes)) = &mut self.outcomes[batch.0].author
-                && author == tablet
-            {
-                *saved = Saved::Released;
+    /// A tablet is sending these captures.
+    pub fn uploading(&mut self, tablet: &str, tags: &BTreeSet<Tag>) {
+        for outcome in self.own(tablet, Batch::FIRST) {
+            if matches!(outcome.trip, Some(Trip::Unsent(tag)) if tags.contains(&tag)) {
+                outcome.trip = Some(Trip::Sent);
             }
         }
+        self.release_held(tablet, self.keep_captures);
+    }
+
+    /// Lets a tablet stop searching the held captures that it has sent, all but the `newest`.
+    fn release_held(&mut self, tablet: &str, newest: usize) {
+        let held = self.own(tablet, Batch::FIRST).filter(|o| o.mode != Mode::Shares && o.is_sent());
+        held.rev().skip(newest).for_each(Outcome::release);
+    }
+
+    /// A tablet has left the region, and may let go of the captures that it has sent there.
+    pub fn left_by(&mut self, tablet: &str) {
+        for outcome in self.own(tablet, Batch::FIRST).filter(|outcome| outcome.is_sent()) {
+            outcome.trip = Some(Trip::LeftBehind);
+        }
+        self.release_held(tablet, 0);
+    }
+
+    /// From an old replica, a tablet passes versions that lack the shared captures that it let go.
+    pub fn given_old_replica(&mut self, tablet: &str) {
+        let let_go = self.own(tablet, Batch::FIRST).filter(|o| o.trip == Some(Trip::LeftBehind));
+        let_go.for_each(Outcome::release);
     }
 
     fn open(&mut self, author: Option<(String, Saved)>, mode: Mode) -> Batch {
         let versions = self.newest_version + 1..=NEVER;
-        self.outcomes.push(Outcome { versions, confirmed: false, author, mode });
+        self.outcomes.push(Outcome { versions, confirmed: false, author, trip: None, mode });
         Batch(self.outcomes.len() - 1)
     }
 
@@ -182,13 +223,36 @@ impl Model {
         Batch(self.outcomes.len())
     }
 
-    /// A tablet's disk has lost, or may have lost, its writes from `since` on.
-    pub fn forgot(&mut self, tablet: &str, since: Batch, left: Saved) {
-        for (author, saved) in self.outcomes[since.0..].iter_mut().flat_map(|o| &mut o.author) {
-            if author == tablet && (*saved == Saved::Yes || left == Saved::No) {
-                *saved = left;
-            }
+    /// A tablet's disk has lost its writes from `since` on.
+    pub fn forgot(&mut self, tablet: &str, since: Batch) {
+        self.own(tablet, since).flat_map(|o| &mut o.author).for_each(|own| own.1 = Saved::No);
+    }
+
+    /// A flipped bit may have destroyed a write to any id that `is_hit`.
+    pub fn damaged(&mut self, is_hit: impl Fn(&str) -> bool) {
+        for (_, writes) in self.writes.iter().filter(|(id, _)| is_hit(id)) {
+            writes.iter().for_each(|(batch, _)| self.outcomes[batch.0].release());
         }
+    }
+
+    /// The ids that `seen` shows as one of the tablet's `captures`, and whose next deletes its disk
+    /// doesn't have.
+    pub fn undeleted(
+        &self,
+        tablet: &str,
+        captures: &BTreeSet<Tag>,
+        seen: &BTreeMap<String, Tag>,
+    ) -> BTreeSet<String> {
+        let saved = |write: &Write| self.outcomes[write.0.0].saved_on(Some(tablet));
+        let is_undeleted = |(id, tag): &(&String, &Tag)| {
+            let writes = self.writes.get(*id).into_iter().flatten();
+            let mut later = writes.skip_while(|write| write.1 != Some(**tag));
+            later.next().is_some_and(|capture| saved(capture) != Saved::No)
+                && later.clone().any(|write| write.1.is_none())
+                && later.all(|write| saved(write) != Saved::Yes)
+        };
+        let shown = seen.iter().filter(|(_, tag)| captures.contains(tag));
+        shown.filter(is_undeleted).map(|(id, _)| id.clone()).collect()
     }
 
     pub fn sent(&self) -> Sent {
@@ -225,6 +289,16 @@ impl Model {
     pub fn is_last_writer(&self, tablet: &str, id: &str) -> bool {
         let last = self.writes.get(id).and_then(|writes| writes.last());
         last.is_some_and(|(batch, _)| self.outcomes[batch.0].saved_on(Some(tablet)) == Saved::Yes)
+    }
+
+    /// The tablet's captures that are still the last writes to their ids, and that it can follow.
+    pub fn standing_captures(&self, tablet: &str) -> Vec<String> {
+        let is_standing = |&(id, tag): &(&str, Option<Tag>)| {
+            let last = self.writes[id].last().map(|(batch, _)| &self.outcomes[batch.0]);
+            tag.is_some() && id.starts_with(tablet) && last.is_some_and(Outcome::is_on_disk)
+        };
+        let writable = self.writable(Some(tablet)).into_iter();
+        writable.filter(is_standing).map(|(id, _)| id.to_owned()).collect()
     }
 
     /// Whether only the back office has written to `id`.
@@ -275,19 +349,21 @@ impl Model {
     }
 
     /// Checks all that a complete search at `version` returned, on a tablet or in the cloud.
+    /// It leaves the `excused` ids out.
     pub fn saw_all(
         &mut self,
         viewer: Option<&str>,
         version: u64,
         seen: &BTreeMap<String, Tag>,
+        excused: &BTreeSet<String>,
     ) -> Result<()> {
         self.newest_version = self.newest_version.max(version);
         let ids: BTreeSet<String> = self.writes.keys().chain(seen.keys()).cloned().collect();
-        for id in ids {
-            let (visible, seen) = (self.visible(&id, viewer), seen.get(&id).copied());
+        for id in ids.difference(excused) {
+            let (visible, seen) = (self.visible(id, viewer), seen.get(id).copied());
             let applied = self.explanations(&visible, viewer, version..=version, seen);
             let (Some(&fewest), Some(&most)) = (applied.first(), applied.last()) else {
-                return Err(self.impossible(&id, seen, version));
+                return Err(self.impossible(id, seen, version));
             };
             for (place, (batch, _)) in visible.1.into_iter().enumerate() {
                 let outcome = &mut self.outcomes[batch.0];
@@ -310,8 +386,9 @@ impl Model {
         tablet: &str,
         acknowledged: u64,
         seen: &BTreeMap<String, Tag>,
+        excused: &BTreeSet<String>,
     ) -> Result<()> {
-        for (id, &tag) in seen {
+        for (id, &tag) in seen.iter().filter(|(id, _)| !excused.contains(*id)) {
             let visible = self.visible(id, Some(tablet));
             if self.explanations(&visible, Some(tablet), acknowledged..=NEVER, Some(tag)).is_empty()
             {
@@ -321,12 +398,13 @@ impl Model {
         Ok(())
     }
 
-    /// Checks that a search shows the tablet's held captures, which no download can affect.
+    /// Checks that a search shows the tablet's held and unsent captures, which no download affects.
     pub fn saw_own(&self, tablet: &str, seen: &BTreeMap<String, Tag>) -> Result<()> {
         for (id, writes) in &self.writes {
             let Some(&(batch, tag)) = writes.last() else { continue };
             let outcome = &self.outcomes[batch.0];
-            if outcome.mode == Mode::Holds && outcome.saved_on(Some(tablet)) == Saved::Yes {
+            let is_local = outcome.mode == Mode::Holds || !outcome.is_sent();
+            if is_local && outcome.saved_on(Some(tablet)) == Saved::Yes && tag.is_some() {
                 ensure!(seen.get(id).copied() == tag, "the tablet's own {id} is not {tag:?}");
             }
         }
@@ -368,14 +446,16 @@ impl Model {
         kept.map(|(id, &(_, tag))| (id.clone(), tag)).collect()
     }
 
-    /// The writes that a confirmed one has replaced.
-    pub fn replaced(&self) -> impl Iterator<Item = Tag> {
-        self.writes.values().flat_map(|writes| {
-            let replaces = |(batch, _): &Write| {
-                self.outcomes[batch.0].confirmed && self.outcomes[batch.0].mode == Mode::Shares
-            };
-            writes[..writes.iter().rposition(replaces).unwrap_or(0)].iter().filter_map(|w| w.1)
-        })
+    /// The writes that the cloud is known to have replaced.
+    pub fn replaced(&self) -> BTreeSet<Tag> {
+        let replaces = |(batch, _): &Write| {
+            self.outcomes[batch.0].is_settled() && self.outcomes[batch.0].mode == Mode::Shares
+        };
+        let earlier = self
+            .writes
+            .values()
+            .flat_map(|writes| &writes[..writes.iter().rposition(replaces).unwrap_or(0)]);
+        earlier.filter_map(|write| write.1).collect()
     }
 
     /// Any id that was ever written.
@@ -387,6 +467,8 @@ impl Model {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    static NONE: BTreeSet<String> = BTreeSet::new();
 
     fn hits(hits: &[(&str, Tag)]) -> BTreeMap<String, Tag> {
         hits.iter().map(|&(id, tag)| (id.to_owned(), tag)).collect()
@@ -402,15 +484,15 @@ mod tests {
         let unanswered = || {
             let mut model = Model::default();
             office(&mut model, &[("a", Some(1)), ("b", Some(2))]);
-            model.saw_all(None, 3, &hits(&[])).unwrap();
+            model.saw_all(None, 3, &hits(&[]), &NONE).unwrap();
             model
         };
         let both = hits(&[("a", 1), ("b", 2)]);
-        assert!(unanswered().saw_all(None, 3, &both).is_err());
-        assert!(unanswered().saw_all(None, 4, &hits(&[("a", 1)])).is_err());
+        assert!(unanswered().saw_all(None, 3, &both, &NONE).is_err());
+        assert!(unanswered().saw_all(None, 4, &hits(&[("a", 1)]), &NONE).is_err());
         let mut model = unanswered();
-        model.saw_all(None, 4, &both).unwrap();
-        assert!(model.saw_all(None, 5, &hits(&[])).is_err());
+        model.saw_all(None, 4, &both, &NONE).unwrap();
+        assert!(model.saw_all(None, 5, &hits(&[]), &NONE).is_err());
     }
 
     #[test]
@@ -418,17 +500,17 @@ mod tests {
         let mut model = Model::new(Mode::Holds, 1);
         model.tablet_writes("t", "t/a", Some(1), Saved::Yes);
         let capture = hits(&[("t/a", 1)]);
-        assert!(model.saw_all(Some("t"), 0, &hits(&[])).is_err());
-        assert!(model.saw_all(Some("u"), 0, &capture).is_err());
+        assert!(model.saw_all(Some("t"), 0, &hits(&[]), &NONE).is_err());
+        assert!(model.saw_all(Some("u"), 0, &capture, &NONE).is_err());
         assert_eq!(model.missing_from_feed(), hits(&[("t/a", 1)]));
         model.fed("t/a", 1).unwrap();
         assert!(model.fed("t/a", 1).is_err());
 
         let delete = office(&mut model, &[("t/a", None)]);
         model.answered(delete, 7).unwrap();
-        model.saw_all(Some("t"), 6, &capture).unwrap();
-        assert!(model.saw_all(Some("t"), 7, &capture).is_err());
-        assert!(model.saw_some("t", 7, &capture).is_err());
+        model.saw_all(Some("t"), 6, &capture, &NONE).unwrap();
+        assert!(model.saw_all(Some("t"), 7, &capture, &NONE).is_err());
+        assert!(model.saw_some("t", 7, &capture, &NONE).is_err());
         assert!(model.covers(model.sent(), 6).is_err());
     }
 }

@@ -17,6 +17,7 @@ use tower::ServiceExt;
 
 use crate::fate::{Fate, Fault};
 use crate::process::Process;
+use crate::witness::Witness;
 
 /// The odds of each fault in each request.
 const ODDS: f64 = 0.02;
@@ -109,6 +110,7 @@ pub(crate) struct TabletLink {
     pub network: Arc<Network>,
     pub process: Process,
     pub offline: Arc<AtomicBool>,
+    pub witness: Arc<Witness>,
     /// The last reply for each path, for a bad cache to serve again.
     pub replies: Mutex<BTreeMap<String, Response<Bytes>>>,
 }
@@ -148,6 +150,7 @@ impl cellsync::Transport for TabletLink {
             fate.count(Fault::TabletOffline);
             return Err(io::ErrorKind::NetworkUnreachable.into());
         }
+        self.witness.sends(request.body());
         let url = format!("https://{}", request.uri().host().unwrap_or_default());
         let path = request.uri().path().to_owned();
 

@@ -304,7 +304,7 @@ impl Office {
         if let Reply::Done((version, tags)) = &reply {
             let mut model = self.0.model(region);
             model.covers(sent, *version)?;
-            model.saw_all(None, *version, tags).context("the cloud's search")?;
+            model.saw_all(None, *version, tags, &BTreeSet::new()).context("the cloud's search")?;
         }
         Ok(reply)
     }

@@ -3,20 +3,32 @@
 //! The model describes the history that was lost, so here tablets are held to the cloud.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use cellsync::{Error, SyncOptions};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
-use crate::model::Mode;
+use crate::model::{Mode, Tag};
 use crate::run::{Run, SYNC_TIME, running};
 use crate::tablet::Tablet;
 use crate::world::REGIONS;
 
+/// Where the two histories part.
+struct Fork {
+    /// Tablets had had all their writes confirmed by then.
+    time: Duration,
+    /// The writes that the backup has replaced.
+    ended: BTreeSet<Tag>,
+    /// The highest version that any tablet has seen.
+    issued: u64,
+}
+
 impl Run {
-    pub async fn restore(&mut self) -> Result<()> {
-        let issued = self.meet_old_store().await?;
+    pub async fn restore(&mut self, ended: BTreeSet<Tag>) -> Result<()> {
+        let time = self.world.fate.elapsed();
+        let fork = Fork { time, ended, issued: self.meet_old_store().await? };
         // The operator repeats the assignments that were lost, so captures for them are taken.
         for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
             for regions in [&REGIONS[..1], &REGIONS[1..], &tablet.regions] {
@@ -42,7 +54,7 @@ impl Run {
                 engine.sync(SyncOptions::within(SYNC_TIME)).await?;
             }
         }
-        self.check_restored(issued).await
+        self.check_restored(&fork).await
     }
 
     /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
@@ -80,14 +92,14 @@ impl Run {
     }
 
     /// Each tablet has the new history, and that has what the tablets could send again.
-    async fn check_restored(&mut self, issued: u64) -> Result<()> {
+    async fn check_restored(&mut self, fork: &Fork) -> Result<()> {
         let (mut feeds, mut owed) = (BTreeMap::new(), BTreeMap::new());
         for region in REGIONS.into_iter().filter(|_| !self.world.forgetful) {
             feeds.insert(region, self.office.whole_feed(region).await?);
             owed.insert(region, self.world.model(region).standing_writes());
         }
         let is_fed = |region, tag| feeds.get(region).is_none_or(|fed| fed.contains(&tag));
-        let mut lost = BTreeSet::new();
+        let (mut lost, replaced) = (BTreeSet::new(), self.world.replaced());
         for (region, writes) in &owed {
             let adds = writes.iter().filter_map(|(id, tag)| Some((id.clone(), (*tag)?)));
             lost.extend(adds.filter(|&(_, tag)| !is_fed(region, tag)));
@@ -97,7 +109,7 @@ impl Run {
             let engine = running(tablet)?;
             let (contents, status) = tablet.contents(&engine)?;
             for region in &tablet.regions {
-                ensure!(status.versions[*region] > issued, "a restore reused a version");
+                ensure!(status.versions[*region] > fork.issued, "a restore reused a version");
                 let (_, cloud) = self.office.search(region).await?.sure()?;
                 let lacks = cloud.keys().find(|id| !contents[region].contains_key(*id));
                 ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
@@ -106,21 +118,33 @@ impl Run {
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
                     let standing = owed.get(region).and_then(|all| all.get(id));
-                    let is_deleted = standing == Some(&None);
-                    ensure!(!(is_own && is_deleted) || tablet.is_scarred(), "{id} is back");
+                    let is_deleted = is_own && standing == Some(&None) && !tablet.is_hit(id);
+                    ensure!(!is_deleted && !fork.ended.contains(&tag), "{id} is back");
                     if cloud.get(id) != Some(&tag) {
                         ensure!(is_own, "{} still has {id}", tablet.name);
-                        // An old disk may bring back an original that had expired, or that a full disk
-                        // had dropped after its delete, when later writes were sent again.
-                        let was_dropped = standing != Some(&Some(tag));
-                        let is_kept = (holds && is_fed(region, tag))
-                            || (tablet.is_rolled_back && was_dropped);
-                        lost.extend((!is_kept).then(|| (id.clone(), tag)));
+                        let is_sent = tablet.witness.uploads.lock().contains_key(&tag);
+                        let is_held = holds && is_sent && is_fed(region, tag);
+                        if !is_held && !tablet.had_let_go(tag, fork, replaced.contains(&tag)) {
+                            lost.insert((id.clone(), tag));
+                        }
                     }
                 }
             }
             tablet.check_losses(&lost)?;
         }
         Ok(())
+    }
+}
+
+impl Tablet {
+    /// Whether an old disk may have brought back a capture that the tablet no longer had when it sent
+    /// its later writes again. That was confirmed before the fork, and had then outlived the
+    /// retention, or been replaced and dropped from a full disk.
+    fn had_let_go(&self, tag: Tag, fork: &Fork, is_replaced: bool) -> bool {
+        let sent_at = self.witness.uploads.lock().get(&tag).copied();
+        sent_at.zip(self.rolled_back_at).is_some_and(|(sent_at, rolled_back_at)| {
+            let has_expired = sent_at + self.retention() < rolled_back_at;
+            sent_at < fork.time && (has_expired || (is_replaced && self.has_been_full))
+        })
     }
 }

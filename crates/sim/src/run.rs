@@ -44,8 +44,8 @@ impl Run {
         self.set_up().await.context("setting up")?;
         self.work_under_faults().await?;
         self.converge().await.context("after healing")?;
-        if self.cluster.go_back() {
-            self.restore().await.context("after the store went back to a backup")?;
+        if let Some(ended) = self.cluster.go_back() {
+            self.restore(ended).await.context("after the store went back to a backup")?;
         } else if self.world.forgetful
             && !self.world.fate.has_struck(Fault::ClockJumped)
             && self.world.fate.chance(0.3)

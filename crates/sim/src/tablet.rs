@@ -14,9 +14,10 @@ use cellsync_replica::Bundle;
 use futures::executor::block_on;
 
 use crate::fate::{Calendar, Fault};
-use crate::model::{Batch, Saved, Tag};
+use crate::model::{Batch, Tag};
 use crate::network::TabletLink;
 use crate::process::Process;
+use crate::witness::Witness;
 use crate::world::{Payload, REGIONS, World};
 
 const FOLDER: &str = "/tablet";
@@ -41,9 +42,15 @@ pub(crate) struct Tablet {
     pub token: String,
     /// The cloud has confirmed that it revoked `token`.
     pub is_revoked: bool,
-    /// Its disk has gone back since its last sync, so it can't know what a bundle's version has
-    /// done to its captures.
-    pub is_rolled_back: bool,
+    pub witness: Arc<Witness>,
+    /// When its disk last went back, unless it has synced since.
+    pub rolled_back_at: Option<Duration>,
+    /// The captures that were sent, though a disk that has gone back doesn't know it.
+    pub forgotten_uploads: BTreeSet<Tag>,
+    /// The regions and versions of the bundles that it has been given.
+    pub seeded: BTreeSet<(String, u64)>,
+    /// Its disk has been short of space, so it may have dropped the originals of ended captures.
+    pub has_been_full: bool,
     /// It is offered at every start, as by an app that leaves its options alone.
     pub bundle: Option<Bundle>,
     disk: Arc<MemoryDisk>,
@@ -62,6 +69,8 @@ struct Backup {
     /// In each of the regions.
     taken: [Batch; REGIONS.len()],
     acknowledged: BTreeMap<String, u64>,
+    /// The captures that it knows to have been sent.
+    uploads: BTreeSet<Tag>,
 }
 
 impl Tablet {
@@ -73,6 +82,7 @@ impl Tablet {
     ) -> Tablet {
         Tablet {
             world: world.clone(),
+            witness: Witness::new(world, &name),
             name,
             regions,
             is_reenrolled: false,
@@ -82,7 +92,10 @@ impl Tablet {
             scar: None,
             token,
             is_revoked: false,
-            is_rolled_back: false,
+            rolled_back_at: None,
+            forgotten_uploads: BTreeSet::new(),
+            seeded: BTreeSet::new(),
+            has_been_full: false,
             bundle: None,
             disk: MemoryDisk::new(world.fate.seed()),
             has_small_disk: false,
@@ -119,7 +132,7 @@ impl Tablet {
         Ok(self.running.as_ref().map(|(engine, _)| engine.clone()))
     }
 
-    fn start(&self) -> cellsync::Result<(Engine, Process)> {
+    fn start(&mut self) -> cellsync::Result<(Engine, Process)> {
         let (world, fate, process) = (&self.world, &self.world.fate, Process::default());
         fate.note(format_args!("{} starts", self.name));
         let tail_records = fate.among(1..10) as usize;
@@ -127,11 +140,7 @@ impl Tablet {
             tail_records,
             max_tail_records: 2 * tail_records,
             segment_bytes: 256 << fate.among(0..6),
-            retention: if world.forgetful {
-                Duration::from_secs(5)
-            } else {
-                Tuning::default().retention
-            },
+            retention: self.retention(),
             reserve_bytes: RESERVE_BYTES,
             poll_interval: fate.millis(500..5000),
             frame_writes: fate.among(1..6) as usize,
@@ -143,10 +152,13 @@ impl Tablet {
             network: world.network.clone(),
             process: process.clone(),
             offline: self.offline.clone(),
+            witness: self.witness.clone(),
             replies: Default::default(),
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
-        if let Some(bundle) = self.bundle.as_ref().filter(|_| !self.is_rolled_back) {
+        if let Some(bundle) = &self.bundle {
+            self.seeded.insert((bundle.region().into(), bundle.step().target.version));
+            world.model(bundle.region()).given_old_replica(&self.name);
             let before = engine.status().versions;
             match block_on(engine.seed(bundle)) {
                 Ok(()) if engine.status().versions != before => fate.count(Fault::Seeded),
@@ -161,7 +173,13 @@ impl Tablet {
                 tokio::join!(biased; engine.upload_forever(), engine.download_forever(), engine.maintain_forever());
             });
         }
+        *self.witness.engine.lock() = Some(engine.clone());
         Ok((engine, process))
+    }
+
+    /// How long it keeps a confirmed write.
+    pub fn retention(&self) -> Duration {
+        if self.world.forgetful { Duration::from_secs(5) } else { Tuning::default().retention }
     }
 
     fn host(&self) -> Host {
@@ -180,7 +198,7 @@ impl Tablet {
 
         if fate.wills(Fault::TabletDiskFull, 0.015) {
             self.disk.set_capacity(Some(self.disk.used_bytes() + fate.among(0..2 * RESERVE_BYTES)));
-            self.has_small_disk = true;
+            (self.has_small_disk, self.has_been_full) = (true, true);
         } else if fate.chance(0.1) {
             self.disk.set_capacity(None);
             self.has_small_disk = false;
@@ -206,9 +224,14 @@ impl Tablet {
         if self.has_opened && self.scar.is_none() && !self.bruised && fate.chance(0.03) {
             let taken = REGIONS.map(|region| self.world.model(region).now());
             let (disk, acknowledged) = (self.disk.copy(fate.seed()), self.acknowledged.clone());
-            self.backup = Some(Backup { disk, taken, acknowledged });
+            let uploads = &self.uploads() - &self.forgotten_uploads;
+            self.backup = Some(Backup { disk, taken, acknowledged, uploads });
         }
         if fate.chance(0.02) { self.crash() } else { Ok(()) }
+    }
+
+    fn uploads(&self) -> BTreeSet<Tag> {
+        self.witness.uploads.lock().keys().copied().collect()
     }
 
     pub fn heal(&mut self) {
@@ -223,6 +246,8 @@ impl Tablet {
         // The disk goes first, so that nothing is saved on the way out.
         self.disk.restart();
         self.armed = None;
+        self.witness.note_departures();
+        self.witness.engine.lock().take();
         if let Some((_, process)) = self.running.take() {
             process.kill();
         }
@@ -236,18 +261,19 @@ impl Tablet {
         if fate.chance(0.3) {
             self.disk.lose_power();
         }
-        let forget = |name: &str, since: [Batch; REGIONS.len()], left| {
+        let forget = |name: &str, since: [Batch; REGIONS.len()]| {
             for (region, since) in REGIONS.into_iter().zip(since) {
-                world.model(region).forgot(name, since, left);
+                world.model(region).forgot(name, since);
             }
         };
         let is_log = |path: &str| path.starts_with(LOG_FOLDER);
         if let Some(backup) = self.backup.take_if(|_| fate.strikes(Fault::TabletDiskOld, 0.1)) {
-            forget(&self.name, backup.taken, Saved::No);
+            forget(&self.name, backup.taken);
             (self.disk, self.acknowledged) = (backup.disk, backup.acknowledged);
-            self.is_rolled_back = true;
+            self.rolled_back_at = Some(fate.elapsed());
+            self.forgotten_uploads = &self.uploads() - &backup.uploads;
         } else if fate.strikes(Fault::TabletDiskEmpty, 0.02) {
-            forget(&self.name, [Batch::FIRST; _], Saved::No);
+            forget(&self.name, [Batch::FIRST; _]);
             (self.disk, self.backup) = (MemoryDisk::new(fate.seed()), None);
             self.acknowledged.clear();
             self.has_opened = false;
@@ -258,6 +284,7 @@ impl Tablet {
         {
             replace_indexes(&self.disk, &backup.disk)?;
             self.acknowledged = backup.acknowledged.clone();
+            REGIONS.iter().for_each(|region| world.model(region).given_old_replica(&self.name));
         } else if fate.wills(Fault::IndexBitFlipped, 0.2)
             && world.flip_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))?.is_some()
         {
@@ -268,14 +295,18 @@ impl Tablet {
             && let Some(around) = world.flip_bit(&self.disk, is_log)?
         {
             fate.count(Fault::LogBitFlipped);
-            forget(&self.name, [Batch::FIRST; _], Saved::Released);
             (self.scar, self.backup) = (Some(around), None);
+            REGIONS.iter().for_each(|region| world.model(region).damaged(|id| self.is_hit(id)));
         }
         Ok(())
     }
 
-    pub fn is_scarred(&self) -> bool {
-        self.scar.is_some()
+    /// Whether a write to `id` lay around the bit that has flipped in the capture log.
+    pub fn is_hit(&self, id: &str) -> bool {
+        let Some(key) = id.strip_prefix(&format!("{}/", self.name)) else { return false };
+        // The log has each key after its length.
+        let key = [&[key.len() as u8], key.as_bytes()].concat();
+        self.scar.iter().flat_map(|around| around.windows(key.len())).any(|window| window == key)
     }
 
     pub fn is_dead(&self) -> bool {
@@ -303,11 +334,12 @@ impl Tablet {
     /// the tablet still reports the damage.
     pub fn check_losses(&self, lost: &BTreeSet<(String, Tag)>) -> Result<()> {
         let own: Vec<_> = lost.iter().filter(|(id, _)| id.starts_with(&self.name)).collect();
-        let is_hit = |tag| self.scar.as_ref().is_some_and(|around| Payload::is_in(around, tag));
+        let is_hit =
+            |tag| self.scar.as_ref().is_some_and(|around| Payload::tags_in(around).contains(tag));
         let reports = self.running.iter().flat_map(|(engine, _)| engine.status().damage).count();
         match own[..] {
             [] => {}
-            [(id, tag)] if is_hit(*tag) => ensure!(reports > 0, "the loss of {id} isn't reported"),
+            [(id, tag)] if is_hit(tag) => ensure!(reports > 0, "the loss of {id} isn't reported"),
             _ => bail!("the cloud never got {own:?}"),
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! A tablet's user, who checks each answer against the model.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -155,11 +155,16 @@ impl Tablet {
     }
 
     fn delete(&self, engine: &Engine) -> Result<()> {
-        let home = &engine.status().regions[0];
-        let Some(id) = self.world.fate.pick(self.own_ids(home, |_, _, tag| tag.is_some())) else {
-            return Ok(());
+        let (home, other) = (&*engine.status().regions[0], self.world.any_region());
+        // It may have captured for that region before a reassignment.
+        let former = self.world.model(other).standing_captures(&self.name);
+        let (region, ids) = if other == home || former.is_empty() {
+            (home, self.own_ids(home, |_, _, tag| tag.is_some()))
+        } else {
+            (other, former)
         };
-        self.wrote(home, &[(&id, None)], self.attempt(|| engine.delete(&[&id]))?);
+        let Some(id) = self.world.fate.pick(ids) else { return Ok(()) };
+        self.wrote(region, &[(&id, None)], self.attempt(|| engine.delete(&[&id]))?);
         Ok(())
     }
 
@@ -184,7 +189,7 @@ impl Tablet {
         match &outcome {
             Ok(status) => {
                 ensure!(!self.is_revoked, "{} syncs with a revoked token", self.name);
-                self.is_rolled_back = false;
+                (self.rolled_back_at, self.forgotten_uploads) = (None, BTreeSet::new());
                 ensure!(status.pending == 0, "a sync left {} writes pending", status.pending);
                 for (region, sent) in
                     sent.into_iter().filter(|sent| status.regions.iter().any(|r| r == sent.0))
@@ -277,16 +282,9 @@ impl Tablet {
         self.world.fate.note(format_args!(
             "{name} is at {versions:?}: {count} records, {pending} pending, complete: {complete}, {last_error:?}"
         ));
+        self.witness.note_departures();
         for (&region, seen) in &contents {
             let mut model = self.world.model(region);
-            // It may have left any region and come back since the last look.
-            if self.is_reassigned {
-                model.release(name, 0);
-                // From an old replica it passes versions that lack the captures it let go.
-                if [Fault::IndexOld, Fault::Seeded].iter().any(|&f| self.world.fate.has_struck(f)) {
-                    model.release_shared(name);
-                }
-            }
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
             let version = versions.get(region).copied();
             ensure!(
@@ -294,12 +292,16 @@ impl Tablet {
                 "{name} went back from {acknowledged}"
             );
             *acknowledged = version.unwrap_or(*acknowledged);
+            // A bundle can't tell a disk that has gone back which of its captures were deleted.
+            let mut excused = model.undeleted(name, &self.forgotten_uploads, seen);
+            excused.retain(|_| self.seeded.contains(&(region.into(), *acknowledged)));
+            let saw_some = || model.saw_some(name, *acknowledged, seen, &excused);
             match version {
                 Some(version) if *complete && !self.bruised => {
-                    model.saw_all(Some(name), version, seen)
+                    model.saw_all(Some(name), version, seen, &excused)
                 }
-                _ if self.bruised => model.saw_some(name, *acknowledged, seen),
-                _ => model.saw_some(name, *acknowledged, seen).and(model.saw_own(name, seen)),
+                _ if self.bruised => saw_some(),
+                _ => saw_some().and(model.saw_own(name, seen)),
             }
             .with_context(|| format!("{name}'s search of {region}"))?;
             if *pending == 0 {

@@ -1,6 +1,6 @@
 //! What everyone in a run shares: its settings, its data and the model.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -13,6 +13,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
+use serde_json::Deserializer;
 
 use crate::fate::Fate;
 use crate::model::{Mode, Model, Tag};
@@ -60,6 +61,11 @@ impl World {
         MutexGuard::map(self.models.lock(), |models| {
             models.get_mut(region).expect("a known region")
         })
+    }
+
+    /// The writes that the cloud is known to have replaced, in any region.
+    pub fn replaced(&self) -> BTreeSet<Tag> {
+        self.models.lock().values().flat_map(Model::replaced).collect()
     }
 
     pub fn any_region(&self) -> &'static str {
@@ -180,10 +186,11 @@ impl Payload {
         serde_json::json!(Payload::of(tag)).to_string()
     }
 
-    /// Whether `bytes` have the payload of `tag` anywhere.
-    pub fn is_in(bytes: &[u8], tag: Tag) -> bool {
-        let text = Payload::text(tag);
-        bytes.windows(text.len()).any(|window| window == text.as_bytes())
+    /// The tags of the whole payloads that lie anywhere in `bytes`.
+    pub fn tags_in(bytes: &[u8]) -> BTreeSet<Tag> {
+        let starts = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"{\""));
+        let parse = |at| Payload::deserialize(&mut Deserializer::from_slice(&bytes[at..])).ok();
+        starts.filter_map(parse).map(|payload| payload.tag).collect()
     }
 }
 

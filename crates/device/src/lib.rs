@@ -22,6 +22,7 @@ mod context;
 mod device;
 mod engine;
 mod error;
+mod files;
 mod identity;
 mod log;
 mod options;

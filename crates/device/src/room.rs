@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use cellsync_host::Disk;
 use parking_lot::Mutex;
 
-use crate::sealed::{if_found, open_or_create};
+use crate::files::{if_found, open_or_create};
 use crate::{Error, Result};
 
 /// The most that the reserve grows by in one step of upkeep.

@@ -10,7 +10,7 @@ use cellsync_host::Disk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Result, sealed};
+use crate::{Result, files, sealed};
 
 const COPIES: usize = 4;
 
@@ -36,7 +36,7 @@ impl Twins {
         let mut paths = ["a", "b"].map(|twin| dir.join(format!("{name}.{twin}")));
         let (mut copies, mut found) = (Vec::new(), 0);
         for (twin, path) in paths.iter().enumerate() {
-            let Some(bytes) = sealed::read(&*disk, path)? else { continue };
+            let Some(bytes) = files::read(&*disk, path)? else { continue };
             for start in [0, bytes.len() / 2] {
                 let copy = sealed::unseal::<(u64, T)>(&bytes[start..], 0)?;
                 copies.extend(copy.map(|((serial, value), _)| (serial, twin, value)));
@@ -78,7 +78,7 @@ impl Twins {
         self.agree = false;
         let bytes = sealed::seal(&(self.serial, value)).repeat(2);
         for _ in 0..2 {
-            sealed::write(&*self.disk, &self.paths[0], &bytes)?.sync()?;
+            files::write(&*self.disk, &self.paths[0], &bytes)?.sync()?;
             if !self.names_are_durable {
                 self.disk.sync_dir(&self.dir)?;
             }

@@ -55,7 +55,7 @@ impl Appender {
             Segment { serial, first: self.synced.number + 1, size: 0, has_summary: false };
         // Even if this fails, the new name may exist and cut the old segment off.
         self.file = None;
-        let file = crate::sealed::open_or_create(&*log.disk, &log.path(&segment, SEGMENT))?;
+        let file = crate::files::open_or_create(&*log.disk, &log.path(&segment, SEGMENT))?;
         log.disk.sync_dir(&log.dir)?;
         self.synced.offset = 0;
         (self.file, self.is_in_doubt, self.written) = (Some(file), false, self.synced);

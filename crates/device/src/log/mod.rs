@@ -20,7 +20,8 @@ pub use append::Appender;
 pub use scan::{Contents, Known};
 
 use crate::Result;
-use crate::sealed::{self, ALIGN, if_found};
+use crate::files::{self, if_found};
+use crate::sealed::{self, ALIGN};
 
 const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored as they lie in memory");
 
@@ -141,7 +142,7 @@ impl Log {
     }
 
     /// The hash of the id that `key` stands for.
-    pub fn key_of(&self, key: &str) -> Key {
+    fn key_of(&self, key: &str) -> Key {
         Key::of(&capture_id(&self.device, key))
     }
 
@@ -197,7 +198,7 @@ impl Log {
     ) -> Result<()> {
         let file = self.disk.open(&self.path(segment, SEGMENT))?;
         let size = file.size()?;
-        sealed::write(
+        files::write(
             &*self.disk,
             &self.path(segment, SUMMARY),
             &sealed::seal(&Summary { size, streams, lines }),

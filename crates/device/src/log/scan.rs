@@ -6,8 +6,8 @@ use std::sync::Arc;
 use cellsync_host::{File, fetch};
 
 use super::{DRAFT, Entry, Line, Log, Place, SEGMENT, SUMMARY, Segment, Stream, Summary};
-use crate::Result;
 use crate::sealed::{self, ALIGN};
+use crate::{Result, files};
 
 /// The unit in which a power loss drops unsynced bytes.
 const SECTOR_BYTES: usize = 512;
@@ -64,7 +64,7 @@ impl Log {
             segment.size = file.size()?;
             (contents.unproven, contents.ends_cleanly) = (0..0, false);
             let saved =
-                sealed::read(&*self.disk, &self.path(&segment, SUMMARY))?.unwrap_or_default();
+                files::read(&*self.disk, &self.path(&segment, SUMMARY))?.unwrap_or_default();
             let summary = match sealed::unseal::<Summary>(&saved, 0)? {
                 Some((summary, _)) if summary.size == segment.size && !thorough => {
                     segment.has_summary = true;

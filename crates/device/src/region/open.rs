@@ -13,8 +13,8 @@ use super::{Captures, Region, State, fold, trim::Chores, write::Writes};
 use crate::Result;
 use crate::book::{Book, Ledger};
 use crate::context::{Context, Folder, REPLICA};
+use crate::files::if_found;
 use crate::log::{Appender, Contents, Known, Log, Stream};
-use crate::sealed::if_found;
 use crate::twins::Twins;
 
 /// Reads a log and its ledger, changing nothing. Damage is described in the contents.

@@ -67,7 +67,8 @@ pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
         ("/v1/restore", here(admin, post(operate::restore))),
         ("/v1/verify", here(admin, get(operate::verify))),
         ("/v1/regions/{region}", at_writer(read, get(regions::info))),
-        ("/v1/regions/{region}", at_writer(admin, put(regions::put))),
+        // Settings have no ticket. A copy left with a paused writer could undo later ones.
+        ("/v1/regions/{region}", here(admin, put(regions::put))),
         ("/v1/regions/{region}/changes", once(post(regions::change))),
         ("/v1/regions/{region}/captures", here(read, get(regions::captures))),
         ("/v1/regions/{region}/records/{*id}", at_writer(read, get(regions::record))),

@@ -113,6 +113,17 @@ async fn a_late_copy_of_a_write_is_refused_once_its_id_is_forgotten() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writer_that_wakes_never_undoes_a_later_setting() {
+    let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
+    writer.deaf.send_replace(true);
+    other.ok("PUT /v1/regions/north", json!({"captures": "share"})).await;
+    other.hold("north").await;
+    writer.deaf.send_replace(false);
+    wait(5).await;
+    assert_eq!(other.get("/v1/regions/north").await["captures"], "hold");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_is_cut_off_from_the_store_says_so_and_gives_no_stale_answer() {
     let cluster = Cluster::new(Tuning::default());
     let node = cluster.start().await;

@@ -1,7 +1,5 @@
 //! A device's downloads: packs, which proxies may cache, and all else that a step names.
 
-use std::time::Duration;
-
 use axum::Extension;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
@@ -21,8 +19,6 @@ use super::relay::{MAX_SYNC_BYTES, forward, no_room, relayed};
 use super::sync::reply;
 use super::{Answer, RegionName, Shared};
 use crate::node::Cloud;
-
-const PACK_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(Deserialize)]
 pub(super) struct Offset {
@@ -61,8 +57,8 @@ pub(super) async fn pack(
     let digest: Digest = digest.parse().map_err(|_| ApiError::invalid("that is no pack's name"))?;
     let bytes = read(&cloud, &access, &region, &Resource::Pack(digest), async { None }).await?;
     let tag: ETag = format!("\"{digest}\"").parse().expect("hexadecimal digits make a tag");
-    // Only those who may read the region learn its packs' names, so a proxy may share them.
-    let caching = CacheControl::new().with_public().with_max_age(PACK_LIFETIME).with_immutable();
+    // A proxy may keep a pack, but must ask each time, so that the token is checked.
+    let caching = CacheControl::new().with_public().with_no_cache();
     let headers =
         (TypedHeader(tag.clone()), TypedHeader(caching), TypedHeader(AcceptRanges::bytes()));
     if asked.typed_get::<IfNoneMatch>().is_some_and(|held| !held.precondition_passes(&tag)) {
@@ -70,24 +66,26 @@ pub(super) async fn pack(
     }
     let changed =
         asked.typed_get::<IfRange>().is_some_and(|held| held.is_modified(Some(&tag), None));
-    let Some(range) = asked.typed_get::<Range>().filter(|_| !changed) else {
+    let len = bytes.len() as u64;
+    let range = asked.typed_get::<Range>().filter(|_| !changed);
+    let Some(span) = range.and_then(|range| first_span(&range, len)) else {
         return Ok((headers, reply(bytes)).into_response());
     };
-    let len = bytes.len() as u64;
-    let Some(span) = first_span(&range, len) else {
+    if span.is_empty() {
         let error = ApiError::new(StatusCode::RANGE_NOT_SATISFIABLE, "range", "it is past the end");
         return Ok((TypedHeader(ContentRange::unsatisfied_bytes(len)), error).into_response());
-    };
+    }
     let part = reply(bytes.slice(span.start as usize..span.end as usize));
     let span = TypedHeader(ContentRange::bytes(span, len).expect("the span is not empty"));
     Ok((StatusCode::PARTIAL_CONTENT, headers, span, part).into_response())
 }
 
+/// There is none if the range is malformed, or asks for more last bytes than there are.
 fn first_span(range: &Range, len: u64) -> Option<std::ops::Range<u64>> {
     use std::ops::Bound::Included;
     let (Included(start), end) = range.satisfiable_ranges(len).next()? else { return None };
     let end = if let Included(last) = end { last.saturating_add(1).min(len) } else { len };
-    (start < end).then_some(start..end)
+    Some(start..end)
 }
 
 /// A resource, by way of the outbox. If it isn't there, it comes `from_writer` or else from the store.

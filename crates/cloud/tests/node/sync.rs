@@ -49,7 +49,7 @@ async fn a_pack_resumes_at_any_byte_and_can_be_cached() {
     };
     let whole = get("accept", "*/*".into()).await;
     assert_eq!(Digest::of(whole.body()), digest);
-    assert!(whole.headers()["cache-control"].to_str().unwrap().contains("immutable"));
+    assert!(whole.headers()["cache-control"].to_str().unwrap().contains("no-cache"));
     for offset in 0..bytes as usize {
         let part = get("range", format!("bytes={offset}-")).await;
         assert_eq!((part.status().as_u16(), &part.body()[..]), (206, &whole.body()[offset..]));
@@ -57,8 +57,12 @@ async fn a_pack_resumes_at_any_byte_and_can_be_cached() {
     assert_eq!(get("range", "bytes=2-4".into()).await.body(), &whole.body()[2..5]);
     assert_eq!(get("range", format!("bytes={bytes}-")).await.status(), 416);
     assert_eq!(get("if-none-match", format!("\"{digest}\"")).await.status(), 304);
+    assert_eq!(get("range", format!("bytes=-{}", bytes + 1)).await.body(), whole.body());
     let unknown = format!("GET {}", routes::pack("north", Digest::default()));
     assert_eq!(device.send_bytes(&unknown, ()).await.status(), 410);
+    // A proxy has to ask each time, so its copy is no use to a tablet that was revoked.
+    node.ok("DELETE /v1/devices/t", serde_json::Value::Null).await;
+    assert_eq!(get("if-none-match", format!("\"{digest}\"")).await.status(), 401);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! Nodes on real sockets and a real store: a folder, or the S3 bucket that `CELLSYNC_TEST_STORE`
 //! names, as `tools/ceph.sh` sets it.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -12,7 +13,9 @@ use cellsync_protocol::{Digest, Health, Pick, Poll, Resource, routes, seal};
 use cellsync_server::{Payload, Vector};
 use futures::future::join_all;
 use tempfile::TempDir;
-use tokio::sync::oneshot;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, oneshot};
 use tokio::task::{JoinHandle, block_in_place, spawn_blocking};
 use tokio_util::sync::CancellationToken;
 
@@ -224,6 +227,66 @@ async fn nodes_share_one_authority_and_a_client_must_have_its_certificate() {
     assert!(
         reqwest::get(format!("{}/healthz", nodes[0].url.replace("https", "http"))).await.is_err()
     );
+}
+
+/// As when a router forgets its connections, or a proxy hangs: no packet says that they are dead.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_device_gives_up_a_tls_connection_that_has_gone_silent() {
+    let site = Site::new();
+    let node = site.start("a", Tls::Private { names: Vec::new() }).await;
+    let ca = std::fs::read(site.dir.path().join("a/ca.pem")).unwrap();
+    let client = Client::new(&node.url, KEY.parse().unwrap(), Some(&ca)).unwrap();
+    upsert(&client, "north", fresh_name()).await;
+    let token = client.enroll(vec![enrolment("t".into())]).await.unwrap().remove(0);
+
+    let (proxy, forget) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Notify::new()));
+    let url = format!("https://{}", proxy.local_addr().unwrap());
+    let (address, forgotten) = (node.url.replace("https://", ""), forget.clone());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = proxy.accept().await {
+            let (mut far, forgotten) =
+                (TcpStream::connect(&address).await.unwrap(), forgotten.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = copy_bidirectional(&mut near, &mut far) => {}
+                    () = forgotten.notified() => std::future::pending().await,
+                }
+            });
+        }
+    });
+    let mut options = Options { auto_sync: false, ..Options::synced(&url, &token) };
+    (options.ca_certificate, options.tuning.stall_timeout) = (Some(ca), Duration::from_secs(1));
+    block_in_place(|| {
+        let device = Device::open(site.dir.path().join("tablet"), options).unwrap();
+        device.sync(Duration::from_secs(60)).unwrap();
+        forget.notify_waiters();
+        device.add(&[Capture::new(&[3.0, 4.0])]).unwrap();
+        assert_eq!(device.sync(Duration::from_secs(60)).unwrap().pending, 0);
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_is_never_shown_to_the_environments_proxy() {
+    if std::env::var_os("IS_BEHIND_PROXY").is_some() {
+        let site = Site::new();
+        let site = Site { store: site.dir.path().join("store").display().to_string(), ..site };
+        site.start("a", Tls::Auto).await.client().status().await.unwrap();
+        return;
+    }
+    // The environment is the whole process's, so the test runs itself in another.
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let child = tokio::process::Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "a_key_is_never_shown_to_the_environments_proxy"])
+        .env_clear()
+        .env("IS_BEHIND_PROXY", "1")
+        .env("http_proxy", format!("http://{}", proxy.local_addr().unwrap()))
+        .kill_on_drop(true)
+        .output();
+    tokio::select! {
+        output = child => assert!(String::from_utf8(output.unwrap().stdout).unwrap().contains("ok. 1 passed")),
+        _ = proxy.accept() => panic!("a request in the clear went to the proxy"),
+    }
 }
 
 /// A server or a kernel that took a copy of the reply would escape the budget for downloads.

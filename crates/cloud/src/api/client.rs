@@ -11,7 +11,7 @@ use cellsync_host::Host;
 use cellsync_protocol::Digest;
 use cellsync_server::{ErrorBody, Key};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::{Method, Response, StatusCode};
+use reqwest::{ClientBuilder, Method, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use url::Url;
@@ -85,11 +85,13 @@ impl Client {
             Ok(url) if ["http", "https"].contains(&url.scheme()) => Ok(url),
             _ => Err(ClientError::Setup(format!("{text:?} is not an http:// or https:// URL"))),
         };
-        let urls = urls.split(',').map(parse).collect::<Result<_>>()?;
-        let http =
-            http_client(ca_pem).and_then(reqwest::ClientBuilder::build).map_err(|error| {
-                ClientError::Setup(format!("cannot use the certificate authority: {error}"))
-            })?;
+        let urls: Arc<[Url]> = urls.split(',').map(parse).collect::<Result<_>>()?;
+        // Without TLS, a proxy that the environment names would be shown the key, even on loopback.
+        let is_secure = urls.iter().all(|url| url.scheme() == "https");
+        let build = |http: ClientBuilder| if is_secure { http } else { http.no_proxy() }.build();
+        let http = http_client(ca_pem).and_then(build).map_err(|error| {
+            ClientError::Setup(format!("cannot use the certificate authority: {error}"))
+        })?;
         Ok(Client { http, urls, turn: Arc::default(), key })
     }
 

@@ -32,9 +32,10 @@ pub struct HttpTransport {
     public: Option<OnceCell<Client>>,
 }
 
-/// The token must reach only the URLs that the device was given.
+/// The token must reach only the URLs that the device was given. HTTP/2 would keep a connection
+/// after a request on it has stalled, and send every retry the same dead way.
 fn client() -> ClientBuilder {
-    Client::builder().redirect(Policy::none()).no_proxy()
+    Client::builder().redirect(Policy::none()).no_proxy().http1_only()
 }
 
 impl HttpTransport {

@@ -1,5 +1,6 @@
 //! A node as a process: a real store, real sockets and TLS.
 
+mod folder;
 mod offline;
 mod sockets;
 mod stores;

@@ -1,15 +1,14 @@
 //! Opening the store that an operator names.
 
-use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 use url::Url;
 
+use super::folder::Folder;
 use crate::{Error, Result};
 
 /// Opens a folder, which is created if need be, or `s3://BUCKET/PREFIX`.
@@ -36,12 +35,7 @@ pub(super) fn open(location: &str, instance_credentials: bool) -> Result<Arc<dyn
 type Opened = std::result::Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
 
 fn folder(path: &std::path::Path) -> Opened {
-    if !path.exists() {
-        cellsync_host::Host::real().disk.create_dir_all(path)?;
-        std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o700))?;
-    }
-    // By default it doesn't sync, and a power cut would lose confirmed writes.
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+    Ok(Arc::new(Folder::open(path)?))
 }
 
 fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened {

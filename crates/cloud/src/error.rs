@@ -27,7 +27,7 @@ pub enum Error {
     #[error("{0}")]
     Damaged(String),
     /// The object store failed. A write's outcome is unknown.
-    #[error("the object store failed: {0}")]
+    #[error("the object store failed: {}", without_details(.0))]
     Store(Arc<object_store::Error>),
     /// The node's own disk failed.
     #[error("the cache failed: {0}")]
@@ -50,5 +50,23 @@ impl From<object_store::Error> for Error {
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Error {
         Error::Cache(Arc::new(error))
+    }
+}
+
+/// After its code and message, an S3 error may repeat the request, with its session token.
+fn without_details(error: &object_store::Error) -> String {
+    error.to_string().split("</Message>").next().unwrap_or_default().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stores_error_keeps_its_cause_and_loses_the_token_that_it_repeats() {
+        let body = "<Error><Code>ExpiredToken</Code><Message>It has expired.</Message>\
+                    <Token-0>the-token</Token-0></Error>";
+        let error = Error::from(object_store::Error::Generic { store: "S3", source: body.into() });
+        assert!(error.to_string().ends_with("<Code>ExpiredToken</Code><Message>It has expired."));
     }
 }

@@ -7,13 +7,12 @@ use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
-use cellsync_protocol::Token;
+use cellsync_protocol::{Digest, Token};
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, check_count, parse, read_body};
 use serde_json::{Value, json};
 
 use super::auth::Access;
 use super::keys::secret_for;
-use super::relay::ticket;
 use super::{Answer, Shared};
 use crate::api::{Assignment, Enrolment, Enrolments, Tokens};
 use crate::control::{Control, Edit};
@@ -34,8 +33,8 @@ pub(super) async fn enroll(
     let draft = cloud.draft(access.control(), None).ok_or_else(|| {
         ApiError::conflict("the collection has no dim yet: import records, or PUT /v1/collection")
     })?;
-    let request = ticket(&cloud, &headers, &body).request;
-    let seed = secret_for(&cloud, &headers, &body)?;
+    let seed = secret_for(&cloud, &headers, &body).await?;
+    let request = Digest::of(&seed);
     let secret = |device: &Enrolment| *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
 
     let enroll = |control: &Control| {

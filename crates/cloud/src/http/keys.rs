@@ -18,12 +18,17 @@ use crate::control::{Control, Edit};
 use crate::node::Cloud;
 
 /// The secret that a request issues. It follows from the caller's key and `Idempotency-Key`, so a
-/// request that is sent again gets the same secret although the cloud stores none.
-pub(super) fn secret_for(cloud: &Cloud, headers: &HeaderMap, body: &[u8]) -> Answer<[u8; 32]> {
-    let key = idempotency_key(cloud, headers);
-    let material = (bearer(headers)?, key.as_bytes(), Digest::of(body));
-    let material = postcard::to_stdvec(&material).expect("writing to memory can't fail");
-    Ok(blake3::derive_key("cellsync 1 issued secret", &material))
+/// request that is sent again gets the same secret although the cloud stores none. Without the
+/// salt, whoever has a leaked key and guesses that header could work out the key that replaced it.
+pub(super) async fn secret_for(
+    cloud: &Cloud,
+    headers: &HeaderMap,
+    body: &[u8],
+) -> Answer<[u8; 32]> {
+    let (context, key) = (&cloud.context, idempotency_key(cloud, headers));
+    let salt = context.store.get_or_create(&"salt".into(), || Ok(context.host.random())).await?;
+    let request = Digest::of_value(&(bearer(headers)?, key.as_bytes(), Digest::of(body)));
+    Ok(blake3::keyed_hash(&salt, &request.0).into())
 }
 
 fn key_id(hash: Digest) -> String {
@@ -57,7 +62,7 @@ pub(super) async fn create(
 ) -> Answer<Json<NewKey>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let KeyRequest { role } = parse(&body)?;
-    let key = blake3::Hash::from(secret_for(&cloud, &headers, &body)?).to_string();
+    let key = blake3::Hash::from(secret_for(&cloud, &headers, &body).await?).to_string();
     let hash = Digest::of(key.as_bytes());
     let add = |control: &Control| {
         Ok((!control.keys.contains_key(&hash)).then(|| vec![Edit::Key(hash, Some(role))]))

@@ -147,7 +147,9 @@ impl From<Error> for ApiError {
             Error::NotFound(_) => ApiError::not_found(error),
             Error::Conflict(_) => ApiError::conflict(error),
             Error::Gone(_) => ApiError::gone(error),
-            Error::Unavailable(_) | Error::Store(_) => ApiError::unavailable(error),
+            Error::Unavailable(_) => ApiError::unavailable(error),
+            // It names the endpoint and the bucket, and the caller's key may not be checked yet.
+            Error::Store(_) => ApiError::unavailable("the object store failed: see the node's log"),
             Error::Damaged(_) | Error::Cache(_) => {
                 tracing::error!(%error, "a request failed");
                 ApiError::internal(error)

@@ -1,6 +1,7 @@
 //! What a node does unasked. Each duty is safe on any node at any time, so none needs a lock:
 //! they go to a region's writer only so that they aren't done twice.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +37,7 @@ impl Cloud {
     /// Publishes what this node has logged, so that a poll seldom has to wait for it.
     async fn publish_own(&self) -> Result<()> {
         let Some(tip) = self.control.seen() else { return Ok(()) };
-        self.for_own_regions(&tip.state, "publish", |region| {
+        self.for_own_regions(published(&tip.state), "publish", |region| {
             let served = self.served(&tip.state, &region);
             async move {
                 let served = served?;
@@ -55,7 +56,7 @@ impl Cloud {
         }
         let newest = self.vectors(control)?.publisher.newest_epoch().await?;
         let number = newest.as_ref().map_or(0, |epoch| epoch.number);
-        let outgrown = self.for_own_regions(control, "publish", |region| async move {
+        let outgrown = self.for_own_regions(published(control), "publish", |region| async move {
             self.publish_here(control, &region, number).await?;
             Ok(self.served(control, &region)?.publish_all().await?.outgrown)
         });
@@ -73,7 +74,12 @@ impl Cloud {
     async fn collect_own(&self) -> Result<()> {
         let tip = self.control.refresh().await?;
         let control = &tip.state;
-        self.for_own_regions(control, "collect", |region| async move {
+        // A region that an import was abandoned for has staged parts, and yet doesn't exist.
+        let mut regions = published(control);
+        if control.collection().is_some() {
+            regions.extend(self.vectors(control)?.publisher.stored_regions().await?);
+        }
+        self.for_own_regions(regions, "collect", |region| async move {
             let served = self.served(control, &region)?;
             served.log().collect(served.publish_all().await?.slot).await?;
             served.publication.collect().await?;
@@ -91,18 +97,14 @@ impl Cloud {
         Ok(())
     }
 
-    /// Does a duty for each region that this node writes. One's failure doesn't hold up the rest.
+    /// Does a duty for each of `regions` that this node writes. One's failure doesn't hold up the rest.
     async fn for_own_regions<T, F: Future<Output = Result<T>>>(
         &self,
-        control: &Control,
+        mut regions: BTreeSet<String>,
         duty: &str,
         work: impl Fn(String) -> F,
     ) -> Vec<T> {
-        let own = |region: &&String| self.cluster.writer(region).is_none();
-        let regions: Vec<String> = match control.collection() {
-            Some(_) => control.regions.iter().filter(own).cloned().collect(),
-            None => Vec::new(),
-        };
+        regions.retain(|region| self.cluster.writer(region).is_none());
         let attempts = stream::iter(regions).map(|region| {
             let outcome = work(region.clone());
             outcome.inspect_err(move |error| {
@@ -140,4 +142,9 @@ impl Cloud {
             sleep(pause).await;
         }
     }
+}
+
+/// The regions that have a publication: none until the collection is fixed.
+fn published(control: &Control) -> BTreeSet<String> {
+    control.collection().map(|_| control.regions.iter().cloned().collect()).unwrap_or_default()
 }

@@ -54,6 +54,7 @@ use crate::context::Context;
 use crate::log::Log;
 use crate::{Error, Result};
 
+const FOLDER: &str = "published";
 /// How many merged packs are made at once.
 const MERGES: usize = 8;
 /// How many downloads of cells are put together at once.
@@ -139,10 +140,15 @@ impl Publisher {
         })
     }
 
+    /// The regions that have anything published or staged.
+    pub async fn stored_regions(&self) -> Result<Vec<String>> {
+        self.shared.context.store.list_folders(&FOLDER.into()).await
+    }
+
     /// Any region's publication. One that has published nothing is at version 0.
     pub fn region(&self, name: &str) -> Arc<Publication> {
         let open = || {
-            let folder = Path::from("published").join(name);
+            let folder = Path::from(FOLDER).join(name);
             let blobs = Blobs::new(self.shared.clone(), folder.clone().join("blobs"));
             Arc::new(Publication {
                 name: name.into(),

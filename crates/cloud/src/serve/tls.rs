@@ -12,7 +12,7 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Store, stored};
+use crate::store::Store;
 use crate::{Error, Result};
 
 /// What a node serves, and the authority that its peers are checked against.
@@ -41,7 +41,7 @@ impl Identity {
     /// A new certificate for `names` from the cloud's own authority, which is created if need be.
     /// It doesn't expire, since a tablet's clock can be years out, and its key is never saved.
     pub async fn private(store: &Store, names: Vec<String>) -> Result<Identity> {
-        let authority = authority(store).await?;
+        let authority = store.get_or_create(&"tls/authority".into(), new_authority).await?;
         let issue = || {
             let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&authority.key_pem)?);
             let (mut params, key) = (CertificateParams::new(names)?, KeyPair::generate()?);
@@ -56,17 +56,10 @@ impl Identity {
     }
 }
 
-async fn authority(store: &Store) -> Result<Authority> {
-    let path = object_store::path::Path::from("tls/authority");
-    loop {
-        if let Some(authority) = store.get_value(&path).await? {
-            return Ok(authority);
-        }
-        let key = KeyPair::generate().map_err(unusable)?;
-        let cert_pem = authority_params().self_signed(&key).map_err(unusable)?.pem();
-        let authority = Authority { cert_pem, key_pem: key.serialize_pem() };
-        store.create(&path, stored::seal(&authority).0).await?;
-    }
+fn new_authority() -> Result<Authority> {
+    let key = KeyPair::generate().map_err(unusable)?;
+    let cert_pem = authority_params().self_signed(&key).map_err(unusable)?.pem();
+    Ok(Authority { cert_pem, key_pem: key.serialize_pem() })
 }
 
 fn authority_params() -> CertificateParams {

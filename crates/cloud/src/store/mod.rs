@@ -88,6 +88,21 @@ impl Store {
         self.write("create", path, bytes.into(), PutMode::Create).await
     }
 
+    /// The value at `path`, which the first node to ask has made.
+    pub async fn get_or_create<T: Serialize + DeserializeOwned>(
+        &self,
+        path: &Path,
+        make: impl Fn() -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            if let Some(value) = self.get_value(path).await? {
+                return Ok(value);
+            }
+            let sealed = stored::seal(&make()?).0;
+            self.create(path, sealed).await?;
+        }
+    }
+
     /// Removes an object. A missing one is no error.
     pub async fn delete(&self, path: &Path) -> Result<()> {
         self.call("delete", 0, || self.objects.delete(path).map(found)).await.map(drop)
@@ -128,6 +143,13 @@ impl Store {
             }
             page = self.timed("list", listing.by_ref().take(LIST_PAGE).try_collect()).await?;
         }
+    }
+
+    /// The names of the folders directly in a folder.
+    pub async fn list_folders(&self, folder: &Path) -> Result<Vec<String>> {
+        let listed =
+            self.call("list", 0, || self.objects.list_with_delimiter(Some(folder))).await?;
+        Ok(listed.common_prefixes.iter().filter_map(Path::filename).map(String::from).collect())
     }
 
     /// Whether a folder has no object.
@@ -214,9 +236,12 @@ impl Store {
         let outcome = timeout(self.timeout, call).await.map_err(late).and_then(|done| Ok(done?));
         let timings = self.metrics.store_call_seconds.get_or_create_owned(&[("kind", kind.into())]);
         timings.observe(started.elapsed().as_secs_f64());
-        match outcome {
+        match &outcome {
             Ok(_) => self.progress.answered(started),
-            Err(_) => _ = self.metrics.store_failures.inc(),
+            Err(error) => {
+                self.metrics.store_failures.inc();
+                tracing::warn!(kind, %error, "a call of the store failed");
+            }
         }
         outcome
     }

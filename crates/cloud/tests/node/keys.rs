@@ -85,3 +85,35 @@ async fn only_a_node_of_the_cluster_passes_for_one() {
     let guessed = node.request(line).header("cellsync-peer-key", Digest::default().to_string());
     assert_eq!(node.send(guessed.body(Body::empty()).unwrap()).await.status(), 421);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_key_cannot_be_worked_out_from_the_old_one() {
+    // Whoever has the old key can start a cloud with it, and guess at the request.
+    let mut made = Vec::new();
+    let cluster = Cluster::new(Tuning::default());
+    for node in [cluster.backup().start().await, cluster.start().await, cluster.start().await] {
+        let request = node.request("POST /v1/keys").header("idempotency-key", "rotation-1");
+        made.push(node.send(request.body(r#"{"role":"admin"}"#.into()).unwrap()).await.into_body());
+    }
+    assert!(made[0] != made[1] && made[1] == made[2], "{made:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_enrolment_that_is_repeated_with_another_key_gives_no_dead_token() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let key = node.ok("POST /v1/keys", json!({"role": "admin"})).await["key"].take();
+    for (node, status) in [(node.clone(), 200), (node.with_key(key.as_str().unwrap()), 409)] {
+        let body = json!({"devices": [{"name": "t", "regions": ["north"]}]}).to_string();
+        let request = node.request("POST /v1/devices").header("idempotency-key", "1");
+        assert_eq!(node.send(request.body(body.into()).unwrap()).await.status(), status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_is_not_told_what_the_store_said() {
+    let node = Cluster::lone().await;
+    *node.link.complaint.lock() = Some("GET https://store.internal/bucket: 403");
+    let (status, answer) = node.with_key("a guess").ask("GET /v1/status", Value::Null).await;
+    assert!(status == 503 && !answer.to_string().contains("bucket"), "{answer}");
+}

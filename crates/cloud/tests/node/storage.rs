@@ -1,6 +1,6 @@
 //! The store over time: collection, damage, and backups that are put back.
 
-use cellsync_cloud::Tuning;
+use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::{Next, Poll};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
@@ -18,11 +18,7 @@ async fn deleted_records_and_old_captures_are_erased_from_the_whole_store() {
     node.region("north").await;
     node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
     tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[add("the held one")])]).await;
-    let is_stored = async |text: &str| {
-        let has =
-            |bytes: &bytes::Bytes| bytes.windows(text.len()).any(|part| part == text.as_bytes());
-        cluster.stored("").await.values().any(has)
-    };
+    let is_stored = async |text| cluster.has_stored(text).await;
     wait(100).await;
     assert!(is_stored("the deleted one").await && is_stored("the held one").await);
 
@@ -32,6 +28,18 @@ async fn deleted_records_and_old_captures_are_erased_from_the_whole_store() {
     new.get("/v1/regions/north/records/the%20kept%20one").await;
     assert_eq!(tablet.upload(&new, &[1], &[]).await.marks, [1]);
     assert_eq!(new.get("/v1/verify").await["faults"], json!([]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_parts_of_an_abandoned_import_expire_though_their_region_never_came_to_exist() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let (node, mut part) = (cluster.start().await, ImportPart::new());
+    part.push("abandoned", "", &vector("a"));
+    assert_eq!(node.send_bytes("POST /v1/regions/new/parts", part.finish()).await.status(), 200);
+    assert!(cluster.has_stored("abandoned").await);
+    wait(1800).await;
+    assert!(!cluster.has_stored("abandoned").await);
+    assert_eq!(node.get("/v1/status").await["regions"], json!([]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-pub use store::{Link, Mishap};
+pub use store::{Link, Mishap, Tail};
 pub use tablet::{Tablet, add, delete, vector};
 use tokio::sync::watch;
 use tower::ServiceExt;
@@ -140,6 +140,12 @@ impl Cluster {
             stored.insert(object.location.to_string(), bytes);
         }
         stored
+    }
+
+    /// Whether any stored object has `text` in it.
+    pub async fn has_stored(&self, text: &str) -> bool {
+        let has = |bytes: &Bytes| bytes.windows(text.len()).any(|part| part == text.as_bytes());
+        self.stored("").await.values().any(has)
     }
 }
 

@@ -12,7 +12,10 @@ use object_store::{
     ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::sync::watch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What happens to one write.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +28,24 @@ pub enum Mishap {
     Repeated,
 }
 
+/// Writes take about 50 ms, and 300 ms more for 100 KB. One in fifty takes 2 to 6 s longer.
+#[derive(Clone, Copy, Debug)]
+pub struct Tail {
+    pub seed: u64,
+    /// Whether every write of one name is as slow, as when the disk that it hashes to is busy.
+    pub by_name: bool,
+}
+
+impl Tail {
+    fn delay(&mut self, path: &Path, bytes: usize) -> Duration {
+        let mut luck =
+            ChaCha8Rng::seed_from_u64(xxh3_64_with_seed(path.as_ref().as_bytes(), self.seed));
+        self.seed += u64::from(!self.by_name);
+        let extra = if luck.random_ratio(1, 50) { luck.random_range(2.0..6.0) } else { 0.0 };
+        Duration::from_secs_f64((0.05 + 3e-6 * bytes as f64) * luck.random_range(0.6..1.4) + extra)
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Link {
     pub objects: Arc<InMemory>,
@@ -33,6 +54,9 @@ pub struct Link {
     /// Reads and writes wait while it is true.
     pub cut: watch::Sender<bool>,
     pub write_delay: Mutex<Duration>,
+    pub tail: Mutex<Option<Tail>>,
+    /// Every read fails with this text.
+    pub complaint: Mutex<Option<&'static str>>,
     pub ignores_conditions: bool,
     /// How long 500 bytes take to write. Writes under way share that fairly.
     pub wire: tokio::sync::Mutex<Duration>,
@@ -64,7 +88,8 @@ impl ObjectStore for Link {
             Some((_, Mishap::Pause(pause))) => pause,
             _ => *self.write_delay.lock(),
         };
-        tokio::time::sleep(delay).await;
+        let tail = self.tail.lock().as_mut().map(|tail| tail.delay(path, bytes.content_length()));
+        tokio::time::sleep(delay + tail.unwrap_or_default()).await;
         for _ in 0..bytes.content_length() / 500 {
             let slice = self.wire.lock().await;
             tokio::time::sleep(*slice).await;
@@ -86,6 +111,9 @@ impl ObjectStore for Link {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.connect().await;
+        if let Some(text) = *self.complaint.lock() {
+            return Err(Error::Generic { store: "test", source: text.into() });
+        }
         self.objects.get_opts(path, options).await
     }
 
@@ -100,8 +128,8 @@ impl ObjectStore for Link {
         self.objects.list(prefix)
     }
 
-    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        unreachable!("nodes list whole folders")
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
     }
 
     async fn put_multipart_opts(

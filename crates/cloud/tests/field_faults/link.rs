@@ -40,6 +40,8 @@ pub struct Link {
     uplink: Arc<Air>,
     downlink: Arc<Air>,
     meddler: Mutex<Box<Meddler>>,
+    /// A host from which no reply comes any more, even to a request that is under way.
+    pub silent: Mutex<Option<String>>,
     /// When each request was made, and to which URL.
     pub requests: Mutex<Vec<(Instant, String)>>,
     /// How many processes have used it.
@@ -61,6 +63,7 @@ impl Link {
             uplink: Arc::default(),
             downlink: Arc::default(),
             meddler: Mutex::new(Box::new(|_| Fate::Passes)),
+            silent: Mutex::default(),
             requests: Mutex::default(),
             opens: 0.into(),
         })
@@ -124,8 +127,10 @@ impl Transport for Link {
     async fn send(&self, mut request: Request<Bytes>) -> io::Result<Response<Body>> {
         self.requests.lock().push((Instant::now(), request.uri().to_string()));
         let (fate, (per_byte, round_trip)) = (self.meddler.lock()(&mut request), *self.pace.lock());
+        let host = request.uri().host().map(str::to_owned);
         sleep(round_trip / 2).await;
         let (request_cut, reply_cut) = match fate {
+            _ if host == *self.silent.lock() => return std::future::pending().await,
             Fate::Passes => (usize::MAX, usize::MAX),
             Fate::RequestCut(bytes) => (bytes, 0),
             Fate::ReplyCut(bytes) => (usize::MAX, bytes),
@@ -138,6 +143,9 @@ impl Transport for Link {
         let node = self.node.lock().clone();
         let Ok(reply) = tokio::spawn(node.oneshot(request)).await?;
         sleep(round_trip / 2).await;
+        if host == *self.silent.lock() {
+            return std::future::pending().await;
+        }
         let (head, body) = reply.into_parts();
         let body = axum::body::to_bytes(body, usize::MAX).await.map_err(io::Error::other)?;
         if reply_cut == 0 {

@@ -94,6 +94,59 @@ async fn a_server_that_stalls_or_trickles_is_left_for_the_next_url() {
     }
 }
 
+/// A tablet of two URLs that has been draining by itself for `time`.
+async fn draining_for(site: &Site, time: Duration) -> Tablet {
+    let tablet = site.tablet().await.restart(|_, options| {
+        options.cloud.push("https://b".into());
+        options.tuning = Default::default();
+    });
+    tablet.add(100..3100);
+    tablet.link.throttle();
+    let engine = tablet.engine.clone();
+    tokio::spawn(async move { tokio::join!(engine.upload_forever(), engine.download_forever()) });
+    sleep(time).await;
+    tablet
+}
+
+fn hosts_of_uploads_since(tablet: &Tablet, since: Instant) -> Vec<(Duration, String)> {
+    let requests = tablet.link.requests.lock();
+    let uploads = requests.iter().filter(|(time, url)| *time >= since && url.ends_with("/upload"));
+    uploads.map(|(time, url)| (*time - since, url.split('/').nth(2).unwrap().into())).collect()
+}
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_goes_silent_in_mid_upload_is_soon_left() {
+    let mut waits = Vec::new();
+    for half_seconds in 60..92 {
+        let (site, began) = (Site::with_dim("hold", 384).await, Instant::now());
+        let tablet = draining_for(&site, SECOND * half_seconds / 2).await;
+        let (silent, since) = (hosts_of_uploads_since(&tablet, began).remove(0).1, Instant::now());
+        *tablet.link.silent.lock() = Some(silent.clone());
+        sleep(MINUTE).await;
+        tablet.sync().await;
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..3100));
+        let mut uploads = hosts_of_uploads_since(&tablet, since).into_iter();
+        waits.push(uploads.find(|(_, host)| *host != silent).unwrap().0);
+    }
+    waits.sort();
+    println!("from {:?} to {:?}, median {:?}", waits[0], waits[31], waits[16]);
+    assert!(waits[31] < 12 * SECOND, "{waits:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_not_left_because_the_link_to_all_of_them_slows_down() {
+    let (site, began) = (Site::with_dim("hold", 384).await, Instant::now());
+    let tablet = draining_for(&site, MINUTE).await;
+    let probes =
+        || tablet.link.requests.lock().iter().filter(|r| r.1.ends_with("/healthz")).count();
+    assert_eq!(probes(), 0);
+    *tablet.link.pace.lock() = (Duration::from_micros(60), 5 * SECOND);
+    tablet.sync().await;
+    let uploads = hosts_of_uploads_since(&tablet, began);
+    assert!(probes() > 0 && uploads.iter().all(|(_, host)| *host == uploads[0].1), "{uploads:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn retry_after_is_honoured_and_a_link_that_returns_is_used_at_once() {
     let site = Site::new("hold").await;

@@ -13,9 +13,10 @@ use http::{HeaderValue, Method, StatusCode, header};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::failure::{Attempt, Failure};
+use super::lookout::Lookout;
 use super::transport::{Body, Transport};
 use super::urls::Urls;
 use crate::Options;
@@ -25,6 +26,8 @@ const LEAST_PROGRESS_BYTES: usize = 256;
 /// The longest reply that isn't a download.
 const MAX_REPLY_BYTES: usize = 64 << 10;
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
+/// A body may take this many times as long to send as expected.
+const STALL_FACTOR: u32 = 2;
 /// Once every URL has stalled, the timeout grows up to this factor, in case the link is just slow.
 const MAX_PATIENCE: u32 = 4;
 
@@ -35,6 +38,7 @@ const STALE: WireError = WireError::Malformed("it doesn't answer this request");
 pub struct Link {
     transport: Arc<dyn Transport>,
     urls: Mutex<Urls>,
+    lookout: Lookout,
     bearer: HeaderValue,
     stall_timeout: Duration,
     /// Stalls since the last whole reply.
@@ -53,7 +57,7 @@ pub struct Request {
     pub body: Option<Vec<u8>>,
     /// The offset of the first byte wanted, asked for by `Range`.
     pub skip: u64,
-    /// How long the body may take to send.
+    /// How long the body should take to send.
     pub sending_time: Duration,
     /// For the reply to echo in a header, if its body doesn't show which request it answers.
     pub nonce: Option<String>,
@@ -78,6 +82,7 @@ impl Link {
             HeaderValue::try_from(format!("Bearer {}", token.expose())).expect("a token is base64");
         bearer.set_sensitive(true);
         Link {
+            lookout: Lookout::new(transport.clone()),
             transport,
             urls: Mutex::new(urls),
             bearer,
@@ -128,7 +133,7 @@ impl Link {
         sink: impl FnMut(&[u8]) -> Attempt<()>,
     ) -> Attempt<()> {
         let ((url, visit), mut writer) = (self.urls.lock().current(), None);
-        let outcome = self.exchange(&url, request, &mut writer, sink).await;
+        let outcome = self.exchange(&url, visit, request, &mut writer, sink).await;
         let mut urls = self.urls.lock();
         match &outcome {
             Ok(()) => {
@@ -151,6 +156,7 @@ impl Link {
     async fn exchange(
         &self,
         url: &str,
+        visit: usize,
         request: Request,
         writer: &mut Option<String>,
         mut sink: impl FnMut(&[u8]) -> Attempt<()>,
@@ -171,10 +177,13 @@ impl Link {
         let request = request.body(body).map_err(io::Error::other).map_err(Failure::Cut)?;
 
         let patience = self.patience();
-        let reply =
-            timeout_at(Instant::now() + patience + sending_time, self.transport.send(request))
-                .await;
-        let (head, body) = reply.map_err(|_| Failure::Stalled)?.map_err(Failure::Cut)?.into_parts();
+        let reply = tokio::select! {
+            biased;
+            reply = self.transport.send(request) => reply,
+            () = sleep(patience + STALL_FACTOR * sending_time) => return Err(Failure::Stalled),
+            () = self.lookout.until_silent(&self.urls, visit, sending_time) => return Err(Failure::Stalled),
+        };
+        let (head, body) = reply.map_err(Failure::Cut)?.into_parts();
         let mut body = Paced { body, patience, deadline: Instant::now() + patience, progress: 0 };
         let text = |name: &str| head.headers.get(name).and_then(|value| value.to_str().ok());
         *writer = text(routes::WRITER_HEADER).filter(|_| seeks_writer).map(str::to_owned);

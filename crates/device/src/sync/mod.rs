@@ -6,6 +6,7 @@
 mod download;
 mod failure;
 mod link;
+mod lookout;
 mod pace;
 mod remote;
 mod session;

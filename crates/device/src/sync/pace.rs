@@ -17,8 +17,6 @@ const LOGGING_TIME: Duration = Duration::from_millis(300);
 const LEEWAY: Duration = Duration::from_millis(1500);
 /// How many punctual requests it takes to trust followers again after one was sent in vain.
 const WARY_REQUESTS: u32 = 16;
-/// A request has stalled once it has taken this many times as long as expected.
-const STALL_FACTOR: u32 = 2;
 /// The first guess of a link's speed, in bytes a second.
 const FIRST_SPEED: f64 = 8_000.0;
 const LEAST_SPEED: f64 = 250.0;
@@ -52,12 +50,8 @@ impl Pace {
         MAX_REQUEST_BYTES.min((self.speed * REQUEST_TIME.as_secs_f64()) as usize)
     }
 
-    fn expected(&self, bytes: usize) -> Duration {
+    pub fn expected(&self, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.speed)
-    }
-
-    pub fn time_allowed(&self, bytes: usize) -> Duration {
-        STALL_FACTOR * self.expected(bytes)
     }
 
     /// When a request's follower starts, if at all: after its own start, or if it has `followed`

@@ -79,7 +79,7 @@ impl fmt::Debug for Flight {
 impl Flight {
     fn new(cloud: &Cloud, pace: &Pace, cargo: Cargo, body: Vec<u8>) -> Flight {
         let request = Request {
-            sending_time: pace.time_allowed(cargo.bytes),
+            sending_time: pace.expected(cargo.bytes),
             seeks_writer: true,
             ..Request::post(routes::upload(&cargo.region.name), body)
         };

@@ -58,7 +58,11 @@ impl Urls {
 
     /// The URL to use, and the number of this visit to it.
     pub fn current(&self) -> (String, usize) {
-        (self.all[self.visit % self.all.len()].clone(), self.visit)
+        (self.of(self.visit), self.visit)
+    }
+
+    pub fn of(&self, visit: usize) -> String {
+        self.all[visit % self.all.len()].clone()
     }
 
     pub fn answered(&mut self, visit: usize) {

@@ -132,6 +132,11 @@ impl<E: DeserializeOwned> Slots<E> {
     }
 
     pub async fn get(&self, number: u64) -> Result<Option<Arc<Slot<E>>>> {
+        Ok(self.get_with_start(number).await?.map(|(slot, _)| Arc::new(slot)))
+    }
+
+    /// A slot, and as much of its body as came with it.
+    pub async fn get_with_start(&self, number: u64) -> Result<Option<(Slot<E>, Bytes)>> {
         let path = numbered(&self.folder, number);
         let Some(mut bytes) = self.store.get_range(&path, 0..FIRST_READ_BYTES).await? else {
             return Ok(None);
@@ -147,7 +152,7 @@ impl<E: DeserializeOwned> Slots<E> {
         if slot.number != number {
             return Err(stored::damaged(&path, "belongs under another name"));
         }
-        Ok(Some(Arc::new(Slot { digest, sealed_bytes, ..slot })))
+        Ok(Some((Slot { digest, sealed_bytes, ..slot }, bytes.split_off(sealed_bytes as usize))))
     }
 
     /// Whether the store has this very slot.

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::Semaphore;
 
 use super::{Log, Piece, State, Tip};
 use crate::store::{numbered, stored};
 use crate::{Error, Result};
 
-const PARALLEL_SLOTS: usize = 4;
+const PARALLEL_SLOTS: usize = 32;
+/// The bodies that are in memory at once take this much, unless one alone is longer.
+const BODY_BYTES: u32 = 64 << 20;
 
 impl<S: State> Log<S> {
     /// Checks the checkpoints, the chain and the `pieces` of each entry, and returns the tip with
@@ -22,24 +25,35 @@ impl<S: State> Log<S> {
         let log = &Log::<S>::new(self.context.clone(), self.folder.clone());
         let listed = log.slots.list().await?.pop().unwrap_or(0);
         let tip = log.refresh().await?;
+        let lacks = |number: u64| stored::damaged(&self.folder, &format!("lacks slot {number}"));
         if listed > tip.slot {
-            return Err(stored::damaged(&self.folder, &format!("lacks slot {}", tip.slot + 1)));
+            return Err(lacks(tip.slot + 1));
         }
+        let room = &Semaphore::new(BODY_BYTES as usize);
         let check = |number| async move {
-            let slot = log.read(number, number).await?.remove(0);
-            log.pieces(&slot, &pieces(&slot.entry)).await.map(|_| slot)
+            let (slot, start) =
+                log.slots.get_with_start(number).await?.ok_or_else(|| lacks(number))?;
+            let mut pieces = pieces(&slot.entry);
+            // Most bodies are so short that they came with their entry.
+            pieces.retain(|piece| piece.cut(&start, 0).is_none());
+            let bytes = pieces.iter().map(|piece| piece.len).sum::<u64>().min(BODY_BYTES.into());
+            let _room = room.acquire_many(bytes as u32).await;
+            log.pieces(&slot, &pieces).await.map(|_| slot)
         };
+        let check = |number| check(number).map(move |slot| (number, slot));
         let mut slots =
             stream::iter(log.floor().await?..=tip.slot).map(check).buffered(PARALLEL_SLOTS);
         let (mut parent, mut count) = (None, 0);
-        while let Some(slot) = slots.next().await {
+        while let Some((number, slot)) = slots.next().await {
+            // The floor is read only after a fault, which is none in a slot that was collected.
             parent = match slot {
-                Ok(slot) if parent.is_some_and(|parent| parent != slot.parent) => {
-                    let fault = format!("has a slot {} from another history", slot.number);
+                Ok(slot) if parent.is_none_or(|parent| parent == slot.parent) => Some(slot.digest),
+                Ok(slot) if number <= log.floor().await? => Some(slot.digest),
+                Ok(_) => {
+                    let fault = format!("has a slot {number} from another history");
                     return Err(stored::damaged(&self.folder, &fault));
                 }
-                Ok(slot) => Some(slot.digest),
-                Err(Error::Gone(_)) => None,
+                Err(Error::Damaged(_) | Error::Gone(_)) if number < log.floor().await? => None,
                 Err(error) => return Err(error),
             };
             count += u64::from(parent.is_some());

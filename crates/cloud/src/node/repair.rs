@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::{StreamExt, TryStreamExt, stream};
+
 use super::Cloud;
 use crate::api::{Restore, Restored, Verified};
 use crate::control::Control;
@@ -13,6 +15,8 @@ use crate::{Error, Result};
 const VERSIONS_PER_MS: u64 = 1 << 10;
 /// No restore has issued a version as high as this, so a device that reports one is wrong.
 const IMPLAUSIBLE: u64 = 1 << 52;
+/// Two leave a node half of its calls of the store for other work.
+const PARALLEL_REGIONS: usize = 2;
 
 impl Cloud {
     /// Writes every region anew, at a version above any that a lost history can have issued.
@@ -61,18 +65,28 @@ impl Cloud {
         if control.collection().is_some() {
             noting_damage(self.vectors(control)?.publisher.verify_epochs().await, &mut found)?;
         }
-        for region in &control.regions {
-            let slots = noting_damage(self.region(region).verify().await, &mut found)?;
-            found.slots += slots.unwrap_or(0);
-            if slots.is_some() && control.collection().is_some() {
-                let publication = async {
-                    let mut faults = self.served(control, region)?.publication.verify().await?;
-                    faults.extend(self.published_past_log(control, region).await?);
-                    Ok(faults)
-                };
-                let faults = noting_damage(publication.await, &mut found)?;
-                found.faults.extend(faults.into_iter().flatten());
-            }
+        let regions = stream::iter(Vec::from_iter(control.regions.iter().cloned()));
+        let mut regions =
+            regions.map(|region| self.verify_region(control, region)).buffered(PARALLEL_REGIONS);
+        while let Some(Verified { slots, faults, .. }) = regions.try_next().await? {
+            found.slots += slots;
+            found.faults.extend(faults);
+        }
+        Ok(found)
+    }
+
+    async fn verify_region(&self, control: &Control, region: String) -> Result<Verified> {
+        let mut found = Verified::default();
+        let slots = noting_damage(self.region(&region).verify().await, &mut found)?;
+        found.slots = slots.unwrap_or(0);
+        if slots.is_some() && control.collection().is_some() {
+            let publication = async {
+                let mut faults = self.served(control, &region)?.publication.verify().await?;
+                faults.extend(self.published_past_log(control, &region).await?);
+                Ok(faults)
+            };
+            let faults = noting_damage(publication.await, &mut found)?;
+            found.faults.extend(faults.into_iter().flatten());
         }
         Ok(found)
     }

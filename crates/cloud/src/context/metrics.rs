@@ -41,7 +41,7 @@ metrics! {
     request_seconds: Timings = timings(), "Time until a request's answer began, by route";
     store_call_seconds: Timings = timings(), "Calls of the object store, by kind";
     store_failures: Counter = Counter::default(), "Calls of the object store that failed";
-    store_repeats: Counter = Counter::default(), "Calls of the object store that hung, and were sent again";
+    store_repeats: Counter = Counter::default(), "Calls of the object store that hung or fell behind, and were sent again";
     store_written_bytes: Counter = Counter::default(), "Bytes sent to the object store";
     store_read_bytes: Counter = Counter::default(), "Bytes read from the object store";
     commits: Counter = Counter::default(), "Slots of region logs that this node wrote";

@@ -1,8 +1,9 @@
 //! The object store, reduced to the calls that cellsync relies on.
 //!
-//! Each has a deadline, and one that seems [stuck](Progress) is sent again. So any write may land
-//! twice, as it may through the S3 client's own retries.
+//! Each has a deadline, and one that seems [stuck](Progress) or [slow](Hedger) is sent again. So any
+//! write may land twice, as it may through the S3 client's own retries.
 
+mod hedge;
 mod probe;
 mod progress;
 pub(crate) mod stored;
@@ -22,6 +23,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::context::Metrics;
 use crate::{Error, Result};
+use hedge::Hedger;
 pub(crate) use probe::probe;
 use progress::Progress;
 
@@ -42,13 +44,15 @@ pub(crate) struct Store {
     timeout: Duration,
     metrics: Arc<Metrics>,
     progress: Arc<Progress>,
+    hedger: Arc<Hedger>,
     /// For short calls, and for long ones.
     turns: Arc<[Semaphore; 2]>,
 }
 
 impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
-        Store { objects, timeout, metrics, progress: Arc::new(Progress::new()), turns: turns() }
+        let (progress, hedger) = (Arc::new(Progress::new()), Arc::default());
+        Store { objects, timeout, metrics, progress, hedger, turns: turns() }
     }
 
     /// The same store, for calls that mustn't wait for the others.
@@ -184,8 +188,8 @@ impl Store {
         mode: PutMode,
     ) -> Result<bool> {
         let len = bytes.content_length() as u64;
-        self.metrics.store_written_bytes.inc_by(len);
         let write = || async {
+            self.metrics.store_written_bytes.inc_by(len);
             match self.objects.put_opts(path, bytes.clone(), mode.clone().into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) if mode == PutMode::Create => {
                     Ok(false)
@@ -193,7 +197,21 @@ impl Store {
                 outcome => outcome.map(|_| true),
             }
         };
-        self.call(kind, len, write).await
+        let hedged = || async {
+            let began = Instant::now();
+            let copy = async {
+                self.hedger.falls_behind(len).await;
+                self.metrics.store_repeats.inc();
+                Box::pin(write()).await
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = write() => outcome,
+                Ok(done) = copy => Ok(done),
+            };
+            outcome.inspect(|_| self.hedger.wrote(len, began.elapsed()))
+        };
+        self.call(kind, len, hedged).await
     }
 
     /// The first outcome of `attempt`, or of its latest repeat.
@@ -236,12 +254,12 @@ impl Store {
         let outcome = timeout(self.timeout, call).await.map_err(late).and_then(|done| Ok(done?));
         let timings = self.metrics.store_call_seconds.get_or_create_owned(&[("kind", kind.into())]);
         timings.observe(started.elapsed().as_secs_f64());
-        match &outcome {
-            Ok(_) => self.progress.answered(started),
-            Err(error) => {
-                self.metrics.store_failures.inc();
-                tracing::warn!(kind, %error, "a call of the store failed");
-            }
+        if outcome.is_ok() {
+            self.progress.answered(started);
+        }
+        if let Err(error) = &outcome {
+            self.metrics.store_failures.inc();
+            tracing::warn!(kind, %error, "a call of the store failed");
         }
         outcome
     }

@@ -139,7 +139,8 @@ async fn an_import_never_overwrites_a_record_that_was_written_while_it_was_check
     let (slow, quick) = (cluster.start_idle().await, cluster.start_idle().await);
     quick.upsert("north", &["first"]).await;
     let parts = [stage(&slow, part(0..5)).await];
-    *slow.link.mishap.lock() = Some(("regions/north/slots", Mishap::Pause(seconds(2))));
+    let frozen = Mishap::Frozen(tokio::time::Instant::now() + seconds(2));
+    *slow.link.mishap.lock() = Some(("regions/north/slots", frozen));
     let import = slow.ask("POST /v1/regions/north/import", json!({"parts": parts}));
     let (import, _) = tokio::join!(import, async {
         wait(1).await;

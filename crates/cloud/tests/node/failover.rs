@@ -195,7 +195,7 @@ async fn a_paused_writer_confirms_nothing_in_a_slot_that_was_collected() {
     let other = cluster.start().await;
     wait(5).await;
     stale.upsert("north", &["first"]).await;
-    *paused.link.mishap.lock() = Some((SLOTS, Mishap::Pause(seconds(600))));
+    *paused.link.mishap.lock() = Some((SLOTS, Mishap::Frozen(Instant::now() + seconds(600))));
     let write = paused.ask("POST /v1/regions/north/changes", upserts(&["late"]));
     let (write, ()) = tokio::join!(write, async {
         wait(1).await;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What happens to one write.
@@ -22,6 +23,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub enum Mishap {
     /// It sets out only after this long.
     Pause(Duration),
+    /// Neither it nor any copy sets out until then, as when the whole node is paused.
+    Frozen(Instant),
     /// It lands, and its answer is lost.
     LostReply,
     /// It lands, and is sent again, so the answer is that the name is taken.
@@ -86,6 +89,10 @@ impl ObjectStore for Link {
         let mishap = self.mishap.lock().take_if(|(text, _)| path.as_ref().contains(*text));
         let delay = match mishap {
             Some((_, Mishap::Pause(pause))) => pause,
+            Some((_, Mishap::Frozen(until))) => {
+                *self.mishap.lock() = mishap;
+                until - Instant::now()
+            }
             _ => *self.write_delay.lock(),
         };
         let tail = self.tail.lock().as_mut().map(|tail| tail.delay(path, bytes.content_length()));

@@ -4,13 +4,11 @@
 //! that makes it busier. So a request waits for as long as the writer shows any sign of life.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 
 use axum::http::{HeaderValue, Request, Response};
 use bytes::Bytes;
 use cellsync_protocol::Digest;
-use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{Cluster, Peer};
 
@@ -18,7 +16,7 @@ use super::{Cluster, Peer};
 pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
 
 /// A node that still beats is out of reach once it has answered nothing at all for this long.
-const BEATS_OF_SILENCE: u32 = 7;
+pub(super) const BEATS_OF_SILENCE: u32 = 7;
 
 /// Carries requests to the other nodes of a cluster.
 #[async_trait::async_trait]
@@ -79,17 +77,6 @@ impl Cluster {
         Digest::of(key.as_bytes()) == Digest::of(self.card.key.to_string().as_bytes())
     }
 
-    /// Gives the nodes that failed to answer another chance.
-    pub async fn ping_suspects(&self) {
-        let suspects = self.peers().into_iter().filter(|p| p.is_alive() && p.pulse.lock().suspect);
-        let retry = |peer: Arc<Peer>| async move {
-            if self.ping(&peer).await {
-                peer.pulse.lock().suspect = false;
-            }
-        };
-        join_all(suspects.map(retry)).await;
-    }
-
     /// Sends a request until it is answered, or the peer proves not to be at its address.
     async fn deliver(
         &self,
@@ -97,7 +84,7 @@ impl Cluster {
         request: &Request<Bytes>,
         unanswered: &mut u32,
     ) -> Option<Response<Bytes>> {
-        let mut pause = self.context.tuning.heartbeat_interval / 16;
+        let mut pause = self.beats(1) / 16;
         loop {
             *unanswered += 1;
             match self.send(peer, request.clone()).await {
@@ -107,43 +94,24 @@ impl Cluster {
                     return outcome.ok();
                 }
             }
-            pause = (2 * pause).min(self.context.tuning.heartbeat_interval);
+            pause = (2 * pause).min(self.beats(1));
         }
     }
 
     async fn until_lost(&self, peer: &Peer) {
-        let (beat, asked) = (self.context.tuning.heartbeat_interval, Instant::now());
+        let asked = Instant::now();
         let silence = || peer.pulse.lock().answered.max(asked).elapsed();
-        let watch = async {
-            while peer.takes_requests() && silence() < beat * BEATS_OF_SILENCE {
-                sleep(beat / 2).await;
-            }
-        };
-        let provoke = async {
-            loop {
-                sleep(beat).await;
-                if silence() >= beat {
-                    self.ping(peer).await;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            () = watch => {}
-            () = provoke => {}
+        while peer.takes_requests() && silence() < self.beats(BEATS_OF_SILENCE) {
+            sleep(self.beats(1) / 2).await;
         }
     }
 
-    async fn ping(&self, peer: &Peer) -> bool {
-        let patience = self.context.tuning.heartbeat_interval * BEATS_OF_SILENCE / 2;
-        let request = Request::get("/healthz").body(Bytes::new()).expect("the request is fixed");
-        let ping =
-            || async { matches!(timeout(patience, self.send(peer, request)).await, Ok(Ok(_))) };
-        peer.pings.run(ping).await
-    }
-
     /// The peer's own answer. Whatever else may have taken its address doesn't echo the key.
-    async fn send(&self, peer: &Peer, mut request: Request<Bytes>) -> io::Result<Response<Bytes>> {
+    pub(super) async fn send(
+        &self,
+        peer: &Peer,
+        mut request: Request<Bytes>,
+    ) -> io::Result<Response<Bytes>> {
         let mut key = HeaderValue::try_from(peer.card.key.to_string()).expect("it is hexadecimal");
         key.set_sensitive(true);
         request.headers_mut().insert(PEER_KEY, key.clone());

@@ -4,13 +4,16 @@
 //! chosen by rendezvous hashing. That is for speed only. Nodes may disagree about it, and any that
 //! can't reach the writer does the work itself.
 //!
-//! Each run of a node rewrites `nodes/RUN` twice a second. No clocks are compared: a node is dead
-//! once its object has stayed the same over several of this node's own successful beats.
+//! Each run of a node rewrites `nodes/RUN`, twice a second if [pings](pulse) leave any doubt. No
+//! clocks are compared: a node is dead once it has shown no sign of life over several of this node's
+//! own successful beats.
 
 mod forward;
+mod pulse;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use cellsync_protocol::Digest;
 use futures::future::try_join_all;
@@ -27,6 +30,7 @@ use crate::store::Store;
 use crate::{Error, Result};
 pub use forward::Peers;
 pub(crate) use forward::{Forwarded, PEER_KEY};
+pub(crate) use pulse::PING_PATH;
 
 const FOLDER: &str = "nodes";
 const BEATS_TO_DEATH: u32 = 5;
@@ -47,12 +51,16 @@ pub(crate) struct Card {
 pub(crate) struct Peer {
     card: Card,
     pulse: Mutex<Pulse>,
-    pings: Coalesced<bool>,
+    pings: Coalesced<()>,
 }
 
 struct Pulse {
     e_tag: Option<String>,
+    /// When its object was last seen to change.
+    changed: Instant,
     missed_beats: u32,
+    /// When it answered the last ping, if it said that it was steady.
+    steady: Option<Instant>,
     /// When it last answered anything that this node asked.
     answered: Instant,
     /// It was seen to beat. A card that came with a copy of some other cluster's store never does.
@@ -82,6 +90,9 @@ pub(crate) struct Cluster {
     path: Path,
     /// Absent until the first listing.
     peers: Mutex<Option<BTreeMap<Path, Arc<Peer>>>>,
+    /// When this node last looked for a reason to beat. It is absent once it leaves.
+    watched: Mutex<Option<Instant>>,
+    has_newcomer: AtomicBool,
 }
 
 impl Cluster {
@@ -96,6 +107,8 @@ impl Cluster {
             card,
             path,
             peers: Mutex::default(),
+            watched: Mutex::default(),
+            has_newcomer: AtomicBool::default(),
         }
     }
 
@@ -135,7 +148,7 @@ impl Cluster {
             self.store.put_value(&self.path, &(&self.card, change)).await?;
             self.look(1).await
         };
-        let patience = self.context.tuning.heartbeat_interval * 2 * BEATS_TO_DEATH;
+        let patience = self.beats(2 * BEATS_TO_DEATH);
         let late = |_| Error::Unavailable("the store is too slow for a heartbeat".into());
         tokio::time::timeout(patience, beat).await.map_err(late)?
     }
@@ -153,7 +166,10 @@ impl Cluster {
 
     /// Tells the others to stop sending requests here.
     pub async fn leave(&self) -> Result<()> {
-        self.store.delete(&self.path).await
+        self.store.delete(&self.path).await?;
+        // Its next answers send them to the store.
+        self.watched.lock().take();
+        Ok(())
     }
 
     async fn observe(
@@ -168,20 +184,29 @@ impl Cluster {
                 Ok(None) | Err(Error::Damaged(_)) => return Ok(None),
                 Err(error) => return Err(error),
             };
-            let (answered, proven) = (Instant::now(), known.is_some());
-            let pulse = Pulse { e_tag, missed_beats: 0, answered, proven, suspect: false };
+            let (now, proven) = (Instant::now(), known.is_some());
+            let pulse = Pulse {
+                e_tag,
+                changed: now,
+                missed_beats: 0,
+                steady: None,
+                answered: now,
+                proven,
+                suspect: false,
+            };
             let peer = Peer { card, pulse: Mutex::new(pulse), pings: Coalesced::default() };
             return Ok(Some((location, Arc::new(peer))));
         };
-        let missed_beats = {
+        let changed = {
             let mut pulse = peer.pulse.lock();
             pulse.missed_beats += beats;
             if pulse.e_tag != e_tag {
-                (pulse.e_tag, pulse.missed_beats, pulse.proven) = (e_tag, 0, true);
+                (pulse.e_tag, pulse.changed) = (e_tag, Instant::now());
+                (pulse.missed_beats, pulse.proven) = (0, true);
             }
-            pulse.missed_beats
+            pulse.changed
         };
-        if missed_beats >= BEATS_TO_REMOVAL {
+        if !peer.is_alive() && changed.elapsed() >= self.beats(BEATS_TO_REMOVAL) {
             self.store.delete(&location).await?;
         }
         Ok(Some((location, peer.clone())))

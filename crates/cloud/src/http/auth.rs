@@ -91,9 +91,7 @@ impl Access {
         headers: &HeaderMap,
     ) -> Answer<Access> {
         let device = match need {
-            // Its value was checked as the request entered.
-            Need::Peer if headers.contains_key(PEER_KEY) => String::new(),
-            Need::Peer => return Err(ApiError::unauthorized("only other nodes may ask this")),
+            Need::Peer => check_peer(headers).map(|()| String::new())?,
             Need::Role(needed) => match role(cloud, &tip.state, key_hash(headers)?) {
                 Some(role) if role >= needed => String::new(),
                 Some(_) => return Err(ApiError::forbidden("this key is read-only")),
@@ -129,6 +127,12 @@ pub(super) async fn guard(
 pub(super) async fn promptly<T>(read: impl Future<Output = crate::Result<T>>) -> Answer<T> {
     let cut_off = |_| ApiError::unavailable("this node can't reach the object store");
     Ok(tokio::time::timeout(STORE_PATIENCE, read).await.map_err(cut_off)??)
+}
+
+/// Refuses a request without the peer key. Its value was checked as the request entered.
+pub(super) fn check_peer(headers: &HeaderMap) -> Answer<()> {
+    let stranger = || ApiError::unauthorized("only other nodes may ask this");
+    headers.get(PEER_KEY).map(drop).ok_or_else(stranger)
 }
 
 /// The hash of a request's key.

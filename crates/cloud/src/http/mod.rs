@@ -31,7 +31,7 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::admission::{QUERY_BYTES, Urgency};
 use crate::api::Role;
-use crate::cluster::PEER_KEY;
+use crate::cluster::{PEER_KEY, PING_PATH};
 use crate::context::stopped;
 use crate::node::Cloud;
 use auth::Need;
@@ -86,6 +86,7 @@ pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
         ("/sync/v1/regions/{region}/fetch", hinted(here(Need::Token, post(download::fetch)))),
         ("/sync/v1/regions/{region}/packs/{digest}", here(Need::Token, get(download::pack))),
         ("/sync/v1/regions/{region}/upload", hinted(post(upload::upload))),
+        (PING_PATH, get(operate::ping)),
         ("/peer/v1/regions/{region}/publish", here(Need::Peer, post(regions::publish))),
     ];
     let router =

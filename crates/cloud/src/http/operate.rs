@@ -1,12 +1,15 @@
 //! The routes that concern the whole cloud.
 
 use axum::Extension;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use cellsync_server::Json;
+use serde::Deserialize;
 
-use super::auth::Access;
+use super::auth::{Access, check_peer};
 use super::{Answer, Shared};
 use crate::api::{CollectionSettings, Restore, Restored, Retrained, Verified};
 use crate::control::Control;
@@ -58,4 +61,19 @@ pub(super) async fn metrics(State(cloud): Shared) -> impl IntoResponse {
     metrics.heap_bytes.set(cellsync_host::heap_bytes().unwrap_or(0) as i64);
     metrics.nodes_up.set(cloud.cluster.nodes_up() as i64);
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], metrics.text())
+}
+
+#[derive(Deserialize)]
+pub(super) struct Ping {
+    new: bool,
+}
+
+/// Another node asks after this one. That must not go to the store, as the usual check of a key does.
+pub(super) async fn ping(
+    State(cloud): Shared,
+    headers: HeaderMap,
+    ping: Result<Query<Ping>, QueryRejection>,
+) -> Answer<StatusCode> {
+    check_peer(&headers)?;
+    Ok(cloud.cluster.answer_ping(ping?.new))
 }

@@ -90,7 +90,7 @@ impl Node {
     pub async fn leave(&self) -> Result<()> {
         self.cloud.cluster.leave().await?;
         if self.cloud.cluster.nodes_up() > 1 {
-            tokio::time::sleep(2 * self.cloud.context.tuning.heartbeat_interval).await;
+            tokio::time::sleep(3 * self.cloud.context.tuning.heartbeat_interval).await;
         }
         self.cloud.health.save().await
     }

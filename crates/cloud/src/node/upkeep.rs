@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use tokio::time::sleep;
 
 use super::Cloud;
@@ -25,8 +25,11 @@ impl Cloud {
         let (heartbeat, publish) = (tuning.heartbeat_interval, tuning.publish_interval);
         tokio::join!(
             biased;
-            self.every(heartbeat, "send a heartbeat", || self.cluster.beat()),
-            self.every(heartbeat, "ping", || self.cluster.ping_suspects().map(Ok)),
+            self.every(heartbeat, "send a heartbeat", || async {
+                self.cluster.rest().await;
+                self.cluster.beat().await
+            }),
+            self.cluster.keep_pinging(),
             self.every(tuning.health_interval, "save devices' health", || self.health.save()),
             self.every(publish, "publish", || self.publish_own()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),
@@ -57,8 +60,15 @@ impl Cloud {
         let newest = self.vectors(control)?.publisher.newest_epoch().await?;
         let number = newest.as_ref().map_or(0, |epoch| epoch.number);
         let outgrown = self.for_own_regions(published(control), "publish", |region| async move {
-            self.publish_here(control, &region, number).await?;
-            Ok(self.served(control, &region)?.publish_all().await?.outgrown)
+            let served = self.served(control, &region)?;
+            let head = served.log().head().await?;
+            if number > head.state.epoch {
+                self.publish_here(control, &region, number).await?;
+            }
+            Ok(match served.publication.published(0).await? {
+                known if known.slot >= head.slot => known.outgrown,
+                _ => served.publish_all().await?.outgrown,
+            })
         });
         let outgrown = outgrown.await.contains(&true);
         let interval_ms = self.context.tuning.retrain_interval.as_millis() as u64;

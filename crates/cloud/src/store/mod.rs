@@ -60,6 +60,11 @@ impl Store {
         Store { turns: turns(), ..self.clone() }
     }
 
+    /// Whether calls are failing, or have waited for `patience` while none was answered.
+    pub fn is_stalled(&self, patience: Duration) -> bool {
+        self.progress.is_stalled(patience)
+    }
+
     /// A whole object, if it exists.
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>> {
         self.read(path, None).await
@@ -211,7 +216,7 @@ impl Store {
             };
             outcome.inspect(|_| self.hedger.wrote(len, began.elapsed()))
         };
-        self.call(kind, len, hedged).await
+        self.call(kind, len, hedged).await.inspect(|_| self.progress.wrote())
     }
 
     /// The first outcome of `attempt`, or of its latest repeat.
@@ -250,13 +255,11 @@ impl Store {
         let late = |_| {
             Error::Unavailable(format!("the object store gave no answer in {:?}", self.timeout))
         };
-        let started = Instant::now();
+        let (started, under_way) = (Instant::now(), self.progress.begin());
         let outcome = timeout(self.timeout, call).await.map_err(late).and_then(|done| Ok(done?));
         let timings = self.metrics.store_call_seconds.get_or_create_owned(&[("kind", kind.into())]);
         timings.observe(started.elapsed().as_secs_f64());
-        if outcome.is_ok() {
-            self.progress.answered(started);
-        }
+        under_way.end(outcome.is_ok());
         if let Err(error) = &outcome {
             self.metrics.store_failures.inc();
             tracing::warn!(kind, %error, "a call of the store failed");

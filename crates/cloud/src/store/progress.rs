@@ -10,41 +10,62 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-/// An answer is quick if it takes less. Heartbeats get several quick answers in this time, so as
-/// long without one is an outage.
+/// An answer is quick if it takes less. A stalled node's heartbeats get several quick answers in
+/// this time, so as long without one is an outage.
 const QUICK: Duration = Duration::from_secs(2);
 /// The share that a swamped store still gives one call.
 const SLOWEST_BYTES_PER_S: u64 = 1 << 10;
 
 #[derive(Debug)]
 pub(super) struct Progress {
-    answers: Mutex<QuickAnswers>,
+    state: Mutex<State>,
     /// Not a `watch` channel: that wakes its waiters in a random order, which no seed replays.
     changed: Notify,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct QuickAnswers {
-    last: Instant,
+struct State {
+    under_way: usize,
+    /// The last quick answer, or the first call after a pause if that is later.
+    waiting_since: Instant,
     first_after_outage: Instant,
+    /// A call has failed, and no write has succeeded since.
+    is_failing: bool,
+}
+
+/// A call that is under way, until this is dropped.
+pub(super) struct Call<'a> {
+    progress: &'a Progress,
+    began: Instant,
+    has_ended: bool,
 }
 
 impl Progress {
     pub fn new() -> Progress {
         let now = Instant::now();
-        let answers = Mutex::new(QuickAnswers { last: now, first_after_outage: now });
-        Progress { answers, changed: Notify::new() }
+        let state =
+            State { under_way: 0, waiting_since: now, first_after_outage: now, is_failing: false };
+        Progress { state: Mutex::new(state), changed: Notify::new() }
     }
 
-    /// Notes the success of a call that `began` then.
-    pub fn answered(&self, began: Instant) {
-        if began.elapsed() < QUICK {
-            let (mut answers, now) = (self.answers.lock(), Instant::now());
-            if now - std::mem::replace(&mut answers.last, now) >= QUICK {
-                answers.first_after_outage = now;
-            }
-            self.changed.notify_waiters();
+    pub fn begin(&self) -> Call<'_> {
+        let (mut state, began) = (self.state.lock(), Instant::now());
+        if state.under_way == 0 {
+            state.waiting_since = began;
         }
+        state.under_way += 1;
+        Call { progress: self, began, has_ended: false }
+    }
+
+    /// Notes the success of a write. Only that ends a failure, as a store may refuse writes alone.
+    pub fn wrote(&self) {
+        self.state.lock().is_failing = false;
+    }
+
+    /// Whether the store is failing, or calls have waited for `patience` with no quick answer.
+    pub fn is_stalled(&self, patience: Duration) -> bool {
+        let state = self.state.lock();
+        state.is_failing || (state.under_way > 0 && state.waiting_since.elapsed() >= patience)
     }
 
     /// Resolves once a call of `bytes` that begins now should have ended: an outage is over, or
@@ -55,11 +76,34 @@ impl Progress {
         sleep(QUICK).await;
         loop {
             let changed = self.changed.notified();
-            let answers = *self.answers.lock();
-            if answers.first_after_outage > began || answers.last > due {
+            let state = *self.state.lock();
+            if state.first_after_outage > began || state.waiting_since > due {
                 return;
             }
             changed.await;
         }
+    }
+}
+
+impl Call<'_> {
+    pub fn end(mut self, has_succeeded: bool) {
+        self.has_ended = true;
+        let (mut state, now) = (self.progress.state.lock(), Instant::now());
+        state.is_failing |= !has_succeeded;
+        if has_succeeded && now - self.began < QUICK {
+            if now - std::mem::replace(&mut state.waiting_since, now) >= QUICK {
+                state.first_after_outage = now;
+            }
+            self.progress.changed.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        let mut state = self.progress.state.lock();
+        state.under_way -= 1;
+        // Its caller has given up on it.
+        state.is_failing |= !self.has_ended && self.began.elapsed() >= QUICK;
     }
 }

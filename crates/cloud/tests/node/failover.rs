@@ -219,3 +219,59 @@ async fn a_store_that_ignores_create_if_absent_is_refused() {
     let error = Cluster::new(Tuning::default()).start_on(link).await.err().unwrap();
     assert!(error.to_string().contains("create-if-absent"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_at_rest_soon_notice_one_that_joins_stops_or_comes_back() {
+    let cluster = Cluster::new(Tuning::default());
+    let [one, other, third] = writer_first(&cluster).await;
+    let are_up = async |nodes: &[&Member]| {
+        for node in nodes {
+            // Unlike the status, this doesn't look at the store's heartbeats.
+            assert_eq!(node.metric("cellsync_nodes_up").await, nodes.len() as f64);
+        }
+    };
+    wait(50).await;
+    let new = cluster.start().await;
+    are_up(&[&one, &other, &third, &new]).await;
+    wait(50).await;
+    cluster.kill(&new);
+    third.deaf.send_replace(true);
+    third.link.cut.send_replace(true);
+    wait(4).await;
+    are_up(&[&one, &other]).await;
+    wait(50).await;
+    third.deaf.send_replace(false);
+    third.link.cut.send_replace(false);
+    wait(4).await;
+    are_up(&[&one, &other, &third]).await;
+    wait(900).await;
+    assert_eq!(cluster.stored("nodes").await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_stalls_for_every_node_moves_no_region() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    wait(50).await;
+    nodes.iter().for_each(|node| *node.link.write_delay.lock() = seconds(12));
+    tokio::join!(nodes[1].upsert("north", &["a"]), nodes[2].upsert("north", &["b"]));
+    let commits = join_all(nodes.iter().map(|node| node.metric("cellsync_commits_total"))).await;
+    assert_eq!(commits[1..], [0.0, 0.0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_is_lost_at_rest_is_replaced_within_five_simulated_seconds() {
+    for (deaf, cut) in [(true, false), (false, true), (true, true)] {
+        let mut longest = seconds(0);
+        for eighths in 0..16 {
+            let [writer, one, _] = writer_first(&Cluster::new(Tuning::default())).await;
+            tokio::time::sleep(seconds(400 + eighths) / 8).await;
+            writer.deaf.send_replace(deaf);
+            writer.link.cut.send_replace(cut);
+            let started = Instant::now();
+            one.upsert("north", &["a"]).await;
+            longest = longest.max(started.elapsed());
+        }
+        println!("deaf {deaf}, cut {cut}: {longest:?}");
+        assert!(longest < seconds(5));
+    }
+}

@@ -82,6 +82,7 @@ async fn only_a_node_of_the_cluster_passes_for_one() {
     node.upsert("north", &["a"]).await;
     let line = "POST /peer/v1/regions/north/publish";
     assert_eq!(node.send_bytes(line, ()).await.status(), 401);
+    assert_eq!(node.send_bytes("GET /peer/v1/ping?new=true", ()).await.status(), 401);
     let guessed = node.request(line).header("cellsync-peer-key", Digest::default().to_string());
     assert_eq!(node.send(guessed.body(Body::empty()).unwrap()).await.status(), 421);
 }

@@ -1,0 +1,99 @@
+//! Hearing from the other nodes, without paying the store for it.
+//!
+//! Each beat, a node pings the others. One that answers that it is *steady* has shown all that a
+//! heartbeat in the store would. Only while some node is in doubt do they beat in the store, where
+//! a slow link between them, or a store that stalls for all, kills nobody.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::http::{Request, StatusCode};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+
+use super::forward::BEATS_OF_SILENCE;
+use super::{Cluster, Peer};
+
+pub(crate) const PING_PATH: &str = "/peer/v1/ping";
+/// How long a steady answer holds, and how long a node is steady after it has last kept watch.
+const BEATS_TO_DOUBT: u32 = 2;
+/// With no doubt, a node still beats in the store this often.
+const BEATS_OF_REST: u32 = 240;
+
+impl Cluster {
+    /// Pings the other nodes. It never returns, and no silent one holds up the pings of the rest.
+    pub async fn keep_pinging(&self) {
+        let (mut beats, mut pings) = (interval(self.beats(1)), FuturesUnordered::new());
+        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let ping = |peer: Arc<Peer>| async move { self.ping(&peer).await };
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = pings.next() => {}
+                _ = beats.tick() => {
+                    let may_answer = |peer: &Arc<Peer>| peer.is_alive() || peer.pulse.lock().proven;
+                    pings.extend(self.peers().into_iter().filter(may_answer).map(ping));
+                }
+            }
+        }
+    }
+
+    /// Waits until there is a reason to beat in the store.
+    pub async fn rest(&self) {
+        let until = Instant::now() + self.beats(BEATS_OF_REST);
+        loop {
+            *self.watched.lock() = Some(Instant::now());
+            if self.has_newcomer.swap(false, Relaxed)
+                || self.has_doubts()
+                || Instant::now() >= until
+            {
+                return;
+            }
+            sleep(self.beats(1) / 4).await;
+        }
+    }
+
+    /// The answer to a ping. A node that is new waits to see this one beat in the store.
+    pub fn answer_ping(&self, is_from_newcomer: bool) -> StatusCode {
+        self.has_newcomer.fetch_or(is_from_newcomer, Relaxed);
+        let is_steady = self.is_recent(*self.watched.lock()) && !self.is_stalled();
+        if is_steady { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
+    }
+
+    async fn ping(&self, peer: &Peer) {
+        let ping = || async {
+            let path = format!("{PING_PATH}?new={}", !peer.pulse.lock().proven);
+            let request = Request::get(path).body(Bytes::new()).expect("the request is fixed");
+            let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
+            let (status, mut pulse) = (answer.ok().and_then(Result::ok), peer.pulse.lock());
+            let status = status.map(|answer| answer.status());
+            pulse.steady = (pulse.proven && status == Some(StatusCode::OK)).then(Instant::now);
+            if pulse.steady.is_some() {
+                pulse.missed_beats = 0;
+            }
+            pulse.suspect &= status.is_none();
+        };
+        peer.pings.run(ping).await;
+    }
+
+    fn has_doubts(&self) -> bool {
+        let is_doubted =
+            |peer: &Arc<Peer>| peer.is_alive() && !self.is_recent(peer.pulse.lock().steady);
+        self.is_stalled() || self.peers().iter().any(is_doubted)
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.store.is_stalled(self.beats(1) / 2)
+    }
+
+    fn is_recent(&self, time: Option<Instant>) -> bool {
+        time.is_some_and(|time| time.elapsed() < self.beats(BEATS_TO_DOUBT))
+    }
+
+    pub(super) fn beats(&self, count: u32) -> Duration {
+        self.context.tuning.heartbeat_interval * count
+    }
+}

@@ -114,18 +114,8 @@ impl<S: State> Log<S> {
         entry: S::Entry,
         body: Body,
     ) -> Result<Option<Arc<Tip<S>>>> {
-        let size = self.context.tuning.stripe_bytes;
-        let mut nonce = u64::from_le_bytes(self.context.host.random());
-        if body.len > size as u64 {
-            let stripes = Body { chunks: body.chunks.clone(), len: body.len }.into_stripes(size);
-            let again = async {
-                tokio::time::sleep(std::time::Duration::from_millis(1400)).await;
-                self.slots.put_stripes(tip.slot + 1, !nonce, stripes.clone()).await
-            };
-            nonce = tokio::select! { biased; n = self.slots.put_stripes(tip.slot + 1, nonce, stripes.clone()) => n?, n = again => n? };
-        }
         let (slot, bytes, stripes) =
-            Slot::seal(&self.context, (tip.slot + 1, tip.digest), entry, body, nonce);
+            Slot::seal(&self.context, (tip.slot + 1, tip.digest), entry, body);
         let won = self.slots.create(&slot, bytes, stripes).await?;
         let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip))?;
         if slot.number < floor {

@@ -60,7 +60,6 @@ impl<E: Serialize> Slot<E> {
         (number, parent): (u64, Digest),
         entry: E,
         body: Body,
-        nonce: u64,
     ) -> (Slot<E>, PutPayload, Vec<PutPayload>) {
         let stripe_bytes = context.tuning.stripe_bytes as u64;
         let mut slot = Slot {
@@ -68,7 +67,7 @@ impl<E: Serialize> Slot<E> {
             parent,
             writer: context.name.clone(),
             unix_ms: context.host.clock.unix_ms(),
-            nonce,
+            nonce: u64::from_le_bytes(context.host.random()),
             stripe_bytes: NonZero::new(stripe_bytes).filter(|_| body.len > stripe_bytes),
             entry,
             digest: Digest::default(),
@@ -97,20 +96,7 @@ impl<E: DeserializeOwned> Slots<E> {
         Slots { store, folder, stripes, newest: Mutex::default() }
     }
 
-    pub async fn put_stripes(
-        &self,
-        number: u64,
-        nonce: u64,
-        stripes: Vec<PutPayload>,
-    ) -> Result<u64> {
-        let put = |(at, stripe): (u64, _)| async move {
-            self.store
-                .put(&self.stripes.clone().join(format!("{number:016}-{nonce:016x}-{at}")), stripe)
-                .await
-        };
-        try_join_all((0..).zip(stripes).map(put)).await.map(|_| nonce)
-    }
-
+    /// Whether `slot` got its number.
     pub async fn create(
         &self,
         slot: &Slot<E>,
@@ -118,6 +104,9 @@ impl<E: DeserializeOwned> Slots<E> {
         stripes: Vec<PutPayload>,
     ) -> Result<bool> {
         let count = stripes.len() as u64;
+        let put =
+            |(at, stripe)| async move { self.store.put(&self.stripe(slot, at), stripe).await };
+        try_join_all((0..).zip(stripes).map(put)).await?;
         let path = numbered(&self.folder, slot.number);
         let mut failure = Error::Unavailable(format!("{path} can be neither created nor read"));
         let mut pauses = CREATE_PAUSES_MS.map(Duration::from_millis).into_iter();

@@ -20,7 +20,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 
-use process::run;
+use process::{run, run_alone};
 
 /// Offline vector search for tablets, kept in step with a cloud copy.
 #[derive(Parser)]
@@ -77,7 +77,7 @@ impl Command {
             Command::Eval(args) => run(args.run()),
             Command::Cloud(args) => run(args.run()),
             Command::Cluster(args) => run(args.run()),
-            Command::Device(args) => run(args.run()),
+            Command::Device(args) => run_alone(args.run()),
             Command::Collection(args) => run(args.run()),
             Command::Region(args) => run(args.run()),
             Command::Import(args) => run(args.run()),

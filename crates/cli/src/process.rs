@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use cellsync_host::Host;
 use cellsync_server::Key;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::console::note;
@@ -18,7 +19,16 @@ const EXIT_GRACE: Duration = Duration::from_secs(1);
 
 /// Runs a command to its end.
 pub fn run(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    run_on(Builder::new_multi_thread(), command)
+}
+
+/// The same with no workers, for a command whose work has threads of its own.
+pub fn run_alone(command: impl Future<Output = Result<()>>) -> Result<()> {
+    run_on(Builder::new_current_thread(), command)
+}
+
+fn run_on(mut builder: Builder, command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(command);
     runtime.shutdown_timeout(EXIT_GRACE);
     outcome

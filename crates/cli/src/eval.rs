@@ -78,8 +78,9 @@ impl Args {
         let unreadable = |path: &Path| format!("cannot read {}", path.display());
         let first = Input::open(&self.file, &self.input)
             .and_then(|mut rows| rows.next().context("it has no rows")?);
-        let dim = first.with_context(|| unreadable(&self.file))?.vector.len();
-        let (space, queries) = self.read_queries(dim).with_context(|| unreadable(&self.queries))?;
+        let space = first.and_then(|row| Ok(Space::new(row.vector.len(), self.metric, 0)?));
+        let space = space.with_context(|| unreadable(&self.file))?;
+        let queries = self.read_queries(&space).with_context(|| unreadable(&self.queries))?;
         let key = Key::generate(&Host::real());
         let node = Node::start(Node::command(dir, 0, 0, &key)?.env(LOG_FILTER, "warn")).await?;
         let cloud = Client::new(&node.url, key, None)?;
@@ -119,12 +120,11 @@ impl Args {
         })
     }
 
-    fn read_queries(&self, dim: usize) -> Result<(Space, Vec<Row>)> {
-        let rows = Input::open(&self.queries, &InputOptions::default())?;
+    fn read_queries(&self, space: &Space) -> Result<Vec<Row>> {
+        let rows = Input::open(&self.queries, &self.input.for_queries())?;
         let rows = rows.take(self.max_queries as usize).collect::<Result<Vec<_>>>()?;
-        let space = Space::new(dim, self.metric, 0)?;
-        rows.iter().try_for_each(|row| row.check(&space))?;
-        Ok((space, rows))
+        rows.iter().try_for_each(|row| row.check(space))?;
+        Ok(rows)
     }
 
     /// Recall against an exact search of the file's own values.

@@ -27,12 +27,23 @@ pub struct Fields {
     /// Those of them that some row has had.
     #[arg(skip)]
     seen: BTreeSet<String>,
+    /// Whether the usual names will do for a row that lacks `vector_field`.
+    #[arg(skip)]
+    or_usual: bool,
 }
 
 impl Fields {
+    /// For another file, of which only the vectors are wanted, and which may be laid out alike.
+    pub fn only_vectors(&self) -> Fields {
+        let (vector_field, payload_fields) = (self.vector_field.clone(), Some(Vec::new()));
+        Fields { vector_field, payload_fields, or_usual: true, ..Fields::default() }
+    }
+
     /// The vector's field, among `names`.
     pub fn vector<'a>(&self, names: impl Iterator<Item = &'a str> + Clone) -> Result<&'a str> {
-        let wanted = |name: &&str| match &self.vector_field {
+        let applies = |field: &&String| !self.or_usual || names.clone().any(|name| name == *field);
+        let field = self.vector_field.as_ref().filter(applies);
+        let wanted = |name: &&str| match field {
             Some(field) => name == field,
             None => VECTOR_NAMES.iter().any(|usual| usual.eq_ignore_ascii_case(name)),
         };

@@ -38,6 +38,13 @@ pub struct InputOptions {
     fields: Fields,
 }
 
+impl InputOptions {
+    /// How to read a file of queries that goes with the file that these options are for.
+    pub fn for_queries(&self) -> InputOptions {
+        InputOptions { fields: self.fields.only_vectors(), ..InputOptions::default() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum Format {
     Npy,

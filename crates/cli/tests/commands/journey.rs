@@ -129,3 +129,21 @@ fn eval_measures_a_file() {
     assert!(report["download_bytes"].as_u64() > Some(3000), "{report}");
     assert_eq!(site.path("").read_dir().unwrap().count(), 2, "it leaves nothing behind");
 }
+
+#[test]
+fn eval_finds_the_queries_by_the_same_field_or_by_a_usual_one() {
+    let site = Site::offline();
+    let lines = |field: &str| {
+        let line = |row| format!("{}\n", json!({field: row, "payload": 1, "text": "a query"}));
+        vectors(20, 1).iter().map(line).collect::<String>()
+    };
+    site.write("mini.jsonl", lines("mini"));
+    site.write("usual.jsonl", lines("embedding"));
+    for queries in ["mini.jsonl", "usual.jsonl"] {
+        let fields = "--vector-field mini --payload-fields text";
+        assert!(
+            site.run(&format!("eval mini.jsonl {fields} --queries {queries}"))
+                .contains("20 queries")
+        );
+    }
+}

@@ -60,6 +60,15 @@ fn light_clients_lose_nothing_and_saved_results_can_be_joined() {
 }
 
 #[test]
+fn a_run_whose_results_could_not_be_saved_never_starts() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("file"), "").unwrap();
+    let output = run("demo --html file/page.html", &folder);
+    assert!(!output.status.success() && output.stdout.is_empty());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("file/page.html"));
+}
+
+#[test]
 fn a_corpus_is_measured_at_each_size() {
     let folder = tempfile::tempdir().unwrap();
     let flags = "--regions 1,3 --vectors 2000 --dim 32 --churn-s 1 --nodes 2 --json corpus.json";

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, publish};
 use crate::shift::{self, plan::Plan};
 use crate::{corpus, faults, load, share};
 
@@ -58,21 +58,28 @@ pub struct DemoArgs {
 
 /// Runs `cellsync fleet`. It blocks, and must not be called inside an async runtime.
 pub fn fleet(args: FleetArgs) -> Result<()> {
-    let (outcome, json, html) = match args.other {
-        None => {
-            (Outcome::ShiftChange(shift::run(&args.plan)?), args.plan.site.json, args.plan.html)
+    match &args.other {
+        None => publish(&args.plan.site.json, &args.plan.html, || {
+            shift::run(&args.plan).map(Outcome::ShiftChange)
+        }),
+        Some(Other::Faults(plan)) => {
+            publish(&plan.site.json, &None, || faults::run(plan).map(Outcome::Faults))
         }
-        Some(Other::Faults(plan)) => (Outcome::Faults(faults::run(&plan)?), plan.site.json, None),
-        Some(Other::Load(plan)) => (Outcome::Load(load::run(&plan)?), plan.site.json, None),
-        Some(Other::Corpus(plan)) => (Outcome::Corpus(corpus::run(&plan)?), plan.site.json, None),
-        Some(Other::Share(plan)) => (Outcome::Share(share::run(&plan)?), plan.site.json, None),
-        Some(Other::Report { files, json, html }) => {
+        Some(Other::Load(plan)) => {
+            publish(&plan.site.json, &None, || load::run(plan).map(Outcome::Load))
+        }
+        Some(Other::Corpus(plan)) => {
+            publish(&plan.site.json, &None, || corpus::run(plan).map(Outcome::Corpus))
+        }
+        Some(Other::Share(plan)) => {
+            publish(&plan.site.json, &None, || share::run(plan).map(Outcome::Share))
+        }
+        Some(Other::Report { files, json, html }) => publish(json, html, || {
             let mut outcome = Outcome::read(&files[0])?;
             files[1..].iter().try_for_each(|file| outcome.merge(Outcome::read(file)?))?;
-            (outcome, json, html)
-        }
-    };
-    outcome.publish(json.as_deref(), html.as_deref())
+            Ok(outcome)
+        }),
+    }
 }
 
 /// Runs `cellsync demo`. It blocks, and must not be called inside an async runtime.

@@ -202,8 +202,10 @@ impl Shared {
     async fn accept(self: Arc<Self>, listener: TcpListener, node: SocketAddr) {
         let mut connections = JoinSet::new();
         loop {
-            if let Ok((tablet, _)) = listener.accept().await {
-                connections.spawn(self.clone().serve(tablet, node));
+            match listener.accept().await {
+                Ok((tablet, _)) => drop(connections.spawn(self.clone().serve(tablet, node))),
+                // With no file descriptor to spare, it would fail again at once.
+                Err(_) => sleep(BURST).await,
             }
             while connections.try_join_next().is_some() {}
         }

@@ -2,7 +2,8 @@
 
 use std::fmt::Display;
 use std::fs;
-use std::path::Path;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -51,8 +52,7 @@ impl Outcome {
         Ok(())
     }
 
-    /// Prints it and writes the files that were asked for. Then it fails if a promise was broken.
-    pub fn publish(&self, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
+    fn show(&self, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
         let (text, verdicts): (&dyn Display, _) = match self {
             Outcome::ShiftChange(report) => (report, &report.verdicts),
             Outcome::Faults(results) => (results, &results.verdicts),
@@ -60,7 +60,7 @@ impl Outcome {
             Outcome::Corpus(results) => (results, &results.verdicts),
             Outcome::Share(results) => (results, &results.verdicts),
         };
-        print!("{text}");
+        let printed = write!(io::stdout(), "{text}").context("can't write to stdout");
         if let Some(path) = json {
             write(path, &serde_json::to_string(&Saved { format: FORMAT, results: self })?)?;
         }
@@ -70,8 +70,24 @@ impl Outcome {
             };
             write(path, &report.page())?;
         }
-        require_all_held(verdicts)
+        require_all_held(verdicts).and(printed)
     }
+}
+
+/// Does a run, prints its results and writes the files that were asked for. Then it fails if a
+/// promise was broken.
+pub fn publish(
+    json: &Option<PathBuf>,
+    html: &Option<PathBuf>,
+    run: impl FnOnce() -> Result<Outcome>,
+) -> Result<()> {
+    // A mistyped path must not cost a long run its results.
+    for path in json.iter().chain(html) {
+        let folder = std::path::absolute(path)?.with_file_name("");
+        fs::create_dir_all(folder).with_context(|| format!("can't write {}", path.display()))?;
+        ensure!(!path.is_dir(), "can't write {}: it is a folder", path.display());
+    }
+    run()?.show(json.as_deref(), html.as_deref())
 }
 
 fn write(path: &Path, text: &str) -> Result<()> {

@@ -51,7 +51,7 @@ impl Pace {
 }
 
 /// What the clients of one region share.
-pub struct Workplace {
+pub struct Crew {
     pub office: Client,
     imported: Range<u64>,
     /// The next unused row. It numbers revisions too.
@@ -64,10 +64,10 @@ pub struct Workplace {
     unseen: Mutex<HashMap<String, Record>>,
 }
 
-impl Workplace {
-    pub fn new(office: Client, imported: Range<u64>, spare: Range<u64>) -> Workplace {
+impl Crew {
+    pub fn new(office: Client, imported: Range<u64>, spare: Range<u64>) -> Crew {
         let (touched, targets, unseen) = Default::default();
-        Workplace { office, imported, next_row: spare.start.into(), touched, targets, unseen }
+        Crew { office, imported, next_row: spare.start.into(), touched, targets, unseen }
     }
 
     /// About `count` of the touched records, from all through the test.

@@ -20,7 +20,7 @@ use crate::history::Call;
 use crate::link::{Place, Quality};
 use crate::rig::{Client, Cloud, Confinement, Rig, StandIn, Tablet, for_each, resolve};
 use crate::traffic::{Rows, audit, uneven_homes};
-use clients::{Pace, Workplace};
+use clients::{Crew, Pace};
 pub use results::Results;
 
 /// Quick enough to keep up with the writers, and far less reliable than a real link.
@@ -81,7 +81,7 @@ struct Fleet<'a> {
     plan: &'a Plan,
     rig: &'a Rig,
     cloud: Cloud<'a>,
-    regions: Vec<Workplace>,
+    regions: Vec<Crew>,
     /// Each with the index of its region.
     stand_ins: Vec<(usize, StandIn)>,
     remote: Vec<Tablet>,
@@ -119,7 +119,7 @@ impl Fleet<'_> {
             let (name, imported) = (format!("region-{index}"), rows.take(plan.vectors as u64));
             let shares = plan.mode.shares(index);
             let office = self.cloud.create_region(&name, shares, &vectors, imported.clone())?;
-            self.regions.push(Workplace::new(office, imported, rows.take(Rows::PLENTY)));
+            self.regions.push(Crew::new(office, imported, rows.take(Rows::PLENTY)));
         }
         for spec in &plan.remote_tablet {
             let (name, url) = spec.split_once('=').context("--remote-tablet takes NAME=URL")?;
@@ -142,7 +142,7 @@ impl Fleet<'_> {
         Ok(())
     }
 
-    fn tablets(&self) -> impl Iterator<Item = (&Workplace, &Tablet)> {
+    fn tablets(&self) -> impl Iterator<Item = (&Crew, &Tablet)> {
         let own = self.stand_ins.iter().map(|(home, stand_in)| (*home, &stand_in.tablet));
         let all = own.chain(self.remote.iter().map(|tablet| (0, tablet)));
         all.map(|(home, tablet)| (&self.regions[home], tablet))
@@ -196,7 +196,7 @@ impl Fleet<'_> {
         // The first round uploads each tablet's writes, and the second brings it the others'.
         for _ in 0..2 {
             for_each(&tablets, 8, |_, (_, tablet)| tablet.sync())?;
-            for Workplace { office, .. } in &self.regions {
+            for Crew { office, .. } in &self.regions {
                 office.patiently(|| office.region()).context("can't read a region")?;
             }
         }

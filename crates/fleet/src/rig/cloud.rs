@@ -9,12 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_cloud::ImportPart;
 use cellsync_cloud::api::{Changes, CollectionSettings, Enrolment, Import, Record, Retrained};
-use cellsync_server::Vector;
+use cellsync_host::Host;
+use cellsync_server::{Key, Vector};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::client::metrics;
-use super::{Client, Confinement, Recorder, Rig, Server, for_each, random_key};
+use super::{Client, Confinement, Recorder, Rig, Server, for_each};
 use crate::data::Vectors;
 use crate::flags::Part;
 use crate::history::{History, Party};
@@ -35,7 +36,7 @@ pub struct Cloud<'a> {
     pub urls: Vec<String>,
     pub addresses: Vec<SocketAddr>,
     pub admin: cellsync_cloud::Client,
-    key: String,
+    key: Key,
     dim: usize,
 }
 
@@ -48,7 +49,7 @@ impl<'a> Cloud<'a> {
     /// Starts `nodes` nodes, unless the site names running ones, and sets the collection up.
     pub fn open(rig: &'a Rig, nodes: usize, dim: usize) -> Result<Cloud<'a>> {
         let (key, nodes, urls): (_, _, Vec<_>) = if rig.site.cloud.is_empty() {
-            let key = random_key()?;
+            let key = Key::generate(&Host::real());
             let nodes =
                 for_each(&vec![(); nodes], nodes, |index, ()| Node::start(rig, index, &key))?;
             let urls = nodes.iter().map(|node| urls(&[node.server.address])).collect();
@@ -57,10 +58,10 @@ impl<'a> Cloud<'a> {
             let key =
                 std::env::var("CELLSYNC_ADMIN_KEY").context("--cloud needs CELLSYNC_ADMIN_KEY")?;
             let urls = rig.site.cloud.iter().map(|url| url.trim_end_matches('/').to_owned());
-            (key, Vec::new(), urls.collect())
+            (key.parse()?, Vec::new(), urls.collect())
         };
         let addresses = urls.iter().map(|url| resolve(url)).collect::<Result<_>>()?;
-        let admin = cellsync_cloud::Client::new(&urls.join(","), key.parse()?, None)?;
+        let admin = cellsync_cloud::Client::new(&urls.join(","), key.clone(), None)?;
         let collection = CollectionSettings { dim: Some(dim), ..CollectionSettings::default() };
         rig.runtime
             .block_on(admin.put_collection(&collection))
@@ -105,7 +106,7 @@ impl<'a> Cloud<'a> {
         nodes: &[SocketAddr],
         timeout: Duration,
     ) -> Client {
-        Client::new(Party::Cloud, region.clone(), nodes.to_vec(), &self.key, timeout)
+        Client::new(Party::Cloud, region.clone(), nodes.to_vec(), self.key.expose(), timeout)
     }
 
     /// Enrols each named device in its region, and gives their tokens.
@@ -133,7 +134,7 @@ impl<'a> Cloud<'a> {
 
     /// Each node's page of metrics.
     pub fn metrics(&self) -> Result<Vec<String>> {
-        let read = |&node| metrics(node, &self.key).context("can't read a node's metrics");
+        let read = |&node| metrics(node, self.key.expose()).context("can't read a node's metrics");
         self.addresses.iter().map(read).collect()
     }
 
@@ -164,7 +165,7 @@ impl<'a> Cloud<'a> {
     fn import(&self, region: &Recorder, rows: Range<u64>) -> Result<()> {
         let (runtime, name) = (&self.rig.runtime, &region.region);
         let nodes = urls(&self.nodes_for(name));
-        let admin = cellsync_cloud::Client::new(&nodes, self.key.parse()?, None)?;
+        let admin = cellsync_cloud::Client::new(&nodes, self.key.clone(), None)?;
         let count = rows.end - rows.start;
         let bar = self.rig.begin(format_args!("importing {count} vectors into {name}"), count);
         let starts = Vec::from_iter(rows.clone().step_by(IMPORT_ROWS as usize));
@@ -187,13 +188,13 @@ impl<'a> Cloud<'a> {
 }
 
 impl Node {
-    fn start(rig: &Rig, index: usize, key: &str) -> Result<Node> {
+    fn start(rig: &Rig, index: usize, key: &Key) -> Result<Node> {
         let name = format!("node-{index}");
         let cache = rig.folder().join(&name);
         let store = rig.site.store.as_ref().map_or(rig.folder().join("store"), PathBuf::from);
         let server = rig.server(&name, "cloud", Confinement::default(), |command| {
             command.arg("--store").arg(store).arg("--cache").arg(&cache);
-            command.env("CELLSYNC_ADMIN_KEY", key);
+            command.env("CELLSYNC_ADMIN_KEY", key.expose());
         })?;
         server.start()?;
         Ok(Node { server, cache })

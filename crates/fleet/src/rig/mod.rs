@@ -179,8 +179,3 @@ pub fn for_each<T: Sync, R: Send>(
     results.sort_by_key(|result| result.0);
     results.into_iter().map(|result| result.1).collect()
 }
-
-/// A key that no one can guess.
-fn random_key() -> Result<String> {
-    Ok(format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?))
-}

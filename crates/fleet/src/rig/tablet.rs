@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cellsync_host::Host;
+use cellsync_server::Key;
 
 use super::cloud::urls;
 use super::confinement::disk_bytes;
-use super::{Client, Cloud, Confinement, Recorder, Rig, Server, random_key};
+use super::{Client, Cloud, Confinement, Recorder, Rig, Server};
 use crate::data::FIRST_QUERY;
 use crate::history::Call;
 use crate::link::{Link, Quality};
@@ -85,13 +87,13 @@ impl StandIn {
         let name = format!("{}{name}", rig.site.prefix);
         let token = cloud.enroll(&[(name.clone(), region.region.clone())])?.concat();
         let link = Link::open(rig.runtime.handle(), &cloud.nodes_for(&name), quality, seed)?;
-        let (folder, key) = (rig.folder().join(&name), random_key()?);
+        let (folder, key) = (rig.folder().join(&name), Key::generate(&Host::real()));
         let server = rig.server(&name, "device", confinement, |command| {
             command.arg("--dir").arg(&folder).args(["--cloud", &urls(link.entrances())]);
-            command.env("CELLSYNC_TOKEN", token).env("CELLSYNC_LOCAL_KEY", &key);
+            command.env("CELLSYNC_TOKEN", token).env("CELLSYNC_LOCAL_KEY", key.expose());
         })?;
         server.start()?;
-        let tablet = Tablet::new(&name, region, server.address, &key, SYNC_LIMIT);
+        let tablet = Tablet::new(&name, region, server.address, key.expose(), SYNC_LIMIT);
         Ok(StandIn { tablet, server, link, folder })
     }
 

@@ -1,6 +1,6 @@
 # Bindings, and platforms that can't be had
 
-**Problem.** Kotlin, Swift and Python are how most apps meet a device, but only Linux is at hand. What is only generated or
+**Problem.** Kotlin, Swift and Python are how most apps meet a device, but only Linux could be tested on. What is only generated or
 only documented tends to be wrong, so each gap was closed as far as some stand-in allowed.
 
 | Gap | Tried | Found |
@@ -13,3 +13,14 @@ only documented tends to be wrong, so each gap was closed as far as some stand-i
 
 A forked child could have been allowed to search, since that worked in a trial. But its snapshot never learns of a delete,
 so it is refused too.
+
+**Iterable is not enough.** Payloads, keys and ids were "any iterable of the right length". A DataFrame with as many
+columns as rows was then saved as its column names, and a set of keys met its vectors in any order. Strings, mappings,
+sets and frames are now refused in one place, for the device and for the cloud's client.
+
+**The cloud's client spent its time in `json`.** For 10,000 records of 384 values, on a busy 32-core AMD EPYC VM, one run each:
+
+| | With `json` | Now | How |
+| --- | --- | --- | --- |
+| `upsert` | 2.8 s | 1.1 s | One `%` format of nine digits for a whole row. A native writer would be quicker, but the client is plain Python. |
+| Reading the feed | 1.0 s | 0.3 s | `encoding=base64` |

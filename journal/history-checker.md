@@ -62,7 +62,7 @@ and cancellable, and a millisecond is nothing to them, so they are tasks.
 
 ## A second opinion
 
-The checker and the workload were written beside the product, so an engineer who had written neither made
+The checker and the workload were written beside the product, so a model that had written neither made
 another pair in Python, from the HTTP API and the commands alone. It is not kept: one checker is enough to maintain.
 
 It differs in how it looks. Records carry a group of about 120, and most searches filter by one group with

@@ -13,7 +13,7 @@ workers first showed that it doesn't (p50 / p99 in µs, two runs each):
 | 2 | 106 / 156, 106 / 155 | 186 / 336, 188 / 361 |
 | 4 | 107 / 157, 107 / 157 | 185 / 310, 188 / 334 |
 
-So the server is plain axum on the usual runtime. A search runs on the worker that read it. Adds, deletes and status move
+So the server was plain axum on the usual runtime, until the stall below. A search runs on the worker that read it. Adds, deletes and status move
 to the blocking pool, with their parsing, so that an fsync or a 10 MB body can't sit in front of a search.
 
 **What the profile showed.** 36% of the server's samples were the kernel waking and switching, and 33% were `serde_json`
@@ -28,6 +28,32 @@ reading 384 floats. Python writes a float32 with 17 digits, and reading those ex
 Old and new in turn, on busy cores that never slept, p50 in µs: 59 and 40, 52 and 36, 49 and 38. The quick path gives up
 on anything unusual, so every error still comes from one place, and a property test holds the two paths to the same
 answer.
+
+**Calls that come 20 ms apart cost mostly the machine's waking.** The floor is a C program that reads a request and writes a
+fixed answer. These figures and the next are from 24 cores of a 32-core AMD EPYC (Zen 5) VM that other work kept busy.
+
+| p50 in µs, less `took_us` | Back to back | 20 ms apart |
+| --- | --- | --- |
+| The floor | 19 | 201 |
+| The usual runtime | 54 | 362 |
+| One worker | 39 | 361 |
+
+A request makes three or four system calls. What is left after a pause is the same code with cold caches: the search itself
+went from 29 to 85 µs. The profile is flat, with the reading of the vector first at 5%, so no hand-written server was tried.
+
+**One slow search stalled every connection.** The trace showed no second worker being woken until the answer had left. In
+tokio, the worker that wakes from `epoll` runs the task itself, and nothing watches the sockets meanwhile. I had taken 24
+workers to mean 24 searches at once. Quick searches beside a client whose searches took 9 ms, half of the time, in µs:
+
+| Option | p75 | p90 |
+| --- | --- | --- |
+| The usual runtime | 3,471, 3,756 | 9,640, 8,487 |
+| **A runtime of one thread for each connection, up to 16** | 670, 597 | 894, 794 |
+| Either, with no slow client | 583 to 655 | 705 to 866 |
+
+Searching in the blocking pool, or waking another worker first, would add a wake to every search; neither was built. The risk
+of more threads was colder caches for a client that goes round its connections, as the benchmark's does. On 300,000 vectors,
+old and new in turn, the tablet's own p50 was 220, 217 and 316 µs against 204, 268 and 235: no difference that showed.
 
 **Errors cost nothing until they happen.** Tracking the path to each value allocates, so a body is parsed plainly, and
 only a bad one is parsed again to name its record. Python writes `NaN` bare, which is not JSON; the error's position says

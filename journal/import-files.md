@@ -34,3 +34,17 @@ pandas, Polars and DuckDB showed four silent misreads: a UUID or binary id becam
 0.10000000149011612 and so matched no filter, a JSON column became a string, and a pandas index of names was dropped. An
 interval column panicked, even when it was not asked for, and page checksums were ignored because they are a feature of
 the crate. A mistyped `--payload-fields` imported empty payloads. None of these showed in files that I had written myself.
+
+**JSON Lines took three times as long as any other format.** Each line's numbers were scanned once to find the field and
+again to read them, by `serde_json`, on one thread, in both passes. Now a block of lines is parsed on every core while the
+next is read, and the vector by the search's quick parser. The search finds its vector by name, and gives up after any
+object or escape, which would have left out the commonest file: a text, then its embedding. So a line's first long list is
+cut out, and is kept only if the general parser then finds the vector's field at that very spot.
+
+| Importing 100,000 x 384, in seconds | Before | After |
+| --- | --- | --- |
+| `.npy` | 3.2, 2.9 | 3.2, 3.1 |
+| `.jsonl` | 10.2, 10.9 | 5.1, 5.0 |
+| `.jsonl.gz`, with `zlib-rs` in place of `miniz_oxide` | 17.0, 16.0 | 7.9, 7.2 |
+
+Old and new ran in turn, on 24 cores of a 32-core AMD EPYC (Zen 5) VM that other work kept full.

@@ -289,6 +289,34 @@ async fn a_key_is_never_shown_to_the_environments_proxy() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_or_token_reaches_the_log_at_any_level() {
+    let site = Site::new();
+    let path = site.dir.path().join("log");
+    let log = tracing_subscriber::fmt().with_writer(std::fs::File::create(&path).unwrap());
+    log.with_max_level(tracing::Level::TRACE).init();
+    let nodes = join_all(["a", "b"].map(|cache| site.start(cache, Tls::Auto))).await;
+    let key = nodes[0].client().create_key(Role::Admin).await.unwrap();
+    let client = Client::new(&nodes[1].url, key.key.parse().unwrap(), None).unwrap();
+    upsert(&client, "north", fresh_name()).await;
+    let token = client.enroll(vec![enrolment("t".into())]).await.unwrap().remove(0);
+    let cloud = Vec::from_iter(nodes.iter().map(|node| node.url.clone()));
+    let options = Options { auto_sync: false, cloud, ..Options::synced("", &token) };
+    let device = block_in_place(|| Device::open(site.dir.path().join("tablet"), options).unwrap());
+    let sync =
+        || device.add(&[Capture::new(&[3.0, 4.0])]).and(device.sync(Duration::from_secs(60)));
+    block_in_place(sync).unwrap();
+    client.revoke("t").await.unwrap();
+    nodes[0].client().revoke_key(&key.id).await.unwrap();
+    assert!(block_in_place(sync).is_err() && client.status().await.is_err());
+    block_in_place(|| drop(device));
+
+    let log = std::fs::read_to_string(path).unwrap();
+    assert!(log.contains(&key.id) && log.contains("/upload"));
+    let secrets = [key.key, token].into_iter().chain(std::env::var("AWS_SECRET_ACCESS_KEY"));
+    assert!(secrets.into_iter().all(|secret| !log.contains(&secret)));
+}
+
 /// A server or a kernel that took a copy of the reply would escape the budget for downloads.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_download_counts_against_the_budget_until_its_reader_has_it() {

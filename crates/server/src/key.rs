@@ -4,14 +4,11 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
 use cellsync_host::Host;
 
-use crate::{ApiError, discard};
+use crate::ApiError;
 
 const MAX_KEY_BYTES: usize = 1024;
 
@@ -111,16 +108,5 @@ pub fn bearer(headers: &HeaderMap) -> Result<&str, ApiError> {
     match parts {
         Some((scheme, key)) if scheme.eq_ignore_ascii_case("bearer") => Ok(key.trim()),
         _ => Err(ApiError::unauthorized("the key is missing: send `Authorization: Bearer KEY`")),
-    }
-}
-
-/// Middleware that lets through only requests with the key: `from_fn_with_state(key, require_key)`.
-pub async fn require_key(State(key): State<Key>, request: Request, next: Next) -> Response {
-    match key.check(request.headers()) {
-        Ok(()) => next.run(request).await,
-        Err(error) => {
-            discard(request.into_body()).await;
-            error.into_response()
-        }
     }
 }

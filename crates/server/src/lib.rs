@@ -15,7 +15,7 @@ mod values;
 pub use body::{MAX_BODY_BYTES, MAX_RECORDS, check_count, discard, read_body};
 pub use error::{ApiError, ErrorBody, ErrorDetail, with_json_errors};
 pub use json::{Json, parse};
-pub use key::{Key, KeyError, bearer, require_key};
+pub use key::{Key, KeyError, bearer};
 pub use listen::serve;
 pub use local::device_router;
 pub use search::{DEFAULT_K, HitView, MAX_SEARCH_BYTES, SearchRequest, search_response};

@@ -19,7 +19,7 @@ pub struct Tuning {
     pub publish_interval: Duration,
     /// How often new centroids are trained.
     pub retrain_interval: Duration,
-    /// How often a node tells the others that it is alive. Five missed beats count as death.
+    /// How often a node asks after the others. Five missed beats count as death.
     pub heartbeat_interval: Duration,
     /// How often a node saves what it has heard of devices' health.
     pub health_interval: Duration,

@@ -55,6 +55,8 @@ use crate::log::Log;
 use crate::{Error, Result};
 
 const FOLDER: &str = "published";
+/// How many regions are published at once, besides one import or epoch.
+const PUBLISHES: usize = 4;
 /// How many merged packs are made at once.
 const MERGES: usize = 8;
 /// How many downloads of cells are put together at once.
@@ -124,7 +126,7 @@ impl Publisher {
             copies: Mutex::default(),
             large_jobs: Semaphore::new(1),
             rollouts: Semaphore::new(1),
-            small_jobs: Semaphore::new(tuning.publishes.max(1)),
+            small_jobs: Semaphore::new(PUBLISHES),
             merges: Semaphore::new(MERGES),
             downloads: Semaphore::new(DOWNLOADS),
             searches: Semaphore::new(SEARCHES),

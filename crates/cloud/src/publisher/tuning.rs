@@ -12,8 +12,6 @@ pub struct PublishTuning {
     pub cache_bytes: usize,
     /// How much of a region one job works on at a time.
     pub batch_bytes: usize,
-    /// How many regions are published at once, besides one import or epoch.
-    pub publishes: usize,
     /// The size of the records that have searchable copies in the cache folder, besides those of
     /// the region searched last.
     pub searched_bytes: u64,
@@ -48,7 +46,6 @@ impl Default for PublishTuning {
         PublishTuning {
             cache_bytes: 512 << 20,
             batch_bytes: 96 << 20,
-            publishes: 4,
             searched_bytes: 2 << 30,
             block_bytes: 64 << 10,
             blob_bytes: 8 << 20,

@@ -24,6 +24,26 @@ Heartbeats are counted in the observer's own successful beats, so a store that s
 kills nobody. A node that was never seen to beat gets no requests: a test cloud on a copy of the
 production store would otherwise forward its writes to production, with keys that work there.
 
+## What heartbeats cost
+
+Each node wrote its heartbeat and listed the others' twice a second, and S3 charges for a `LIST` as for a `PUT`. On a
+virtual clock, 12 idle nodes with 300 regions cost $670 a month. (The earlier $900 was extrapolated from three real ones.)
+
+- **Beat less often.** Failover would slow by as much.
+- **Beat quickly only while the cloud is in use.** A real one always is.
+- **Pings alone.** They can't tell a node that has lost the store from a store that has stalled for all, and full links
+  had already made pings kill live nodes.
+- **Pings while all is well, and the store when in doubt** (chosen). A node answers that it is steady unless its own calls
+  of the store have had no answer for 250 ms. Any other answer, or none for a second, puts the old rules back in force.
+
+That gave $34, nearly all from upkeep, which read each region's two logs several times a minute. With one read it is $19.
+A lost writer is replaced within 3.5 s on that clock, at any of 16 moments. Three real nodes on loopback Ceph, on a busy
+32-core EPYC VM, made 110 `PUT`s and `LIST`s in ten idle seconds before, and 0 to 3 after. With the writer paused, a write
+took 3.4, 2.6 and 3.1 s before, and 3.1, 3.1 and 3.6 s after. The pings have not run across machines, nor over full links.
+
+A copy of a store has its cluster's cards, keys and all, so an answer to a ping can't prove a node. A newcomer's ping
+asks the others to beat in the store, and only that proves them.
+
 ## The stall after a partition healed
 
 Regions stalled for 11 to 12 s *after* a 14 s partition. The node's heartbeat got through on a new

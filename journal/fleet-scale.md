@@ -65,10 +65,12 @@ left is probably the network that all the machines share, which carries 4 GB/s i
 **A region's commits go one after another,** and a striped one waits for its slowest stripe and then for its slot.
 So one slow write in fifty is enough to make a sentry wait 5 to 9 s. Starting the next commit's stripes early would
 hide some of that, and was not tried.
+Slow writes were later [sent twice](region-log.md#a-slow-tail).
 
 **The hint has a price.** All tablets of a region are now on one node, and when it vanishes they all sit out an
 upload's timeout of 26 s, though the region takes writes after 3.6 s. That is the p99 of confirmations. Giving an
 upload up when a poll stalls would cut it to 10 s, but would also end healthy uploads under overload.
+Tablets later learnt to [ask a second node](upload-pacing.md#a-node-that-goes-silent).
 
 **Clients can't time a failover** for the same reason, which is why each region has a sentry that waits for nobody.
 At the full load the store's tail hid the failover from them too. With a quick store their longest wait was 2.9 s.

@@ -68,3 +68,49 @@ A forwarded write can be logged twice: once by the node that gave up waiting, an
 writer. A window of recent ids isn't enough, as a pause can outlast it. Ordering the window by the
 requests' times was rejected, because one node with a clock in the future would fill it for good.
 A request instead carries the slot at which it arrived, and is refused once the window has passed that.
+
+## A slow tail
+
+Across machines one write in fifty took over 2 s, and a region waited 5 to 9 s ([fleet-scale](fleet-scale.md)). No
+such cluster was at hand, so `tests/node/slow_store.rs` models it on a virtual clock: six stripes a second, and one
+write in fifty 2 to 6 s late. The model shows why so few slow writes do so much. Each stall makes the next commit
+larger, and a commit of more stripes is likelier to stall.
+
+Nobody knows whether the real delay belonged to the request (a lost packet) or to the name (a busy disk), so both are
+modelled. Waits are p50, p99 and worst, over three seeds:
+
+| Design | Slow by request | Slow by name | More bytes |
+| --- | --- | --- | --- |
+| One copy of each write | 2.4, 11.7, 15.0 s | 2.5, 11.1, 12.1 s | |
+| A copy after 3 times the median | 0.7, 3.9, 7.0 s | the same | 2% |
+| After 1.5 times | 0.7, 4.2, 5.8 s | the same | 4% |
+| After twice, with no copies saved up at the start | 0.7, 3.7, 5.0 s | the same | 2% |
+| **After twice** | 0.7, 2.5, 5.5 s | the same | 2% |
+| That on the final code, whose draws differ | 0.7, 2.3, 3.7 s | 1.7, 10.3, 12.2 s | 2% |
+| That, and after 1.4 s all stripes again under a new nonce (584d557) | 0.7, 2.3, 3.7 s | 0.9, 7.5, 10.5 s | up to 22% |
+| The same after 0.7 s | 0.7, 1.8, 2.9 s | 0.8, 8.6, 11.0 s | 11 to 28% |
+
+A copy is safe, as any write could already land twice, and a slot is told from a rival's by its nonce. An earlier rule
+for repeats had doubled the load on a full store ([failover](failover.md)). This one compares a write with others of
+its size, and allows a copy for one in ten. At five times the load that test confirmed 7,632 with copies and 7,456
+without. At eleven times it gave 6,848 without and 7,184 to 7,616 with, but 3,472 for one setting: it is that uneven there.
+
+On loopback Ceph, which has no such tail, the copies change nothing. `fleet load --clients 1000 --regions 10 --captures 200`
+confirmed in 204, 207 and 211 ms at the median before, and 197, 164 and 213 after; at p99 in 355 to 419, and 296 to 380.
+
+New names don't reach 5 s either, because the slot's own name can't change, and they load a store that is already the
+limit. Starting the next commit's stripes early was not built. It must plan against a state that may lose its race,
+and a write would still wait out any stall ahead of it, which alone is up to 6 s here.
+
+## Verifying
+
+`cellsync verify` took 138, 131 and 123 s for 40,000 single writes in 8 regions, on loopback Ceph. Each slot cost a
+read of its entry, of the floor and of its body, four slots at a time. Now the floor is read only after a fault, a short
+body is checked from the entry's read, and 32 slots of two regions are under way: 25, 27 and 16 s. They ran in turn on a
+32-core EPYC VM at a load of 45 to 67. Most of a log's slots are editions or tiny changes, so requests matter, not bytes.
+
+## Settings
+
+Every relayed write had a guard against its late copy, except a region's settings. A writer that was paused could wake
+and put `share` back over a later `hold`. A request id in that entry would change the format, so settings are no longer
+relayed. They race the writer instead, which costs one lost commit on a rare occasion.

@@ -71,3 +71,23 @@ pause and a round trip to ask for the marks.
   used the same bytes meanwhile. They are now counted when the request starts.
 - An upload's error was cleared by the next upload. But a receipt can confirm a write whose reply was lost, and then
   there is no next upload, so the status showed the error for good.
+
+## A node that goes silent
+
+A request's deadline is twice its expected time plus 10 s, so a tablet sat out 26 s on a dead node whose regions had moved
+after 3.6 s. These are the waits until it tried another, over 32 moments of a drain, on the virtual clock:
+
+| Rule | Least, median, worst |
+| --- | --- |
+| The deadline alone | 17.8, 21.8, 26.3 s |
+| When a reply is 1.5 s late, ask this node and the next for `/healthz` (chosen) | 3.2, 5.5, 9.2 s |
+
+A shorter deadline, or ending uploads when a poll stalls, would also end healthy ones on a slow link or store. Comparing
+two nodes over one link doesn't, and costs nothing while replies are punctual. Asking every few seconds regardless would
+bring the worst case under 5 s, for some 15,000 more requests a second from the fleet, and was not built.
+
+The first measurement said 3.7 s at worst. The test had called `sync` as the node fell silent, and that polls at once.
+A real tablet on loopback, with its writer paused, synced in 10.5 to 10.6 s before and 4.0 to 4.4 s after (three runs each).
+
+Over TLS none of this would have helped a build with HTTP/2, which the `cellsync` binary got by way of the S3 client's
+features. A request that timed out left its connection in the pool, and every retry went the same dead way.

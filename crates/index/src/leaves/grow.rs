@@ -136,9 +136,7 @@ impl Tree {
             }
         }
         let arrivals = Vec::from_iter(arrivals);
-        for some in arrivals.chunks(MERGED_AT_ONCE) {
-            self.append(some, records, shelf)?;
-        }
+        self.merge(&arrivals, records, shelf)?;
         for &(place, _) in &arrivals {
             let sheets = self.leaf(place).sheets(self.width());
             let firsts = sheets.iter().map(Sheet::firsts).sum();
@@ -149,8 +147,18 @@ impl Tree {
         self.split(&Vec::from_iter(outgrown), records, shelf)
     }
 
-    /// Puts fresh entries in their leaves' tails, or with those in the bases.
-    fn append(
+    /// Puts fresh entries in their leaves' tails, or with those in the bases. A leaf that gets none
+    /// becomes one base. Whatever is written again loses its dead entries.
+    pub fn merge(
+        &mut self,
+        arrivals: &[Arrivals],
+        records: &Records,
+        shelf: &mut Shelf,
+    ) -> Result<()> {
+        arrivals.chunks(MERGED_AT_ONCE).try_for_each(|some| self.merge_some(some, records, shelf))
+    }
+
+    fn merge_some(
         &mut self,
         arrivals: &[Arrivals],
         records: &Records,
@@ -160,7 +168,7 @@ impl Tree {
         for (place, fresh) in arrivals {
             let tail = self.checked(*place, Leaf::TAIL, shelf)?;
             let fits = Sheet::new(&tail, self.width()).rows.len() + fresh.len() <= TAIL_CODES;
-            olds.push(match fits {
+            olds.push(match fits && !fresh.is_empty() {
                 true => (Leaf::TAIL, [Bytes::new(), tail]),
                 false => (Leaf::BASE, [self.checked(*place, Leaf::BASE, shelf)?, tail]),
             });
@@ -176,14 +184,6 @@ impl Tree {
             }
         }
         Ok(())
-    }
-
-    /// Makes one base of a leaf's live entries.
-    pub fn rewrite(&mut self, place: Place, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        let blobs =
-            [self.checked(place, Leaf::BASE, shelf)?, self.checked(place, Leaf::TAIL, shelf)?];
-        self.put(place, Leaf::BASE, &self.merged(place, &blobs, &[], records), shelf)?;
-        self.put(place, Leaf::TAIL, &[], shelf)
     }
 
     fn merged(

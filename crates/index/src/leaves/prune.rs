@@ -18,7 +18,7 @@ impl Tree {
     /// Purges one branch's leaves, and moves the rows of those that have dwindled to their
     /// neighbours. The branches before it keep their places, unless those rows split them.
     pub fn sweep(&mut self, branch: u32, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        let (mut dwindled, mut homeless) = (Vec::new(), Vec::new());
+        let (mut worn, mut dwindled, mut homeless) = (Vec::new(), Vec::new(), Vec::new());
         for place in self.places(branch) {
             let sheets = self.leaf(place).sheets(self.width());
             let held: usize = sheets.iter().map(|sheet| sheet.firsts()).sum();
@@ -28,9 +28,10 @@ impl Tree {
                 dwindled.push(place);
                 homeless.extend(live);
             } else if held.saturating_sub(live.len()) * 2 * DEAD_ONE_IN > held {
-                self.rewrite(place, records, shelf)?;
+                worn.push((place, Vec::new()));
             }
         }
+        self.merge(&worn, records, shelf)?;
         if !dwindled.is_empty() {
             self.replace(branch, &dwindled, Vec::new(), shelf)?;
             self.insert(&homeless, records, shelf)?;

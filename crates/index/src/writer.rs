@@ -43,7 +43,6 @@ enum Chore {
     Audit,
     Warm,
     ReviewCache,
-    HoldPlaces,
     Compact,
     SaveFromHeap,
     Purge,
@@ -93,7 +92,6 @@ impl Index {
             (Chore::Audit, records.is_damaged()),
             (Chore::Warm, shelf.is_cold()),
             (Chore::ReviewCache, are_searches_paging && shelf.can_be_evicted()),
-            (Chore::HoldPlaces, shelf.is_starved() && !records.are_places_held()),
             (Chore::Compact, waste == Waste::Pressing),
             (Chore::SaveFromHeap, shelf.has_blobs_on_heap()),
             (Chore::TendLeaves, leaves.has_work(records)),
@@ -137,7 +135,6 @@ impl Index {
                 shelf.review_cache(true);
                 return Ok(());
             }
-            Chore::HoldPlaces => draft.records.hold_places(),
             Chore::Compact => {
                 let findings = shelf.compact(&draft.records.dead_bytes())?;
                 change.act_on(&findings)?;

@@ -199,39 +199,30 @@ impl Records {
     /// Starts loading what [`Records::code`] reads to find the row.
     #[inline]
     pub fn prefetch_place(&self, row: Row) {
-        if let Some(slot) = self.pages.find(row).and_then(|(page, index)| page.slot(index)) {
+        if let Some(slot) = self.pages.find(row).and_then(|(page, index)| page::slot(page, index)) {
             prefetch(slot);
         }
     }
 
     /// Like [`Records::prefetch_place`], from the disk.
     pub fn fetch_place(&self, row: Row) {
-        self.mapped_slot(row).inspect(|slot| fetch(slot));
+        if let Some(slot) = self.pages.find(row).and_then(|(page, index)| page::slot(page, index)) {
+            fetch(slot);
+        }
     }
 
     /// Starts reading a row's whole record from the disk. It waits for the row's place.
     pub fn fetch_record(&self, row: Row) {
         self.fetches.fetch_add(1, Ordering::Relaxed);
         // A page of places serves hundreds of rows, and a page of records a dozen.
-        self.mapped_slot(row).inspect(|slot| keep(slot));
-        if let Some((bytes, _)) = self.pages.find(row).and_then(|(page, at)| page.record(at)) {
+        self.pages
+            .find(row)
+            .and_then(|(page, at)| page::slot(page, at))
+            .inspect(|&slot| keep(slot));
+        if let Some((bytes, _)) = self.pages.find(row).and_then(|(page, at)| page::record(page, at))
+        {
             fetch(bytes);
         }
-    }
-
-    fn mapped_slot(&self, row: Row) -> Option<&[u8]> {
-        let (page, index) = self.pages.find(row).filter(|(page, _)| !page.are_slots_held())?;
-        Some(page.slot(index)?)
-    }
-
-    /// Whether [`Records::hold_places`] has nothing left to do.
-    pub fn are_places_held(&self) -> bool {
-        self.pages.are_slots_held()
-    }
-
-    /// Copies more of the rows' places to the heap, so that a record on the disk takes one read.
-    pub fn hold_places(&mut self) {
-        self.pages.hold_slots();
     }
 
     /// How often [`Records::fetch_record`] has been called, which shows that pages were evicted.
@@ -242,7 +233,7 @@ impl Records {
     /// Where a row's code lies, found without touching it. The bytes are not checked.
     #[inline]
     pub fn code(&self, row: Row) -> Option<&[u8]> {
-        self.pages.find(row).and_then(|(page, index)| page.code(index))
+        self.pages.find(row).and_then(|(page, index)| page::code(page, index))
     }
 
     /// A whole record, if it matches its digest. A mismatch is noted for the writer to repair.
@@ -255,7 +246,7 @@ impl Records {
     }
 
     fn with_digest(&self, row: Row) -> Option<(Record<'_>, u64)> {
-        self.pages.find(row).and_then(|(page, index)| page.checked(index))
+        self.pages.find(row).and_then(|(page, index)| page::checked(page, index))
     }
 
     /// Calls for an audit.

@@ -4,72 +4,45 @@
 //! length of its code. A record is its code, 32 bits of its digest, its id's length, its id and its
 //! payload. A row that was dead when the page was written has a slot and no bytes.
 
-use bytes::Bytes;
 use cellsync_codec::Record;
-use cellsync_host::fetch;
 
 const SLOT_BYTES: usize = 6;
 
-/// A stored page. Any bytes make one.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Page {
-    pub bytes: Bytes,
-    /// A copy of the slots on the heap, where they can't be evicted.
-    held: Option<Bytes>,
+/// The bytes that [`code`] reads to find a row.
+#[inline]
+pub(super) fn slot(page: &[u8], index: usize) -> Option<&[u8; SLOT_BYTES]> {
+    page.get(index * SLOT_BYTES..)?.first_chunk()
 }
 
-impl Page {
-    pub fn new(bytes: Bytes) -> Page {
-        Page { bytes, held: None }
-    }
+#[inline]
+fn offset_and_code_len(page: &[u8], index: usize) -> Option<(usize, usize)> {
+    let &[a, b, c, d, low, high] = slot(page, index)?;
+    Some((u32::from_le_bytes([a, b, c, d]) as usize, u16::from_le_bytes([low, high]).into()))
+}
 
-    pub fn are_slots_held(&self) -> bool {
-        self.held.is_some()
-    }
+#[inline]
+pub(super) fn code(page: &[u8], index: usize) -> Option<&[u8]> {
+    let (offset, len) = offset_and_code_len(page, index)?;
+    page.get(offset..offset + len).filter(|code| !code.is_empty())
+}
 
-    /// Copies the slots of its `rows` to the heap.
-    pub fn hold_slots(&mut self, rows: usize) {
-        let slots = &self.bytes[..self.bytes.len().min((rows + 1) * SLOT_BYTES)];
-        fetch(slots);
-        self.held = Some(Bytes::copy_from_slice(slots));
-    }
+/// All the bytes of a record, and how many of them are its code.
+pub(super) fn record(page: &[u8], index: usize) -> Option<(&[u8], usize)> {
+    let (offset, code_len) = offset_and_code_len(page, index)?;
+    let (end, _) = offset_and_code_len(page, index + 1)?;
+    Some((page.get(offset..end)?, code_len))
+}
 
-    /// The bytes that [`Page::code`] reads to find a row.
-    #[inline]
-    pub fn slot(&self, index: usize) -> Option<&[u8; SLOT_BYTES]> {
-        self.held.as_ref().unwrap_or(&self.bytes).get(index * SLOT_BYTES..)?.first_chunk()
-    }
-
-    #[inline]
-    fn offset_and_code_len(&self, index: usize) -> Option<(usize, usize)> {
-        let &[a, b, c, d, low, high] = self.slot(index)?;
-        Some((u32::from_le_bytes([a, b, c, d]) as usize, u16::from_le_bytes([low, high]).into()))
-    }
-
-    #[inline]
-    pub fn code(&self, index: usize) -> Option<&[u8]> {
-        let (offset, len) = self.offset_and_code_len(index)?;
-        self.bytes.get(offset..offset + len).filter(|code| !code.is_empty())
-    }
-
-    /// All the bytes of a record, and how many of them are its code.
-    pub fn record(&self, index: usize) -> Option<(&[u8], usize)> {
-        let (offset, code_len) = self.offset_and_code_len(index)?;
-        let (end, _) = self.offset_and_code_len(index + 1)?;
-        Some((self.bytes.get(offset..end)?, code_len))
-    }
-
-    /// A record and its digest, if it is as it was written.
-    pub fn checked(&self, index: usize) -> Option<(Record<'_>, u64)> {
-        let (bytes, code_len) = self.record(index)?;
-        let (code, rest) = bytes.split_at_checked(code_len)?;
-        let (check, rest) = rest.split_first_chunk()?;
-        let (&id_len, text) = rest.split_first()?;
-        let (id, payload) = str::from_utf8(text).ok()?.split_at_checked(id_len.into())?;
-        let record = Record { id, payload, code };
-        let digest = record.digest();
-        (digest as u32 == u32::from_le_bytes(*check)).then_some((record, digest))
-    }
+/// A record and its digest, if it is as it was written.
+pub(super) fn checked(page: &[u8], index: usize) -> Option<(Record<'_>, u64)> {
+    let (bytes, code_len) = record(page, index)?;
+    let (code, rest) = bytes.split_at_checked(code_len)?;
+    let (check, rest) = rest.split_first_chunk()?;
+    let (&id_len, text) = rest.split_first()?;
+    let (id, payload) = str::from_utf8(text).ok()?.split_at_checked(id_len.into())?;
+    let record = Record { id, payload, code };
+    let digest = record.digest();
+    (digest as u32 == u32::from_le_bytes(*check)).then_some((record, digest))
 }
 
 /// A page in the making.

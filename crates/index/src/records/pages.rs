@@ -8,16 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::page::{Page, PageWriter};
+use super::page::{self, PageWriter};
 use super::{Row, kind};
 use crate::Result;
 use crate::shelf::{BlobId, Shelf};
 
 /// Rows in a block.
 pub(super) const BLOCK_ROWS: Row = 1024;
-
-/// Each of these blocks may take a read from the disk.
-const HELD_PER_STEP: usize = 128;
 
 /// The rows of a block that lie before `end`.
 pub(super) fn block_rows(block: u32, end: Row) -> Range<Row> {
@@ -28,30 +25,25 @@ pub(super) fn block_rows(block: u32, end: Row) -> Range<Row> {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pages {
     /// By block. One without a record has no bytes.
-    full: Arc<Vec<Page>>,
+    full: Arc<Vec<Bytes>>,
     /// Each with its first row, which is also its blob's number. They get ever shorter.
-    fragments: Vec<(Row, Page)>,
+    fragments: Vec<(Row, Bytes)>,
     end: Row,
 }
 
 impl Pages {
     pub fn load(shelf: &Shelf, end: Row) -> Pages {
         let page = |number| shelf.get(BlobId { kind: kind::PAGE, number }).unwrap_or_default();
-        let full = Arc::new((0..end / BLOCK_ROWS).map(page).map(Page::new).collect());
-        let fragments = shelf.list(kind::FRAGMENT).into_iter();
-        Pages {
-            full,
-            fragments: fragments.map(|(row, bytes)| (row, Page::new(bytes))).collect(),
-            end,
-        }
+        let full = Arc::new((0..end / BLOCK_ROWS).map(page).collect());
+        Pages { full, fragments: shelf.list(kind::FRAGMENT), end }
     }
 
     pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
         if id.kind == kind::PAGE {
-            Arc::make_mut(&mut self.full)[id.number as usize] = Page::new(bytes);
+            Arc::make_mut(&mut self.full)[id.number as usize] = bytes;
         } else if let Some(fragment) = self.fragments.iter_mut().find(|(row, _)| *row == id.number)
         {
-            fragment.1 = Page::new(bytes);
+            fragment.1 = bytes;
         }
     }
 
@@ -61,32 +53,21 @@ impl Pages {
 
     /// A row's page, and its index in that page.
     #[inline]
-    pub fn find(&self, row: Row) -> Option<(&Page, usize)> {
+    pub fn find(&self, row: Row) -> Option<(&[u8], usize)> {
         if let Some(page) = self.full.get((row / BLOCK_ROWS) as usize) {
             return Some((page, (row % BLOCK_ROWS) as usize));
         }
         let (first, page) = self.fragments.iter().rfind(|&&(first, _)| first <= row)?;
-        (row < self.end).then(|| (page, (row - first) as usize))
-    }
-
-    /// Whether [`Pages::hold_slots`] has nothing left to do.
-    pub fn are_slots_held(&self) -> bool {
-        self.full.iter().all(Page::are_slots_held)
-    }
-
-    /// Copies the slots of a few more blocks to the heap.
-    pub fn hold_slots(&mut self) {
-        let loose = Arc::make_mut(&mut self.full).iter_mut().filter(|page| !page.are_slots_held());
-        loose.take(HELD_PER_STEP).for_each(|page| page.hold_slots(BLOCK_ROWS as usize));
+        (row < self.end).then(|| (&page[..], (row - first) as usize))
     }
 
     /// The blobs that a block's rows lie in, with their lengths.
     pub fn blobs(&self, block: u32) -> impl Iterator<Item = (BlobId, usize)> {
         let full = self.full.get(block as usize);
-        let page = full.filter(|page| !page.bytes.is_empty()).map(|page| (kind::PAGE, block, page));
+        let page = full.filter(|page| !page.is_empty()).map(|page| (kind::PAGE, block, page));
         let fragments = self.fragments.iter().filter(move |_| full.is_none());
         let all = page.into_iter().chain(fragments.map(|(row, page)| (kind::FRAGMENT, *row, page)));
-        all.map(|(kind, number, page)| (BlobId { kind, number }, page.bytes.len()))
+        all.map(|(kind, number, page)| (BlobId { kind, number }, page.len()))
     }
 
     /// Reads a block's blobs, and compares them with their checksums.
@@ -128,7 +109,7 @@ impl Pages {
         let mut copy = PageWriter::default();
         for row in rows {
             let place = self.find(row).filter(|_| keep(row));
-            copy.push(place.and_then(|(page, index)| page.checked(index)));
+            copy.push(place.and_then(|(page, index)| page::checked(page, index)));
         }
         copy
     }
@@ -141,10 +122,10 @@ impl Pages {
             shelf.remove_from(kind::FRAGMENT, first);
             if page.rows() < BLOCK_ROWS as usize {
                 let id = BlobId { kind: kind::FRAGMENT, number: first };
-                self.fragments.push((first, Page::new(shelf.put(id, &page.finish())?)));
+                self.fragments.push((first, shelf.put(id, &page.finish())?));
                 return Ok(());
             }
-            Arc::make_mut(&mut self.full).push(Page::default());
+            Arc::make_mut(&mut self.full).push(Bytes::new());
         }
         let id = BlobId { kind: kind::PAGE, number: block };
         shelf.remove(id);

@@ -25,6 +25,8 @@ const CAPTURES_PER_ADD: usize = 50;
 /// A fresh build takes its captures in bulk.
 const CAPTURES_PER_LOAD: usize = 1_000;
 const FIRST_TOPIC_QUERIES: u64 = 3_000;
+/// A tablet gives freed memory back within this time of the end of its upkeep.
+const TRIM_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Plan {
@@ -96,10 +98,10 @@ impl Line {
     fn measure(tablet: &mut Tablet, seasons: &Seasons, exam: &Exam, week: u64) -> Result<Line> {
         let recall = exam.recall(&exam.sit(tablet)?);
         let reading = tablet.settle()?;
-        let settled = exam.sit(tablet)?;
+        let (idle_since, settled) = (Instant::now(), exam.sit(tablet)?);
         let queries = Vec::from_iter(rows(Kind::Query, 0, 0..FIRST_TOPIC_QUERIES));
         let passes: Result<Vec<_>> = (0..3).map(|_| tablet.search(seasons, &queries)).collect();
-        // It gives freed memory back a moment after its upkeep.
+        thread::sleep(TRIM_DELAY.saturating_sub(idle_since.elapsed()));
         let reading = Reading { heap_bytes: tablet.settle()?.heap_bytes, ..reading };
         Ok(Line {
             week,

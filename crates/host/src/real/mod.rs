@@ -100,8 +100,17 @@ impl Disk for RealDisk {
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
         let dir = std::path::absolute(dir)?;
         let missing: Vec<_> = dir.ancestors().take_while(|folder| !folder.exists()).collect();
-        fs::create_dir_all(&dir)?;
-        missing.iter().filter_map(|folder| folder.parent()).try_for_each(|up| self.sync_dir(up))
+        // The deepest folder that exists may never have been synced. Its parent may be closed to us.
+        if let Some(above) = dir.ancestors().nth(missing.len() + 1) {
+            let _ = self.sync_dir(above);
+        }
+        // One at a time, so that a kill leaves only the deepest in that state.
+        for folder in missing.into_iter().rev() {
+            fs::create_dir_all(folder)?;
+            folder.parent().map_or(Ok(()), |above| self.sync_dir(above))?;
+        }
+        // It fails if a file has the name.
+        fs::create_dir_all(dir)
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {

@@ -1,5 +1,7 @@
 //! What can go wrong in an index.
 
+use std::io;
+
 /// The result of an index operation.
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -8,7 +10,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     /// The disk failed or is full.
     #[error(transparent)]
-    Io(#[from] std::io::Error),
+    Io(#[from] io::Error),
     /// A record or anchor can't be stored.
     #[error("{0}")]
     Invalid(String),
@@ -23,6 +25,11 @@ pub enum Error {
 impl Error {
     /// Whether the remedy is to free space.
     pub fn is_disk_full(&self) -> bool {
-        matches!(self, Error::Io(error) if error.kind() == std::io::ErrorKind::StorageFull)
+        matches!(self, Error::Io(error) if is_lack_of_room(error))
     }
+}
+
+/// Whether the disk is full, or this user's share of it.
+pub(crate) fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

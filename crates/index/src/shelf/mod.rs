@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
+use crate::error::is_lack_of_room;
 use cache::Cache;
 use folder::Folder;
 use journal::{Commit, Condition, Journal};
@@ -354,7 +355,7 @@ impl Shelf {
 
     /// Opening must succeed on a full disk. What it changes can be worked out again after a crash.
     fn can_bear(&self, error: &io::Error) -> bool {
-        self.purpose == Purpose::Opening && error.kind() == io::ErrorKind::StorageFull
+        self.purpose == Purpose::Opening && is_lack_of_room(error)
     }
 
     fn bear(&self, outcome: io::Result<()>) -> io::Result<()> {

@@ -310,11 +310,14 @@ fn deleting_half_keeps_recall_and_gives_back_the_work() {
     for doomed in [|id| id % 2 == 0, |id| id < 10_000] as [fn(usize) -> bool; 2] {
         let mut model = Model::of(Metric::Cosine, &vectors);
         model.settle();
+        let before = model.measure(&queries, 10).1;
         model.remove(doomed);
+        let at_once = model.measure(&queries, 10).1;
         let aged = model.assert_recall(&queries);
         let left: Vectors = model.points.keys().map(|&id| vectors[id].clone()).collect();
         let fresh = Model::of(Metric::Cosine, &left).assert_recall(&queries);
         assert!(2 * aged <= 3 * fresh, "{aged} against {fresh}");
+        assert!(at_once < before, "{at_once} at once, and {before} before");
     }
 }
 

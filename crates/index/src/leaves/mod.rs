@@ -124,32 +124,19 @@ impl Leaves {
             return Ok(());
         }
         self.state.loose += self.tree.insert(&rows, records, shelf)?;
-        // A removal mustn't fail for the room that a sweep takes.
+        // A hasty rule among so many dead rows would slow searches down several times until upkeep
+        // had swept. But a removal mustn't fail for the room that this takes.
         if self.is_rule_outdated(records)
             && self.needs_sweep(records)
             && shelf.has_room_for(2 * self.tree.tally.bytes)?
         {
-            self.sweep_at_once(records, shelf)?;
+            let mut sweep = Some(Job::Sweep(u32::MAX));
+            while let Some(rest) = sweep {
+                sweep = self.step(rest, records, shelf)?;
+            }
+            self.has_job = false;
         }
         self.finish_adding(rows.len(), records, shelf)
-    }
-
-    /// After a mass removal, searches would be several times slower until upkeep had done this.
-    fn sweep_at_once(&mut self, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        self.has_job = false;
-        self.run(Job::Sweep(u32::MAX), records, shelf)?;
-        // A full calibration reads the leaves hundreds of times.
-        if records.count() >= SMALL_ROWS && !self.tree.has_gaps && !shelf.is_starved() {
-            self.run(Job::Calibrate(Calibration::full(self.part(records))), records, shelf)?;
-        }
-        Ok(())
-    }
-
-    fn run(&mut self, mut job: Job, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        while let Some(rest) = self.step(job, records, shelf)? {
-            job = rest;
-        }
-        Ok(())
     }
 
     /// Each point's homes and about its `k` nearest rows, or nothing if there are no leaves.

@@ -62,6 +62,19 @@ I had expected leaves to be the cost. They are most of the bytes, but records ar
 slot and one for the record. Dropping record pages after use, so that leaves stay, was worked out and not built: the
 leaves alone are larger than the cache, and would miss nearly as often.
 
+That reading was wrong on both counts, as two later tries showed. An index alone under a cap of 205 MB, 1,600 queries, two
+runs each, on a shared 32-core EPYC VM:
+
+| Design | Requests at p50 | At p99 |
+| --- | --- | --- |
+| as above | 77, 78 | 200, 199 |
+| every page's slots copied to the heap, which takes 12 MB ("Hold the pages' slots on the heap when memory is short") | 78, 83 | 190, 191 |
+| and a record's page dropped 512 records after its use | 71, 70 | 182, 177 |
+
+The slots were mostly cached already, so a record costs little over one request. Dropping records does keep more leaves,
+but these queries never repeat, and a technician's do. Neither reaches the 165 that the model of eMMC allows, so neither was
+kept. The p99 query scores about 100 records and opens 115 leaves, and only fewer of those would do.
+
 ### A calibration that paged
 Two whole shift changes under the cap had a p99 of 14 and 20 ms, at a recall of over 0.98 where 0.97 is usual. I took the
 first for a noisy disk. But the same folder was three times too slow with no cap as well. Calibration dates a row by the

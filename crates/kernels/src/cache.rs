@@ -6,17 +6,43 @@ pub fn prefetch<T>(data: &[T]) {
     let start = data.as_ptr().cast::<u8>();
     let skew = start.addr() % 64;
     for offset in (0..skew + size_of_val(data)).step_by(64) {
-        let line = start.wrapping_sub(skew).wrapping_add(offset);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch never faults, and every x86-64 processor has it.
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(line.cast());
-        }
-        #[cfg(target_arch = "aarch64")]
-        // SAFETY: a prefetch never faults, and changes no register or memory.
-        unsafe {
-            std::arch::asm!("prfm pldl1keep, [{}]", in(reg) line, options(nostack, readonly, preserves_flags));
-        }
+        prefetch_line(start.wrapping_sub(skew).wrapping_add(offset));
+    }
+}
+
+/// Starts loading the first cache line of `data`.
+///
+/// A prefetch holds up the instructions behind it until its page has been looked up, and in a large
+/// index that takes longer than the load. A tight loop of these has many pages looked up at once.
+#[inline(always)]
+pub fn prefetch_start<T>(data: &[T]) {
+    prefetch_line(data.as_ptr().cast());
+}
+
+/// Starts loading one of `steps` shares of `bytes`.
+///
+/// A share is every `steps`th line, not a run of lines: loads from several pages at once give one
+/// core about a fifth more bandwidth.
+#[inline(always)]
+pub(crate) fn prefetch_share(bytes: &[u8], step: usize, steps: usize) {
+    let mut at = 64 * step;
+    while let Some(line) = bytes.get(at) {
+        prefetch_line(line);
+        at += 64 * steps;
+    }
+}
+
+#[inline(always)]
+fn prefetch_line(line: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and every x86-64 processor has it.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(line.cast());
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: a prefetch never faults, and changes no register or memory.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) line, options(nostack, readonly, preserves_flags));
     }
 }

@@ -11,5 +11,5 @@ pub mod signs;
 mod simd;
 pub mod trellis;
 
-pub use cache::prefetch;
+pub use cache::{prefetch, prefetch_start};
 pub use isa::{Isa, Level};

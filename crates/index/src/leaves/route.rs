@@ -8,7 +8,7 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use cellsync_kernels::signs::{self, LANES};
-use cellsync_kernels::{Isa, dense, prefetch};
+use cellsync_kernels::{Isa, dense, prefetch, prefetch_start};
 
 use super::aim::{Aim, Seen};
 use super::branch::{Branch, Leaf, Strays};
@@ -163,11 +163,7 @@ impl Route {
         let shape = |stop: &Stop| &stop.place.of(branches).centre.shape;
         let by_distance = self.measured.iter().map(|stop| aim.squared(shape(stop), stop.distance));
         self.order.extend(by_distance.zip(0..).map(|(square, at)| Scored::new(square, at)));
-        let nearest = TIED_LEAVES.min(self.order.len());
-        if nearest < self.order.len() {
-            self.order.select_nth_unstable(nearest);
-        }
-        self.order[..nearest].sort_unstable();
+        let nearest = Scored::sort_first(&mut self.order, TIED_LEAVES);
         let tied = self.order.get(2).map_or(0.0, |third| TIED * third.score());
         let ties = self.order[..nearest].partition_point(|leaf| leaf.score() < tied);
         self.ranked = ties.max(OWN_LEAVES).min(nearest);
@@ -197,7 +193,11 @@ impl Route {
         self.measure(branches, aim);
         let fresh = self.measured.iter().enumerate().skip(self.order.len());
         self.order.extend(fresh.map(|(at, stop)| Scored::new(stop.rank, at)));
-        self.order[self.ranked..].sort_unstable();
+        let more = depth.ranked.saturating_sub(self.ranked);
+        let more = Scored::sort_first(&mut self.order[self.ranked..], more);
+        for next in self.order[self.ranked..][..more].iter().filter(|_| aim.is_query()) {
+            prefetch_start(&self.measured[next.index()].place.of(branches).blobs[Leaf::BASE]);
+        }
         self.asked = depth.ranked;
         self.ranked = depth.ranked.min(self.order.len());
     }

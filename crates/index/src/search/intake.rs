@@ -1,7 +1,7 @@
 //! Scanning blocks into the pool, whole or as far as a filter selects them.
 
 use cellsync_kernels::signs::{self, Factors, LANES, Run, Sink, lanes};
-use cellsync_kernels::{Isa, prefetch};
+use cellsync_kernels::{Isa, prefetch, prefetch_start};
 
 use super::pool::{Candidate, Pool};
 use crate::filter::Selection;
@@ -41,6 +41,12 @@ impl<'a> Block<'a> {
     pub fn prefetch(&self) {
         prefetch(self.codes);
         prefetch(self.rows);
+    }
+
+    #[inline]
+    pub fn prefetch_start(&self) {
+        prefetch_start(self.codes);
+        prefetch_start(self.rows);
     }
 
     /// Narrows `queue[start..]` to the selected rows, which are a thirteenth of a block's bytes.

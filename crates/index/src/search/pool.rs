@@ -23,6 +23,16 @@ impl Scored {
         Scored(i64::from(flip(score.to_bits().cast_signed())) << 32 | i64::from(index as u32))
     }
 
+    /// Puts the lowest `count` first, in order, and returns how many that is.
+    pub fn sort_first(all: &mut [Scored], count: usize) -> usize {
+        let count = count.min(all.len());
+        if count < all.len() {
+            all.select_nth_unstable(count);
+        }
+        all[..count].sort_unstable();
+        count
+    }
+
     #[inline]
     pub fn score(self) -> f32 {
         f32::from_bits(flip((self.0 >> 32) as i32).cast_unsigned())
@@ -235,11 +245,7 @@ impl Pool {
         if queue.is_empty() {
             return None;
         }
-        let count = count.min(queue.len());
-        if count < queue.len() {
-            queue.select_nth_unstable(count);
-        }
-        queue[..count].sort_unstable();
+        let count = Scored::sort_first(queue, count);
         finalists.clear();
         for candidate in queue.drain(..count).map(|scored| &candidates[scored.index()]) {
             match seen.entry(candidate.key()) {

@@ -1,18 +1,16 @@
 //! Scoring candidates from their full codes.
 
 use cellsync_codec::Scorer;
-use cellsync_kernels::prefetch;
+use cellsync_kernels::{prefetch, prefetch_start};
 
 use super::pool::{Candidate, Pool};
 use super::rule::Brake;
 use super::{Part, Work};
 use crate::records::Records;
 
-/// How many candidates ahead each of three dependent loads is started: where a code lies, the
-/// code, and its anchor.
-const PLACES_AHEAD: usize = 24;
-const CODES_AHEAD: usize = 12;
-const ANCHORS_AHEAD: usize = 4;
+/// How many candidates take each of three dependent loads together: where a code lies, the code,
+/// and its anchor.
+const WAVE: usize = 16;
 
 /// How many candidates are read from the disk together. More would often be read in vain.
 const PAGED_BATCH: usize = 20;
@@ -110,36 +108,23 @@ impl Rescorer {
     ) -> bool {
         let Rescorer { scorers, best, scored, k, .. } = self;
         let k = *k;
-        let mut codes: [&[u8]; 16] = [&[]; _];
-        for step in 0..candidates.len() + PLACES_AHEAD {
+        let mut waves = Waves { parts, candidates, codes: [[&[]; _]; _] };
+        for (position, &candidate) in candidates.iter().enumerate() {
             let worst = best.get(k - 1).map_or(f32::INFINITY, |worst| worst.distance);
-            let ahead = |lead: usize| {
-                let position = (step + lead).checked_sub(PLACES_AHEAD)?;
-                let candidate =
-                    candidates.get(position).filter(|candidate| candidate.bound < worst)?;
-                Some((position, candidate, parts[candidate.part as usize].records))
-            };
-            if let Some((_, candidate, records)) = ahead(PLACES_AHEAD) {
-                records.prefetch_place(candidate.row);
+            if candidate.bound >= worst {
+                return false;
             }
-            if let Some((position, candidate, records)) = ahead(CODES_AHEAD) {
-                codes[position % 16] = records.code(candidate.row).unwrap_or_default();
-                prefetch(codes[position % 16]);
+            let wave = position / WAVE;
+            if position.is_multiple_of(WAVE) {
+                waves.start(wave, worst, scorers);
             }
-            if let Some((position, candidate, records)) = ahead(ANCHORS_AHEAD) {
-                scorers[candidate.part as usize].prefetch(records.anchors(), codes[position % 16]);
-            }
-            if step < PLACES_AHEAD {
-                continue;
-            }
-            let Some((position, &candidate, records)) = ahead(0) else { return false };
             let long_shot = candidate.bound + LONG_SHOT * candidate.error > worst;
             if long_shot && scored.is_multiple_of(4) && enough(*scored, best) {
                 return false;
             }
             work.rescored += 1;
-            let distance =
-                scorers[candidate.part as usize].distance(records.anchors(), codes[position % 16]);
+            let (part, code) = (candidate.part as usize, waves.codes[wave % 2][position % WAVE]);
+            let distance = scorers[part].distance(parts[part].records.anchors(), code);
             // A second walk meets again what the first found, and both copies of a row.
             let is_known = || {
                 let equals = &best[best.partition_point(|other| other.distance < distance)..];
@@ -159,5 +144,41 @@ impl Rescorer {
             *scored += 1;
         }
         true
+    }
+}
+
+/// Loads candidates' codes ahead of their scoring, a [`WAVE`] at a time.
+struct Waves<'a> {
+    parts: &'a [Part<'a>],
+    candidates: &'a [Candidate],
+    /// Those of an even wave and of an odd one.
+    codes: [[&'a [u8]; WAVE]; 2],
+}
+
+impl Waves<'_> {
+    /// Starts loading `wave`'s anchors, the next one's codes, and the places of the one after, for
+    /// the candidates that could beat `worst`.
+    #[inline]
+    fn start(&mut self, wave: usize, worst: f32, scorers: &[Scorer]) {
+        let Waves { parts, candidates, codes } = self;
+        let records = |one: &Candidate| parts[one.part as usize].records;
+        let hopeful = |wave: usize| {
+            let all = candidates.chunks(WAVE).nth(wave).unwrap_or_default();
+            &all[..all.partition_point(|one| one.bound < worst)]
+        };
+        let due = |lead: usize| if wave == 0 { 0 } else { wave + lead }..=wave + lead;
+        due(2).flat_map(hopeful).for_each(|one| records(one).prefetch_place(one.row));
+        for wave in due(1) {
+            let ones = hopeful(wave);
+            let codes = &mut codes[wave % 2][..ones.len()];
+            for (code, one) in codes.iter_mut().zip(ones) {
+                *code = records(one).code(one.row).unwrap_or_default();
+            }
+            codes.iter().for_each(|code| prefetch_start(code));
+            codes.iter().for_each(|code| prefetch(code));
+        }
+        for (code, one) in codes[wave % 2].iter().zip(hopeful(wave)) {
+            scorers[one.part as usize].prefetch(records(one).anchors(), code);
+        }
     }
 }

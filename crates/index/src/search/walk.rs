@@ -185,6 +185,7 @@ impl<'a> Walk<'a> {
             trail.last = Some(item);
         }
         trail.popped += count;
+        trail.queue[known..].iter().for_each(Block::prefetch_start);
         self.select(trail, known);
         more || self.route.get(trail.opened.len()).is_some()
     }

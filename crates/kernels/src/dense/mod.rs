@@ -10,6 +10,7 @@ use bytemuck::{Zeroable, cast};
 use crate::Isa;
 use crate::simd::{LANES, ROUNDER, Simd, blocks, blocks_mut, dispatch};
 
+pub(crate) use panel::append_at_most;
 pub use panel::{Panel, positions_at_most, smallest_bound};
 pub use rotation::Rotation;
 

@@ -129,16 +129,21 @@ pub fn smallest_bound(isa: Isa, row: &[f32], n: usize) -> f32 {
 
 /// Appends the positions in `row` whose values are at most `bound`. `row` has a multiple of 16.
 pub fn positions_at_most(isa: Isa, row: &[f32], bound: f32, positions: &mut Vec<u32>) {
-    #[inline(always)]
-    fn kernel<S: Simd>(s: S, row: &[f32], bound: f32, positions: &mut Vec<u32>) {
-        for (v, vector) in row.as_chunks().0.iter().enumerate() {
-            let mut lanes = s.at_most(s.load(vector), s.splat(bound));
-            while lanes != 0 {
-                positions.push((v * LANES) as u32 + lanes.trailing_zeros());
-                lanes &= lanes - 1;
-            }
+    assert!(row.len().is_multiple_of(LANES));
+    dispatch!(isa, append_at_most(row: &[f32], bound: f32, positions: &mut Vec<u32>))
+}
+
+/// [`positions_at_most`], for other kernels.
+#[inline(always)]
+pub(crate) fn append_at_most<S: Simd>(s: S, row: &[f32], bound: f32, positions: &mut Vec<u32>) {
+    for (first, four) in (0..).step_by(4 * LANES).zip(row.as_chunks().0.chunks(4)) {
+        let mut bits = 0;
+        for vector in four.iter().rev() {
+            bits = bits << LANES | u64::from(s.at_most(s.load(vector), s.splat(bound)));
+        }
+        while bits != 0 {
+            positions.push(first + bits.trailing_zeros());
+            bits &= bits - 1;
         }
     }
-    assert!(row.len().is_multiple_of(LANES));
-    dispatch!(isa, kernel(row: &[f32], bound: f32, positions: &mut Vec<u32>))
 }

@@ -11,7 +11,6 @@
 //! A [`Table`] holds a query's product with every pattern of four signs, so one byte shuffle
 //! multiplies four coordinates of a whole block.
 
-mod ahead;
 mod members;
 #[cfg(target_arch = "aarch64")]
 mod neon;
@@ -29,6 +28,7 @@ use half::bf16;
 pub use self::members::members;
 pub use self::select::smallest;
 pub use self::table::Table;
+use crate::cache::prefetch_share;
 use crate::{Isa, Level};
 
 /// Codes in a block.
@@ -193,7 +193,7 @@ fn each_block<'a>(
         let terms = [table.step, table.bias + margin, offset, weight, limit];
         let steps = if blocks.len() == bytes { 1 } else { blocks.len() / bytes };
         for step in 0..steps {
-            ahead::fetch(next, step, steps);
+            prefetch_share(next, step, steps);
             let block = blocks.split_off(..bytes).and_then(<[u8]>::split_last_chunk);
             let (signs, factors) = block.expect("the steps are whole blocks");
             let (bounds, within) = bounds(Block { signs: signs.as_chunks().0, factors, terms });

@@ -4,10 +4,11 @@ use bytemuck::cast;
 
 use super::LANES;
 use crate::Isa;
+use crate::dense::append_at_most;
 use crate::simd::{Simd, dispatch};
 
 /// Many values are first cut down to the least of each of this many groups for each one wanted.
-const GROUPS_EACH: usize = 12;
+const GROUPS_EACH: usize = 6;
 
 /// The most vectors of such groups.
 const STRIPES: usize = 128;
@@ -41,17 +42,7 @@ fn pick<S: Simd>(s: S, values: &[f32], count: usize, positions: &mut Vec<u32>) {
         }
         sample = &groups[..stripes];
     }
-    let high = threshold(s, sample, count);
-    for (first, four) in (0..).step_by(4 * LANES).zip(vectors.chunks(4)) {
-        let mut bits = 0;
-        for vector in four.iter().rev() {
-            bits = bits << LANES | u64::from(s.at_most(s.load(vector), s.splat(high)));
-        }
-        while bits != 0 {
-            positions.push(first + bits.trailing_zeros());
-            bits &= bits - 1;
-        }
-    }
+    append_at_most(s, values, threshold(s, sample, count), positions);
 }
 
 /// A finite number that `count` of the values are at most, and few more, or else all the finite.

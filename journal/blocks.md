@@ -54,5 +54,9 @@ chance, and scores as it goes. The full codes allow 0.961:
 The third row looked best until photos gave 0.941 with it: real data has luckier directions than chance allows for.
 A block that is picked by rank costs four times one that is read in order, so ranking stops paying early.
 
+A query that is lost among chance hits used to finish its first walk, begin the second, and only then scan every first copy.
+On 100,000 rows that was 220,000 codes. It now goes to the whole scan as soon as that is certain: 127,000 codes, and 1.1 ms
+for 2.4 at the same recall (0.974 and 0.975). On clusters of Zipf-distributed size, p99 went from 1.9 to 1.1 ms.
+
 Threads lost as built: a step is one branch, about half a millisecond's worth at most, and waking a thread costs a good
 part of that. Larger steps would scale, but searches would then share a pool with upkeep, whose steps take up to 260 ms.

@@ -223,7 +223,9 @@ impl Searcher {
                 let part = parts[self.order[0].index()];
                 self.aim.look_far(stop.seen(part.branches), part.dim());
             }
-            self.walk(task, wanted, &mut Thorough { k, least: work.scanned, is_bunched }, work);
+            let mut brake =
+                Thorough { k, least: work.scanned, is_bunched, is_lost: brake.is_lost() };
+            self.walk(task, wanted, &mut brake, work);
         }
     }
 

@@ -61,6 +61,13 @@ const HOPELESS: f32 = 8.0;
 const FEW_ROWS: usize = 1024;
 const SURE: f32 = 5.0;
 
+/// A thorough walk that has scanned a code for every so many rows would mostly go on to a third of
+/// them or more. Scanning every row once, in the order that they lie in, is then quicker.
+const WHOLE_AT: usize = 24;
+
+/// A walk that wasn't lost often ends within this many codes, however few the rows.
+const SHORT_WALK: usize = 1 << 15;
+
 impl Progress {
     /// Whether chance alone leaves few of the top `k` to be found.
     #[inline]
@@ -115,8 +122,18 @@ pub(super) trait Brake {
     /// Whether to skip the rest of a part's leaves.
     fn ends_scan(&mut self, part: u32, now: Progress) -> bool;
 
+    /// Whether to scan every row of a part instead, after visiting so many of its `codes`.
+    fn prefers_whole(&self, _part: &Part<'_>, _codes: usize) -> bool {
+        false
+    }
+
     /// Whether to skip the candidates after the first `scored`.
     fn ends_scoring(&mut self, _scored: usize, _best: &[Best]) -> bool {
+        false
+    }
+
+    /// Whether it gave a scan up as lost among chance hits.
+    fn is_lost(&self) -> bool {
         false
     }
 
@@ -214,7 +231,9 @@ impl Brake for Ruled<'_> {
         let worth = || (cap * now.share.max(0.1).cbrt()).max(cap.min(2048.0));
         if !now.is_past_luck(10.0 * self.wider) {
             self.lost |= now.scanned as f32 > LOST * cap;
-            return now.scanned as f32 > THIN * cap;
+            // The thorough walk will then scan every row, so more of this one would be wasted.
+            let is_futile = self.lost && now.scanned as usize > part.firsts / WHOLE_AT;
+            return is_futile || now.scanned as f32 > THIN * cap;
         }
         if now.gap <= rule.least_gap || now.pressure(cap) > rule.reach * crowding {
             return now.gap > rule.least_gap;
@@ -228,6 +247,10 @@ impl Brake for Ruled<'_> {
     #[inline]
     fn ends_scoring(&mut self, scored: usize, best: &[Best]) -> bool {
         scored >= self.depth() && (self.lost || self.forgo(scored_late(scored, best)))
+    }
+
+    fn is_lost(&self) -> bool {
+        self.lost
     }
 
     fn is_unsure(&mut self, flattered: bool) -> bool {
@@ -247,6 +270,8 @@ pub(super) struct Thorough {
     pub least: u32,
     /// Whether the hits are near-duplicates.
     pub is_bunched: bool,
+    /// Whether the first walk was lost among chance hits.
+    pub is_lost: bool,
 }
 
 /// Bounds needn't be wide against an exact limit.
@@ -263,6 +288,12 @@ impl Brake for Thorough {
 
     fn doubt(&self) -> f32 {
         if self.is_bunched { SURE } else { THOROUGH_DOUBT }
+    }
+
+    fn prefers_whole(&self, part: &Part<'_>, codes: usize) -> bool {
+        let long = part.firsts / WHOLE_AT;
+        // It won't end before it has scanned as much as the first walk.
+        codes > long.max(SHORT_WALK) || (self.is_lost && self.least as usize > long)
     }
 
     fn ends_scan(&mut self, _: u32, now: Progress) -> bool {

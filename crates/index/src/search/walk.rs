@@ -28,10 +28,6 @@ const SWEPT_SHARE: f32 = 1.0 / 6.0;
 const BARREN: f32 = 0.6;
 const TELLING_MATCHES: f32 = 150.0;
 
-/// A thorough walk that has scanned a code for every so many rows would mostly go on to a third of
-/// them or more. Scanning every row once, in the order that they lie in, is then quicker.
-const WHOLE_AT: usize = 24;
-
 /// How deep to route for the first `leaves`.
 pub(super) fn depth(leaves: usize) -> Depth {
     Depth { ranked: leaves, measured: 12 + leaves + leaves / 5 }
@@ -119,9 +115,7 @@ impl<'a> Walk<'a> {
                 break;
             }
             self.intake.doubt = brake.doubt();
-            if B::SCORES_AT_ONCE
-                && trail.chosen * LANES > (self.part.firsts / WHOLE_AT).max(1 << 15)
-            {
+            if brake.prefers_whole(&self.part, trail.chosen * LANES) {
                 for branch in self.part.branches {
                     work.scanned += self.scan_whole(&branch.leaves, &mut trail, &wanted);
                     settle(self.intake.pool, brake, work);

@@ -238,7 +238,8 @@ impl Brake for Ruled<'_> {
         if now.gap <= rule.least_gap || now.pressure(cap) > rule.reach * crowding {
             return now.gap > rule.least_gap;
         }
-        let thin = if now.chance * now.scanned as f32 > NEAR_CHANCE { THIN } else { 1.0 };
+        let thin =
+            if now.chance * now.scanned as f32 > NEAR_CHANCE * self.wider { THIN } else { 1.0 };
         let ends = now.scanned as f32 >= worth() * self.stretch * thin && self.forgo(now.late);
         self.capped |= ends;
         ends

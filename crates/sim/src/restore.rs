@@ -94,11 +94,15 @@ impl Run {
     /// Each tablet has the new history, and that has what the tablets could send again.
     async fn check_restored(&mut self, fork: &Fork) -> Result<()> {
         let (mut feeds, mut owed) = (BTreeMap::new(), BTreeMap::new());
-        for region in REGIONS.into_iter().filter(|_| !self.world.forgetful) {
-            feeds.insert(region, self.office.whole_feed(region).await?);
+        for region in REGIONS {
             owed.insert(region, self.world.model(region).standing_writes());
+            if !self.world.forgetful {
+                feeds.insert(region, self.office.whole_feed(region).await?);
+            }
         }
-        let is_fed = |region, tag| feeds.get(region).is_none_or(|fed| fed.contains(&tag));
+        let sent: BTreeSet<_> = self.tablets.iter().flat_map(Tablet::uploads).collect();
+        // A feed that forgets can't show what arrived, but nothing that never set off did.
+        let is_fed = |region, tag| feeds.get(region).unwrap_or(&sent).contains(&tag);
         let (mut lost, replaced) = (BTreeSet::new(), self.world.replaced());
         for (region, writes) in &owed {
             let adds = writes.iter().filter_map(|(id, tag)| Some((id.clone(), (*tag)?)));
@@ -117,13 +121,13 @@ impl Run {
                 let holds = self.world.model(region).mode != Mode::Shares;
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
-                    let standing = owed.get(region).and_then(|all| all.get(id));
+                    // A delete that has outlived the tablet's retention is lost with the store.
+                    let standing = owed[region].get(id).filter(|_| !self.world.forgetful);
                     let is_deleted = is_own && standing == Some(&None) && !tablet.is_hit(id);
                     ensure!(!is_deleted && !fork.ended.contains(&tag), "{id} is back");
                     if cloud.get(id) != Some(&tag) {
                         ensure!(is_own, "{} still has {id}", tablet.name);
-                        let is_sent = tablet.witness.uploads.lock().contains_key(&tag);
-                        let is_held = holds && is_sent && is_fed(region, tag);
+                        let is_held = holds && is_fed(region, tag);
                         if !is_held && !tablet.had_let_go(tag, fork, replaced.contains(&tag)) {
                             lost.insert((id.clone(), tag));
                         }

@@ -230,7 +230,8 @@ impl Tablet {
         if fate.chance(0.02) { self.crash() } else { Ok(()) }
     }
 
-    fn uploads(&self) -> BTreeSet<Tag> {
+    /// The captures that it has ever sent.
+    pub fn uploads(&self) -> BTreeSet<Tag> {
         self.witness.uploads.lock().keys().copied().collect()
     }
 

@@ -54,6 +54,16 @@ fn index_names(host: &Host, folder: &Folder, region: &str) -> Result<Vec<String>
     Ok(if_found(host.disk.list(&folder.indexes(region)))?.unwrap_or_default())
 }
 
+/// Makes the names on the way to a new log durable. The app may have made the device's folder, and
+/// a kill may have come between making any other and syncing it.
+fn secure_folders(host: &Host, folder: &Folder) -> Result<()> {
+    host.disk.sync_dir(&folder.logs())?;
+    host.disk.sync_dir(&folder.0)?;
+    // This one isn't the device's, and a sandbox may hide it.
+    _ = host.disk.sync_dir(&folder.0.join(".."));
+    Ok(())
+}
+
 /// Removes a replica durably, so that it can't come back after the region is joined again.
 pub(super) fn remove_replica(Context { host, folder, .. }: &Context, region: &str) -> Result<()> {
     host.disk.remove_dir_all(&folder.replica(region))?;
@@ -109,6 +119,9 @@ impl Region {
         let log = log_of(host, folder, &context.device, name);
         host.disk.create_dir_all(&log.dir)?;
         let (mut book, contents, twins) = load(&log, false)?;
+        if contents.segments.is_empty() {
+            secure_folders(host, folder)?;
+        }
         let stream = Stream { id: StreamId(host.random()), base: book.last() };
         let appender = Appender::new(stream, context.room.insist(|| log.secure(&contents))?);
         contents.damage.into_iter().for_each(|damage| book.report_damage(damage));

@@ -90,9 +90,7 @@ impl Device {
             .build()?;
         let (handle, closing) = (runtime.handle().clone(), CancellationToken::new());
         runtime.spawn(supervise(engine.clone(), |engine| engine.maintain_forever().boxed()));
-        if options.token.is_some() {
-            runtime.spawn(supervise(engine.clone(), |engine| trim_heap_forever(engine).boxed()));
-        }
+        runtime.spawn(supervise(engine.clone(), |engine| trim_heap_forever(engine).boxed()));
         if options.auto_sync {
             runtime.spawn(supervise(engine.clone(), |engine| engine.upload_forever().boxed()));
             runtime.spawn(supervise(engine.clone(), |engine| engine.download_forever().boxed()));

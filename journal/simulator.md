@@ -145,13 +145,46 @@ before its store call and its client have both timed out. Shorter retentions and
 didn't get there in 2,000 seeds. `a_paused_writer_confirms_nothing_in_a_slot_that_was_collected`
 stages exactly that pause, and fails in 0.04 s with the check removed.
 
-## Three excuses that are too wide
+## Three excuses that were too wide
 
-Four checks were relaxed because they asked more than is promised. A second reading, by a model that
-didn't write them, accepted the tablets' real retention and rejected the other three. They are not yet mended.
+Four checks had been relaxed because they asked more than is promised. A reading by a model that didn't write them
+accepted the tablets' real retention, and rejected the other three.
 
-| Change | A history that it wrongly passes | The mend |
+All three lacked one fact: whether a capture *could* have been confirmed. `pending` can't tell, since a tablet may
+leave a region and come back between two looks. So a witness on each link now notes when each capture first sets off,
+and reads the status at every request and stop. A tablet can't rejoin a region without one of those.
+
+| Excuse | Was | Is |
 | --- | --- | --- |
-| No bundle after a rollback (`tablet.rs`) | Seeding a rolled-back disk drops a pending capture. That is never played. | Seed anyway, and excuse only the forgotten deletes. |
-| `is_rolled_back && was_dropped` (`restore.rs`) | After a rollback a capture is never uploaded, or a delete that the restored store has never takes effect. Nothing checks expiry, and the flag never clears. | Excuse only what was confirmed before the restore and then expired, and never one whose delete the store kept. |
-| `release_shared` (`technician.rs`) | Reassign, seed, add offline, and a search omits the add. One tablet's fault releases every reassigned tablet's adds. | Track it by tablet and region, and release only what could have been confirmed before leaving. |
+| A rolled-back disk | It took no bundle. | It takes them. At a bundle's version, until its next sync, it may show a capture whose upload and delete it has forgotten. |
+| After a restore, a capture that the cloud lacks | Any on a rolled-back tablet, if feeds forget | Only one sent before the fork, that had outlived the retention or been replaced on a full disk. Never one that the backup had deleted, nor one that never set off. |
+| A reassigned tablet | All its captures, once any tablet had had a bundle or an old index | Those that it had sent to a region before it left. Shared ones also need an old replica of that region. |
+
+The same reading of the code narrowed three more. A flipped bit in the log let a tablet stop searching all its captures,
+and now only those around the bit. `keep_captures` counts only captures that were sent. And an incomplete search must
+show the captures that were never sent, in a region that shares too.
+
+Each of these bugs was planted alone, and played under the old checks and the new.
+
+| Planted bug | Old checks | New checks |
+| --- | --- | --- |
+| Seeding a rolled-back disk drops a pending capture | 3,000 seeds pass | seed 232 fails |
+| After a restore and a rollback, pending captures are never uploaded | 3,000 pass | 2,831 |
+| After a restore and a rollback, deletes that the store kept are ignored | 3,000 pass | 2,287 |
+| A tablet that was reassigned and seeded omits its newest adds | 600 pass | 10 |
+| Damage in the log hides every capture | 600 pass | 92 |
+| A delete skips a region that was left | never played | 566 |
+
+The second passed the first mend too: its captures vanished from both sides, and a feed that forgets was not checked.
+My first check of kept deletes was wrong the other way. It took the fork from the restored store's version, but a
+node may already have added an epoch to that. The model now notes what is replaced when the backup is taken.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A disk from before its uploads claimed a bundle's version, and showed a capture that the version had overwritten | reading, and 1 seed in 20,000 | one of its ids in the bundle shows that it needs receipts |
+| A delete of a capture in a region that was left returned, and never reached that region | reading; seeds now play it | it goes wherever the id may be |
+| An older bundle over a lost index showed records whose deletes a newer one had shown | reading | it is skipped |
+| A bundle that found no room took the tablet's version away until its next sync | reading | the ledger is put back |
+
+A tablet with any writes could claim no bundle's version, and the first excuse would go. But a new tablet that had
+captured before its bundle came would then be incomplete for as long as it was offline, which is the common case.

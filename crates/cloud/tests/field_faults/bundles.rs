@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use cellsync::ErrorKind;
-use cellsync_host::Disk;
+use cellsync_host::{Disk, Fault};
 use cellsync_replica::Bundle;
 use serde_json::Value;
 
@@ -60,5 +60,24 @@ async fn a_bundle_that_has_no_room_leaves_the_tablet_its_version() {
     let now = tablet.engine.status();
     for status in [now, tablet.restart(|_, _| {}).engine.status()] {
         assert_eq!((&status.versions, status.complete), (&before.versions, true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_write_at_a_first_upload_lets_no_bundle_show_a_deleted_capture() {
+    for (fault, after) in
+        [Fault::Error, Fault::SyncError].into_iter().flat_map(|f| [(f, 0), (f, 1)])
+    {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.disk.inject(after, fault);
+        tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
+        assert_eq!(site.feed("r").await, [100]);
+        site.delete(&["t/100"]).await;
+
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        tablet.engine.seed(&bundle(&site).await).await.unwrap();
+        assert!(tablet.engine.status().versions.is_empty(), "{fault:?} after {after} changes");
     }
 }

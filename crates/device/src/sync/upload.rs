@@ -259,8 +259,8 @@ fn prepare(
     let offers = bytes.is_some() && !region.state().book.ledger().offered;
     if offers {
         region.state().book.edit_ledger().offered = true;
-        // It matters only to seeding, and a full disk must not stop uploads.
-        _ = region.save_ledger();
+        // It matters only to seeding, and a disk that stays full or broken must not stop uploads.
+        _ = region.save_ledger().or_else(|_| region.save_ledger());
     }
     let state = region.state();
     let (streams, confirmed) = (state.book.streams_to_ask(), state.book.ledger().confirmed);

@@ -76,11 +76,10 @@ impl Engine {
         let (mut twins, stored) = Twins::open(host.disk.clone(), dir, IDENTITY)?;
         let (space, identity) = resolve(stored.clone())?;
         let room = Room::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
-        let is_stored = stored.as_ref() == Some(&identity);
-        if !is_stored || !twins.agree() {
+        if stored.as_ref() != Some(&identity) || !twins.agree() {
             match room.insist(|| twins.save(&identity)) {
-                // The second copy can wait for room, and searches can't.
-                Err(Error::DiskFull) if is_stored => {}
+                // A second copy or a new token's regions can wait for room, and searches can't.
+                Err(Error::DiskFull) if stored.is_some() => {}
                 outcome => outcome?,
             }
         }

@@ -2,6 +2,7 @@
 
 use cellsync::{Capture, ErrorKind, Metric, Options, Tuning};
 use cellsync_host::{Disk, MemoryDisk};
+use cellsync_protocol::Token;
 
 use crate::fixture::*;
 
@@ -54,6 +55,22 @@ fn an_identity_that_lacks_its_second_copy_opens_on_a_full_disk_and_gets_it_later
     drop(engine);
     disk.remove_file(&files(&disk, "identity.a")[0].0).unwrap();
     assert_eq!(found(&open(&disk, &Options::default()).unwrap()), set(0..2));
+}
+
+#[test]
+fn a_token_with_more_regions_opens_on_a_full_disk() {
+    let disk = MemoryDisk::new(1);
+    add(&open(&disk, &enrolled(tiny())).unwrap(), 0..2).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let regions = vec!["a-new-region".to_owned(), "r".into()];
+    let token = Some(Token { regions: regions.clone(), ..token() }.expose());
+    let engine = open(&disk, &Options { token, ..enrolled(tiny()) }).unwrap();
+    assert_eq!((found(&engine), &engine.status().regions), (set(0..2), &regions));
+
+    disk.set_capacity(None);
+    finish_upkeep(&engine).unwrap();
+    drop(engine);
+    assert_eq!(open(&disk, &Options::default()).unwrap().status().regions, regions);
 }
 
 #[test]

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cellsync_server::{Vector, parse};
 use rayon::prelude::*;
+use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::fields::Object;
@@ -75,14 +76,28 @@ fn parse_line(line: &str, fields: &Fields) -> Result<Parsed> {
             !matches!(list.trim_start().as_bytes(), [] | [b'{' | b'[', ..]),
             "it starts one list of all the rows: put each on a line, as `jq -c '.[]'` does"
         );
-        return Ok((serde_json::from_str(line).map_err(within_line)?, Object::new()));
+        return Ok((parse_vector(line)?, Object::new()));
     }
     ensure!(line.starts_with('{'), "each line must be one JSON object, or one list of numbers");
     if let Some(parsed) = parse_usual(line, fields) {
         return Ok(parsed);
     }
-    let (name, vector, others) = split_object(line, fields)?;
-    Ok((serde_json::from_str(vector).map_err(within_line).context(name)?, others))
+    let (vector, others) = split_object(line, fields)?;
+    Ok((parse_vector(vector)?, others))
+}
+
+/// Reads it as a request's field, so that an error names the bad value by its place in the list.
+fn parse_vector(text: &str) -> Result<Vector> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Body {
+        vector: Vector,
+    }
+    match parse(format!(r#"{{"vector":{text}}}"#).as_bytes()) {
+        Ok(Body { vector }) => Ok(vector),
+        // Its line and column would be those of the body.
+        Err(error) => bail!("{}", error.message.split(" at line ").next().unwrap_or_default()),
+    }
 }
 
 /// Reads the line's first long list by the quick parser, and the rest with `[]` in its place. It
@@ -93,14 +108,14 @@ fn parse_usual(line: &str, fields: &Fields) -> Option<Parsed> {
         (vector.0.len() >= LONG_LIST).then_some((start, vector, line.len() - after.len()))
     })?;
     let rest = [&line[..start], "[]", &line[after..]].concat();
-    let (_, place, others) = split_object(&rest, fields).ok()?;
+    let (place, others) = split_object(&rest, fields).ok()?;
     (place.as_ptr() == rest[start..].as_ptr()).then_some((vector, others))
 }
 
-/// The name and the text of the vector's field, and the other fields.
-fn split_object<'a>(line: &'a str, fields: &Fields) -> Result<(String, &'a str, Object)> {
+/// The text of the vector's field, and the other fields.
+fn split_object<'a>(line: &'a str, fields: &Fields) -> Result<(&'a str, Object)> {
     let mut object: BTreeMap<String, &RawValue> = parse(line.as_bytes()).map_err(within_line)?;
     let name = fields.vector(object.keys().map(String::as_str))?.to_owned();
     let vector = object.remove(&name).map_or("", RawValue::get);
-    Ok((name, vector, object.into_iter().map(|(name, value)| (name, value.to_owned())).collect()))
+    Ok((vector, object.into_iter().map(|(name, value)| (name, value.to_owned())).collect()))
 }

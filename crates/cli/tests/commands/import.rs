@@ -22,7 +22,7 @@ fn a_bad_file_is_explained_and_changes_nothing() {
         ("not.parquet", whole.clone(), &["not a Parquet file"]),
         ("ragged.jsonl", (line("") + r#"{"vector": [1]}"#).into(), &["row 1", "1 values"]),
         ("cut.jsonl", (line("") + "\n{\"vec").into(), &["row 1", "line 3", "bad JSON"]),
-        ("bare.jsonl", b"[1, 2]\n[3, NaN]".into(), &["row 1", "line 2", "column 5"]),
+        ("bare.jsonl", b"[1, 2]\n[3, NaN]".into(), &["row 1", "line 2", "vector[1]: NaN"]),
         ("list.json", format!("[{}]", line("")).into(), &["line 1", "jq -c"]),
         ("some.jsonl", (line(r#", "id": 1"#) + &line("")).into(), &["row 1", "others don't"]),
         ("again.jsonl", line(r#", "id": "twin""#).repeat(2).into(), &["row 1", "twin"]),

@@ -90,4 +90,17 @@ download and after two weeks of captures:
 
 1 MiB won, since a filtered search of 2M records allocates a 250 KB bitmap, which shouldn't be mapped afresh each time.
 After that, half of a full tablet's heap was still free pages inside the threads' arenas, so `malloc_trim` runs every
-two seconds while the indexes are changing. The setting is the whole process's, so a plain embedded index leaves it alone.
+two seconds while the indexes are changing. The thresholds are the whole process's, so a plain embedded index leaves them alone.
+
+A plain index at first left out the trimming too. Here it has 2M real text vectors, added in calls of 10,000, one run
+each on 24 cores of a 32-core EPYC (Zen 5) VM that was shared with other work. The index's own code changed a little
+between the runs, but one `malloc_trim` at the end of the first gave 322 MB.
+
+| Heap | After the adds | After upkeep | Of that, allocated | Opened again |
+| --- | --- | --- | --- | --- |
+| no trimming | 485 MB | 578 MB | 261 MB | 78 MB |
+| trimming | 425 MB | 343 MB | 241 MB | 72 MB |
+
+The book is 72 MB of what is allocated. At least 120 MB more is search scratch, which each of 32 threads keeps after
+helping to calibrate. In an open, the largest cost is putting the 2M keys in the book's table. Storing that table would
+change the format.

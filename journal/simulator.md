@@ -186,7 +186,7 @@ node may already have added an epoch to that. The model now notes what is replac
 | An older bundle over a lost index showed records whose deletes a newer one had shown | reading | it is skipped |
 | A bundle that found no room took the tablet's version away until its next sync | reading | the ledger is put back |
 | One failed write at a tablet's first upload, and then a crash, let a bundle show a deleted capture | reading | it is tried again. Waiting for it would strand captures on a disk that has failed for good |
-| A token with more regions, on a full disk, kept the tablet from opening | 1 seed in 20,000 | the identity waits for room |
+| A token with more regions, on a full disk, kept the tablet from opening | 2 seeds in 24,000 | the identity waits for room |
 
 A tablet with any writes could claim no bundle's version, and the first excuse would go. But a new tablet that had
 captured before its bundle came would then be incomplete for as long as it was offline, which is the common case.

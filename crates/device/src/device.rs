@@ -44,8 +44,8 @@ pub struct Device {
 impl Device {
     /// Opens a device's folder, or creates it. It doesn't wait for the cloud.
     ///
-    /// With a token, it has glibc hand freed memory back to the system, for the whole process.
-    /// That halves a tablet's heap.
+    /// After it has changed an index, it has glibc hand the whole process's freed memory back to the
+    /// system. With a token it also lowers glibc's thresholds. That halves the heap.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Device> {
         let transport = Arc::new(HttpTransport::new(options.ca_certificate.as_deref())?);
         let is_https = |url: &String| url.trim().to_lowercase().starts_with("https:");

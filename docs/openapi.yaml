@@ -109,7 +109,8 @@ paths:
       summary: Every confirmed add once, in order, deleted since or not
       description: |
         A cursor answers 410 if captures after it have passed their retention, or if the cloud was
-        put back to a backup from before it.
+        put back to a backup from before it. Held captures are kept until an admin key has asked for
+        a page after them.
       security: [{key: [read_only]}]
       parameters:
         - {name: after, in: query, schema: {type: string}, description: An earlier page's `next`.}

@@ -114,3 +114,17 @@ body is checked from the entry's read, and 32 slots of two regions are under way
 Every relayed write had a guard against its late copy, except a region's settings. A writer that was paused could wake
 and put `share` back over a later `hold`. A request id in that entry would change the format, so settings are no longer
 relayed. They race the writer instead, which costs one lost commit on a rare occasion.
+
+## Held captures that nobody reads
+
+They expired with the log after 30 days, and the manual said so in bold. But a held capture is nowhere else in the cloud, so
+a back-office job that was down for a month lost confirmed data on default settings.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep held captures for ever | 100 TB a year, nearly all of it read long ago. |
+| Copy the unread ones out as their slots expire | Erasure would keep its deadline, but the feed would have two sources. Not built. |
+| **Keep the log from the first unread one** | One small object. Erasure waits meanwhile, which can be made up for, as a loss can't. |
+
+The bookmark is a cursor, so its slot's digest shows when it is from another history. A read-only key doesn't move it: a
+dashboard's look at the feed is no sign that anyone has kept it.

@@ -41,6 +41,8 @@ pub(super) struct Access {
     tip: Arc<Tip<Control>>,
     /// The name of the device that asks, or else empty.
     pub device: String,
+    /// The role of the key that asks, if one does.
+    pub role: Option<Role>,
 }
 
 impl Access {
@@ -90,19 +92,19 @@ impl Access {
         need: Need,
         headers: &HeaderMap,
     ) -> Answer<Access> {
-        let device = match need {
-            Need::Peer => check_peer(headers).map(|()| String::new())?,
+        let (device, role) = match need {
+            Need::Peer => check_peer(headers).map(|()| (String::new(), None))?,
             Need::Role(needed) => match role(cloud, &tip.state, key_hash(headers)?) {
-                Some(role) if role >= needed => String::new(),
+                Some(role) if role >= needed => (String::new(), Some(role)),
                 Some(_) => return Err(ApiError::forbidden("this key is read-only")),
                 None => return Err(ApiError::unauthorized("the key is wrong or revoked")),
             },
             Need::Token => match bearer(headers)?.parse::<Token>() {
-                Ok(token) if tip.state.holder(&token).is_some() => token.device,
+                Ok(token) if tip.state.holder(&token).is_some() => (token.device, None),
                 _ => return Err(ApiError::unauthorized("the token is wrong, replaced or revoked")),
             },
         };
-        Ok(Access { tip, device })
+        Ok(Access { tip, device, role })
     }
 }
 

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::auth::Access;
 use super::relay::ticket;
 use super::{Answer, RegionName, Shared};
-use crate::api::{Base64, Captures, Changes, Record, RegionInfo, RegionSettings, Written};
+use crate::api::{Base64, Captures, Changes, Record, RegionInfo, RegionSettings, Role, Written};
 use crate::control::Control;
 use crate::node::{Cloud, Served};
 use crate::publisher::Question;
@@ -147,7 +147,13 @@ pub(super) async fn captures(
         after.filter(|text| !text.is_empty()).map(|t| t.parse()).transpose()?;
     let _turn = cloud.feed_pages.acquire().await;
     let (page, next) = match existing(&cloud, access.control(), &region)? {
-        Some(served) => served.replay.feed(after, limit).await?,
+        Some(served) => {
+            let page = served.replay.feed(after, limit).await?;
+            if let Some(cursor) = after.filter(|_| access.role == Some(Role::Admin)) {
+                served.replay.region.mark_read(cursor).await?;
+            }
+            page
+        }
         None => (Vec::new(), after.unwrap_or_default()),
     };
     let captures =

@@ -192,15 +192,21 @@ impl<S: State> Log<S> {
         self.floor.read().await
     }
 
-    /// The first kept slot up to `last` that was written at `unix_ms` or later, or else `last + 1`.
+    /// The first kept slot up to `last` that was written at `unix_ms` or later, or whose entry
+    /// `is_needed`, or else `last + 1`.
     ///
     /// It reads each slot before that one. A bisection would be quicker, but one writer with a
     /// calendar in the past could then make every slot before its own look old.
-    pub async fn first_since(&self, unix_ms: u64, last: u64) -> Result<u64> {
+    pub async fn first_since(
+        &self,
+        unix_ms: u64,
+        last: u64,
+        is_needed: impl Fn(&S::Entry) -> bool,
+    ) -> Result<u64> {
         let mut next = self.floor().await?;
         while next <= last {
             for slot in self.read(next, last.min(next + READ_AHEAD - 1)).await? {
-                if slot.unix_ms >= unix_ms {
+                if slot.unix_ms >= unix_ms || is_needed(&slot.entry) {
                     return Ok(next);
                 }
                 next += 1;

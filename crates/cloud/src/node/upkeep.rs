@@ -97,7 +97,8 @@ impl Cloud {
         })
         .await;
         if self.cluster.writer(CLOUD_WIDE).is_none() {
-            let keep_from = self.control.first_since(self.context.expired_before_ms(), tip.slot);
+            let keep_from =
+                self.control.first_since(self.context.expired_before_ms(), tip.slot, |_| false);
             self.control.collect(keep_from.await?).await?;
             self.health.collect().await?;
             if control.collection().is_some() {

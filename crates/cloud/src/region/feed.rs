@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use cellsync_protocol::Digest;
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 
 use super::replay::{WINDOW, captures};
 use super::state::Entry;
@@ -21,7 +22,7 @@ const MAX_PAGE_VALUES: usize = 8 << 20;
 type Slots = Vec<Arc<Slot<Entry>>>;
 
 /// A place in the feed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
     /// The captures before it.
     passed: u64,
@@ -34,6 +35,20 @@ pub(crate) struct Cursor {
 impl Cursor {
     fn new(passed: u64, slot: u64, Digest([a, b, c, d, ..]): Digest) -> Cursor {
         Cursor { passed, slot, check: u32::from_be_bytes([a, b, c, d]) }
+    }
+
+    pub(super) fn passed(self) -> u64 {
+        self.passed
+    }
+
+    pub(super) fn slot(self) -> u64 {
+        self.slot
+    }
+
+    /// Whether it was made from this very slot.
+    pub(super) fn is_in(self, slot: &Slot<Entry>) -> bool {
+        self == Cursor::new(self.passed, slot.number, slot.digest)
+            && self.passed <= slot.entry.captures_after()
     }
 }
 
@@ -105,11 +120,12 @@ impl Replay {
         // By the store's floor, as this node may still remember slots that were collected.
         let floor = self.region.log.floor().await?;
         let slot = self.slot(floor.max(cursor.slot).min(head.slot)).await?;
-        let here = |passed| Cursor::new(passed, slot.number, slot.digest);
         let kept_from = slot.entry.captures;
         match after {
-            None if kept_from > 0 => Ok((here(kept_from), vec![slot])),
-            _ if slot.number == cursor.slot && cursor != here(cursor.passed) => Err(lost()),
+            None if kept_from > 0 => {
+                Ok((Cursor::new(kept_from, slot.number, slot.digest), vec![slot]))
+            }
+            _ if slot.number == cursor.slot && !cursor.is_in(&slot) => Err(lost()),
             _ if cursor.passed < kept_from => Err(Error::Gone(format!(
                 "{} captures after the cursor have passed their retention; read from the start",
                 kept_from - cursor.passed

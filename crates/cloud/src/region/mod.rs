@@ -3,6 +3,7 @@
 //! ```text
 //! regions/REGION/{slots,stripes,checkpoints,floors}/  the log
 //! regions/REGION/marks/DEVICE/N                       the marks of a device's older streams
+//! regions/REGION/bookmark                             how far the back office has read the feed
 //! ```
 
 mod batch;

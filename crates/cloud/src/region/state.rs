@@ -111,6 +111,14 @@ impl Entry {
         self.ops.iter().flat_map(pieces).collect()
     }
 
+    /// Whether it has adds that didn't join the region.
+    pub fn holds_captures(&self) -> bool {
+        let has_adds = |runs: &[Run]| runs.iter().any(|run| run.adds() > 0);
+        self.ops
+            .iter()
+            .any(|op| matches!(op, Op::Upload { shared: false, runs, .. } if has_adds(runs)))
+    }
+
     /// The adds that the region had confirmed after it.
     pub fn captures_after(&self) -> u64 {
         self.captures + self.runs().map(|(_, run)| run.adds()).sum::<u64>()

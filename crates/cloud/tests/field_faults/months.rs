@@ -16,6 +16,7 @@ async fn a_tablet_that_was_away_for_ninety_days_fetches_only_what_it_lacks_and_l
         tablet.add(1003..1010);
         tablet.engine.delete(&["t/1001"]).unwrap();
 
+        assert_eq!(site.feed("r").await, [1000, 1001, 1002]);
         // This delete's pack and log entry are long gone when the tablet returns.
         site.delete(&["t/1000"]).await;
         for week in 0..13 {

@@ -8,6 +8,51 @@ use serde_json::{Value, json};
 use crate::rig::*;
 use crate::sync::step;
 
+/// Reads the feed of `north`, and comes back with its last cursor.
+async fn read_to_end(node: &Member) {
+    let next = node.get("/v1/regions/north/captures").await["next"].take();
+    node.get(&format!("/v1/regions/north/captures?after={}", next.as_str().unwrap())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_captures_outlast_their_retention_until_the_back_office_has_read_them() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.capture(&node, 1).await;
+    node.hold("north").await;
+    tablet.capture(&node, 2).await;
+    let key = node.ok("POST /v1/keys", json!({"role": "read_only"})).await["key"].take();
+    read_to_end(&node.with_key(key.as_str().unwrap())).await;
+    wait(1800).await;
+    assert_eq!(node.captured("north").await, ["t/2"]);
+
+    read_to_end(&node).await;
+    tablet.capture(&node, 3).await;
+    wait(1800).await;
+    assert_eq!(node.captured("north").await, ["t/3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bookmark_from_another_history_lets_no_capture_go() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start_idle().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let backup = cluster.backup();
+    tablet.capture(&node, 1).await;
+    read_to_end(&node).await;
+    let (name, bytes) = cluster.stored("regions/north").await.pop_first().unwrap();
+    assert_eq!(name, "regions/north/bookmark");
+    backup.objects.put(&name.into(), bytes.into()).await.unwrap();
+
+    let restored = backup.start().await;
+    tablet.upload(&restored, &[], &[Tablet::frame((2, 1), None, &[add("other")])]).await;
+    wait(1800).await;
+    assert_eq!(restored.captured("north").await, ["t/other"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn deleted_records_and_old_captures_are_erased_from_the_whole_store() {
     let cluster = Cluster::new(Tuning { stripe_bytes: 80, ..Tuning::tiny() });
@@ -18,6 +63,7 @@ async fn deleted_records_and_old_captures_are_erased_from_the_whole_store() {
     node.region("north").await;
     node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
     tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[add("the held one")])]).await;
+    read_to_end(&node).await;
     let is_stored = async |text| cluster.has_stored(text).await;
     wait(100).await;
     assert!(is_stored("the deleted one").await && is_stored("the held one").await);

@@ -83,8 +83,9 @@ impl Calibration {
         }
         let rows = self.rows.split_off(self.rows.len().saturating_sub(TRIALS));
         let points = Points::of_rows(part.records, &rows);
-        let run = |(at, &row)| Trial::run(part, points.get(at), row);
-        self.trials.par_extend(rows.par_iter().enumerate().map(run));
+        // A trial's scratch grows far past a search's, so no thread keeps it.
+        let run = |searcher: &mut _, (at, &row)| Trial::run(searcher, part, points.get(at), row);
+        self.trials.par_extend(rows.par_iter().enumerate().map_init(Searcher::default, run));
         None
     }
 
@@ -192,16 +193,14 @@ impl Brake for Recorder {
 
 impl Trial {
     /// Searches for `point`, as if the row that it is `itself` weren't stored.
-    fn run(part: Part<'_>, point: &[f32], itself: Row) -> Trial {
+    fn run(searcher: &mut Searcher, part: Part<'_>, point: &[f32], itself: Row) -> Trial {
         let least = (part.firsts as u32 / 16).max(1 << 15);
         let (mut recorder, mut work) =
             (Recorder { progress: Vec::new(), least, last_late: 0 }, Work::default());
-        let best = Searcher::with(|searcher| {
-            let task = Task { parts: &[part], point, k: K, selections: None };
-            let wanted = |_, row| row != itself && part.records.is_live(row);
-            searcher.scan(task, wanted, &mut recorder, &mut work);
-            searcher.rescorer.best().to_vec()
-        });
+        let task = Task { parts: &[part], point, k: K, selections: None };
+        let wanted = |_, row| row != itself && part.records.is_live(row);
+        searcher.scan(task, wanted, &mut recorder, &mut work);
+        let best = searcher.rescorer.best().to_vec();
         Trial { progress: recorder.progress, best, scored: work.rescored }
     }
 }

@@ -55,10 +55,10 @@ pub fn run(plan: &Plan) -> Result<()> {
     let mut site = Site::build(vectors, &region)?;
     site.report_traffic(vectors)?;
     println!(
-        "\n| Case | Recall | Settled | p99 at once, µs | p99, µs | Fresh p99, µs | Index, MB \
-         | Fresh, MB | Written, MB | for each byte added | Peak heap, MB |"
+        "\n| Case | Recall | Settled | p99 at once, µs | Fresh, one pass | p99, µs | Fresh p99, µs \
+         | Index, MB | Fresh, MB | Written, MB | for each byte added | Peak heap, MB |"
     );
-    println!("| --- |{}", " ---: |".repeat(10));
+    println!("| --- |{}", " ---: |".repeat(11));
     let views = (FIRST_VIEW + HOT_CAPTURES..).zip(queries.iter().step_by(2));
     let aimed = views.flat_map(|(view, &query)| [view, query]).collect();
     cases.capture("a hot cell", &mut site, FIRST_VIEW..FIRST_VIEW + HOT_CAPTURES, aimed)?;
@@ -161,6 +161,8 @@ impl Cases<'_> {
     ) -> Result<()> {
         let at_once = exam.sit(tablet)?;
         let (reading, fresh_reading) = (tablet.settle()?, fresh.settle()?);
+        // One pass has a longer tail than the medians of several.
+        let fresh_once = fresh.search(self.vectors, self.queries)?;
         let (mut passes, mut fresh_passes) = (Vec::new(), Vec::new());
         for _ in 0..5 {
             passes.push(exam.sit(tablet)?);
@@ -170,8 +172,9 @@ impl Cases<'_> {
         let added_bytes = added * self.vectors.dim() * size_of::<f32>();
         let wear = (added_bytes > 0).then(|| reading.written_bytes as f64 / added_bytes as f64);
         println!(
-            "| {title} | {recall:.3} | {settled_recall:.3} | {} | {} | {} | {} | {} | {} | {} | {} |",
+            "| {title} | {recall:.3} | {settled_recall:.3} | {} | {} | {} | {} | {} | {} | {} | {} | {} |",
             Times::of(&[at_once]).p99_us,
+            Times::of(&[fresh_once]).p99_us,
             Times::of(&passes).p99_us,
             Times::of(&fresh_passes).p99_us,
             reading.index_bytes / 1_000_000,

@@ -55,7 +55,27 @@ the rest can be anywhere. Plotting the first topics' p99 as well separates the i
 difficulty. Seeding tiny leaves at the strays would gather topics of 10 to 30 records. It was not built, since
 topics of fewer still make up over 1% of queries, and p99 wouldn't move.
 
-## Open
+## The heap, profiled
 
-The heap's weekly peak rose from about 80 MB to 98 MB while the idle heap stayed level. It comes in weeks with
-no regroup of the region too, so it belongs to the upkeep of the captures. It was not profiled.
+In that year the heap's weekly peak rose from 76 MB to 99.8, also in weeks with no regroup of the region. A counting allocator in
+the tablet, which kept a backtrace of each week's peak, found two causes and no leak.
+
+- **The peak** was rows joining the captures' leaves: 12 MB of their points, and up to 1,024 new bases of 20 KB at once. It grew with the
+  number of leaves. Now 128 are made at a time, and a leaf's rows are decoded only as it is written.
+- **The idle heap** held 9 to 16 MB of searches' scratch. Each thread kept what its longest search had needed, and
+  calibration's trials can scan the whole index.
+
+Each blob also had a small allocation of its own, which I suspected of pinning pages. It is gone, but was not measured alone.
+And some idle readings were up to 9 MB too high, because the trial took them before the tablet's trim.
+
+2M records, with 100 queries a week, on a 32-core EPYC VM that was shared with other work. MB in week 6, and at worst after it:
+
+| Design | Weeks run | Idle | Peak | In use when idle |
+| --- | ---: | --- | --- | --- |
+| before (the full year, on a Xeon) | 52 | 52, 60 | 76, 99.8 | |
+| fewer bases at once | 23 | 39 (week 7), 44 | 76, 85 | 25, 30 |
+| and scratch freed after any search or trial of over 131,072 codes | 17 | 32, 37 | 66, 74 | 13, 14 |
+
+The 37 is the week of the region's regroup, and other weeks have 34 at most. So the heap is far smaller, but its worst week is still
+12 to 15% over week 6. What is in use peaks at about 30 MB, or 46 in a regroup. The rest is holes in the two index threads' arenas, which are
+touched again between trims. Keeping a regroup's members in a few large blocks, outside the arenas, was not tried.

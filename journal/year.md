@@ -76,6 +76,6 @@ And some idle readings were up to 9 MB too high, because the trial took them bef
 | fewer bases at once | 23 | 39 (week 7), 44 | 76, 85 | 25, 30 |
 | and scratch freed after any search or trial of over 131,072 codes | 17 | 32, 37 | 66, 74 | 13, 14 |
 
-The 37 is the week of the region's regroup, and other weeks have 34 at most. So the heap is far smaller, but its worst week is still
+Freeing it after searches alone saved little, so only calibration does that now. The 37 is the week of the region's regroup, and other weeks have 34 at most. So the heap is far smaller, but its worst week is still
 12 to 15% over week 6. What is in use peaks at about 30 MB, or 46 in a regroup. The rest is holes in the two index threads' arenas, which are
 touched again between trims. Keeping a regroup's members in a few large blocks, outside the arenas, was not tried.

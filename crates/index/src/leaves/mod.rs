@@ -130,9 +130,9 @@ impl Leaves {
             && self.needs_sweep(records)
             && shelf.has_room_for(2 * self.tree.tally.bytes)?
         {
-            let mut sweep = Some(Job::Sweep(u32::MAX));
-            while let Some(rest) = sweep {
-                sweep = self.step(rest, records, shelf)?;
+            self.run(Job::Sweep(u32::MAX), records, shelf)?;
+            if records.count() >= SMALL_ROWS && !self.tree.has_gaps && !shelf.is_starved() {
+                self.run(Job::Calibrate(Calibration::brief(self.part(records))), records, shelf)?;
             }
             self.has_job = false;
         }
@@ -226,10 +226,18 @@ impl Leaves {
                 Some(Job::Regroup(Regroup::new(&self.tree, records, shelf)))
             }
             _ if self.needs_calibration(records) => {
-                Some(Job::Calibrate(Calibration::full(self.part(records))))
+                let start = if shelf.is_starved() { Calibration::brief } else { Calibration::full };
+                Some(Job::Calibrate(start(self.part(records))))
             }
             _ => None,
         }
+    }
+
+    fn run(&mut self, mut job: Job, records: &Records, shelf: &mut Shelf) -> Result<()> {
+        while let Some(rest) = self.step(job, records, shelf)? {
+            job = rest;
+        }
+        Ok(())
     }
 
     /// Returns what is left of the job.

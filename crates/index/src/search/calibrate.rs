@@ -58,6 +58,11 @@ impl Calibration {
         Calibration::of(part, (part.records.count() / 16).min(2048))
     }
 
+    /// One with fewer trials, for when each reads from the disk or a commit waits for them.
+    pub fn brief(part: Part<'_>) -> Calibration {
+        Calibration::of(part, (part.records.count() / 16).min(512))
+    }
+
     /// A wider rule, from few trials and at once.
     pub fn hasty(part: Part<'_>) -> Rule {
         let mut calibration = Calibration::of(part, 160);

@@ -54,7 +54,7 @@ ran out of memory.
 
 ## A second look
 
-An engineer who had written none of it then read the simulator against the promises, and found it lenient
+A model that had written none of it then read the simulator against the promises, and found it lenient
 in three places and blind in several.
 
 - **Damage reports.** Reading them every second made "the loss is reported" true of a report that no user

@@ -100,6 +100,10 @@ async fn play(out: &Path) -> Result<(String, Files, Files)> {
     upsert(&cloud, "south", SOUTH_LATER, DIM).await?;
     upsert(&cloud, "west", WEST, DIM).await?;
     cloud.call("PUT /v1/devices/tablet", json!({"regions": ["north", "south", "west"]})).await?;
+    // Coming back with a cursor leaves a bookmark.
+    let page = cloud.call("GET /v1/regions/north/captures?limit=8", json!({})).await?;
+    let next = page["next"].as_str().context("no cursor came")?;
+    cloud.fetch(&format!("GET /v1/regions/north/captures?after={next}"), "").await?;
     Ok((token, folder, cloud.stop().await?))
 }
 

@@ -164,10 +164,16 @@ impl Publisher {
         let wanted = (cells * SAMPLES_PER_CELL).max(TRIAL_RECORDS).min(SAMPLE_BYTES / (4 * width));
         let mut sample = Vec::with_capacity(wanted.min(records as usize) * width);
         for stock in stocks {
-            stock.sample(wanted as f64 / records as f64, &mut rng, &mut sample).await?;
+            stock
+                .sample(wanted as f64 / records as f64, &mut rng, &mut sample)
+                .await
+                .map_err(outlasted)?;
         }
         let mut trial = Vec::new();
-        canary.sample(TRIAL_RECORDS as f64 / canary.records as f64, &mut rng, &mut trial).await?;
+        canary
+            .sample(TRIAL_RECORDS as f64 / canary.records as f64, &mut rng, &mut trial)
+            .await
+            .map_err(outlasted)?;
         if sample.is_empty() {
             return Ok(Training::TooFew { records, needed: tuning.fewest_to_train });
         }
@@ -244,6 +250,14 @@ impl Stock {
             sample.extend(shared.offload(to_points).await?.into_iter().flatten());
         }
         Ok(())
+    }
+}
+
+/// A node that was paused may find its stock collected. That is no fault of the request.
+fn outlasted(error: Error) -> Error {
+    match error {
+        Error::Gone(cause) => Error::Unavailable(format!("training took too long: {cause}")),
+        other => other,
     }
 }
 

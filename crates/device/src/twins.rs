@@ -72,6 +72,16 @@ impl Twins {
             .then(|| format!("a copy of {} is damaged or was cut short", name.display()))
     }
 
+    /// Makes durable whatever the files hold now. It takes no new space.
+    pub fn secure(&self) -> Result<()> {
+        for path in &self.paths {
+            if let Some(file) = files::if_found(self.disk.open(path))? {
+                file.sync()?;
+            }
+        }
+        Ok(self.disk.sync_dir(&self.dir)?)
+    }
+
     /// Makes `value` durable.
     pub fn save(&mut self, value: &impl Serialize) -> Result<()> {
         self.serial += 1;

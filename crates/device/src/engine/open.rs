@@ -79,7 +79,8 @@ impl Engine {
         if stored.as_ref() != Some(&identity) || !twins.agree() {
             match room.insist(|| twins.save(&identity)) {
                 // A second copy or a new token's regions can wait for room, and searches can't.
-                Err(Error::DiskFull) if stored.is_some() => {}
+                // But the copy that was read may be all that a failed open left, and never synced.
+                Err(Error::DiskFull) if stored.is_some() => twins.secure()?,
                 outcome => outcome?,
             }
         }

@@ -58,6 +58,23 @@ fn an_identity_that_lacks_its_second_copy_opens_on_a_full_disk_and_gets_it_later
 }
 
 #[test]
+fn a_folder_that_has_once_opened_on_a_full_disk_opens_after_a_power_loss() {
+    let mut opened = 0;
+    for capacity in 0..400 {
+        let disk = MemoryDisk::new(capacity);
+        disk.set_capacity(Some(capacity));
+        // The first try may leave half of an identity, which the second finds.
+        if (0..2).any(|_| open(&disk, &enrolled(tiny())).is_ok()) {
+            disk.lose_power();
+            disk.set_capacity(Some(0));
+            assert!(open(&disk, &enrolled(tiny())).is_ok(), "with {capacity} bytes");
+            opened += 1;
+        }
+    }
+    assert!(opened > 100, "{opened}");
+}
+
+#[test]
 fn a_token_with_more_regions_opens_on_a_full_disk() {
     let disk = MemoryDisk::new(1);
     add(&open(&disk, &enrolled(tiny())).unwrap(), 0..2).unwrap();

@@ -85,3 +85,16 @@ seemed to be found late, and the rule came out far too wide. Trials now score in
 Background threads ran at a low priority, which still lets one interrupt a search as it wakes. They now use
 `SCHED_BATCH`, which doesn't. `SCHED_IDLE` was ruled out: a busy app would starve a thread that holds the index's lock.
 The gain wasn't measured on its own: in the benchmark, p99 during the shift change is 1.03 times the idle one.
+
+## The whole tablet under 256 MB, for 0.1.0
+Two shift changes at `80e5152` are in the [app guide](../docs/app-guide.md#when-memory-is-short). Their p99 was 13 to 16 ms, where
+one run on a Xeon had 7 ms during the shift change and 14 when idle. The machine and its load both differ, and part of
+each run was traced, so they don't show whether the code got slower. Recall was higher, 0.973 to 0.976 against 0.967, and a search made
+99 requests on average against 87. Calibration now takes 512 trials when memory is short, and may have chosen a wider
+rule. That was not checked.
+
+The model of eMMC used to rest on the index alone, with 200 requests at p99. A whole tablet also searches its captures, and makes
+233. An eighth of its searches make more than the 165 that the model allows. Searches arrive at random, so pauses can't tell one
+from the next, and each thread's reads are split at its replies instead.
+
+The first download and its upkeep read 18 GB, down from 35 ([regroup.md](regroup.md#under-256-mb)).

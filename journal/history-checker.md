@@ -82,3 +82,29 @@ folder gave the same hits and scores on AVX-512 and, under `qemu-x86_64`, on AVX
 Across machines the two ran side by side twice, for 13 and 9 minutes, and neither found a fault. The first run's
 waits were like the second's, which are in the manual, except that a paused Ceph machine cost 10.6 s and a slow
 one 10.2 s. A `verify` of that run's store, of about 40,000 writes, had not answered after a minute and a half and was stopped.
+
+## The release
+
+Copies of slow writes, pings and the lookout came after those runs. So a model that had written none of the code made a third
+client and checker, again in Python and not kept, without reading `crates/fleet/src/check`. Each search lists a whole group of about
+40 ids, and narrows the versions of their writes until a range is empty or the record ends. Eleven anomalies were planted in
+one record, from a dropped hit to a stale sync, and each was named.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| Seeds 0 to 99,999 | 80e5152 | Three failed, from two bugs |
+| The same seeds | aef9193 | All passed |
+| 900 s across machines, with 27 faults | 80e5152 | Neither checker found a fault. The waits are in the manual |
+| 150 s across machines, with 8 of them | aef9193 | The same, in 180,000 searches. A paused node cost 3.6 s, and all nodes' power 3.1 s |
+
+Neither bug lost data. In seeds 42375 and 79675 a node was paused in a retrain until its sample had been collected, and
+answered 410 to a good request. In 47666 a first open on a full disk left an identity that was never synced. The second open
+ran on it, a crash took it away, and the third failed.
+
+In the long run, 25 of this client's cloud writes had no answer and took effect, each whole. Two of its tablets came back on a new
+machine with empty disks, but held no unsent capture then, so that loss was not staged. `verify` found that run's store of 98,834 slots
+sound in 54 s, beside the second run's load. The pings held across machines, where no link was full.
+
+It also read the simulator's narrowed excuses, and found two that are still a little wider than the promises. A tablet may let go
+of a capture that it has *sent*, where the promise says *confirmed*: the feed must still have it. And a flipped bit lets it stop searching
+any id written within about a record's length of that bit, though only one capture may be missing from the feed.

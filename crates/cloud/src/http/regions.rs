@@ -149,8 +149,10 @@ pub(super) async fn captures(
     let (page, next) = match existing(&cloud, access.control(), &region)? {
         Some(served) => {
             let page = served.replay.feed(after, limit).await?;
-            if let Some(cursor) = after.filter(|_| access.role == Some(Role::Admin)) {
-                served.replay.region.mark_read(cursor).await?;
+            if let Some(cursor) = after.filter(|_| access.role == Some(Role::Admin))
+                && let Err(error) = served.replay.region.mark_read(cursor).await
+            {
+                tracing::warn!(region, %error, "the feed's bookmark stays until the next read");
             }
             page
         }

@@ -126,6 +126,8 @@ impl Replay {
                 Ok((Cursor::new(kept_from, slot.number, slot.digest), vec![slot]))
             }
             _ if slot.number == cursor.slot && !cursor.is_in(&slot) => Err(lost()),
+            // Its own slot is gone, but it can't have passed captures that came after that one.
+            _ if slot.number > cursor.slot && cursor.passed > kept_from => Err(lost()),
             _ if cursor.passed < kept_from => Err(Error::Gone(format!(
                 "{} captures after the cursor have passed their retention; read from the start",
                 kept_from - cursor.passed

@@ -93,6 +93,25 @@ async fn a_cursor_never_skips_captures_silently() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_historys_cursor_is_refused_after_its_slot_is_collected_too() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start_idle().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let backup = cluster.backup();
+    tablet.capture(&node, 1).await;
+    let lost = page(&node, &Value::Null, 1).await.1["next"].take();
+
+    let restored = backup.start().await;
+    restored.upsert("north", &["a"]).await;
+    restored.upsert("north", &["b"]).await;
+    tablet.upload(&restored, &[], &[Tablet::frame((2, 1), None, &[add("unread")])]).await;
+    wait(1800).await;
+    assert_eq!(page(&restored, &lost, 1).await.0, 410);
+    assert_eq!(restored.captured("north").await, ["t/unread"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bad_limit_or_cursor_is_refused() {
     let node = Cluster::lone().await;
     node.upsert("north", &["a"]).await;

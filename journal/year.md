@@ -19,7 +19,7 @@ Each run was on the code of its hour, on a machine with a load average of 40 to 
 | 2M, 16 weeks, with a cap on a query's work | 0.948 in week 1, **0.927** in week 5 | 78 to 124 MB |
 | 500,000, 52 weeks, with the cap relaxed | 0.955 to 0.991, and p50 tripled by week 39 | 34 to 73 MB |
 | 2M, the index alone, week 30 | **0.929** | |
-| 2M, 52 weeks, after all that follows (`14ca95d`) | see [recall.md](../docs/recall.md#over-a-year) | |
+| 2M, 52 weeks, after all that follows (`14ca95d`) | 0.958 or more, but **0.9499** on a fresh build | 52 to 100 MB |
 
 **The tripled p50** was a regroup that came too late: [regroup.md](regroup.md).
 
@@ -79,3 +79,14 @@ And some idle readings were up to 9 MB too high, because the trial took them bef
 Freeing it after searches alone saved little, so only calibration does that now. The 37 is the week of the region's regroup, and other weeks have 34 at most. So the heap is far smaller, but its worst week is still
 12 to 15% over week 6. What is in use peaks at about 30 MB, or 46 in a regroup. The rest is holes in the two index threads' arenas, which are
 touched again between trims. Keeping a regroup's members in a few large blocks, outside the arenas, was not tried.
+
+## The year on 0.1.0
+
+All 52 weeks at `80e5152`, on that EPYC VM, are in [recall.md](../docs/recall.md#over-a-year). The least recall rose from 0.958 to
+0.967, and the fresh build of week 39 from 0.9499 to 0.971. The worst heap fell from 60 MB to 38 when idle, and from 99.8 to 82 at its peak.
+
+The short runs above promised too much: the worst week is 36% over week 6 when idle, and 19% at the peak, not 12 to 15%. Week 6 was lower
+than in those runs, at 28 MB. The heap steps up at the first regroup and then creeps: weeks 7 to 19 average 31.5 MB when idle, and weeks 40
+to 52 average 34.5. Fresh builds have 32 to 34. One year can't tell whether the creep stops.
+
+The load average fell from about 50 to 11 as other trials ended, so the fall in p99 over the year is partly the machine's.

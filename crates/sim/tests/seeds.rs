@@ -3,8 +3,8 @@
 use cellsync_sim::simulate;
 
 #[test]
-fn the_first_seeds_keep_every_promise() {
-    for seed in 0..24 {
+fn the_first_seeds_and_some_that_found_bugs_keep_every_promise() {
+    for seed in (0..24).chain([11_432, 42_375, 47_666]) {
         if let Err(error) = simulate(seed).verdict {
             panic!("seed {seed}: {error:#}");
         }

@@ -75,8 +75,9 @@ impl Book {
     /// How many live captures up to `held` the cloud has.
     pub fn evictable(&self, held: u64) -> usize {
         let held = held.min(self.ledger.confirmed);
-        let refused = self.refusals().filter(|(slot, ..)| slot.is_live() && slot.number <= held);
-        self.live_upto(held).count as usize - refused.count()
+        let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
+        let skipped = skipped.filter(|slot| slot.is_live() && slot.number <= held);
+        self.live_upto(held).count as usize - skipped.count()
     }
 
     /// Keeps only the newest `keep` live captures among those up to `held`.
@@ -90,7 +91,7 @@ impl Book {
                 break;
             }
             let slot = &self.slots[position];
-            if slot.fate == Fate::Live && !self.is_refused(slot) {
+            if slot.fate == Fate::Live && self.is_sendable(slot) {
                 self.set_fate(position, Fate::Evicted);
                 excess -= 1;
             }

@@ -32,3 +32,12 @@ from other work, which the tails show, and the wait over HTTP most of all.
 
 Its files and heap together are over the cap, so most queries wait for the disk. That, and not the search
 loop, decides its p99.
+
+## 0.1.0 beside it
+
+The figures are in [targets.md](../docs/targets.md#beside-the-baseline). Three of them went the wrong way, and were not
+profiled: catching up at 2 Mbps, bytes read from the disk, and one search of 19 ms.
+
+The main job's p99 on text was 538 µs at `931dd5a`, on a Xeon, and is 923 µs on an EPYC whose memory the peers' benchmark
+was using. The index alone, 20 ms apart, went from 463 to 723 µs between those machines, and was quicker than before when
+both builds ran on one. So it is probably the machine, but the whole tablet was not run both ways.

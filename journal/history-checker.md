@@ -96,8 +96,10 @@ one record, from a dropped hit to a stale sync, and each was named.
 | The same seeds | aef9193 | All passed |
 | 900 s across machines, with 27 faults | 80e5152 | Neither checker found a fault. The waits are in the manual |
 | 150 s across machines, with 8 of them | aef9193 | The same, in 180,000 searches. A paused node cost 3.6 s, and all nodes' power 3.1 s |
+| The same seeds | 8bc6dc1 | Seed 11432 failed: see [simulator.md](simulator.md#a-second-look) |
+| 230 s across machines, with 15 faults | 8bc6dc1 | No fault in 265,000 searches. Nodes cost 3.1 s at most, and a paused Ceph machine 11.4 s, of which 11.0 were its own |
 
-Neither bug lost data. In seeds 42375 and 79675 a node was paused in a retrain until its sample had been collected, and
+Neither of the first two bugs lost data. In seeds 42375 and 79675 a node was paused in a retrain until its sample had been collected, and
 answered 410 to a good request. In 47666 a first open on a full disk left an identity that was never synced. The second open
 ran on it, a crash took it away, and the third failed.
 

@@ -98,6 +98,7 @@ one record, from a dropped hit to a stale sync, and each was named.
 | 150 s across machines, with 8 of them | aef9193 | The same, in 180,000 searches. A paused node cost 3.6 s, and all nodes' power 3.1 s |
 | The same seeds | 8bc6dc1 | Seed 11432 failed: see [simulator.md](simulator.md#a-second-look) |
 | 230 s across machines, with 15 faults | 8bc6dc1 | No fault in 265,000 searches. Nodes cost 3.1 s at most, and a paused Ceph machine 11.4 s, of which 11.0 were its own |
+| The same seeds | 8e0c016 | All passed |
 
 Neither of the first two bugs lost data. In seeds 42375 and 79675 a node was paused in a retrain until its sample had been collected, and
 answered 410 to a good request. In 47666 a first open on a full disk left an identity that was never synced. The second open

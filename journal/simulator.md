@@ -98,13 +98,13 @@ of decades, one jump of the calendar ended a damage report; tablets now have the
 Reading found two more. A damaged capture could be reported as safe in the cloud, if the tablet was killed
 just after stepping over it. And a delete of a promoted capture did nothing after a reassignment.
 
-The release's first three runs of 100,000 failed 3, 0 and 1 times:
+The release's four runs of 100,000 failed 3, 0, 1 and 0 times:
 
 | Bug | Seeds | Fix |
 | --- | --- | --- |
 | A retrain that was paused past a retention answered 410 | 1 in 50,000 | 503 |
 | A failed first open on a full disk left an unsynced identity, which the next open trusted and a power loss took | 1 in 100,000 | it is synced first |
-| A capture that was damaged before its upload counted towards `keep_captures`, so a good one left local search early | 1 in 300,000 | skipped writes neither count nor go |
+| A capture that was damaged before its upload counted towards `keep_captures`, so a good one left local search early | 1 in 400,000 | skipped writes neither count nor go |
 
 ## Wrong guesses
 

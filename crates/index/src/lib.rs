@@ -1,16 +1,16 @@
 //! A persistent vector index with one writer and any number of lock-free readers.
 //!
-//! The *shelf* keeps immutable blobs in mapped files and commits sets of them atomically. On it
+//! The *blob store* keeps immutable blobs in mapped files and commits sets of them atomically. On it
 //! stand the *records*, which are the truth, and the *leaves*, which make search quick and can
 //! always be recomputed from the records. A [`Snapshot`] is one commit of both.
 
+mod blob_store;
 mod error;
 mod filter;
 mod leaves;
 mod originals;
 mod records;
 mod search;
-mod shelf;
 mod snapshot;
 mod transaction;
 mod writer;

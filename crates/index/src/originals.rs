@@ -11,9 +11,9 @@ use cellsync_codec::kmeans::{self, Centroids};
 use cellsync_codec::{AnchorId, Anchors, Encoded, Record, encode_group};
 use rayon::prelude::*;
 
+use crate::blob_store::Purpose;
 use crate::leaves::Homes;
 use crate::records::Row;
-use crate::shelf::Purpose;
 use crate::transaction::{check_text, invalid};
 use crate::{Result, Snapshot, Transaction};
 
@@ -63,12 +63,12 @@ impl Transaction<'_> {
         };
         let is_newest = |original: &&Original| std::ptr::eq(*original, newest[&*original.id]);
         let unique: Vec<_> = originals.iter().filter(is_newest).collect();
-        self.shelf.set_purpose(Purpose::Growing);
+        self.store.set_purpose(Purpose::Growing);
         self.draft.records.own_anchors();
         self.attempt(|this| {
             unique
                 .iter()
-                .try_for_each(|original| this.draft.remove_id(&original.id, this.shelf))?;
+                .try_for_each(|original| this.draft.remove_id(&original.id, this.store))?;
             let mut rest = &unique[..];
             while !rest.is_empty() {
                 let most = this.draft.records.count().max(FIRST_BATCH_POINTS);
@@ -102,7 +102,7 @@ impl Transaction<'_> {
             for &position in group.encoded.too_coarse.iter().rev() {
                 let Record { id, payload, .. } = group.settled[position];
                 if let Some(point) = refined.insert(id).then(|| point_of(id)).flatten() {
-                    self.draft.remove_id(id, self.shelf)?;
+                    self.draft.remove_id(id, self.store)?;
                     group.settled.remove(position);
                     group.texts.push((id, payload));
                     group.points.extend(point);

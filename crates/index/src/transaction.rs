@@ -7,9 +7,9 @@ use cellsync_codec::{
     AnchorId, Anchors, Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record,
 };
 
+use crate::blob_store::{BlobStore, Label, Purpose};
 use crate::leaves::{Homes, Leaves};
 use crate::records::{Draft, Row};
-use crate::shelf::{Label, Purpose, Shelf};
 use crate::{Error, Result, Snapshot};
 
 /// Changes that become visible and durable together. Each call sees the ones before it. Records
@@ -18,7 +18,7 @@ use crate::{Error, Result, Snapshot};
 /// After [`Error::Invalid`] it can go on. After any other error it can only be dropped.
 #[derive(Debug)]
 pub struct Transaction<'a> {
-    pub(crate) shelf: &'a mut Shelf,
+    pub(crate) store: &'a mut BlobStore,
     pub(crate) draft: Draft,
     pub(crate) leaves: Leaves,
     /// The rows from here on are not in the leaves yet.
@@ -28,10 +28,10 @@ pub struct Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub(crate) fn new(shelf: &'a mut Shelf, last: &'a mut Snapshot) -> Transaction<'a> {
+    pub(crate) fn new(store: &'a mut BlobStore, last: &'a mut Snapshot) -> Transaction<'a> {
         let (draft, leaves) = (Draft::new(last.records.clone()), last.leaves.clone());
         let searchable_end = last.records.end();
-        Transaction { shelf, draft, leaves, searchable_end, last, has_failed: false }
+        Transaction { store, draft, leaves, searchable_end, last, has_failed: false }
     }
 
     /// Runs a step that leaves the draft half changed if the disk fails.
@@ -44,33 +44,33 @@ impl<'a> Transaction<'a> {
 
     /// Adds or replaces an anchor.
     pub fn add_anchor(&mut self, id: AnchorId, anchor: &[u8]) -> Result<()> {
-        self.shelf.set_purpose(Purpose::Growing);
-        self.attempt(|this| this.draft.set_anchor(id, Some(anchor), this.shelf))
+        self.store.set_purpose(Purpose::Growing);
+        self.attempt(|this| this.draft.set_anchor(id, Some(anchor), this.store))
     }
 
     /// Drops an anchor that no record will need.
     pub fn drop_anchor(&mut self, id: AnchorId) {
         // A failure is remembered, and fails the commit.
-        let _ = self.attempt(|this| this.draft.set_anchor(id, None, this.shelf));
+        let _ = self.attempt(|this| this.draft.set_anchor(id, None, this.store));
     }
 
     /// Adds a record, after its anchors. The caller removes any other with its id.
     pub fn insert(&mut self, cell: Cell, record: Record<'_>) -> Result<()> {
         check_text(record.id, record.payload)?;
         self.anchors().check(record.code).map_err(|error| invalid(record.id, error))?;
-        self.shelf.set_purpose(Purpose::Growing);
-        self.attempt(|this| this.draft.insert(cell, record, this.shelf))
+        self.store.set_purpose(Purpose::Growing);
+        self.attempt(|this| this.draft.insert(cell, record, this.store))
     }
 
     /// Removes the record of `cell` with this key, and says whether there was one.
     pub fn remove(&mut self, cell: Cell, key: Key) -> Result<bool> {
-        self.attempt(|this| this.draft.remove(cell, key, this.shelf))
+        self.attempt(|this| this.draft.remove(cell, key, this.store))
     }
 
     /// Visits every record in [`Member`] order, and moves it to the cell returned, or removes it
     /// for `None`. No record or leaf is read or rewritten.
     pub fn regroup(&mut self, place: impl FnMut(Member) -> Option<Cell>) -> Result<()> {
-        self.attempt(|this| this.draft.regroup(place, this.shelf))
+        self.attempt(|this| this.draft.regroup(place, this.store))
     }
 
     /// Each cell's sum so far, by cell number. Cells past the end are empty.
@@ -85,18 +85,18 @@ impl<'a> Transaction<'a> {
 
     /// Puts the first records inserted since the last preview in the leaves, at `homes`.
     pub(crate) fn place(&mut self, homes: &[Homes]) -> Result<()> {
-        self.draft.flush(self.shelf)?;
+        self.draft.flush(self.store)?;
         let rows = Vec::from_iter((self.searchable_end..).take(homes.len()));
-        self.leaves.insert_at(&rows, homes, &self.draft.records, self.shelf)?;
+        self.leaves.insert_at(&rows, homes, &self.draft.records, self.store)?;
         self.searchable_end += rows.len() as Row;
         Ok(())
     }
 
     /// The index as it would be after a commit.
     pub(crate) fn preview(&mut self, note: Bytes) -> Result<Snapshot> {
-        self.draft.flush(self.shelf)?;
+        self.draft.flush(self.store)?;
         let records = self.draft.records.clone();
-        self.leaves.insert(self.searchable_end..records.end(), &records, self.shelf)?;
+        self.leaves.insert(self.searchable_end..records.end(), &records, self.store)?;
         self.searchable_end = records.end();
         Ok(Snapshot { records, leaves: self.leaves.clone(), note })
     }
@@ -115,7 +115,7 @@ impl<'a> Transaction<'a> {
 
     fn commit_with(mut self, note: Bytes) -> Result<Snapshot> {
         let next = self.attempt(|this| this.preview(note))?;
-        self.shelf.commit(Label { head: next.records.head(), note: next.note.clone() })?;
+        self.store.commit(Label { head: next.records.head(), note: next.note.clone() })?;
         *self.last = next.clone();
         Ok(next)
     }
@@ -123,7 +123,7 @@ impl<'a> Transaction<'a> {
 
 impl Drop for Transaction<'_> {
     fn drop(&mut self) {
-        self.shelf.roll_back();
+        self.store.roll_back();
     }
 }
 

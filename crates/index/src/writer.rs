@@ -8,9 +8,9 @@ use std::sync::Arc;
 use cellsync_codec::Space;
 use cellsync_host::Disk;
 
+use crate::blob_store::{BlobStore, Findings, Purpose, Waste};
 use crate::leaves::Leaves;
 use crate::records::{Draft, Records};
-use crate::shelf::{Findings, Purpose, Shelf, Waste};
 use crate::{Error, Result, Snapshot, Transaction};
 
 /// A chore that found the disk full is tried again with this much more room, or with ample room.
@@ -26,7 +26,7 @@ const FETCHES_PER_REVIEW: usize = 10_000;
 /// index drops what it can't read, which shows in [`Snapshot::cells`]; at worst it opens empty.
 #[derive(Debug)]
 pub struct Index {
-    shelf: Shelf,
+    store: BlobStore,
     last: Snapshot,
     /// How far the key table has been purged.
     purge_cursor: usize,
@@ -52,17 +52,17 @@ enum Chore {
 impl Index {
     /// Opens the last commit, or creates an empty index.
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Index> {
-        let mut shelf = Shelf::open(disk, dir)?;
-        let (records, is_intact) = Records::load(&space, &shelf)?;
+        let mut store = BlobStore::open(disk, dir)?;
+        let (records, is_intact) = Records::load(&space, &store)?;
         let mut draft = Draft::new(records);
-        if !is_intact || shelf.missing().iter().any(|id| !id.is_of_leaves()) {
-            draft.audit(&mut shelf)?;
+        if !is_intact || store.missing().iter().any(|id| !id.is_of_leaves()) {
+            draft.audit(&mut store)?;
         }
-        let leaves = Leaves::load(&space, &draft.records, &mut shelf)?;
-        let last = Snapshot { records: draft.records, leaves, note: shelf.label().note.clone() };
-        let damaged = shelf.missing();
+        let leaves = Leaves::load(&space, &draft.records, &mut store)?;
+        let last = Snapshot { records: draft.records, leaves, note: store.label().note.clone() };
+        let damaged = store.missing();
         let mut index =
-            Index { shelf, last, purge_cursor: 0, fetches_seen: 0, room_needed: BTreeMap::new() };
+            Index { store, last, purge_cursor: 0, fetches_seen: 0, room_needed: BTreeMap::new() };
         index.act_on(&Findings::of_damage(damaged))?;
         Ok(index)
     }
@@ -75,7 +75,7 @@ impl Index {
     /// Starts a change. Dropping it without a commit undoes it.
     pub fn begin(&mut self) -> Transaction<'_> {
         self.room_needed.clear();
-        Transaction::new(&mut self.shelf, &mut self.last)
+        Transaction::new(&mut self.store, &mut self.last)
     }
 
     /// Whether [`Index::maintain`] has anything to do.
@@ -85,15 +85,15 @@ impl Index {
 
     /// What is due, the most urgent first.
     fn chores(&self) -> impl Iterator<Item = Chore> + use<> {
-        let Index { shelf, last: Snapshot { records, leaves, .. }, .. } = self;
-        let waste = shelf.waste(&records.dead_bytes());
+        let Index { store, last: Snapshot { records, leaves, .. }, .. } = self;
+        let waste = store.waste(&records.dead_bytes());
         let are_searches_paging = records.fetches() - self.fetches_seen > FETCHES_PER_REVIEW;
         let chores = [
             (Chore::Audit, records.is_damaged()),
-            (Chore::Warm, shelf.is_cold()),
-            (Chore::ReviewCache, are_searches_paging && shelf.can_be_evicted()),
+            (Chore::Warm, store.is_cold()),
+            (Chore::ReviewCache, are_searches_paging && store.can_be_evicted()),
             (Chore::Compact, waste == Waste::Pressing),
-            (Chore::SaveFromHeap, shelf.has_blobs_on_heap()),
+            (Chore::SaveFromHeap, store.has_blobs_on_heap()),
             (Chore::TendLeaves, leaves.has_work(records)),
             (Chore::Purge, records.needs_purge()),
             (Chore::Compact, waste == Waste::Due),
@@ -106,7 +106,7 @@ impl Index {
     pub fn maintain(&mut self) -> Result<()> {
         let mut outcome = Ok(());
         for chore in self.chores() {
-            let room = self.shelf.room()?;
+            let room = self.store.room()?;
             if self.room_needed.get(&chore).is_some_and(|&needed| room < needed) {
                 outcome = Err(io::Error::from(ErrorKind::StorageFull).into());
                 continue;
@@ -122,35 +122,35 @@ impl Index {
     }
 
     fn carry_out(&mut self, chore: Chore) -> Result<()> {
-        let mut change = Transaction::new(&mut self.shelf, &mut self.last);
-        let Transaction { shelf, draft, leaves, .. } = &mut change;
+        let mut change = Transaction::new(&mut self.store, &mut self.last);
+        let Transaction { store, draft, leaves, .. } = &mut change;
         match chore {
-            Chore::Audit => draft.audit(shelf)?,
+            Chore::Audit => draft.audit(store)?,
             Chore::Warm => {
-                shelf.warm();
+                store.warm();
                 return Ok(());
             }
             Chore::ReviewCache => {
                 self.fetches_seen = draft.records.fetches();
-                shelf.review_cache(true);
+                store.review_cache(true);
                 return Ok(());
             }
             Chore::Compact => {
-                let findings = shelf.compact(&draft.records.dead_bytes())?;
+                let findings = store.compact(&draft.records.dead_bytes())?;
                 change.act_on(&findings)?;
             }
             Chore::SaveFromHeap => {
-                shelf.set_purpose(Purpose::Growing);
-                let findings = shelf.save_from_heap()?;
+                store.set_purpose(Purpose::Growing);
+                let findings = store.save_from_heap()?;
                 change.act_on(&findings)?;
             }
             Chore::Purge => {
-                shelf.set_purpose(Purpose::Shrinking);
-                draft.purge(&mut self.purge_cursor, shelf)?;
+                store.set_purpose(Purpose::Shrinking);
+                draft.purge(&mut self.purge_cursor, store)?;
             }
             Chore::TendLeaves => {
-                shelf.set_purpose(Purpose::Growing);
-                leaves.maintain(&draft.records, shelf)?;
+                store.set_purpose(Purpose::Growing);
+                leaves.maintain(&draft.records, store)?;
             }
         }
         change.commit_upkeep()
@@ -159,44 +159,44 @@ impl Index {
     /// Checks about `bytes` more of the stored blobs, and drops or mends the damaged ones.
     /// Returns true at the end of each full pass.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
-        let (findings, is_done) = self.shelf.scrub(bytes)?;
+        let (findings, is_done) = self.store.scrub(bytes)?;
         self.act_on(&findings)?;
         Ok(is_done)
     }
 
     fn act_on(&mut self, findings: &Findings) -> Result<()> {
-        let mut change = Transaction::new(&mut self.shelf, &mut self.last);
+        let mut change = Transaction::new(&mut self.store, &mut self.last);
         change.act_on(findings)?;
         change.commit_upkeep()
     }
 
     /// Reads a whole folder without changing it, and describes each fault.
     pub fn verify(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Vec<String>> {
-        let shelf = Shelf::read(disk, dir)?;
-        let (records, _) = Records::load(&space, &shelf)?;
-        Ok([shelf.faults()?, records.faults()].concat())
+        let store = BlobStore::read(disk, dir)?;
+        let (records, _) = Records::load(&space, &store)?;
+        Ok([store.faults()?, records.faults()].concat())
     }
 }
 
 impl Transaction<'_> {
-    /// Passes the shelf's findings to the owners of the blobs.
+    /// Passes the blob store's findings to the owners of the blobs.
     fn act_on(&mut self, findings: &Findings) -> Result<()> {
-        let Transaction { shelf, draft, leaves, .. } = self;
+        let Transaction { store, draft, leaves, .. } = self;
         for &id in &findings.moved {
             if !id.is_of_leaves() {
-                draft.records.moved(id, shelf);
-            } else if let Some(bytes) = shelf.get(id).filter(|_| !findings.damaged.contains(&id)) {
+                draft.records.moved(id, store);
+            } else if let Some(bytes) = store.get(id).filter(|_| !findings.damaged.contains(&id)) {
                 leaves.moved(id, bytes);
             }
         }
-        findings.to_repack.iter().try_for_each(|&id| draft.repack_page(id, shelf))?;
+        findings.to_repack.iter().try_for_each(|&id| draft.repack_page(id, store))?;
         let (of_leaves, of_records): (Vec<_>, Vec<_>) =
             findings.damaged.iter().partition(|id| id.is_of_leaves());
         if !of_records.is_empty() {
-            draft.audit(shelf)?;
+            draft.audit(store)?;
         }
         if !of_leaves.is_empty() {
-            leaves.mend(&of_leaves, &draft.records, shelf)?;
+            leaves.mend(&of_leaves, &draft.records, store)?;
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ pub(super) fn origin(width: usize) -> &'static [f32] {
     &ZEROS[..width]
 }
 
-/// A copy of `values` that is aligned as the shelf's blobs are.
+/// A copy of `values` that is aligned as the blob store's blobs are.
 pub(super) fn aligned(values: &[impl Pod]) -> Bytes {
     let bytes: &[u8] = bytemuck::cast_slice(values);
     let mut padded: Vec<u8> = Vec::with_capacity(bytes.len() + 63);

@@ -17,8 +17,8 @@ use super::sheet::{self, Entry, Sheet};
 use super::sprout::{Batch, LEAF_ROWS, Sprout, parts_for};
 use super::tree::Tree;
 use crate::Result;
+use crate::blob_store::BlobStore;
 use crate::records::{Records, Row};
-use crate::shelf::Shelf;
 
 /// The fewest rows that are tried as new leaves.
 const BULK_ROWS: usize = 4096;
@@ -41,23 +41,28 @@ type Arrivals = (Place, Vec<Entry>);
 
 impl Tree {
     /// Adds live rows, and says how many went into new leaves, with no second copy.
-    pub fn insert(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<usize> {
+    pub fn insert(
+        &mut self,
+        rows: &[Row],
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<usize> {
         let mut left = Vec::new();
         if rows.len() >= BULK_ROWS || (self.branches.is_empty() && !rows.is_empty()) {
             let rivals = self.clone();
-            self.plant(rows, &rivals, &mut left, records, shelf)?;
+            self.plant(rows, &rivals, &mut left, records, store)?;
         } else {
             left.extend(rows);
         }
-        self.house(&left, records, shelf)?;
+        self.house(&left, records, store)?;
         Ok(rows.len() - left.len())
     }
 
     /// Adds live rows to the leaves that there are.
-    pub fn house(&mut self, rows: &[Row], records: &Records, shelf: &mut Shelf) -> Result<()> {
+    pub fn house(&mut self, rows: &[Row], records: &Records, store: &mut BlobStore) -> Result<()> {
         for piece in rows.chunks(piece_len(self.width())) {
             let homes = homes::of_rows(&self.branches, piece, records);
-            self.scatter(piece, &homes, records, shelf)?;
+            self.scatter(piece, &homes, records, store)?;
         }
         Ok(())
     }
@@ -69,7 +74,7 @@ impl Tree {
         rivals: &Tree,
         left: &mut Vec<Row>,
         records: &Records,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
         let piece = piece_len(self.width());
         if rows.len() > piece {
@@ -77,7 +82,7 @@ impl Tree {
             let groups = divide(rows, parts, self.width(), |rows| Points::of_rows(records, rows));
             return groups
                 .iter()
-                .try_for_each(|rows| self.plant(rows, rivals, left, records, shelf));
+                .try_for_each(|rows| self.plant(rows, rivals, left, records, store));
         }
         let entries: Vec<Entry> = rows.iter().map(|&row| Entry { row, first: true }).collect();
         let batch = Batch::decode(&entries, records);
@@ -90,11 +95,11 @@ impl Tree {
         let mut leaves = Vec::new();
         for (sprout, cluster) in sprouts.into_iter().zip(clusters) {
             match sprout {
-                Some(sprout) => leaves.push(sprout.store(self, shelf)?),
+                Some(sprout) => leaves.push(sprout.store(self, store)?),
                 None => left.extend(cluster.into_iter().map(|at| rows[at])),
             }
         }
-        self.add(&leaves, shelf)
+        self.add(&leaves, store)
     }
 
     /// Whether a new leaf suits its members about as well as this tree's leaves do. A few rows on
@@ -121,7 +126,7 @@ impl Tree {
         rows: &[Row],
         homes: &[Homes],
         records: &Records,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
         let mut arrivals: BTreeMap<Place, Vec<Entry>> = BTreeMap::new();
         let mut outgrown = BTreeSet::new();
@@ -136,7 +141,7 @@ impl Tree {
             }
         }
         let arrivals = Vec::from_iter(arrivals);
-        self.merge(&arrivals, records, shelf)?;
+        self.merge(&arrivals, records, store)?;
         for &(place, _) in &arrivals {
             let sheets = self.leaf(place).sheets(self.width());
             let firsts = sheets.iter().map(Sheet::firsts).sum();
@@ -144,7 +149,7 @@ impl Tree {
                 outgrown.insert(place);
             }
         }
-        self.split(&Vec::from_iter(outgrown), records, shelf)
+        self.split(&Vec::from_iter(outgrown), records, store)
     }
 
     /// Puts fresh entries in their leaves' tails, or with those in the bases. A leaf that gets none
@@ -153,24 +158,24 @@ impl Tree {
         &mut self,
         arrivals: &[Arrivals],
         records: &Records,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
-        arrivals.chunks(MERGED_AT_ONCE).try_for_each(|some| self.merge_some(some, records, shelf))
+        arrivals.chunks(MERGED_AT_ONCE).try_for_each(|some| self.merge_some(some, records, store))
     }
 
     fn merge_some(
         &mut self,
         arrivals: &[Arrivals],
         records: &Records,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
         let mut olds = Vec::with_capacity(arrivals.len());
         for (place, fresh) in arrivals {
-            let tail = self.checked(*place, Leaf::TAIL, shelf)?;
+            let tail = self.checked(*place, Leaf::TAIL, store)?;
             let fits = Sheet::new(&tail, self.width()).rows.len() + fresh.len() <= TAIL_CODES;
             olds.push(match fits && !fresh.is_empty() {
                 true => (Leaf::TAIL, [Bytes::new(), tail]),
-                false => (Leaf::BASE, [self.checked(*place, Leaf::BASE, shelf)?, tail]),
+                false => (Leaf::BASE, [self.checked(*place, Leaf::BASE, store)?, tail]),
             });
         }
         let pairs = arrivals.par_iter().zip(&olds).with_min_len(THREAD_LEAVES);
@@ -178,9 +183,9 @@ impl Tree {
             .map(|((place, fresh), (_, old))| self.merged(*place, old, fresh, records))
             .collect();
         for (((place, _), (which, _)), blob) in arrivals.iter().zip(olds).zip(blobs) {
-            self.put(*place, which, &blob, shelf)?;
+            self.put(*place, which, &blob, store)?;
             if which == Leaf::BASE {
-                self.put(*place, Leaf::TAIL, &[], shelf)?;
+                self.put(*place, Leaf::TAIL, &[], store)?;
             }
         }
         Ok(())
@@ -211,11 +216,11 @@ impl Tree {
         &mut self,
         place: Place,
         records: &Records,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<Vec<Entry>> {
         let mut entries = Vec::new();
         for which in [Leaf::BASE, Leaf::TAIL] {
-            let blob = self.checked(place, which, shelf)?;
+            let blob = self.checked(place, which, store)?;
             let all = Sheet::new(&blob, self.width()).entries();
             entries.extend(all.filter(|entry| records.is_live(entry.row)));
         }
@@ -223,12 +228,12 @@ impl Tree {
     }
 
     /// Replaces leaves, whose `places` rise, by as many as their entries need.
-    fn split(&mut self, places: &[Place], records: &Records, shelf: &mut Shelf) -> Result<()> {
+    fn split(&mut self, places: &[Place], records: &Records, store: &mut BlobStore) -> Result<()> {
         let mut fresh: BTreeMap<u32, Vec<Leaf>> = BTreeMap::new();
         let mut evicted = Vec::new();
         for some in places.chunks(SPLIT_AT_ONCE) {
             let entries =
-                some.iter().map(|&place| Ok((place, self.entries(place, records, shelf)?)));
+                some.iter().map(|&place| Ok((place, self.entries(place, records, store)?)));
             let entries = entries.collect::<Result<Vec<_>>>()?;
             let pieces = entries.par_iter().flat_map_iter(|(place, entries)| {
                 entries.chunks(piece_len(self.width())).map(|entries| {
@@ -239,14 +244,14 @@ impl Tree {
             for (branch, sprouts) in pieces.collect::<Vec<_>>() {
                 for sprout in sprouts {
                     evicted.extend(&sprout.evicted);
-                    fresh.entry(branch).or_default().push(sprout.store(self, shelf)?);
+                    fresh.entry(branch).or_default().push(sprout.store(self, store)?);
                 }
             }
         }
         places.chunk_by(|a, b| a.branch == b.branch).rev().try_for_each(|gone| {
             let branch = gone[0].branch;
-            self.replace(branch, gone, fresh.remove(&branch).unwrap_or_default(), shelf)
+            self.replace(branch, gone, fresh.remove(&branch).unwrap_or_default(), store)
         })?;
-        self.house(&evicted, records, shelf)
+        self.house(&evicted, records, store)
     }
 }

@@ -36,9 +36,9 @@ pub(crate) use self::route::{Depth, Route};
 pub(crate) use self::sheet::Sheet;
 use self::tree::{BRANCH, STATE, Tally, Tree};
 use crate::Result;
+use crate::blob_store::{BlobId, BlobStore};
 use crate::records::{Records, Row};
 use crate::search::{Calibration, Part, Rule, Watch};
-use crate::shelf::{BlobId, Shelf};
 
 /// The version of the leaves' blobs. Those of any other are made again from the records.
 const FORMAT: u32 = 8;
@@ -76,7 +76,7 @@ enum Job {
     Calibrate(Calibration),
 }
 
-/// Immutable once shared, and cheap to clone. Each change also goes to the shelf.
+/// Immutable once shared, and cheap to clone. Each change also goes to the blob store.
 #[derive(Clone, Debug)]
 pub(crate) struct Leaves {
     tree: Tree,
@@ -98,45 +98,50 @@ fn churn(records: &Records) -> u64 {
 
 impl Leaves {
     /// Maps the saved leaves, reading little. Those that are unusable are made again from `records`.
-    pub fn load(space: &Space, records: &Records, shelf: &mut Shelf) -> Result<Leaves> {
-        let blob = shelf.get(STATE_BLOB).filter(|_| shelf.is_intact(STATE_BLOB));
+    pub fn load(space: &Space, records: &Records, store: &mut BlobStore) -> Result<Leaves> {
+        let blob = store.get(STATE_BLOB).filter(|_| store.is_intact(STATE_BLOB));
         let saved = blob.and_then(|blob| postcard::from_bytes::<(u32, Tally, State)>(&blob).ok());
         let saved = saved.filter(|(format, ..)| *format == FORMAT);
         let (tree, state) = match saved {
-            Some((_, tally, state)) => (Tree::read(space, tally, shelf), state),
-            None => (Tree::clear(space, shelf), State::default()),
+            Some((_, tally, state)) => (Tree::read(space, tally, store), state),
+            None => (Tree::clear(space, store), State::default()),
         };
         let (watch, job) = Default::default();
         let mut leaves =
             Leaves { tree, state, watch, job, steps: 0, has_job: false, swept_at: None };
         leaves.tree.has_gaps |= leaves.tree.tally.firsts < records.count();
         if leaves.tree.has_gaps {
-            leaves.finish(records, shelf)?;
+            leaves.finish(records, store)?;
         }
         Ok(leaves)
     }
 
     /// Makes new rows searchable, at the promised recall: one row or millions. A commit that only
     /// removes rows calls it with none, since what is left may need a wider search.
-    pub fn insert(&mut self, rows: Range<Row>, records: &Records, shelf: &mut Shelf) -> Result<()> {
+    pub fn insert(
+        &mut self,
+        rows: Range<Row>,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
         let rows: Vec<Row> = rows.filter(|&row| records.is_live(row)).collect();
         if rows.is_empty() && !self.tree.has_gaps && !self.is_rule_outdated(records) {
             return Ok(());
         }
-        self.state.loose += self.tree.insert(&rows, records, shelf)?;
+        self.state.loose += self.tree.insert(&rows, records, store)?;
         // A hasty rule among so many dead rows would slow searches down several times until upkeep
         // had swept. But a removal mustn't fail for the room that this takes.
         if self.is_rule_outdated(records)
             && self.needs_sweep(records)
-            && shelf.has_room_for(2 * self.tree.tally.bytes)?
+            && store.has_room_for(2 * self.tree.tally.bytes)?
         {
-            self.run(Job::Sweep(u32::MAX), records, shelf)?;
-            if records.count() >= SMALL_ROWS && !self.tree.has_gaps && !shelf.is_starved() {
-                self.run(Job::Calibrate(Calibration::brief(self.part(records))), records, shelf)?;
+            self.run(Job::Sweep(u32::MAX), records, store)?;
+            if records.count() >= SMALL_ROWS && !self.tree.has_gaps && !store.is_starved() {
+                self.run(Job::Calibrate(Calibration::brief(self.part(records))), records, store)?;
             }
             self.has_job = false;
         }
-        self.finish_adding(rows.len(), records, shelf)
+        self.finish_adding(rows.len(), records, store)
     }
 
     /// Each point's homes and about its `k` nearest rows, or nothing if there are no leaves.
@@ -154,20 +159,25 @@ impl Leaves {
         rows: &[Row],
         homes: &[Homes],
         records: &Records,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
-        self.tree.scatter(rows, homes, records, shelf)?;
+        self.tree.scatter(rows, homes, records, store)?;
         // Gaps wait for the insert that follows, or its rows would be taken for lost and put in twice.
         let has_gaps = std::mem::take(&mut self.tree.has_gaps);
-        self.finish_adding(rows.len(), records, shelf)?;
+        self.finish_adding(rows.len(), records, store)?;
         self.tree.has_gaps = has_gaps;
         Ok(())
     }
 
-    fn finish_adding(&mut self, added: usize, records: &Records, shelf: &mut Shelf) -> Result<()> {
+    fn finish_adding(
+        &mut self,
+        added: usize,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
         // A regroup or calibration that began before so many rows came is out of date.
         self.has_job &= added * 16 < records.count();
-        self.finish(records, shelf)
+        self.finish(records, store)
     }
 
     /// Whether [`Leaves::maintain`] has anything to do. It is quick.
@@ -201,20 +211,20 @@ impl Leaves {
     }
 
     /// One short step of purging, merging, regrouping or calibrating.
-    pub fn maintain(&mut self, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        let Some(job) = self.take_job(records, shelf) else { return Ok(()) };
+    pub fn maintain(&mut self, records: &Records, store: &mut BlobStore) -> Result<()> {
+        let Some(job) = self.take_job(records, store) else { return Ok(()) };
         let before = self.tree.tally;
-        let rest = self.step(job, records, shelf)?;
+        let rest = self.step(job, records, store)?;
         self.steps += 1;
         self.has_job = rest.is_some();
         *self.job.lock() = rest.map(|job| (self.steps, job));
         if self.has_job && self.tree.tally == before && !self.tree.has_gaps {
             return Ok(());
         }
-        self.finish(records, shelf)
+        self.finish(records, store)
     }
 
-    fn take_job(&mut self, records: &Records, shelf: &mut Shelf) -> Option<Job> {
+    fn take_job(&mut self, records: &Records, store: &mut BlobStore) -> Option<Job> {
         let held = self.job.lock().take();
         let current = std::mem::take(&mut self.has_job);
         match held {
@@ -222,30 +232,30 @@ impl Leaves {
             _ if self.needs_sweep(records) => Some(Job::Sweep(u32::MAX)),
             _ if self.needs_regroup(records) => {
                 // An abandoned regroup may have left some.
-                self.tree.drop_strays(shelf);
-                Some(Job::Regroup(Regroup::new(&self.tree, records, shelf)))
+                self.tree.drop_strays(store);
+                Some(Job::Regroup(Regroup::new(&self.tree, records, store)))
             }
             _ if self.needs_calibration(records) => {
-                let start = if shelf.is_starved() { Calibration::brief } else { Calibration::full };
+                let start = if store.is_starved() { Calibration::brief } else { Calibration::full };
                 Some(Job::Calibrate(start(self.part(records))))
             }
             _ => None,
         }
     }
 
-    fn run(&mut self, mut job: Job, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        while let Some(rest) = self.step(job, records, shelf)? {
+    fn run(&mut self, mut job: Job, records: &Records, store: &mut BlobStore) -> Result<()> {
+        while let Some(rest) = self.step(job, records, store)? {
             job = rest;
         }
         Ok(())
     }
 
     /// Returns what is left of the job.
-    fn step(&mut self, job: Job, records: &Records, shelf: &mut Shelf) -> Result<Option<Job>> {
+    fn step(&mut self, job: Job, records: &Records, store: &mut BlobStore) -> Result<Option<Job>> {
         match job {
             Job::Sweep(end) => match end.min(self.tree.branches.len() as u32).checked_sub(1) {
                 Some(branch) => {
-                    self.tree.sweep(branch, records, shelf)?;
+                    self.tree.sweep(branch, records, store)?;
                     return Ok(Some(Job::Sweep(branch)));
                 }
                 None => {
@@ -254,7 +264,7 @@ impl Leaves {
                 }
             },
             Job::Regroup(regroup) => {
-                if let Some(rest) = regroup.step(&mut self.tree, records, shelf)? {
+                if let Some(rest) = regroup.step(&mut self.tree, records, store)? {
                     return Ok(Some(Job::Regroup(rest)));
                 }
                 (self.state.regrouped_at, self.state.loose) = (churn(records), 0);
@@ -271,15 +281,15 @@ impl Leaves {
     }
 
     /// Ends every change: no gap or outdated rule may reach a snapshot.
-    fn finish(&mut self, records: &Records, shelf: &mut Shelf) -> Result<()> {
+    fn finish(&mut self, records: &Records, store: &mut BlobStore) -> Result<()> {
         if self.tree.has_gaps {
-            self.state.loose += self.tree.fill_gaps(records, shelf)?;
+            self.state.loose += self.tree.fill_gaps(records, store)?;
         }
         if self.is_rule_outdated(records) {
             self.calibrate_hastily(records);
         }
         let saved = postcard::to_stdvec(&(FORMAT, self.tree.tally, self.state));
-        shelf.put(STATE_BLOB, &saved.expect("numbers always serialize")).map(drop)
+        store.put(STATE_BLOB, &saved.expect("numbers always serialize")).map(drop)
     }
 
     fn calibrate_hastily(&mut self, records: &Records) {
@@ -301,13 +311,18 @@ impl Leaves {
     }
 
     /// Makes up for blobs that failed their checksums.
-    pub fn mend(&mut self, damaged: &[BlobId], records: &Records, shelf: &mut Shelf) -> Result<()> {
-        damaged.iter().for_each(|&id| shelf.remove(id));
+    pub fn mend(
+        &mut self,
+        damaged: &[BlobId],
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
+        damaged.iter().for_each(|&id| store.remove(id));
         if damaged.iter().any(|id| id.kind == BRANCH) {
-            self.tree = Tree::read(&self.tree.space, self.tree.tally, shelf);
+            self.tree = Tree::read(&self.tree.space, self.tree.tally, store);
         }
         (self.tree.has_gaps, self.has_job) = (true, false);
-        self.finish(records, shelf)
+        self.finish(records, store)
     }
 
     /// The share of the true top ten that calibration last saw a search find.

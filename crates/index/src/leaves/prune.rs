@@ -3,8 +3,8 @@
 use super::sprout::FEWEST_ROWS;
 use super::tree::Tree;
 use crate::Result;
+use crate::blob_store::BlobStore;
 use crate::records::{Records, Row};
-use crate::shelf::Shelf;
 
 /// A sweep starts when one first copy in this many is dead, and rewrites the leaves that have half
 /// that share. A lower share would buy a little speed with many more bytes written.
@@ -17,12 +17,12 @@ impl Tree {
 
     /// Purges one branch's leaves, and moves the rows of those that have dwindled to their
     /// neighbours. The branches before it keep their places, unless those rows split them.
-    pub fn sweep(&mut self, branch: u32, records: &Records, shelf: &mut Shelf) -> Result<()> {
+    pub fn sweep(&mut self, branch: u32, records: &Records, store: &mut BlobStore) -> Result<()> {
         let (mut worn, mut dwindled, mut homeless) = (Vec::new(), Vec::new(), Vec::new());
         for place in self.places(branch) {
             let sheets = self.leaf(place).sheets(self.width());
             let held: usize = sheets.iter().map(|sheet| sheet.firsts()).sum();
-            let entries = self.entries(place, records, shelf)?;
+            let entries = self.entries(place, records, store)?;
             let live: Vec<Row> = entries.iter().filter(|e| e.first).map(|e| e.row).collect();
             if live.len() < FEWEST_ROWS && live.len() * 2 <= held {
                 dwindled.push(place);
@@ -31,21 +31,21 @@ impl Tree {
                 worn.push((place, Vec::new()));
             }
         }
-        self.merge(&worn, records, shelf)?;
+        self.merge(&worn, records, store)?;
         if !dwindled.is_empty() {
-            self.replace(branch, &dwindled, Vec::new(), shelf)?;
-            self.insert(&homeless, records, shelf)?;
+            self.replace(branch, &dwindled, Vec::new(), store)?;
+            self.insert(&homeless, records, store)?;
         }
         Ok(())
     }
 
     /// Drops every damaged sheet, and adds each live row that then has no first copy. Returns how
     /// many that was.
-    pub fn fill_gaps(&mut self, records: &Records, shelf: &mut Shelf) -> Result<usize> {
+    pub fn fill_gaps(&mut self, records: &Records, store: &mut BlobStore) -> Result<usize> {
         let mut held = vec![false; records.end() as usize];
         for branch in 0..self.branches.len() as u32 {
             for place in self.places(branch) {
-                for entry in self.entries(place, records, shelf)? {
+                for entry in self.entries(place, records, store)? {
                     held[entry.row as usize] |= entry.first;
                 }
             }
@@ -54,7 +54,7 @@ impl Tree {
         self.has_gaps = false;
         let missing = (0..records.end()).filter(|&row| !held[row as usize] && records.is_live(row));
         let missing: Vec<Row> = missing.collect();
-        self.insert(&missing, records, shelf)?;
+        self.insert(&missing, records, store)?;
         Ok(missing.len())
     }
 }

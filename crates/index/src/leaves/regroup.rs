@@ -20,8 +20,8 @@ use super::sheet::Entry;
 use super::sprout::{Batch, FEWEST_ROWS, Sprout, parts_for};
 use super::tree::{self, Tally, Tree};
 use crate::Result;
+use crate::blob_store::BlobStore;
 use crate::records::{Records, Row};
-use crate::shelf::Shelf;
 
 /// The rounds that move the centres. Twice as many save searches about a twentieth of their scan.
 const ROUNDS: u32 = 5;
@@ -54,7 +54,7 @@ pub(super) struct Regroup {
 
 impl Regroup {
     /// Starts from the leaves of a tree that has some. Damage to them can only misplace centres.
-    pub fn new(tree: &Tree, records: &Records, shelf: &Shelf) -> Regroup {
+    pub fn new(tree: &Tree, records: &Records, store: &BlobStore) -> Regroup {
         let mut is_listed = vec![false; records.end() as usize];
         let flock = |leaf: &Leaf| {
             let entries = leaf.sheets(tree.width()).into_iter().flat_map(|sheet| sheet.entries());
@@ -69,7 +69,7 @@ impl Regroup {
         let lost =
             (0..records.end()).filter(|&row| records.is_live(row) && !is_listed[row as usize]);
         // Each round reads every record twice, in no order, which is slow if they are on the disk.
-        let rounds = if shelf.is_starved() { 1 } else { ROUNDS };
+        let rounds = if store.is_starved() { 1 } else { ROUNDS };
         Regroup {
             homeless: lost.collect(),
             ..Regroup::round(&tree.space, records.end(), rounds, flocks)
@@ -93,17 +93,17 @@ impl Regroup {
         mut self,
         tree: &mut Tree,
         records: &Records,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<Option<Regroup>> {
         if !self.flocks.is_empty() {
             self.disperse(records);
         } else if let Some(members) = self.members.pop() {
             match self.rounds_left {
-                0 => self.make_leaves(&members, tree, records, shelf)?,
+                0 => self.make_leaves(&members, tree, records, store)?,
                 _ => self.move_centres(&members, &tree.space, records),
             }
         } else if self.rounds_left == 0 {
-            self.swap(tree, records, shelf)?;
+            self.swap(tree, records, store)?;
             return Ok(None);
         } else if self.next.is_empty() {
             // Every row that it began with has died.
@@ -159,7 +159,7 @@ impl Regroup {
         members: &[Members],
         tree: &mut Tree,
         records: &Records,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
         let sprouts = |(members, old): (&Members, &Leaf)| -> Vec<Sprout> {
             // Every member was given to its nearest centre.
@@ -173,25 +173,25 @@ impl Regroup {
         for sprout in groups.flat_map_iter(sprouts).collect::<Vec<_>>() {
             self.homeless.extend(&sprout.evicted);
             // Compaction may move a stored blob, so it is looked up at the swap.
-            leaves.push(Leaf { blobs: Default::default(), ..sprout.store(tree, shelf)? });
+            leaves.push(Leaf { blobs: Default::default(), ..sprout.store(tree, store)? });
         }
         self.leaves.push(leaves);
         Ok(())
     }
 
-    fn swap(mut self, tree: &mut Tree, records: &Records, shelf: &mut Shelf) -> Result<()> {
-        self.leaves.iter_mut().flatten().for_each(|leaf| tree::attach(leaf, shelf));
+    fn swap(mut self, tree: &mut Tree, records: &Records, store: &mut BlobStore) -> Result<()> {
+        self.leaves.iter_mut().flatten().for_each(|leaf| tree::attach(leaf, store));
         tree.has_gaps = self.leaves.iter().flatten().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
         tree.branches = Arc::default();
         tree.tally = Tally { next: tree.tally.next, ..Tally::default() };
         // In the same branches, a leaf is estimated as it was when its rows chose it.
-        self.leaves.iter().try_for_each(|leaves| tree.add_branch(leaves, shelf))?;
-        tree.drop_strays(shelf);
+        self.leaves.iter().try_for_each(|leaves| tree.add_branch(leaves, store))?;
+        tree.drop_strays(store);
         self.homeless.retain(|&row| records.is_live(row));
-        tree.house(&self.homeless, records, shelf)?;
+        tree.house(&self.homeless, records, store)?;
         let since: Vec<Row> =
             (self.end..records.end()).filter(|&row| records.is_live(row)).collect();
-        tree.insert(&since, records, shelf).map(drop)
+        tree.insert(&since, records, store).map(drop)
     }
 }
 

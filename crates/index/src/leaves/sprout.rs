@@ -11,8 +11,8 @@ use super::points::Points;
 use super::sheet::{self, Entry};
 use super::tree::{SHEETS, Tree};
 use crate::Result;
+use crate::blob_store::{BlobId, BlobStore};
 use crate::records::{Records, Row};
-use crate::shelf::{BlobId, Shelf};
 
 /// How many first copies a leaf is made with.
 pub(super) const LEAF_ROWS: usize = 192;
@@ -94,11 +94,11 @@ impl<'a> Batch<'a> {
 }
 
 impl Sprout {
-    /// Puts it on the shelf. It is in no branch yet.
-    pub fn store(self, tree: &mut Tree, shelf: &mut Shelf) -> Result<Leaf> {
+    /// Puts it in the blob store. It is in no branch yet.
+    pub fn store(self, tree: &mut Tree, store: &mut BlobStore) -> Result<Leaf> {
         let mut leaf = Leaf::bare(tree.take_number(), self.centre);
         let id = BlobId { kind: SHEETS[Leaf::BASE], number: leaf.number };
-        leaf.blobs[Leaf::BASE] = shelf.put(id, &self.blob)?;
+        leaf.blobs[Leaf::BASE] = store.put(id, &self.blob)?;
         Ok(leaf)
     }
 }

@@ -1,4 +1,4 @@
-//! The branches of one commit, and the edits that keep them in step with the shelf.
+//! The branches of one commit, and the edits that keep them in step with the blob store.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use super::branch::{Branch, Leaf};
 use super::points::{Points, divide};
 use super::route::Place;
 use super::sheet::Sheet;
-use crate::shelf::{BlobId, Shelf};
+use crate::blob_store::{BlobId, BlobStore};
 use crate::{Error, Result};
 
 /// The kinds of blob: from 64 on they are short-lived. Leaves and branches are numbered from one counter.
@@ -44,25 +44,25 @@ pub(super) struct Tree {
 }
 
 impl Tree {
-    /// Starts afresh, without whatever the shelf had.
-    pub fn clear(space: &Space, shelf: &mut Shelf) -> Tree {
+    /// Starts afresh, without whatever the blob store had.
+    pub fn clear(space: &Space, store: &mut BlobStore) -> Tree {
         let (branches, tally) = Default::default();
         let tree = Tree { space: space.clone(), branches, tally, has_gaps: false };
-        tree.drop_strays(shelf);
+        tree.drop_strays(store);
         tree
     }
 
     /// Maps the branches that are intact, and their sheets. It reads no sheet.
-    pub fn read(space: &Space, tally: Tally, shelf: &mut Shelf) -> Tree {
+    pub fn read(space: &Space, tally: Tally, store: &mut BlobStore) -> Tree {
         let (mut branches, mut bytes, mut blobs) = (Vec::new(), 0, 0);
-        for (number, blob) in shelf.list(BRANCH) {
-            let intact = shelf.is_intact(BlobId { kind: BRANCH, number });
+        for (number, blob) in store.list(BRANCH) {
+            let intact = store.is_intact(BlobId { kind: BRANCH, number });
             let Some(mut branch) = intact.then(|| Branch::read(space, &blob)).flatten() else {
-                shelf.remove(BlobId { kind: BRANCH, number });
+                store.remove(BlobId { kind: BRANCH, number });
                 continue;
             };
             for leaf in &mut branch.leaves {
-                attach(leaf, shelf);
+                attach(leaf, store);
                 bytes += leaf.blobs.iter().map(Bytes::len).sum::<usize>();
                 blobs += usize::from(!leaf.blobs[Leaf::BASE].is_empty());
             }
@@ -70,8 +70,8 @@ impl Tree {
         }
         let has_gaps = bytes != tally.bytes;
         let tree = Tree { space: space.clone(), branches: Arc::new(branches), tally, has_gaps };
-        if has_gaps || shelf.list(SHEETS[Leaf::BASE]).len() != blobs {
-            tree.drop_strays(shelf);
+        if has_gaps || store.list(SHEETS[Leaf::BASE]).len() != blobs {
+            tree.drop_strays(store);
         }
         tree
     }
@@ -105,30 +105,30 @@ impl Tree {
     }
 
     /// A leaf's blob, fit to be copied from: a damaged one reads as empty, and leaves a gap.
-    pub fn checked(&mut self, place: Place, which: usize, shelf: &mut Shelf) -> Result<Bytes> {
+    pub fn checked(&mut self, place: Place, which: usize, store: &mut BlobStore) -> Result<Bytes> {
         let leaf = self.leaf(place);
         let id = BlobId { kind: SHEETS[which], number: leaf.number };
-        if !leaf.blobs[which].is_empty() && !shelf.is_intact(id) {
+        if !leaf.blobs[which].is_empty() && !store.is_intact(id) {
             self.has_gaps = true;
-            self.put(place, which, &[], shelf)?;
+            self.put(place, which, &[], store)?;
         }
         Ok(self.leaf(place).blobs[which].clone())
     }
 
-    /// Replaces a leaf's blob. An empty one takes no room on the shelf.
+    /// Replaces a leaf's blob. An empty one takes no room in the blob store.
     pub fn put(
         &mut self,
         place: Place,
         which: usize,
         blob: &[u8],
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
         let id = BlobId { kind: SHEETS[which], number: self.leaf(place).number };
         let stored = if blob.is_empty() {
-            shelf.remove(id);
+            store.remove(id);
             Bytes::new()
         } else {
-            shelf.put(id, blob)?
+            store.put(id, blob)?
         };
         let old = std::mem::replace(&mut self.leaf_mut(place).blobs[which], stored);
         let firsts = |blob| Sheet::new(blob, self.space.width()).firsts();
@@ -144,43 +144,43 @@ impl Tree {
         branch: u32,
         gone: &[Place],
         fresh: Vec<Leaf>,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
         for &place in gone {
-            self.put(place, Leaf::BASE, &[], shelf)?;
-            self.put(place, Leaf::TAIL, &[], shelf)?;
+            self.put(place, Leaf::BASE, &[], store)?;
+            self.put(place, Leaf::TAIL, &[], store)?;
         }
         let kept = self.places(branch).filter(|place| !gone.contains(place));
         let mut leaves: Vec<Leaf> = kept.map(|place| self.leaf(place).clone()).collect();
         self.count_in(&fresh);
         leaves.extend(fresh);
         let old = Arc::make_mut(&mut self.branches).swap_remove(branch as usize);
-        shelf.remove(BlobId { kind: BRANCH, number: old.number });
-        self.write_branch(&leaves, shelf)
+        store.remove(BlobId { kind: BRANCH, number: old.number });
+        self.write_branch(&leaves, store)
     }
 
     /// [`Tree::add`], in one branch unless they are too many.
-    pub fn add_branch(&mut self, leaves: &[Leaf], shelf: &mut Shelf) -> Result<()> {
+    pub fn add_branch(&mut self, leaves: &[Leaf], store: &mut BlobStore) -> Result<()> {
         self.count_in(leaves);
-        self.write_branch(leaves, shelf)
+        self.write_branch(leaves, store)
     }
 
-    fn write_branch(&mut self, leaves: &[Leaf], shelf: &mut Shelf) -> Result<()> {
+    fn write_branch(&mut self, leaves: &[Leaf], store: &mut BlobStore) -> Result<()> {
         let parts = if leaves.len() < 3 * BRANCH_LEAVES { 1 } else { leaves.len() / BRANCH_LEAVES };
-        self.write_branches(group(&self.space, leaves, parts), shelf)
+        self.write_branches(group(&self.space, leaves, parts), store)
     }
 
-    /// Adds leaves, whose blobs are on the shelf, in branches of their own.
-    pub fn add(&mut self, leaves: &[Leaf], shelf: &mut Shelf) -> Result<()> {
+    /// Adds leaves, whose blobs are in the blob store, in branches of their own.
+    pub fn add(&mut self, leaves: &[Leaf], store: &mut BlobStore) -> Result<()> {
         self.count_in(leaves);
-        self.write_branches(into_branches(&self.space, leaves), shelf)
+        self.write_branches(into_branches(&self.space, leaves), store)
     }
 
-    fn write_branches(&mut self, groups: Vec<Vec<Leaf>>, shelf: &mut Shelf) -> Result<()> {
+    fn write_branches(&mut self, groups: Vec<Vec<Leaf>>, store: &mut BlobStore) -> Result<()> {
         for leaves in groups {
             let number = self.take_number();
             let blob = Branch::write(&self.space, number, &leaves);
-            let blob = shelf.put(BlobId { kind: BRANCH, number }, &blob)?;
+            let blob = store.put(BlobId { kind: BRANCH, number }, &blob)?;
             let branch = Branch::read_for(&self.space, &blob, &leaves)
                 .ok_or_else(|| Error::Damaged("a branch read back wrong".into()))?;
             Arc::make_mut(&mut self.branches).push(Arc::new(branch));
@@ -203,20 +203,20 @@ impl Tree {
     }
 
     /// Removes the blobs that belong to no branch or leaf of this tree.
-    pub fn drop_strays(&self, shelf: &mut Shelf) {
+    pub fn drop_strays(&self, store: &mut BlobStore) {
         let branches = self.branches.iter().map(|branch| branch.number);
         let numbers: BTreeSet<u32> =
             branches.chain(self.leaves().map(|leaf| leaf.number)).collect();
         for kind in [BRANCH, SHEETS[0], SHEETS[1]] {
-            for (number, _) in shelf.list(kind) {
+            for (number, _) in store.list(kind) {
                 if !numbers.contains(&number) {
-                    shelf.remove(BlobId { kind, number });
+                    store.remove(BlobId { kind, number });
                 }
             }
         }
     }
 
-    /// Follows a blob that the shelf has moved.
+    /// Follows a blob that the blob store has moved.
     pub fn moved(&mut self, id: BlobId, blob: Bytes) {
         for (at, branch) in (0..).zip(self.branches.iter()) {
             if id.kind == BRANCH && id.number == branch.number {
@@ -236,10 +236,10 @@ impl Tree {
     }
 }
 
-/// Gives a leaf the blobs that the shelf has for it.
-pub(super) fn attach(leaf: &mut Leaf, shelf: &Shelf) {
+/// Gives a leaf the blobs that the blob store has for it.
+pub(super) fn attach(leaf: &mut Leaf, store: &BlobStore) {
     leaf.blobs =
-        SHEETS.map(|kind| shelf.get(BlobId { kind, number: leaf.number }).unwrap_or_default());
+        SHEETS.map(|kind| store.get(BlobId { kind, number: leaf.number }).unwrap_or_default());
 }
 
 /// Sorts leaves into groups of a branch's size.

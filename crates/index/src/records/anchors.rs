@@ -1,4 +1,4 @@
-//! Keeps the anchors on the shelf, those with neighbouring ids in one blob.
+//! Keeps the anchors in the blob store, those with neighbouring ids in one blob.
 
 use std::ops::RangeInclusive;
 
@@ -6,7 +6,7 @@ use cellsync_codec::{AnchorId, Anchors};
 
 use super::kind;
 use crate::Result;
-use crate::shelf::{Blob, BlobId, Shelf};
+use crate::blob_store::{Blob, BlobId, BlobStore};
 
 const GROUP_IDS: AnchorId = 32;
 
@@ -26,12 +26,12 @@ pub(super) fn load_group(anchors: &mut Anchors, blob: &Blob) -> bool {
 }
 
 /// Saves a group, which then leaves the heap for the mapped copy.
-pub(super) fn save_group(anchors: &mut Anchors, id: BlobId, shelf: &mut Shelf) -> Result<()> {
+pub(super) fn save_group(anchors: &mut Anchors, id: BlobId, store: &mut BlobStore) -> Result<()> {
     let group: Vec<_> = ids_in(id.number).filter_map(|id| Some((id, anchors.get(id)?))).collect();
     if group.is_empty() {
-        shelf.remove(id);
+        store.remove(id);
     } else {
-        let blob = shelf.put_blob(id, &postcard::to_stdvec(&group).expect("plain data"))?;
+        let blob = store.put_blob(id, &postcard::to_stdvec(&group).expect("plain data"))?;
         load_group(anchors, &blob);
     }
     Ok(())

@@ -10,17 +10,17 @@ use super::keys::Entry;
 use super::pages::{BLOCK_ROWS, block_rows};
 use super::{Draft, Records, anchors, kind};
 use crate::Result;
-use crate::shelf::{BlobId, Shelf};
+use crate::blob_store::{BlobId, BlobStore};
 
 impl Draft {
-    /// Leaves no damaged blob of the records on the shelf, and makes the sums true.
-    pub fn audit(&mut self, shelf: &mut Shelf) -> Result<()> {
-        self.flush(shelf)?;
+    /// Leaves no damaged blob of the records in the blob store, and makes the sums true.
+    pub fn audit(&mut self, store: &mut BlobStore) -> Result<()> {
+        self.flush(store)?;
         self.records.is_damaged = Arc::default();
-        self.drop_damaged_anchors(shelf);
-        let are_keys_lost = !self.records.keys.is_intact(|bytes| shelf.pass(bytes));
+        self.drop_damaged_anchors(store);
+        let are_keys_lost = !self.records.keys.is_intact(|bytes| store.pass(bytes));
         if are_keys_lost {
-            self.records.keys.clear(shelf);
+            self.records.keys.clear(store);
         }
         self.records.owners.reset(Vec::new());
         let before = self.records.clone();
@@ -28,8 +28,8 @@ impl Draft {
         for block in 0..before.end().div_ceil(BLOCK_ROWS) {
             let rows = block_rows(block, before.end());
             // Checking the block first also loads it in a few large reads.
-            let is_intact = self.is_block_intact(block, shelf);
-            shelf.pass(before.pages.blobs(block).map(|(_, len)| len).sum());
+            let is_intact = self.is_block_intact(block, store);
+            store.pass(before.pages.blobs(block).map(|(_, len)| len).sum());
             let cells = before.cells.of_block(block).unwrap_or_default();
             for row in before.live_among(rows.clone()) {
                 let usable = before.with_digest(row).zip(cells.get((row - rows.start) as usize));
@@ -38,31 +38,31 @@ impl Draft {
                         count_in(&mut sums, cell, digest);
                         self.records.note_owner(record.id);
                         if are_keys_lost {
-                            self.add_key(Entry { key: record.key().0, digest, row }, shelf)?;
+                            self.add_key(Entry { key: record.key().0, digest, row }, store)?;
                         }
                     }
                     None => self.records.set_live(row, false),
                 }
             }
             if !is_intact {
-                self.repack(block, shelf)?;
+                self.repack(block, store)?;
             }
             let records = &self.records;
             let is_buried = |&row: &u32| !records.is_live(row) && records.code(row).is_some();
             buried.push(rows.filter(is_buried).count() as u16);
         }
-        self.records.index_damaged_segments(shelf)?;
+        self.records.index_damaged_segments(store)?;
         self.records.live.reset(self.records.live.to_vec());
         self.records.sums.reset(sums);
         self.records.buried.reset(buried);
-        self.flush(shelf)
+        self.flush(store)
     }
 
-    fn drop_damaged_anchors(&mut self, shelf: &mut Shelf) {
-        let damaged = shelf.blobs(kind::ANCHORS).filter(|(_, blob)| blob.checked().is_none());
+    fn drop_damaged_anchors(&mut self, store: &mut BlobStore) {
+        let damaged = store.blobs(kind::ANCHORS).filter(|(_, blob)| blob.checked().is_none());
         for number in damaged.map(|(number, _)| number).collect::<Vec<_>>() {
             anchors::ids_in(number).for_each(|id| self.records.anchors.remove(id));
-            shelf.remove(BlobId { kind: kind::ANCHORS, number });
+            store.remove(BlobId { kind: kind::ANCHORS, number });
         }
     }
 }

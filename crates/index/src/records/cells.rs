@@ -7,7 +7,7 @@ use cellsync_codec::Cell;
 use super::kind;
 use super::pages::BLOCK_ROWS;
 use crate::Result;
-use crate::shelf::{Blob, BlobId, Shelf};
+use crate::blob_store::{Blob, BlobId, BlobStore};
 
 /// Immutable once shared, and cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -17,9 +17,9 @@ pub(super) struct Cells {
 }
 
 impl Cells {
-    pub fn load(shelf: &Shelf) -> Cells {
+    pub fn load(store: &BlobStore) -> Cells {
         let mut cells = Cells::default();
-        shelf.blobs(kind::CELLS).for_each(|(block, blob)| cells.set(block, Some(blob)));
+        store.blobs(kind::CELLS).for_each(|(block, blob)| cells.set(block, Some(blob)));
         cells
     }
 
@@ -42,15 +42,15 @@ impl Cells {
         (0..self.blocks.len() as u32).map(|block| self.of_block(block)).collect()
     }
 
-    pub fn write(&mut self, block: u32, cells: &[Cell], shelf: &mut Shelf) -> Result<()> {
+    pub fn write(&mut self, block: u32, cells: &[Cell], store: &mut BlobStore) -> Result<()> {
         debug_assert!(cells.len() <= BLOCK_ROWS as usize);
         let id = BlobId { kind: kind::CELLS, number: block };
-        self.set(block, Some(shelf.put_blob(id, bytemuck::cast_slice(cells))?));
+        self.set(block, Some(store.put_blob(id, bytemuck::cast_slice(cells))?));
         Ok(())
     }
 
-    pub fn remove(&mut self, block: u32, shelf: &mut Shelf) {
-        shelf.remove(BlobId { kind: kind::CELLS, number: block });
+    pub fn remove(&mut self, block: u32, store: &mut BlobStore) {
+        store.remove(BlobId { kind: kind::CELLS, number: block });
         self.set(block, None);
     }
 }

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Result;
-use crate::shelf::{BlobId, Shelf};
+use crate::blob_store::{BlobId, BlobStore};
 
 /// Cheap to clone: the first change to a clone copies it. It grows with default values as needed.
 #[derive(Clone, Debug, Default)]
@@ -31,9 +31,9 @@ impl<T, const KIND: u8> Deref for Column<T, KIND> {
 
 impl<T: Clone + Default + Serialize + DeserializeOwned, const KIND: u8> Column<T, KIND> {
     /// A damaged chunk gets default values, and clears `is_intact`.
-    pub fn load(shelf: &Shelf, is_intact: &mut bool) -> Self {
+    pub fn load(store: &BlobStore, is_intact: &mut bool) -> Self {
         let (mut values, mut unsaved) = (Vec::new(), BTreeSet::new());
-        for (number, blob) in shelf.blobs(KIND) {
+        for (number, blob) in store.blobs(KIND) {
             let chunk = blob.checked().and_then(|bytes| postcard::from_bytes::<Vec<T>>(bytes).ok());
             if chunk.is_none() {
                 unsaved.insert(number as usize);
@@ -54,20 +54,20 @@ impl<T: Clone + Default + Serialize + DeserializeOwned, const KIND: u8> Column<T
         &mut values[index]
     }
 
-    /// Replaces every value, and has every chunk that the shelf holds saved again.
+    /// Replaces every value, and has every chunk that the blob store holds saved again.
     pub fn reset(&mut self, values: Vec<T>) {
         self.unsaved.extend(0..self.len().max(values.len()).div_ceil(CHUNK));
         self.values = Arc::new(values);
     }
 
-    pub fn save(&mut self, shelf: &mut Shelf) -> Result<()> {
+    pub fn save(&mut self, store: &mut BlobStore) -> Result<()> {
         for number in std::mem::take(&mut self.unsaved) {
             let id = BlobId { kind: KIND, number: number as u32 };
             match self.values.chunks(CHUNK).nth(number) {
                 Some(chunk) => {
-                    drop(shelf.put(id, &postcard::to_stdvec(chunk).expect("plain data"))?)
+                    drop(store.put(id, &postcard::to_stdvec(chunk).expect("plain data"))?)
                 }
-                None => shelf.remove(id),
+                None => store.remove(id),
             }
         }
         Ok(())

@@ -12,8 +12,8 @@ use super::keys::{self, Entry};
 use super::page::PageWriter;
 use super::pages::{BLOCK_ROWS, block_rows};
 use super::{Records, Row, anchors, is_set};
+use crate::blob_store::{BlobId, BlobStore};
 use crate::filter::SEGMENT_ROWS;
-use crate::shelf::{BlobId, Shelf};
 use crate::{Error, Result};
 
 /// Limits on what waits on the heap: about 9 MB of keys and 2 MB of anchors.
@@ -44,10 +44,15 @@ impl Draft {
     }
 
     /// Adds, replaces or drops an anchor.
-    pub fn set_anchor(&mut self, id: AnchorId, to: Option<&[u8]>, shelf: &mut Shelf) -> Result<()> {
+    pub fn set_anchor(
+        &mut self,
+        id: AnchorId,
+        to: Option<&[u8]>,
+        store: &mut BlobStore,
+    ) -> Result<()> {
         let group = anchors::group_of(id);
-        if !self.changed_anchors.contains(&group) && shelf.is_damaged(group) {
-            self.audit(shelf)?;
+        if !self.changed_anchors.contains(&group) && store.is_damaged(group) {
+            self.audit(store)?;
         }
         match to.map(|anchor| self.records.anchors.insert(id, Bytes::copy_from_slice(anchor))) {
             Some(Err(error)) => return Err(Error::Invalid(format!("anchor {id}: {error}"))),
@@ -56,21 +61,21 @@ impl Draft {
         }
         self.changed_anchors.insert(group);
         if self.changed_anchors.len() > MOST_ANCHOR_GROUPS {
-            self.flush_anchors(shelf)?;
+            self.flush_anchors(store)?;
         }
         Ok(())
     }
 
     /// Adds a record that is known to be within the limits.
-    pub fn insert(&mut self, cell: Cell, record: Record<'_>, shelf: &mut Shelf) -> Result<()> {
+    pub fn insert(&mut self, cell: Cell, record: Record<'_>, store: &mut BlobStore) -> Result<()> {
         let row = self.records.end() + self.new_cells.len() as Row;
         if row >= MOST_ROWS {
             return Err(Error::Invalid(format!(
                 "an index can take {MOST_ROWS} records in its life"
             )));
         }
-        if self.new_cells.is_empty() && !self.is_block_intact(row / BLOCK_ROWS, shelf) {
-            self.audit(shelf)?;
+        if self.new_cells.is_empty() && !self.is_block_intact(row / BLOCK_ROWS, store) {
+            self.audit(store)?;
         }
         let digest = record.digest();
         self.new_rows.push(Some((record, digest)));
@@ -78,35 +83,35 @@ impl Draft {
         self.records.set_live(row, true);
         self.records.note_owner(record.id);
         self.records.sums.at(cell.into()).add(digest);
-        self.add_key(Entry { key: record.key().0, digest, row }, shelf)?;
+        self.add_key(Entry { key: record.key().0, digest, row }, store)?;
         if (row + 1).is_multiple_of(BLOCK_ROWS) {
-            self.flush_rows(shelf)?;
+            self.flush_rows(store)?;
             // In a huge commit, index the pages while they are still in the cache.
             if (row + 1 - self.records.segments.end) as usize >= SEGMENT_ROWS {
-                self.records.index_new_rows(shelf)?;
+                self.records.index_new_rows(store)?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn is_block_intact(&self, block: u32, shelf: &Shelf) -> bool {
-        self.records.pages.is_intact(block, shelf) && self.records.cells.of_block(block).is_some()
+    pub(super) fn is_block_intact(&self, block: u32, store: &BlobStore) -> bool {
+        self.records.pages.is_intact(block, store) && self.records.cells.of_block(block).is_some()
     }
 
-    pub(super) fn add_key(&mut self, entry: Entry, shelf: &mut Shelf) -> Result<()> {
+    pub(super) fn add_key(&mut self, entry: Entry, store: &mut BlobStore) -> Result<()> {
         self.new_keys.insert(entry);
-        if self.new_keys.len() < MOST_NEW_KEYS { Ok(()) } else { self.flush_keys(shelf) }
+        if self.new_keys.len() < MOST_NEW_KEYS { Ok(()) } else { self.flush_keys(store) }
     }
 
     /// Removes the record of `cell` with this key, and says whether there was one.
-    pub fn remove(&mut self, cell: Cell, key: Key, shelf: &mut Shelf) -> Result<bool> {
-        let found = self.find(key, shelf)?.into_iter().find(|&(_, its_cell)| its_cell == cell);
+    pub fn remove(&mut self, cell: Cell, key: Key, store: &mut BlobStore) -> Result<bool> {
+        let found = self.find(key, store)?.into_iter().find(|&(_, its_cell)| its_cell == cell);
         Ok(found.inspect(|&(entry, cell)| self.bury(entry, cell)).is_some())
     }
 
     /// Removes every record with this id, whatever its cell.
-    pub fn remove_id(&mut self, id: &str, shelf: &mut Shelf) -> Result<()> {
-        for (entry, cell) in self.find(Key::of(id), shelf)? {
+    pub fn remove_id(&mut self, id: &str, store: &mut BlobStore) -> Result<()> {
+        for (entry, cell) in self.find(Key::of(id), store)? {
             // A row that is not in a page yet, or is damaged, is known by its key alone.
             if self.records.with_digest(entry.row).is_none_or(|(record, _)| record.id == id) {
                 self.bury(entry, cell);
@@ -116,12 +121,12 @@ impl Draft {
     }
 
     /// The live rows with this key, and their cells.
-    fn find(&mut self, key: Key, shelf: &mut Shelf) -> Result<Vec<(Entry, Cell)>> {
-        shelf.pass(keys::CHUNK_BYTES.min(self.records.count * size_of::<Entry>()));
+    fn find(&mut self, key: Key, store: &mut BlobStore) -> Result<Vec<(Entry, Cell)>> {
+        store.pass(keys::CHUNK_BYTES.min(self.records.count * size_of::<Entry>()));
         if let Some(found) = self.try_find(key.0) {
             return Ok(found);
         }
-        self.audit(shelf)?;
+        self.audit(store)?;
         self.try_find(key.0).ok_or_else(still_damaged)
     }
 
@@ -151,13 +156,13 @@ impl Draft {
     pub fn regroup(
         &mut self,
         mut place: impl FnMut(Member) -> Option<Cell>,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
-        self.flush(shelf)?;
+        self.flush(store)?;
         if self.records.cells.by_block().contains(&None)
-            || !self.records.keys.is_intact(|bytes| shelf.pass(bytes))
+            || !self.records.keys.is_intact(|bytes| store.pass(bytes))
         {
-            self.audit(shelf)?;
+            self.audit(store)?;
         }
         let before = self.records.clone();
         let blocks: Option<Vec<_>> = before.cells.by_block().into_iter().collect();
@@ -165,7 +170,7 @@ impl Draft {
         let mut moved: Vec<Vec<Cell>> = blocks.iter().map(|cells| cells.to_vec()).collect();
         let mut sums = Vec::new();
         for entry in before.keys.iter().filter(|entry| before.is_live(entry.row)) {
-            shelf.pass(size_of::<Entry>());
+            store.pass(size_of::<Entry>());
             let (block, index) = (entry.row / BLOCK_ROWS, entry.row % BLOCK_ROWS);
             let cell = &mut moved[block as usize][index as usize];
             match place(Member { key: Key(entry.key), digest: entry.digest, cell: *cell }) {
@@ -179,25 +184,25 @@ impl Draft {
         self.records.sums.reset(sums);
         for ((block, new), old) in (0..).zip(&moved).zip(blocks) {
             if new != old {
-                self.records.cells.write(block, new, shelf)?;
+                self.records.cells.write(block, new, store)?;
             }
         }
         Ok(())
     }
 
-    /// Puts all that waits on the shelf, which makes `records` whole.
-    pub fn flush(&mut self, shelf: &mut Shelf) -> Result<()> {
-        self.flush_rows(shelf)?;
-        self.records.index_new_rows(shelf)?;
-        self.flush_keys(shelf)?;
-        self.flush_anchors(shelf)?;
-        self.records.live.save(shelf)?;
-        self.records.sums.save(shelf)?;
-        self.records.owners.save(shelf)?;
-        self.records.buried.save(shelf)
+    /// Puts all that waits in the blob store, which makes `records` whole.
+    pub fn flush(&mut self, store: &mut BlobStore) -> Result<()> {
+        self.flush_rows(store)?;
+        self.records.index_new_rows(store)?;
+        self.flush_keys(store)?;
+        self.flush_anchors(store)?;
+        self.records.live.save(store)?;
+        self.records.sums.save(store)?;
+        self.records.owners.save(store)?;
+        self.records.buried.save(store)
     }
 
-    fn flush_rows(&mut self, shelf: &mut Shelf) -> Result<()> {
+    fn flush_rows(&mut self, store: &mut BlobStore) -> Result<()> {
         if self.new_cells.is_empty() {
             return Ok(());
         }
@@ -206,21 +211,21 @@ impl Draft {
         let mut all_cells = cells.of_block(block).ok_or_else(still_damaged)?.to_vec();
         all_cells.resize(block_rows(block, pages.end()).len(), 0);
         all_cells.append(&mut self.new_cells);
-        cells.write(block, &all_cells, shelf)?;
-        pages.append(std::mem::take(&mut self.new_rows), shelf)
+        cells.write(block, &all_cells, store)?;
+        pages.append(std::mem::take(&mut self.new_rows), store)
     }
 
-    fn flush_keys(&mut self, shelf: &mut Shelf) -> Result<()> {
+    fn flush_keys(&mut self, store: &mut BlobStore) -> Result<()> {
         if self.new_keys.is_empty() {
             return Ok(());
         }
         let Records { keys, live, .. } = &mut self.records;
-        keys.add(std::mem::take(&mut self.new_keys).into_iter(), |row| is_set(live, row), shelf)
+        keys.add(std::mem::take(&mut self.new_keys).into_iter(), |row| is_set(live, row), store)
     }
 
-    fn flush_anchors(&mut self, shelf: &mut Shelf) -> Result<()> {
+    fn flush_anchors(&mut self, store: &mut BlobStore) -> Result<()> {
         let mut groups = std::mem::take(&mut self.changed_anchors).into_iter();
-        groups.try_for_each(|id| anchors::save_group(&mut self.records.anchors, id, shelf))
+        groups.try_for_each(|id| anchors::save_group(&mut self.records.anchors, id, store))
     }
 }
 

@@ -13,7 +13,7 @@ use bytemuck::{Pod, Zeroable};
 
 use super::{Row, kind};
 use crate::Result;
-use crate::shelf::{Blob, BlobId, Shelf};
+use crate::blob_store::{Blob, BlobId, BlobStore};
 
 /// About the most entries in a chunk.
 const CHUNK_ENTRIES: usize = 4096;
@@ -104,14 +104,14 @@ impl Run {
         position: usize,
         most_entries: usize,
         sorted: impl Iterator<Item = Entry>,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<Run> {
         let count = most_entries.div_ceil(CHUNK_ENTRIES).max(1);
         let (mut sorted, mut run) = (sorted.peekable(), Run::default());
         for index in 0..count {
             let next = || sorted.next_if(|entry| chunk_of(entry.key, count) == index);
             let entries: Vec<Entry> = std::iter::from_fn(next).collect();
-            let blob = shelf.put_blob(blob_id(position, index), bytemuck::cast_slice(&entries))?;
+            let blob = store.put_blob(blob_id(position, index), bytemuck::cast_slice(&entries))?;
             run.chunks.push(Chunk::new(blob));
         }
         Ok(run)
@@ -151,9 +151,9 @@ pub(super) struct Keys {
 }
 
 impl Keys {
-    pub fn load(shelf: &Shelf) -> Keys {
+    pub fn load(store: &BlobStore) -> Keys {
         let mut runs: Vec<Run> = Vec::new();
-        for (number, blob) in shelf.blobs(kind::KEYS) {
+        for (number, blob) in store.blobs(kind::KEYS) {
             let (position, _) = run_and_chunk(number);
             runs.resize_with(position + 1, Run::default);
             runs[position].chunks.push(Chunk::new(blob));
@@ -198,21 +198,21 @@ impl Keys {
         &mut self,
         sorted: impl ExactSizeIterator<Item = Entry>,
         is_live: impl Fn(Row) -> bool,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
         let (mut position, mut total) = (self.runs.len(), sorted.len());
         // Merging a damaged run would hide the damage.
         while let Some(run) = self.runs[..position].last()
             && run.len() <= (2 * total).max(SHORT_RUN_ENTRIES)
-            && run.is_intact(|bytes| shelf.pass(bytes))
+            && run.is_intact(|bytes| store.pass(bytes))
         {
             total += run.len();
             position -= 1;
         }
         let merged = self.runs.split_off(position);
-        shelf.remove_from(kind::KEYS, blob_id(position, 0).number);
+        store.remove_from(kind::KEYS, blob_id(position, 0).number);
         let entries = merge_two(merge(&merged), sorted).filter(|entry| is_live(entry.row));
-        self.runs.push(Arc::new(Run::write(position, total, entries, shelf)?));
+        self.runs.push(Arc::new(Run::write(position, total, entries, store)?));
         Ok(())
     }
 
@@ -223,9 +223,9 @@ impl Keys {
         cursor: &mut usize,
         count: usize,
         is_live: impl Fn(Row) -> bool,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<bool> {
-        let all: Vec<_> = shelf.blobs(kind::KEYS).collect();
+        let all: Vec<_> = store.blobs(kind::KEYS).collect();
         for _ in 0..count.min(all.len()) {
             *cursor = (*cursor + 1) % all.len();
             let (number, blob) = &all[*cursor];
@@ -234,14 +234,14 @@ impl Keys {
             let live: Vec<Entry> = entries.iter().filter(|e| is_live(e.row)).copied().collect();
             if live.len() < entries.len() {
                 let id = BlobId { kind: kind::KEYS, number: *number };
-                self.moved(*number, shelf.put_blob(id, bytemuck::cast_slice(&live))?);
+                self.moved(*number, store.put_blob(id, bytemuck::cast_slice(&live))?);
             }
         }
         Ok(true)
     }
 
-    pub fn clear(&mut self, shelf: &mut Shelf) {
+    pub fn clear(&mut self, store: &mut BlobStore) {
         self.runs.clear();
-        shelf.remove_from(kind::KEYS, 0);
+        store.remove_from(kind::KEYS, 0);
     }
 }

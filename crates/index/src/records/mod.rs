@@ -27,7 +27,7 @@ use cellsync_kernels::prefetch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::shelf::{BlobId, Shelf};
+use crate::blob_store::{BlobId, BlobStore};
 use crate::{Error, Result};
 use cells::Cells;
 use column::Column;
@@ -90,9 +90,9 @@ pub(crate) struct Records {
 
 impl Records {
     /// Maps the last commit. Unless it also returns true, it must be audited before it is used.
-    pub fn load(space: &Space, shelf: &Shelf) -> Result<(Records, bool)> {
+    pub fn load(space: &Space, store: &BlobStore) -> Result<(Records, bool)> {
         let (dim, metric) = (space.dim(), space.metric());
-        let head = postcard::from_bytes(&shelf.label().head);
+        let head = postcard::from_bytes(&store.label().head);
         let head = head.unwrap_or(Head { dim, metric, ..Head::default() });
         if (head.dim, head.metric) != (dim, metric) {
             return Err(Error::Invalid(format!(
@@ -100,24 +100,24 @@ impl Records {
                 head.metric, head.dim
             )));
         }
-        [kind::ANCHORS, kind::LIVE].into_iter().for_each(|kind| shelf.fetch(kind));
+        [kind::ANCHORS, kind::LIVE].into_iter().for_each(|kind| store.fetch(kind));
         let mut anchors = Anchors::new(space.clone());
         let mut is_intact = true;
-        for (_, group) in shelf.blobs(kind::ANCHORS) {
+        for (_, group) in store.blobs(kind::ANCHORS) {
             is_intact &= anchors::load_group(&mut anchors, &group);
         }
-        let live: Column<u64, _> = Column::load(shelf, &mut is_intact);
+        let live: Column<u64, _> = Column::load(store, &mut is_intact);
         let records = Records {
-            pages: Pages::load(shelf, head.end),
+            pages: Pages::load(store, head.end),
             anchors,
             count: count_set(&live),
             live,
-            cells: Cells::load(shelf),
-            sums: Column::load(shelf, &mut is_intact),
-            keys: Keys::load(shelf),
-            segments: Segments::load(shelf, head.indexed_end),
-            buried: Column::load(shelf, &mut is_intact),
-            owners: Column::load(shelf, &mut is_intact),
+            cells: Cells::load(store),
+            sums: Column::load(store, &mut is_intact),
+            keys: Keys::load(store),
+            segments: Segments::load(store, head.indexed_end),
+            buried: Column::load(store, &mut is_intact),
+            owners: Column::load(store, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
             fetches: Arc::default(),
             anchors_swept_at: head.anchors_swept_at,
@@ -141,9 +141,9 @@ impl Records {
         postcard::to_stdvec(&head).expect("plain data").into()
     }
 
-    /// Takes one of the records' blobs from the shelf again.
-    pub fn moved(&mut self, id: BlobId, shelf: &Shelf) {
-        let Some(blob) = shelf.blob(id) else { return };
+    /// Takes one of the records' blobs from the blob store again.
+    pub fn moved(&mut self, id: BlobId, store: &BlobStore) {
+        let Some(blob) = store.blob(id) else { return };
         match id.kind {
             kind::PAGE | kind::FRAGMENT => self.pages.moved(id, blob.unchecked().clone()),
             kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),

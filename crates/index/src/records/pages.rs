@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::page::{self, PageWriter};
 use super::{Row, kind};
 use crate::Result;
-use crate::shelf::{BlobId, Shelf};
+use crate::blob_store::{BlobId, BlobStore};
 
 /// Rows in a block.
 pub(super) const BLOCK_ROWS: Row = 1024;
@@ -32,10 +32,10 @@ pub(super) struct Pages {
 }
 
 impl Pages {
-    pub fn load(shelf: &Shelf, end: Row) -> Pages {
-        let page = |number| shelf.get(BlobId { kind: kind::PAGE, number }).unwrap_or_default();
+    pub fn load(store: &BlobStore, end: Row) -> Pages {
+        let page = |number| store.get(BlobId { kind: kind::PAGE, number }).unwrap_or_default();
         let full = Arc::new((0..end / BLOCK_ROWS).map(page).collect());
-        Pages { full, fragments: shelf.list(kind::FRAGMENT), end }
+        Pages { full, fragments: store.list(kind::FRAGMENT), end }
     }
 
     pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
@@ -71,8 +71,8 @@ impl Pages {
     }
 
     /// Reads a block's blobs, and compares them with their checksums.
-    pub fn is_intact(&self, block: u32, shelf: &Shelf) -> bool {
-        let is_intact = |kind, number| !shelf.is_damaged(BlobId { kind, number });
+    pub fn is_intact(&self, block: u32, store: &BlobStore) -> bool {
+        let is_intact = |kind, number| !store.is_damaged(BlobId { kind, number });
         if (block as usize) < self.full.len() {
             return is_intact(kind::PAGE, block);
         }
@@ -80,7 +80,7 @@ impl Pages {
     }
 
     /// Adds rows, which must fit in the last block.
-    pub fn append(&mut self, rows: PageWriter, shelf: &mut Shelf) -> Result<()> {
+    pub fn append(&mut self, rows: PageWriter, store: &mut BlobStore) -> Result<()> {
         let end = self.end + rows.rows() as Row;
         let mut first = self.end;
         for &(earlier, _) in self.fragments.iter().rev() {
@@ -91,7 +91,7 @@ impl Pages {
         let mut page = self.copy(first..self.end, |_| true);
         page.append(rows);
         self.end = end;
-        self.write(first, &page, shelf)
+        self.write(first, &page, store)
     }
 
     /// Writes a block again, with only the intact records that `keep` names.
@@ -99,10 +99,10 @@ impl Pages {
         &mut self,
         block: u32,
         keep: impl Fn(Row) -> bool,
-        shelf: &mut Shelf,
+        store: &mut BlobStore,
     ) -> Result<()> {
         let rows = block_rows(block, self.end);
-        self.write(rows.start, &self.copy(rows, keep), shelf)
+        self.write(rows.start, &self.copy(rows, keep), store)
     }
 
     fn copy(&self, rows: Range<Row>, keep: impl Fn(Row) -> bool) -> PageWriter {
@@ -115,21 +115,21 @@ impl Pages {
     }
 
     /// Replaces the rows from `first` to the end of its block.
-    fn write(&mut self, first: Row, page: &PageWriter, shelf: &mut Shelf) -> Result<()> {
+    fn write(&mut self, first: Row, page: &PageWriter, store: &mut BlobStore) -> Result<()> {
         let block = first / BLOCK_ROWS;
         if block as usize == self.full.len() {
             self.fragments.retain(|&(row, _)| row < first);
-            shelf.remove_from(kind::FRAGMENT, first);
+            store.remove_from(kind::FRAGMENT, first);
             if page.rows() < BLOCK_ROWS as usize {
                 let id = BlobId { kind: kind::FRAGMENT, number: first };
-                self.fragments.push((first, shelf.put(id, &page.finish())?));
+                self.fragments.push((first, store.put(id, &page.finish())?));
                 return Ok(());
             }
             Arc::make_mut(&mut self.full).push(Bytes::new());
         }
         let id = BlobId { kind: kind::PAGE, number: block };
-        shelf.remove(id);
-        let bytes = if page.has_records() { shelf.put(id, &page.finish())? } else { Bytes::new() };
+        store.remove(id);
+        let bytes = if page.has_records() { store.put(id, &page.finish())? } else { Bytes::new() };
         self.moved(id, bytes);
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::pages::{BLOCK_ROWS, block_rows};
 use super::{Draft, Records, Row, is_set, kind};
 use crate::Result;
-use crate::shelf::{BlobId, Shelf};
+use crate::blob_store::{BlobId, BlobStore};
 
 /// The key table and the anchors may serve one dead record for this many live ones.
 const DEAD_RATIO: usize = 8;
@@ -51,49 +51,49 @@ impl Records {
 
 impl Draft {
     /// One short step. `cursor` remembers how far the key table has been purged.
-    pub fn purge(&mut self, cursor: &mut usize, shelf: &mut Shelf) -> Result<()> {
+    pub fn purge(&mut self, cursor: &mut usize, store: &mut BlobStore) -> Result<()> {
         if self.records.should_purge_keys() {
             // On a full disk each step must fit in the reserve.
-            let chunks = if shelf.is_short_of_space() { 1 } else { KEY_CHUNKS_PER_STEP };
+            let chunks = if store.is_short_of_space() { 1 } else { KEY_CHUNKS_PER_STEP };
             let Records { keys, live, .. } = &mut self.records;
-            let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), shelf)?;
-            if is_intact { Ok(()) } else { self.audit(shelf) }
+            let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), store)?;
+            if is_intact { Ok(()) } else { self.audit(store) }
         } else if let Some(rows) = self.records.stale_segment() {
-            self.records.index(rows, shelf)
+            self.records.index(rows, store)
         } else {
-            self.sweep_anchors(shelf)
+            self.sweep_anchors(store)
         }
     }
 
     /// Writes a page that [`Records::dead_bytes`] named again, without its dead records.
-    pub fn repack_page(&mut self, id: BlobId, shelf: &mut Shelf) -> Result<()> {
+    pub fn repack_page(&mut self, id: BlobId, store: &mut BlobStore) -> Result<()> {
         let block = if id.kind == kind::PAGE { id.number } else { id.number / BLOCK_ROWS };
-        if !self.is_block_intact(block, shelf) {
-            self.audit(shelf)?;
+        if !self.is_block_intact(block, store) {
+            self.audit(store)?;
         }
         // The first of a block's fragments takes the others with it.
-        if self.records.buried[block as usize] > 0 { self.repack(block, shelf) } else { Ok(()) }
+        if self.records.buried[block as usize] > 0 { self.repack(block, store) } else { Ok(()) }
     }
 
-    fn sweep_anchors(&mut self, shelf: &mut Shelf) -> Result<()> {
+    fn sweep_anchors(&mut self, store: &mut BlobStore) -> Result<()> {
         let before = self.records.clone();
         let codes = before.live_among(0..before.end()).filter_map(|row| before.code(row));
         let mut needed = BTreeSet::new();
         needed.extend(codes.flat_map(|code| before.anchors.needed_by(code)));
         for (id, _) in before.anchors.iter().filter(|(id, _)| !needed.contains(id)) {
-            self.set_anchor(id, None, shelf)?;
+            self.set_anchor(id, None, store)?;
         }
         self.records.anchors_swept_at = Some(before.dead_rows());
         Ok(())
     }
 
     /// Writes a block again without its dead records.
-    pub(super) fn repack(&mut self, block: u32, shelf: &mut Shelf) -> Result<()> {
+    pub(super) fn repack(&mut self, block: u32, store: &mut BlobStore) -> Result<()> {
         let Records { pages, cells, live, buried, .. } = &mut self.records;
-        pages.repack(block, |row| is_set(live, row), shelf)?;
+        pages.repack(block, |row| is_set(live, row), store)?;
         *buried.at(block as usize) = 0;
         if !block_rows(block, pages.end()).any(|row| is_set(live, row)) {
-            cells.remove(block, shelf);
+            cells.remove(block, store);
         }
         Ok(())
     }

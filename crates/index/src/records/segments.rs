@@ -1,4 +1,4 @@
-//! Keeps the payloads' inverted index on the shelf, a segment for each stretch of rows.
+//! Keeps the payloads' inverted index in the blob store, a segment for each stretch of rows.
 //!
 //! A segment is never edited or merged: it is made again from the pages. Rows with nothing to
 //! filter on have none, and the last few rows wait until there are enough.
@@ -9,8 +9,8 @@ use bytes::Bytes;
 
 use super::{Records, Row, kind};
 use crate::Result;
+use crate::blob_store::{BlobId, BlobStore};
 use crate::filter::{SEGMENT_ROWS, Segment, SegmentWriter};
-use crate::shelf::{BlobId, Shelf};
 
 /// Segments start and end on words of the liveness bitmap.
 const WORD_ROWS: Row = 64;
@@ -24,8 +24,8 @@ pub(super) struct Segments {
 }
 
 impl Segments {
-    pub fn load(shelf: &Shelf, end: Row) -> Segments {
-        Segments { list: shelf.list(kind::SEGMENT), end }
+    pub fn load(store: &BlobStore, end: Row) -> Segments {
+        Segments { list: store.list(kind::SEGMENT), end }
     }
 
     pub fn moved(&mut self, first: Row, bytes: Bytes) {
@@ -51,7 +51,7 @@ impl Records {
     }
 
     /// Indexes the new rows, together with the last segments that are not much longer.
-    pub(super) fn index_new_rows(&mut self, shelf: &mut Shelf) -> Result<()> {
+    pub(super) fn index_new_rows(&mut self, store: &mut BlobStore) -> Result<()> {
         let (mut start, end) = (self.segments.end, self.end() / WORD_ROWS * WORD_ROWS);
         for &(first, _) in self.segments.list.iter().rev() {
             if start - first <= 2 * (end - start) && (end - first) as usize <= SEGMENT_ROWS {
@@ -59,7 +59,7 @@ impl Records {
             }
         }
         self.segments.end = end;
-        self.index(start..end, shelf)
+        self.index(start..end, store)
     }
 
     /// The rows of a segment that has lost a quarter of its records.
@@ -70,20 +70,20 @@ impl Records {
         self.segments.iter().find(is_stale).map(|(rows, _)| spanned(&rows))
     }
 
-    pub(super) fn index_damaged_segments(&mut self, shelf: &mut Shelf) -> Result<()> {
+    pub(super) fn index_damaged_segments(&mut self, store: &mut BlobStore) -> Result<()> {
         let all: Vec<_> = self.segments.iter().map(|(rows, _)| spanned(&rows)).collect();
         for rows in all {
-            if shelf.is_damaged(BlobId { kind: kind::SEGMENT, number: rows.start }) {
-                self.index(rows, shelf)?;
+            if store.is_damaged(BlobId { kind: kind::SEGMENT, number: rows.start }) {
+                self.index(rows, store)?;
             }
         }
         Ok(())
     }
 
     /// Replaces the segments that start in `rows`.
-    pub(super) fn index(&mut self, rows: Range<Row>, shelf: &mut Shelf) -> Result<()> {
+    pub(super) fn index(&mut self, rows: Range<Row>, store: &mut BlobStore) -> Result<()> {
         for (number, _) in self.segments.list.extract_if(.., |(first, _)| rows.contains(first)) {
-            shelf.remove(BlobId { kind: kind::SEGMENT, number });
+            store.remove(BlobId { kind: kind::SEGMENT, number });
         }
         let mut next = rows.start;
         while next < rows.end {
@@ -98,7 +98,7 @@ impl Records {
             }
             if let Some(bytes) = segment.finish() {
                 let id = BlobId { kind: kind::SEGMENT, number: first };
-                self.segments.moved(first, shelf.put(id, &bytes)?);
+                self.segments.moved(first, store.put(id, &bytes)?);
             }
         }
         Ok(())

@@ -22,7 +22,7 @@ const FRAME_HEADER_BYTES: usize = 16;
 /// A journal is rewritten once it is this much longer than twice its checkpoint.
 const SLACK_BYTES: u64 = 32 << 10;
 
-/// What one commit changed. A journal's first, the checkpoint, changes an empty shelf.
+/// What one commit changed. A journal's first, the checkpoint, changes an empty blob store.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Commit {
     pub head: Bytes,

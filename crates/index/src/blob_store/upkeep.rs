@@ -1,4 +1,4 @@
-//! The shelf's background work, in short steps: compacting, scrubbing and warming.
+//! The blob store's background work, in short steps: compacting, scrubbing and warming.
 
 use std::ops::Bound;
 
@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::journal::Condition;
 use super::waste::{self, Waste};
-use super::{BlobId, Place, Shelf};
+use super::{BlobId, BlobStore, Place};
 use crate::Result;
 
 /// About the most that one step reads or writes.
@@ -16,7 +16,7 @@ const STEP_BYTES: u64 = 4 << 20;
 /// What a step of upkeep has to tell the blobs' owners.
 #[derive(Debug, Default)]
 pub(crate) struct Findings {
-    /// Blobs whose bytes should be taken from the shelf again.
+    /// Blobs whose bytes should be taken from the blob store again.
     pub moved: Vec<BlobId>,
     /// Blobs that failed their checksums.
     pub damaged: Vec<BlobId>,
@@ -46,7 +46,7 @@ fn take_bytes<'a>(
     taken
 }
 
-impl Shelf {
+impl BlobStore {
     /// How due compaction is, given the blobs that have `dead` bytes inside.
     pub fn waste(&self, dead: &[(BlobId, u64)]) -> Waste {
         self.most_wasteful(dead).map_or(Waste::Slight, |(_, waste)| waste)
@@ -72,7 +72,7 @@ impl Shelf {
         self.relocate(take_bytes(inside, STEP_BYTES), dead)
     }
 
-    /// Whether [`Shelf::save_from_heap`] has anything to do.
+    /// Whether [`BlobStore::save_from_heap`] has anything to do.
     pub fn has_blobs_on_heap(&self) -> bool {
         self.volumes.has_any_on_heap()
     }
@@ -166,7 +166,7 @@ impl Shelf {
         self.cache.pass(bytes as u64, &self.volumes);
     }
 
-    /// Whether [`Shelf::warm`] has anything to do.
+    /// Whether [`BlobStore::warm`] has anything to do.
     pub fn is_cold(&self) -> bool {
         self.cache.is_cold()
     }

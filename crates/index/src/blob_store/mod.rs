@@ -104,7 +104,7 @@ impl Place {
     }
 }
 
-/// Mapped bytes that a reader can check without the shelf.
+/// Mapped bytes that a reader can check without the blob store.
 #[derive(Clone, Debug)]
 pub(crate) struct Blob {
     bytes: Bytes,
@@ -156,7 +156,7 @@ pub(crate) enum Purpose {
 
 /// The writer's view: the last commit, plus what was put and removed since.
 #[derive(Debug)]
-pub(crate) struct Shelf {
+pub(crate) struct BlobStore {
     folder: Folder,
     volumes: Volumes,
     journal: Journal,
@@ -172,9 +172,9 @@ pub(crate) struct Shelf {
     cache: Cache,
 }
 
-impl Shelf {
+impl BlobStore {
     /// Reads the last commit, and changes nothing.
-    pub fn read(disk: Arc<dyn Disk>, dir: &Path) -> Result<Shelf> {
+    pub fn read(disk: Arc<dyn Disk>, dir: &Path) -> Result<BlobStore> {
         let folder = Folder::new(disk, dir);
         let (journal, commits, condition_at_open) = Journal::read(folder.clone())?;
         let (mut places, mut label) = (BTreeMap::new(), Label::default());
@@ -187,7 +187,7 @@ impl Shelf {
                 };
             }
         }
-        Ok(Shelf {
+        Ok(BlobStore {
             volumes: Volumes::open(folder.clone(), places.values())?,
             journal,
             condition_at_open,
@@ -203,18 +203,18 @@ impl Shelf {
     }
 
     /// Reads the last commit, makes it durable, and clears away what a crash left.
-    pub fn open(disk: Arc<dyn Disk>, dir: &Path) -> Result<Shelf> {
+    pub fn open(disk: Arc<dyn Disk>, dir: &Path) -> Result<BlobStore> {
         disk.create_dir_all(dir)?;
-        let mut shelf = Shelf::read(disk, dir)?;
-        shelf.journal.sync()?;
-        shelf.purpose = Purpose::Opening;
-        if !matches!(shelf.condition_at_open, Condition::Absent | Condition::Sound) {
-            let outcome = shelf.checkpoint(&shelf.label.clone());
-            shelf.bear(outcome)?;
+        let mut store = BlobStore::read(disk, dir)?;
+        store.journal.sync()?;
+        store.purpose = Purpose::Opening;
+        if !matches!(store.condition_at_open, Condition::Absent | Condition::Sound) {
+            let outcome = store.checkpoint(&store.label.clone());
+            store.bear(outcome)?;
         }
-        shelf.tidy();
-        shelf.review_cache(false);
-        Ok(shelf)
+        store.tidy();
+        store.review_cache(false);
+        Ok(store)
     }
 
     /// The last commit's.
@@ -250,7 +250,7 @@ impl Shelf {
         self.blob(id).map(|blob| blob.bytes)
     }
 
-    /// [`Shelf::blobs`], as bytes.
+    /// [`BlobStore::blobs`], as bytes.
     pub fn list(&self, kind: u8) -> Vec<(u32, Bytes)> {
         self.blobs(kind).map(|(number, blob)| (number, blob.bytes)).collect()
     }
@@ -276,7 +276,7 @@ impl Shelf {
         Ok(self.put_blob(id, bytes)?.bytes)
     }
 
-    /// [`Shelf::put`], with the checksum.
+    /// [`BlobStore::put`], with the checksum.
     pub fn put_blob(&mut self, id: BlobId, bytes: &[u8]) -> Result<Blob> {
         self.store(id, id.first_stream(bytes.len()), bytes, xxh3_64(bytes))
     }

@@ -1,6 +1,7 @@
 //! Conditions on the top-level fields of payloads, and the inverted index that answers them.
 
 mod condition;
+mod list;
 mod segment;
 mod selection;
 mod term;

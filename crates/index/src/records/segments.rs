@@ -10,7 +10,8 @@ use bytes::Bytes;
 use super::{Records, Row, kind};
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
-use crate::filter::{SEGMENT_ROWS, Segment, SegmentWriter};
+pub(super) use crate::filter::SEGMENT_ROWS;
+use crate::filter::{Segment, SegmentWriter};
 
 /// Segments start and end on words of the liveness bitmap.
 const WORD_ROWS: Row = 64;

@@ -1,4 +1,4 @@
-//! The cloud's machines, and what befalls them.
+//! The cloud's machines, and their faults.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,11 +11,12 @@ use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 
-use crate::fate::{Calendar, Fault};
+use crate::env::clock::WallClock;
+use crate::env::network::PeerLink;
+use crate::env::process::Process;
+use crate::env::store::FaultyStore;
+use crate::faults::Fault;
 use crate::model::Tag;
-use crate::network::PeerLink;
-use crate::process::Process;
-use crate::store::FaultyStore;
 use crate::world::{ADMIN_KEY, Payload, World};
 
 const NEVER: Duration = Duration::from_secs(3650 * 24 * 3600);
@@ -33,7 +34,7 @@ struct Machine {
     url: String,
     disk: Arc<MemoryDisk>,
     old_disk: Option<Arc<MemoryDisk>>,
-    calendar: Arc<Calendar>,
+    clock: Arc<WallClock>,
     running: Option<(Node, Process)>,
 }
 
@@ -41,24 +42,24 @@ impl Cluster {
     pub fn new(world: &Arc<World>) -> Cluster {
         let machine = |url: &String| Machine {
             url: url.clone(),
-            disk: MemoryDisk::new(world.fate.seed()),
+            disk: MemoryDisk::new(world.sim.seed()),
             old_disk: None,
-            calendar: Calendar::new(&world.fate),
+            clock: WallClock::new(&world.sim),
             running: None,
         };
         let machines = world.urls.iter().map(machine).collect();
         let tuning = Tuning {
-            retention: if world.forgetful { world.fate.millis(500..10_000) } else { NEVER },
-            collect_interval: world.fate.millis(2000..15_000),
+            retention: if world.short_retention { world.sim.millis(500..10_000) } else { NEVER },
+            collect_interval: world.sim.millis(2000..15_000),
             // A long one lets a paused node's write go ahead when it wakes.
-            store_timeout: world.fate.millis(3000..30_000),
+            store_timeout: world.sim.millis(3000..30_000),
             heartbeat_interval: Duration::from_secs(1),
             health_interval: Duration::from_secs(20),
             recent_requests: Tuning::default().recent_requests,
             publish: PublishTuning {
-                version_retention: world.fate.millis(5000..40_000),
-                pack_retention: world.fate.millis(1000..60_000),
-                erase_every: world.fate.millis(5000..60_000),
+                version_retention: world.sim.millis(5000..40_000),
+                pack_retention: world.sim.millis(1000..60_000),
+                erase_every: world.sim.millis(5000..60_000),
                 ..PublishTuning::tiny()
             },
             ..Tuning::tiny()
@@ -66,40 +67,40 @@ impl Cluster {
         Cluster { world: world.clone(), objects: Arc::default(), machines, backup: None, tuning }
     }
 
-    /// Deals faults until the run is over.
-    pub async fn suffer(&mut self) -> Result<()> {
-        let (world, fate) = (self.world.clone(), self.world.fate.clone());
-        while !world.is_over() {
-            fate.wait_ms(0..3000).await;
-            if self.backup.is_none() && fate.wills(Fault::CloudRestored, 0.05) {
+    /// Injects faults until their period ends.
+    pub async fn inject_faults(&mut self) -> Result<()> {
+        let (world, sim) = (self.world.clone(), self.world.sim.clone());
+        while !world.have_faults_ended() {
+            sim.sleep_ms(0..3000).await;
+            if self.backup.is_none() && sim.plans(Fault::CloudRestored, 0.05) {
                 self.backup = Some((self.objects.fork(), world.replaced()));
             }
             let mut partitions = world.network.partitions.lock().clone();
-            if fate.wills(Fault::NodeCutOff, 0.1) {
-                partitions.extend(fate.pick(world.urls.clone()).zip(fate.pick(world.urls.clone())));
-            } else if fate.chance(0.15) {
+            if sim.plans(Fault::NodeCutOff, 0.1) {
+                partitions.extend(sim.pick(world.urls.clone()).zip(sim.pick(world.urls.clone())));
+            } else if sim.chance(0.15) {
                 partitions.clear();
             }
             *world.network.partitions.lock() = partitions;
 
-            let number = fate.among(0..self.machines.len() as u64) as usize;
+            let number = sim.range(0..self.machines.len() as u64) as usize;
             let machine = &mut self.machines[number];
-            machine.calendar.maybe_jump(0.02);
-            if fate.chance(0.1) {
-                machine.old_disk = Some(machine.disk.copy(fate.seed()));
+            machine.clock.maybe_jump(0.02);
+            if sim.chance(0.1) {
+                machine.old_disk = Some(machine.disk.copy(sim.seed()));
             }
             match &machine.running {
                 // A start that fails is like one that is yet to come.
                 None => drop(self.start(number).await),
                 Some((_, process))
-                    if process.is_mid_call() && fate.strikes(Fault::NodeKilled, 0.25) =>
+                    if process.is_mid_call() && sim.injects(Fault::NodeKilled, 0.25) =>
                 {
                     machine.crash(&world)?;
                 }
                 Some((_, process))
-                    if process.is_mid_call() && fate.strikes(Fault::NodePaused, 0.1) =>
+                    if process.is_mid_call() && sim.injects(Fault::NodePaused, 0.1) =>
                 {
-                    process.pause(fate.millis(500..20_000));
+                    process.pause(sim.millis(500..20_000));
                 }
                 Some(_) => {}
             }
@@ -139,7 +140,7 @@ impl Cluster {
     /// that had been replaced by then.
     pub fn go_back(&mut self) -> Option<BTreeSet<Tag>> {
         let (backup, replaced) = self.backup.take()?;
-        self.world.fate.count(Fault::CloudRestored);
+        self.world.sim.record(Fault::CloudRestored);
         self.stop();
         self.objects = Arc::new(backup);
         Some(replaced)
@@ -152,17 +153,17 @@ impl Cluster {
 
     async fn start(&mut self, number: usize) -> Result<()> {
         let (world, machine) = (&self.world, &mut self.machines[number]);
-        let (fate, process, url) = (world.fate.clone(), Process::default(), machine.url.clone());
-        fate.note(format_args!("{url} starts"));
-        let host = Host::simulated(machine.disk.clone(), fate.seed());
+        let (sim, process, url) = (world.sim.clone(), Process::default(), machine.url.clone());
+        sim.trace(format_args!("{url} starts"));
+        let host = Host::simulated(machine.disk.clone(), sim.seed());
         let network = world.network.clone();
         let node = Node::start(NodeParts {
             store: Arc::new(FaultyStore {
                 objects: self.objects.clone(),
-                fate,
+                sim,
                 process: process.clone(),
             }),
-            host: Host { clock: machine.calendar.clone(), ..host },
+            host: Host { clock: machine.clock.clone(), ..host },
             cache: "/cache".into(),
             admin_key: ADMIN_KEY.parse()?,
             peers: Arc::new(PeerLink { network, url: url.clone(), process: process.clone() }),
@@ -187,18 +188,18 @@ impl Machine {
     }
 
     fn crash(&mut self, world: &World) -> Result<()> {
-        let fate = &world.fate;
-        fate.note(format_args!("{} dies", self.url));
+        let sim = &world.sim;
+        sim.trace(format_args!("{} dies", self.url));
         self.stop();
         self.disk.lose_power();
-        if let Some(old) = self.old_disk.take_if(|_| fate.strikes(Fault::NodeCacheOld, 0.3)) {
+        if let Some(old) = self.old_disk.take_if(|_| sim.injects(Fault::NodeCacheOld, 0.3)) {
             self.disk = old;
-        } else if fate.strikes(Fault::NodeCacheEmpty, 0.2) {
-            self.disk = MemoryDisk::new(fate.seed());
-        } else if fate.wills(Fault::NodeCacheBitFlipped, 0.3)
+        } else if sim.injects(Fault::NodeCacheEmpty, 0.2) {
+            self.disk = MemoryDisk::new(sim.seed());
+        } else if sim.plans(Fault::NodeCacheBitFlipped, 0.3)
             && world.flip_bit(&self.disk, |_| true)?.is_some()
         {
-            fate.count(Fault::NodeCacheBitFlipped);
+            sim.record(Fault::NodeCacheBitFlipped);
         }
         Ok(())
     }

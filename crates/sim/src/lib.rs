@@ -4,18 +4,14 @@
 //! links and the object store fail as the seed decides, and every answer is checked against a
 //! plain model. Then the faults end, and everything must converge.
 
+mod admin;
 mod cluster;
-mod fate;
+mod env;
+mod faults;
 mod model;
-mod network;
-mod office;
-mod process;
-mod restore;
 mod run;
-mod store;
+mod sim;
 mod tablet;
-mod technician;
-mod witness;
 mod world;
 
 use std::cell::RefCell;
@@ -24,7 +20,7 @@ use std::sync::Once;
 use std::time::Duration;
 
 use anyhow::anyhow;
-pub use fate::{Fault, Tally};
+pub use faults::{Fault, Tally};
 
 /// In virtual time. A run that takes longer is stuck.
 const TIME_LIMIT: Duration = Duration::from_secs(1800);
@@ -65,6 +61,6 @@ pub fn simulate(seed: u64) -> Report {
         (None, Ok(verdict)) => verdict,
         (panic, _) => Err(anyhow!(panic.unwrap_or_else(|| "a worker panicked".into()))),
     };
-    let (tally, trace) = world.fate.summary();
+    let (tally, trace) = world.sim.summary();
     Report { verdict, tally, trace }
 }

@@ -64,8 +64,8 @@ fn main() -> anyhow::Result<ExitCode> {
     for fault in Fault::ALL.iter().filter(|_| played > 1) {
         println!("{:>10}  {}", tally.get(fault).unwrap_or(&0), fault.meaning());
     }
-    let is_toothless = played >= SEEDS_FOR_EVERY_FAULT && tally.len() < Fault::ALL.len();
-    anyhow::ensure!(!is_toothless, "a kind of fault never struck");
+    let lacks_a_fault = played >= SEEDS_FOR_EVERY_FAULT && tally.len() < Fault::ALL.len();
+    anyhow::ensure!(!lacks_a_fault, "a kind of fault never struck");
     println!("seeds: {} passed, {failed} failed", played - failed);
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -15,9 +15,9 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use serde_json::Deserializer;
 
-use crate::fate::Fate;
+use crate::env::network::Network;
 use crate::model::{Mode, Model, Tag};
-use crate::network::Network;
+use crate::sim::Sim;
 
 pub(crate) const REGIONS: [&str; 2] = ["east", "west"];
 pub(crate) const ADMIN_KEY: &str = "the-admin-key-of-a-simulation";
@@ -25,35 +25,35 @@ pub(crate) const ADMIN_KEY: &str = "the-admin-key-of-a-simulation";
 pub(crate) const EVERYTHING: usize = cellsync::MAX_K;
 
 pub(crate) struct World {
-    pub fate: Fate,
+    pub sim: Sim,
     pub network: Arc<Network>,
     pub urls: Vec<String>,
     pub dim: usize,
     pub metric: Metric,
     /// Whether the cloud and the tablets forget captures within seconds, or never.
-    pub forgetful: bool,
+    pub short_retention: bool,
     models: Mutex<BTreeMap<&'static str, Model>>,
     tags: AtomicU64,
-    is_over: AtomicBool,
+    have_faults_ended: AtomicBool,
 }
 
 impl World {
     pub fn new(seed: u64) -> Arc<World> {
-        let fate = Fate::new(seed);
-        let keep_captures = if fate.chance(0.2) { 6 } else { 200_000 };
+        let sim = Sim::new(seed);
+        let keep_captures = if sim.chance(0.2) { 6 } else { 200_000 };
         let modes = [Mode::Shares, Mode::Shares, Mode::Holds, Mode::Holds, Mode::Switches];
-        let model = || Model::new(fate.pick(modes).unwrap_or_default(), keep_captures);
+        let model = || Model::new(sim.pick(modes).unwrap_or_default(), keep_captures);
         let models = REGIONS.map(|region| (region, model()));
         Arc::new(World {
-            network: Network::new(&fate),
-            urls: (0..fate.among(1..4)).map(|node| format!("https://n{node}")).collect(),
-            dim: fate.among(2..20) as usize,
-            metric: fate.pick([Metric::Cosine, Metric::L2, Metric::Dot]).unwrap_or_default(),
-            forgetful: fate.chance(0.5),
+            network: Network::new(&sim),
+            urls: (0..sim.range(1..4)).map(|node| format!("https://n{node}")).collect(),
+            dim: sim.range(2..20) as usize,
+            metric: sim.pick([Metric::Cosine, Metric::L2, Metric::Dot]).unwrap_or_default(),
+            short_retention: sim.chance(0.5),
             models: Mutex::new(models.into()),
             tags: AtomicU64::new(1),
-            is_over: AtomicBool::new(false),
-            fate,
+            have_faults_ended: AtomicBool::new(false),
+            sim,
         })
     }
 
@@ -70,28 +70,28 @@ impl World {
 
     pub fn any_region(&self) -> &'static str {
         // One is far busier than the other.
-        REGIONS[usize::from(self.fate.chance(0.25))]
+        REGIONS[usize::from(self.sim.chance(0.25))]
     }
 
     /// Regions for a tablet.
     pub fn any_assignment(&self) -> Vec<&'static str> {
         let home = self.any_region();
-        let others = REGIONS.into_iter().filter(|&other| other != home && self.fate.chance(0.3));
+        let others = REGIONS.into_iter().filter(|&other| other != home && self.sim.chance(0.3));
         [home].into_iter().chain(others).collect()
     }
 
     /// Lets clients work and faults strike for a while.
-    pub async fn storm(&self, millis: Range<u64>) -> Result<()> {
-        self.is_over.store(false, Relaxed);
-        self.fate.unleash();
-        self.fate.wait_ms(millis).await;
-        self.fate.relent();
-        self.is_over.store(true, Relaxed);
+    pub async fn fault_period(&self, millis: Range<u64>) -> Result<()> {
+        self.have_faults_ended.store(false, Relaxed);
+        self.sim.enable_faults();
+        self.sim.sleep_ms(millis).await;
+        self.sim.disable_faults();
+        self.have_faults_ended.store(true, Relaxed);
         Ok(())
     }
 
-    pub fn is_over(&self) -> bool {
-        self.is_over.load(Relaxed)
+    pub fn have_faults_ended(&self) -> bool {
+        self.have_faults_ended.load(Relaxed)
     }
 
     pub fn new_tag(&self) -> Tag {
@@ -109,11 +109,11 @@ impl World {
     }
 
     pub fn query(&self) -> Vec<f32> {
-        self.vector(self.fate.among(0..self.tags.load(Relaxed) + 12))
+        self.vector(self.sim.range(0..self.tags.load(Relaxed) + 12))
     }
 
     /// The exact score, negated if need be so that higher is better.
-    pub fn merit(&self, query: &[f32], tag: Tag) -> f32 {
+    pub fn similarity(&self, query: &[f32], tag: Tag) -> f32 {
         let vector = self.vector(tag);
         let dot = |a: &[f32], b: &[f32]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f32>();
         match self.metric {
@@ -136,7 +136,8 @@ impl World {
         for hit in hits.iter().filter(|hit| &*hit.region == region) {
             let tag = tag_in(hit.payload.as_deref())?;
             ensure!(tags.insert(hit.id.clone(), tag).is_none(), "{} is a hit twice", hit.id);
-            let exact = self.merit(query, tag) * if self.metric == Metric::L2 { -1. } else { 1. };
+            let exact =
+                self.similarity(query, tag) * if self.metric == Metric::L2 { -1. } else { 1. };
             let slack = if self.metric == Metric::Cosine { 0.05 } else { 0.05 * self.dim as f32 };
             ensure!(
                 (hit.score - exact).abs() <= slack,
@@ -157,10 +158,10 @@ impl World {
     ) -> Result<Option<Bytes>> {
         let mut files = disk.files();
         files.retain(|(path, size)| *size > 0 && is_target(&path.to_string_lossy()));
-        let Some((path, size)) = self.fate.pick(files) else { return Ok(None) };
-        let bit = self.fate.among(0..8 * size);
+        let Some((path, size)) = self.sim.pick(files) else { return Ok(None) };
+        let bit = self.sim.range(0..8 * size);
         let (byte, reach) = (bit / 8, 4 * self.dim as u64 + 100);
-        self.fate.note(format_args!("flipping byte {byte} of {size} in {}", path.display()));
+        self.sim.trace(format_args!("flipping byte {byte} of {size} in {}", path.display()));
         let around = disk.open(&path)?.map(byte.saturating_sub(reach)..size.min(byte + reach))?;
         disk.flip_bit(&path, bit)?;
         Ok(Some(around))
@@ -172,14 +173,14 @@ impl World {
 pub(crate) struct Payload {
     pub tag: Tag,
     /// For filters.
-    pub shade: u64,
+    pub group: u64,
 }
 
 impl Payload {
-    pub const SHADES: u64 = 3;
+    pub const GROUPS: u64 = 3;
 
     pub fn of(tag: Tag) -> Payload {
-        Payload { tag, shade: tag % Payload::SHADES }
+        Payload { tag, group: tag % Payload::GROUPS }
     }
 
     pub fn text(tag: Tag) -> String {

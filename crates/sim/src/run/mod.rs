@@ -1,5 +1,7 @@
 //! One run: work under faults, then healing, then proof that everything has converged.
 
+mod restore;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,9 +11,9 @@ use cellsync::Engine;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
+use crate::admin::{Admin, Feed};
 use crate::cluster::Cluster;
-use crate::fate::Fault;
-use crate::office::{Feed, Office};
+use crate::faults::Fault;
 use crate::tablet::Tablet;
 use crate::world::{REGIONS, World};
 
@@ -23,21 +25,15 @@ const PROMISED_RECALL: f64 = 0.95;
 pub(crate) struct Run {
     pub world: Arc<World>,
     pub cluster: Cluster,
-    pub office: Office,
+    pub admin: Admin,
     pub tablets: Vec<Tablet>,
     feeds: [Feed; REGIONS.len()],
 }
 
 impl Run {
     pub fn new(world: &Arc<World>) -> Run {
-        let (cluster, office) = (Cluster::new(world), Office(world.clone()));
-        Run {
-            world: world.clone(),
-            cluster,
-            office,
-            tablets: Vec::new(),
-            feeds: Default::default(),
-        }
+        let (cluster, admin) = (Cluster::new(world), Admin(world.clone()));
+        Run { world: world.clone(), cluster, admin, tablets: Vec::new(), feeds: Default::default() }
     }
 
     pub async fn play(&mut self) -> Result<()> {
@@ -46,47 +42,47 @@ impl Run {
         self.converge().await.context("after healing")?;
         if let Some(ended) = self.cluster.go_back() {
             self.restore(ended).await.context("after the store went back to a backup")?;
-        } else if self.world.forgetful
-            && !self.world.fate.has_struck(Fault::ClockJumped)
-            && self.world.fate.chance(0.3)
+        } else if self.world.short_retention
+            && !self.world.sim.has_injected(Fault::ClockJumped)
+            && self.world.sim.chance(0.3)
         {
             self.tablets.iter_mut().for_each(Tablet::stop);
             self.cluster.check_erasure().await?;
         }
-        self.office.verify().await?;
+        self.admin.verify().await?;
         self.tablets.iter_mut().try_for_each(Tablet::verify)
     }
 
     async fn set_up(&mut self) -> Result<()> {
         let world = self.world.clone();
         self.cluster.heal().await?;
-        self.office.set_up().await?;
+        self.admin.set_up().await?;
         for (region, feed) in REGIONS.iter().zip(&mut self.feeds) {
-            self.office.follow(region, feed).await?;
+            self.admin.follow(region, feed).await?;
         }
-        for number in 0..world.fate.among(1..4) {
+        for number in 0..world.sim.range(1..4) {
             let (name, regions) = (format!("t{number}"), world.any_assignment());
-            let token = self.office.enrol(&name, &regions, false).await?.context("enrolling")?;
+            let token = self.admin.enrol(&name, &regions, false).await?.context("enrolling")?;
             self.tablets.push(Tablet::new(&world, name, regions, token));
         }
         Ok(())
     }
 
     async fn work_under_faults(&mut self) -> Result<()> {
-        let (world, office) = (&self.world, &self.office);
+        let (world, admin) = (&self.world, &self.admin);
         let follow = async |(region, feed): (&&str, &mut Feed)| {
-            while !world.is_over() {
-                world.fate.wait_ms(0..1500).await;
-                office.follow(region, feed).await?;
+            while !world.have_faults_ended() {
+                world.sim.sleep_ms(0..1500).await;
+                admin.follow(region, feed).await?;
             }
             Ok(())
         };
         tokio::try_join!(
             biased;
-            world.storm(10_000..60_000),
-            self.cluster.suffer(),
-            office.work(),
-            office.work(),
+            world.fault_period(10_000..60_000),
+            self.cluster.inject_faults(),
+            admin.work(),
+            admin.work(),
             try_join_all(REGIONS.iter().zip(&mut self.feeds).map(follow)),
             try_join_all(self.tablets.iter_mut().map(Tablet::work)),
         )
@@ -110,26 +106,26 @@ impl Run {
                 let engine = running(tablet)?;
                 tablet.scrub(&engine)?;
                 tablet.sync(&engine, SYNC_TIME).await??;
-                tablet.look(&engine)?;
+                tablet.check_view(&engine)?;
             }
         }
 
         let mut lost = BTreeSet::new();
         for (region, feed) in REGIONS.into_iter().zip(&mut self.feeds) {
-            while !self.office.follow(region, feed).await? {}
+            while !self.admin.follow(region, feed).await? {}
             if !feed.has_gaps {
                 lost.extend(self.world.model(region).missing_from_feed());
             }
-            if !self.world.forgetful {
-                let again = self.office.whole_feed(region).await?;
+            if !self.world.short_retention {
+                let again = self.admin.whole_feed(region).await?;
                 ensure!(again == *self.world.model(region).feed(), "{region}'s feed has changed");
             }
-            let (version, tags) = self.office.everything(region).await?.sure()?;
-            let info = self.office.info(region).await?.sure()?;
+            let (version, tags) = self.admin.everything(region).await?.required()?;
+            let info = self.admin.info(region).await?.required()?;
             let is_miscounted = info.version == version && info.count != tags.len() as u64;
             ensure!(!is_miscounted, "{region} counts {} of {} records", info.count, tags.len());
-            for (id, &tag) in (0..3).filter_map(|_| self.world.fate.pick(&tags)) {
-                self.office.check_record(region, id, tag).await?;
+            for (id, &tag) in (0..3).filter_map(|_| self.world.sim.pick(&tags)) {
+                self.admin.check_record(region, id, tag).await?;
             }
         }
 
@@ -140,7 +136,7 @@ impl Run {
             ensure!(status.complete, "a sync left holes");
             ensure!(status.regions == tablet.regions, "{} has other regions", tablet.name);
             ensure!(status.versions.len() == status.regions.len(), "it kept a region that it left");
-            let contents = tablet.look(&engine)?;
+            let contents = tablet.check_view(&engine)?;
             let recall = tablet.recall(&engine, &contents)?;
             ensure!(recall >= PROMISED_RECALL, "{} has a recall of {recall}", tablet.name);
         }

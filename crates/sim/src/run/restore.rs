@@ -27,22 +27,22 @@ struct Fork {
 
 impl Run {
     pub async fn restore(&mut self, ended: BTreeSet<Tag>) -> Result<()> {
-        let time = self.world.fate.elapsed();
+        let time = self.world.sim.elapsed();
         let fork = Fork { time, ended, issued: self.meet_old_store().await? };
         // The operator repeats the assignments that were lost, so captures for them are taken.
         for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
             for regions in [&REGIONS[..1], &REGIONS[1..], &tablet.regions] {
-                self.office.assign(&tablet.name, regions).await.sure()?;
+                self.admin.assign(&tablet.name, regions).await.required()?;
             }
         }
-        self.office.call::<Value>("POST", "restore", json!({})).await.sure()?;
+        self.admin.call::<Value>("POST", "restore", json!({})).await.required()?;
 
-        if self.world.fate.chance(0.5) {
+        if self.world.sim.chance(0.5) {
             tokio::try_join!(
                 biased;
-                self.world.storm(1000..15_000),
-                self.cluster.suffer(),
-                try_join_all(self.tablets.iter_mut().map(Tablet::work_blind)),
+                self.world.fault_period(1000..15_000),
+                self.cluster.inject_faults(),
+                try_join_all(self.tablets.iter_mut().map(Tablet::work_unmodelled)),
             )?;
             self.heal().await?;
         }
@@ -64,7 +64,7 @@ impl Run {
         self.cluster.heal().await?;
         let mut forks = BTreeMap::new();
         for region in REGIONS {
-            forks.insert(region, self.office.reuse_versions(region).await?);
+            forks.insert(region, self.admin.reuse_versions(region).await?);
         }
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         let mut issued = 0;
@@ -96,17 +96,17 @@ impl Run {
         let (mut feeds, mut owed) = (BTreeMap::new(), BTreeMap::new());
         for region in REGIONS {
             owed.insert(region, self.world.model(region).standing_writes());
-            if !self.world.forgetful {
-                feeds.insert(region, self.office.whole_feed(region).await?);
+            if !self.world.short_retention {
+                feeds.insert(region, self.admin.whole_feed(region).await?);
             }
         }
         let sent: BTreeSet<_> = self.tablets.iter().flat_map(Tablet::uploads).collect();
         // A feed that forgets can't show what arrived, but nothing that never set off did.
-        let is_fed = |region, tag| feeds.get(region).unwrap_or(&sent).contains(&tag);
+        let is_in_feed = |region, tag| feeds.get(region).unwrap_or(&sent).contains(&tag);
         let (mut lost, replaced) = (BTreeSet::new(), self.world.replaced());
         for (region, writes) in &owed {
             let adds = writes.iter().filter_map(|(id, tag)| Some((id.clone(), (*tag)?)));
-            lost.extend(adds.filter(|&(_, tag)| !is_fed(region, tag)));
+            lost.extend(adds.filter(|&(_, tag)| !is_in_feed(region, tag)));
         }
 
         for tablet in &mut self.tablets {
@@ -114,7 +114,7 @@ impl Run {
             let (contents, status) = tablet.contents(&engine)?;
             for region in &tablet.regions {
                 ensure!(status.versions[*region] > fork.issued, "a restore reused a version");
-                let (_, cloud) = self.office.search(region).await?.sure()?;
+                let (_, cloud) = self.admin.search(region).await?.required()?;
                 let lacks = cloud.keys().find(|id| !contents[region].contains_key(*id));
                 ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
 
@@ -122,12 +122,13 @@ impl Run {
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
                     // A delete that has outlived the tablet's retention is lost with the store.
-                    let standing = owed[region].get(id).filter(|_| !self.world.forgetful);
-                    let is_deleted = is_own && standing == Some(&None) && !tablet.is_hit(id);
+                    let standing = owed[region].get(id).filter(|_| !self.world.short_retention);
+                    let is_deleted =
+                        is_own && standing == Some(&None) && !tablet.is_near_log_damage(id);
                     ensure!(!is_deleted && !fork.ended.contains(&tag), "{id} is back");
                     if cloud.get(id) != Some(&tag) {
                         ensure!(is_own, "{} still has {id}", tablet.name);
-                        let is_held = holds && is_fed(region, tag);
+                        let is_held = holds && is_in_feed(region, tag);
                         if !is_held && !tablet.had_let_go(tag, fork, replaced.contains(&tag)) {
                             lost.insert((id.clone(), tag));
                         }
@@ -145,7 +146,7 @@ impl Tablet {
     /// its later writes again. That was confirmed before the fork, and had then outlived the
     /// retention, or been replaced and dropped from a full disk.
     fn had_let_go(&self, tag: Tag, fork: &Fork, is_replaced: bool) -> bool {
-        let sent_at = self.witness.uploads.lock().get(&tag).copied();
+        let sent_at = self.observer.uploads.lock().get(&tag).copied();
         sent_at.zip(self.rolled_back_at).is_some_and(|(sent_at, rolled_back_at)| {
             let has_expired = sent_at + self.retention() < rolled_back_at;
             sent_at < fork.time && (has_expired || (is_replaced && self.has_been_full))

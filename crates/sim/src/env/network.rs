@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tower::ServiceExt;
 
-use crate::fate::{Fate, Fault};
-use crate::process::Process;
-use crate::witness::Witness;
+use crate::env::process::Process;
+use crate::faults::Fault;
+use crate::sim::Sim;
+use crate::tablet::observer::LinkObserver;
 
 /// The odds of each fault in each request.
 const ODDS: f64 = 0.02;
@@ -29,16 +30,16 @@ fn reset() -> io::Error {
 /// Where the nodes listen.
 #[derive(Debug)]
 pub(crate) struct Network {
-    fate: Fate,
+    sim: Sim,
     listeners: Mutex<BTreeMap<String, (Router, Process)>>,
     /// From and to. One way is enough to be cut off.
     pub partitions: Mutex<BTreeSet<(String, String)>>,
 }
 
 impl Network {
-    pub fn new(fate: &Fate) -> Arc<Network> {
+    pub fn new(sim: &Sim) -> Arc<Network> {
         let (listeners, partitions) = Default::default();
-        Arc::new(Network { fate: fate.clone(), listeners, partitions })
+        Arc::new(Network { sim: sim.clone(), listeners, partitions })
     }
 
     pub fn listen(&self, url: &str, router: Router, process: &Process) {
@@ -52,30 +53,30 @@ impl Network {
 
     /// A request whose reply may be lost or late. The node goes on with it if the caller gives up.
     pub async fn exchange(&self, url: &str, request: Request<Body>) -> io::Result<Response<Bytes>> {
-        self.fate.wait_ms(1..30).await;
+        self.sim.sleep_ms(1..30).await;
         let listener = self.listeners.lock().get(url).cloned();
         let (router, node) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
         // A server drops the handler of a connection that closes, at whatever point it has reached.
-        let is_lost = self.fate.strikes(Fault::ReplyLost, ODDS);
-        let patience = self.fate.millis(if is_lost { 0..200 } else { 600_000..600_001 });
+        let is_lost = self.sim.injects(Fault::ReplyLost, ODDS);
+        let patience = self.sim.millis(if is_lost { 0..200 } else { 600_000..600_001 });
         let (sender, reply) = oneshot::channel();
         let serving = node.clone();
         node.spawn(async move {
             let _call = serving.call();
-            serving.turn().await;
+            serving.wait_until_running().await;
             let handle = async {
                 let Ok(response) = router.oneshot(request).await;
                 let (head, body) = response.into_parts();
                 Some(Response::from_parts(head, axum::body::to_bytes(body, usize::MAX).await.ok()?))
             };
             if let Ok(Some(response)) = tokio::time::timeout(patience, handle).await {
-                serving.turn().await;
+                serving.wait_until_running().await;
                 let _ = sender.send(response);
             }
         });
         let reply = reply.await.ok().filter(|_| !is_lost).ok_or_else(reset)?;
-        let is_late = self.fate.strikes(Fault::ReplyLate, ODDS / 2.);
-        self.fate.wait_ms(if is_late { 1000..15_000 } else { 1..30 }).await;
+        let is_late = self.sim.injects(Fault::ReplyLate, ODDS / 2.);
+        self.sim.sleep_ms(if is_late { 1000..15_000 } else { 1..30 }).await;
         Ok(reply)
     }
 }
@@ -91,9 +92,9 @@ pub(crate) struct PeerLink {
 impl cellsync_cloud::Peers for PeerLink {
     async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
         let pass = async |from: &str, to: &str| {
-            self.process.turn().await;
+            self.process.wait_until_running().await;
             if self.network.partitions.lock().contains(&(from.to_owned(), to.to_owned())) {
-                self.network.fate.count(Fault::NodeCutOff);
+                self.network.sim.record(Fault::NodeCutOff);
                 std::future::pending().await
             }
         };
@@ -110,7 +111,7 @@ pub(crate) struct TabletLink {
     pub network: Arc<Network>,
     pub process: Process,
     pub offline: Arc<AtomicBool>,
-    pub witness: Arc<Witness>,
+    pub observer: Arc<LinkObserver>,
     /// The last reply for each path, for a bad cache to serve again.
     pub replies: Mutex<BTreeMap<String, Response<Bytes>>>,
 }
@@ -118,20 +119,20 @@ pub(crate) struct TabletLink {
 impl TabletLink {
     /// Some of `bytes`, perhaps with a flipped bit, in pieces that take time to arrive.
     fn carry(&self, bytes: Bytes, cut: Fault) -> BoxStream<'static, io::Result<Bytes>> {
-        let (fate, mut bytes) = (self.network.fate.clone(), Vec::from(bytes));
+        let (sim, mut bytes) = (self.network.sim.clone(), Vec::from(bytes));
         let len = bytes.len() as u64;
-        if len > 0 && fate.strikes(Fault::BitFlippedInFlight, ODDS / 4.) {
-            bytes[fate.among(0..len) as usize] ^= 1 << fate.among(0..8);
+        if len > 0 && sim.injects(Fault::BitFlippedInFlight, ODDS / 4.) {
+            bytes[sim.range(0..len) as usize] ^= 1 << sim.range(0..8);
         }
-        let is_cut = len > 0 && fate.strikes(cut, 3. * ODDS);
+        let is_cut = len > 0 && sim.injects(cut, 3. * ODDS);
         if is_cut {
-            bytes.truncate(fate.among(0..len) as usize);
+            bytes.truncate(sim.range(0..len) as usize);
         }
-        let pieces = bytes.chunks(fate.among(len / 3..len + 1) as usize + 1);
+        let pieces = bytes.chunks(sim.range(len / 3..len + 1) as usize + 1);
         let mut pieces: Vec<_> = pieces.map(|piece| Ok(Bytes::copy_from_slice(piece))).collect();
         pieces.extend(is_cut.then(|| Err(reset())));
         let delay = move |piece| {
-            let delay = fate.millis(0..60);
+            let delay = sim.millis(0..60);
             async move {
                 tokio::time::sleep(delay).await;
                 piece
@@ -144,27 +145,27 @@ impl TabletLink {
 #[async_trait::async_trait]
 impl cellsync::Transport for TabletLink {
     async fn send(&self, request: Request<Bytes>) -> io::Result<Response<cellsync::Body>> {
-        let (fate, _call) = (&self.network.fate, self.process.call());
-        self.process.turn().await;
+        let (sim, _call) = (&self.network.sim, self.process.call());
+        self.process.wait_until_running().await;
         if self.offline.load(Relaxed) {
-            fate.count(Fault::TabletOffline);
+            sim.record(Fault::TabletOffline);
             return Err(io::ErrorKind::NetworkUnreachable.into());
         }
-        self.witness.sends(request.body());
+        self.observer.sends(request.body());
         let url = format!("https://{}", request.uri().host().unwrap_or_default());
         let path = request.uri().path().to_owned();
 
-        if fate.strikes(Fault::RequestRepeated, ODDS) {
+        if sim.injects(Fault::RequestRepeated, ODDS) {
             let (network, url, repeat) = (self.network.clone(), url.clone(), request.clone());
             tokio::spawn(async move {
-                network.fate.wait_ms(0..25_000).await;
+                network.sim.sleep_ms(0..25_000).await;
                 network.exchange(&url, repeat.map(Body::from)).await
             });
         }
         let earlier = self.replies.lock().get(&path).cloned();
-        let reply = if fate.strikes(Fault::LoginPage, ODDS / 2.) {
+        let reply = if sim.injects(Fault::LoginPage, ODDS / 2.) {
             Response::new(Bytes::from("<html>Accept the terms to use the Wi-Fi</html>"))
-        } else if let Some(earlier) = earlier.filter(|_| fate.strikes(Fault::ReplyRepeated, ODDS)) {
+        } else if let Some(earlier) = earlier.filter(|_| sim.injects(Fault::ReplyRepeated, ODDS)) {
             earlier
         } else {
             let request =
@@ -173,7 +174,7 @@ impl cellsync::Transport for TabletLink {
         };
         tracing::debug!("link: {url}{path}: {} {:.200?}", reply.status(), reply.body());
         self.replies.lock().insert(path, reply.clone());
-        self.process.turn().await;
+        self.process.wait_until_running().await;
         Ok(reply.map(|body| self.carry(body, Fault::ReplyCut)))
     }
 }

@@ -13,8 +13,9 @@ use object_store::{
     Result,
 };
 
-use crate::fate::{Fate, Fault};
-use crate::process::Process;
+use crate::env::process::Process;
+use crate::faults::Fault;
+use crate::sim::Sim;
 
 /// The odds of each fault in each call.
 const ODDS: f64 = 0.004;
@@ -24,7 +25,7 @@ const LONG_MS: std::ops::Range<u64> = 1000..30_000;
 #[derive(Clone, Debug)]
 pub(crate) struct FaultyStore {
     pub objects: Arc<InMemory>,
-    pub fate: Fate,
+    pub sim: Sim,
     pub process: Process,
 }
 
@@ -34,7 +35,7 @@ fn timeout() -> Error {
 
 impl FaultyStore {
     async fn travel(&self) {
-        self.fate.wait_ms(1..12).await;
+        self.sim.sleep_ms(1..12).await;
     }
 
     /// Runs a call that has reached the store. A write goes on even if its caller gives up.
@@ -44,13 +45,13 @@ impl FaultyStore {
         effect: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let _call = self.process.call();
-        if is_write && self.fate.strikes(Fault::NodePaused, ODDS) {
-            self.process.pause(self.fate.millis(LONG_MS));
+        if is_write && self.sim.injects(Fault::NodePaused, ODDS) {
+            self.process.pause(self.sim.millis(LONG_MS));
         }
-        self.process.turn().await;
-        let is_refused = self.fate.strikes(Fault::StoreRefused, ODDS);
-        let is_late = is_write && !is_refused && self.fate.strikes(Fault::StoreWriteLate, ODDS);
-        let delay = self.fate.millis(if is_late { LONG_MS } else { 1..12 });
+        self.process.wait_until_running().await;
+        let is_refused = self.sim.injects(Fault::StoreRefused, ODDS);
+        let is_late = is_write && !is_refused && self.sim.injects(Fault::StoreWriteLate, ODDS);
+        let delay = self.sim.millis(if is_late { LONG_MS } else { 1..12 });
         let landing = tokio::spawn(async move {
             tokio::time::sleep(delay).await;
             if is_refused { Err(timeout()) } else { effect.await }
@@ -58,8 +59,8 @@ impl FaultyStore {
         let outcome =
             if is_late { Err(timeout()) } else { landing.await.map_err(|_| timeout())? };
         self.travel().await;
-        self.process.turn().await;
-        if is_write && outcome.is_ok() && self.fate.strikes(Fault::StoreOutcomeUnknown, ODDS) {
+        self.process.wait_until_running().await;
+        if is_write && outcome.is_ok() && self.sim.injects(Fault::StoreOutcomeUnknown, ODDS) {
             return Err(timeout());
         }
         outcome
@@ -88,7 +89,7 @@ impl ObjectStore for FaultyStore {
             put
         });
         let put = put.await?;
-        if is_create && self.fate.strikes(Fault::StoreCreateRetried, 2. * ODDS) {
+        if is_create && self.sim.injects(Fault::StoreCreateRetried, 2. * ODDS) {
             return Err(Error::AlreadyExists { path: path.to_string(), source: "412".into() });
         }
         Ok(put)
@@ -107,7 +108,7 @@ impl ObjectStore for FaultyStore {
         let delete = move |path: Path| {
             let (store, objects) = (store.clone(), store.objects.clone());
             async move {
-                store.fate.strikes(Fault::Collected, 1.);
+                store.sim.injects(Fault::Collected, 1.);
                 let delete = async move {
                     tracing::debug!("store: delete {path}");
                     objects.delete(&path).await.map(|()| path)

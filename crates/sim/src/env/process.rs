@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// Whatever a process sends or receives passes through [`Process::turn`], so a pause holds it
+/// Whatever a process sends or receives passes through [`Process::wait_until_running`], so a pause holds it
 /// between any two of its dealings with the world.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Process {
@@ -42,7 +42,7 @@ impl Process {
     }
 
     /// Waits out a pause. A dead process never gets another turn.
-    pub async fn turn(&self) {
+    pub async fn wait_until_running(&self) {
         let paused_until = *self.paused_until.lock();
         if let Some(deadline) = paused_until.filter(|&deadline| deadline > Instant::now()) {
             tokio::time::sleep_until(deadline).await;

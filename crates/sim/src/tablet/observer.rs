@@ -1,4 +1,4 @@
-//! What a tablet does between two of its user's looks, as far as an app could see it.
+//! What a tablet does between two checks of its view, as far as an app could see it.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,25 +11,25 @@ use parking_lot::Mutex;
 use crate::model::Tag;
 use crate::world::{Payload, REGIONS, World};
 
-/// Stands on one tablet's link, through all its restarts.
-pub(crate) struct Witness {
+/// Watches one tablet's link, through all its restarts.
+pub(crate) struct LinkObserver {
     world: Arc<World>,
     name: String,
     pub engine: Mutex<Option<Engine>>,
-    /// When each capture first set off. The cloud can't have confirmed it sooner.
+    /// When each capture was first sent. The cloud can't have confirmed it sooner.
     pub uploads: Mutex<BTreeMap<Tag, Duration>>,
 }
 
-impl fmt::Debug for Witness {
+impl fmt::Debug for LinkObserver {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.name.fmt(f)
     }
 }
 
-impl Witness {
-    pub fn new(world: &Arc<World>, name: &str) -> Arc<Witness> {
+impl LinkObserver {
+    pub fn new(world: &Arc<World>, name: &str) -> Arc<LinkObserver> {
         let (engine, uploads) = Default::default();
-        Arc::new(Witness { world: world.clone(), name: name.into(), engine, uploads })
+        Arc::new(LinkObserver { world: world.clone(), name: name.into(), engine, uploads })
     }
 
     /// The tablet is sending `body`.
@@ -37,7 +37,7 @@ impl Witness {
         self.note_departures();
         let tags = Payload::tags_in(body);
         for &tag in &tags {
-            self.uploads.lock().entry(tag).or_insert(self.world.fate.elapsed());
+            self.uploads.lock().entry(tag).or_insert(self.world.sim.elapsed());
         }
         for region in REGIONS.into_iter().filter(|_| !tags.is_empty()) {
             self.world.model(region).uploading(&self.name, &tags);

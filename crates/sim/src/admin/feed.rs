@@ -1,0 +1,67 @@
+//! Following a region's captures feed.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use http::StatusCode;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::reads::RawRecord;
+use super::{Admin, Reply, escape};
+use crate::model::Tag;
+
+#[derive(Deserialize)]
+struct Page {
+    captures: Vec<RawRecord>,
+    next: String,
+}
+
+/// A reader's place in a captures feed.
+#[derive(Default)]
+pub(crate) struct Feed {
+    cursor: Option<String>,
+    /// Captures passed their retention before they were read.
+    pub has_gaps: bool,
+}
+
+impl Admin {
+    /// Reads one page of the feed into the model, and says whether it was the end.
+    pub async fn follow(&self, region: &str, feed: &mut Feed) -> Result<bool> {
+        let page = match self.page(region, feed.cursor.as_deref(), self.0.sim.range(1..40)).await {
+            Reply::Refused(StatusCode::GONE, _) if self.0.short_retention => {
+                *feed = Feed { cursor: None, has_gaps: true };
+                None
+            }
+            reply => reply.or_none()?,
+        };
+        let Some(page) = page else { return Ok(false) };
+        for capture in &page.captures {
+            self.check_vector(capture)?;
+            self.0.model(region).saw_in_feed(&capture.id, capture.payload.tag)?;
+        }
+        feed.cursor = Some(page.next);
+        Ok(page.captures.is_empty())
+    }
+
+    /// Reads a whole feed anew, and checks that nothing is in it twice.
+    pub async fn whole_feed(&self, region: &str) -> Result<BTreeSet<Tag>> {
+        let (mut cursor, mut tags) = (None, BTreeSet::new());
+        loop {
+            let page = self.page(region, cursor.as_deref(), 1000).await.required()?;
+            if page.captures.is_empty() {
+                return Ok(tags);
+            }
+            for capture in &page.captures {
+                ensure!(tags.insert(capture.payload.tag), "the feed has {} twice", capture.id);
+            }
+            cursor = Some(page.next);
+        }
+    }
+
+    async fn page(&self, region: &str, after: Option<&str>, limit: u64) -> Reply<Page> {
+        let after = after.map(|cursor| format!("&after={}", escape(cursor))).unwrap_or_default();
+        self.call("GET", &format!("regions/{region}/captures?limit={limit}{after}"), Value::Null)
+            .await
+    }
+}

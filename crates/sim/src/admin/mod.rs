@@ -1,0 +1,135 @@
+//! The back office: a client of the admin API that checks each answer against the model.
+
+mod feed;
+mod reads;
+mod reply;
+mod writes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::body::Body;
+use bytes::Bytes;
+use cellsync_cloud::api::{IDEMPOTENCY_KEY, Tokens};
+pub(crate) use feed::Feed;
+use http::Request;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+pub(crate) use reply::Reply;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::faults::Fault;
+use crate::model::Mode;
+use crate::world::{ADMIN_KEY, REGIONS, World};
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub(crate) struct Admin(pub Arc<World>);
+
+impl Admin {
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        path: &str,
+        body: Value,
+    ) -> Reply<T> {
+        let body = if body.is_null() { Vec::new() } else { body.to_string().into() };
+        self.send(method, path, body).await.parsed()
+    }
+
+    /// Tries up to three nodes, under one request id.
+    async fn send(&self, method: &str, path: &str, body: Vec<u8>) -> Reply<Bytes> {
+        let (world, mut failure) = (&self.0, None);
+        let request_id = world.sim.seed();
+        for _ in 0..world.sim.range(1..4) {
+            let request = Request::builder().method(method).uri(format!("/v1/{path}"));
+            let request = request.header("authorization", format!("Bearer {ADMIN_KEY}"));
+            let request =
+                request.header(IDEMPOTENCY_KEY, request_id).body(Body::from(body.clone()));
+            let url = world.sim.pick(&world.urls).expect("there is a node");
+            let exchange =
+                world.network.exchange(url, request.expect("the request is well formed"));
+            let Ok(Ok(reply)) = tokio::time::timeout(TIMEOUT, exchange).await else {
+                failure = Some(format!("{method} {path}: no reply"));
+                continue;
+            };
+            let (status, text) = (reply.status(), String::from_utf8_lossy(reply.body()));
+            let why = format!("{method} {path}: {status} {text:.200}");
+            world.sim.trace(format_args!("admin, at {url}: {why}"));
+            if status.is_success() {
+                return Reply::Done(reply.into_body());
+            } else if status.is_client_error() && failure.is_none() {
+                return Reply::Refused(status, why);
+            }
+            failure = Some(why);
+        }
+        Reply::Unknown(failure.unwrap_or_default())
+    }
+
+    pub async fn set_up(&self) -> Result<()> {
+        let collection = json!({"dim": self.0.dim, "metric": self.0.metric});
+        self.call::<Value>("PUT", "collection", collection).await.required()?;
+        for region in REGIONS {
+            let captures = if self.0.model(region).mode == Mode::Shares { "share" } else { "hold" };
+            let settings =
+                json!({"captures": captures, "keep_captures": self.0.model(region).keep_captures});
+            self.call::<Value>("PUT", &format!("regions/{region}"), settings).await.required()?;
+        }
+        // Some regions start big enough for several cells and leaves.
+        let records = self.0.sim.pick([0, 20, 100, 300]).unwrap_or_default();
+        if records > 0 { self.import(REGIONS[0], records).await } else { Ok(()) }
+    }
+
+    /// A new token, unless faults kept it from arriving.
+    pub async fn enrol(
+        &self,
+        name: &str,
+        regions: &[&str],
+        replace: bool,
+    ) -> Result<Option<String>> {
+        let body = json!({"devices": [{"name": name, "regions": regions, "replace": replace}]});
+        let answer = self.call::<Tokens>("POST", "devices", body).await.or_none()?;
+        Ok(answer.and_then(|mut answer| answer.tokens.pop()))
+    }
+
+    pub async fn assign(&self, name: &str, regions: &[&str]) -> Reply<Value> {
+        self.call("PUT", &format!("devices/{name}"), json!({"regions": regions})).await
+    }
+
+    /// Writes and reads until the run is over.
+    pub async fn work(&self) -> Result<()> {
+        let (world, sim) = (&self.0, &self.0.sim);
+        while !world.have_faults_ended() {
+            sim.sleep_ms(0..1500).await;
+            let region = world.any_region();
+            let switches = world.model(region).mode == Mode::Switches;
+            if switches && sim.injects(Fault::ModeSwitched, 0.2) {
+                let settings = json!({"captures": sim.pick(["share", "hold"])});
+                self.call::<Value>("PUT", &format!("regions/{region}"), settings)
+                    .await
+                    .or_none()?;
+            }
+            match sim.range(0..20) {
+                0..13 => self.change(region).await?,
+                13 => self.import(region, sim.range(1..30)).await?,
+                14..17 => _ = self.info(region).await?.or_none()?,
+                17..19 => drop(self.everything(region).await?.or_none()?),
+                _ if sim.plans(Fault::Retrained, 0.7) => {
+                    let outcome =
+                        self.call::<Value>("POST", "retrain", Value::Null).await.or_none()?;
+                    if outcome.is_some_and(|outcome| outcome["outcome"] == "published") {
+                        sim.record(Fault::Retrained);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn escape(text: &str) -> String {
+    utf8_percent_encode(text, NON_ALPHANUMERIC).to_string()
+}

@@ -1,0 +1,88 @@
+//! Reads of the cloud, each checked against the model.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use cellsync::Found;
+use cellsync_cloud::api::{RegionInfo, Verified};
+use cellsync_replica::Bundle;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Admin, Reply, escape};
+use crate::model::Tag;
+use crate::world::{EVERYTHING, Payload};
+
+#[derive(Deserialize)]
+pub(super) struct RawRecord {
+    pub id: String,
+    vector: Vec<f32>,
+    pub payload: Payload,
+}
+
+impl Admin {
+    pub async fn info(&self, region: &str) -> Result<Reply<RegionInfo>> {
+        let sent = self.0.model(region).sent();
+        let reply = self.call::<RegionInfo>("GET", &format!("regions/{region}"), Value::Null).await;
+        if let Reply::Done(info) = &reply {
+            self.0.model(region).covers(sent, info.version)?;
+        }
+        Ok(reply)
+    }
+
+    /// What the cloud's search shows, with its version, unchecked against the model.
+    pub async fn search(&self, region: &str) -> Result<Reply<(u64, BTreeMap<String, Tag>)>> {
+        let query = self.0.query();
+        let body = json!({"vector": query, "k": EVERYTHING});
+        Ok(match self.call::<Found>("POST", &format!("regions/{region}/search"), body).await {
+            Reply::Done(found) => {
+                ensure!(found.complete, "the cloud's search of {region} is incomplete");
+                Reply::Done((found.versions[region], self.0.tags_of(&query, &found.hits, region)?))
+            }
+            Reply::Refused(status, why) => Reply::Refused(status, why),
+            Reply::Unknown(why) => Reply::Unknown(why),
+        })
+    }
+
+    pub async fn everything(&self, region: &str) -> Result<Reply<(u64, BTreeMap<String, Tag>)>> {
+        let sent = self.0.model(region).sent();
+        let reply = self.search(region).await?;
+        if let Reply::Done((version, tags)) = &reply {
+            let mut model = self.0.model(region);
+            model.covers(sent, *version)?;
+            model.saw_all(None, *version, tags, &BTreeSet::new()).context("the cloud's search")?;
+        }
+        Ok(reply)
+    }
+
+    pub async fn check_record(&self, region: &str, id: &str, tag: Tag) -> Result<()> {
+        let path = format!("regions/{region}/records/{}", escape(id));
+        let record: RawRecord = self.call("GET", &path, Value::Null).await.required()?;
+        ensure!(
+            (record.id.as_str(), record.payload.tag) == (id, tag),
+            "{id} isn't stored as {tag}"
+        );
+        self.check_vector(&record)
+    }
+
+    pub(super) fn check_vector(&self, record: &RawRecord) -> Result<()> {
+        ensure!(
+            record.vector == self.0.vector(record.payload.tag),
+            "{}'s vector has changed",
+            record.id
+        );
+        Ok(())
+    }
+
+    /// A bundle of the region, unless faults kept it from arriving.
+    pub async fn bundle(&self, region: &str) -> Result<Option<Bundle>> {
+        let reply = self.send("GET", &format!("regions/{region}/bundle"), Vec::new()).await;
+        Ok(reply.or_none()?.map(Bundle::open).transpose()?)
+    }
+
+    pub async fn verify(&self) -> Result<()> {
+        let Verified { faults, .. } = self.call("GET", "verify", Value::Null).await.required()?;
+        ensure!(faults.is_empty(), "the store is unsound: {faults:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! What the regions must contain, worked out from what clients sent and were told.
+//!
+//! The model never looks inside the system. It knows the order of the writes to each id, because
+//! clients write to an id only when that order is certain. It doesn't always know which version a
+//! write made, so it keeps bounds on that, and narrows them with each answer. An answer that fits
+//! no version within the bounds breaks a promise: it has lost a write, revived a delete, applied
+//! half a batch, or disagreed with another answer about the same version.
+
+mod feed;
+mod outcome;
+mod searches;
+mod tablets;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+pub(crate) use outcome::Saved;
+use outcome::{NEVER, Outcome};
+
+/// Names one upsert or add. It is in the record's payload, and seeds its vector.
+pub(crate) type Tag = u64;
+
+/// Writes that take effect at one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Batch(usize);
+
+impl Batch {
+    pub const FIRST: Batch = Batch(0);
+}
+
+/// How far the model had got when a request was sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sent {
+    confirmed: usize,
+}
+
+/// `None` deletes.
+type Write = (Batch, Option<Tag>);
+
+/// What a region does with captures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Mode {
+    #[default]
+    Shares,
+    Holds,
+    /// The back office keeps changing its mind, so each capture may meet either.
+    Switches,
+}
+
+/// One region.
+#[derive(Debug, Default)]
+pub(crate) struct Model {
+    pub mode: Mode,
+    pub keep_captures: usize,
+    outcomes: Vec<Outcome>,
+    writes: BTreeMap<String, Vec<Write>>,
+    /// In the order in which clients learned of it.
+    confirmed: Vec<Batch>,
+    newest_version: u64,
+    feed: BTreeSet<Tag>,
+}
+
+impl Model {
+    pub fn new(mode: Mode, keep_captures: usize) -> Model {
+        Model { mode, keep_captures, ..Model::default() }
+    }
+
+    /// Records that the back office is about to send `writes`.
+    pub fn admin_writes(&mut self, writes: &[(String, Option<Tag>)]) -> Batch {
+        let batch = self.open(None, Mode::Shares);
+        for (id, tag) in writes {
+            self.writes.entry(id.clone()).or_default().push((batch, *tag));
+        }
+        batch
+    }
+
+    fn open(&mut self, author: Option<(String, Saved)>, mode: Mode) -> Batch {
+        let versions = self.newest_version + 1..=NEVER;
+        self.outcomes.push(Outcome { versions, confirmed: false, author, upload: None, mode });
+        Batch(self.outcomes.len() - 1)
+    }
+
+    /// The cloud refused a batch, so it must have changed nothing.
+    pub fn refused(&mut self, batch: Batch) -> Result<()> {
+        ensure!(!self.outcomes[batch.0].is_settled(), "a refused write has been seen");
+        self.writes.values_mut().for_each(|writes| writes.retain(|write| write.0 != batch));
+        Ok(())
+    }
+
+    /// The cloud answered `version` for a batch.
+    pub fn answered(&mut self, batch: Batch, version: u64) -> Result<()> {
+        let versions = &mut self.outcomes[batch.0].versions;
+        ensure!(versions.contains(&version), "a write answered {version}, outside {versions:?}");
+        *versions = version..=version;
+        self.newest_version = self.newest_version.max(version);
+        self.confirm(batch);
+        Ok(())
+    }
+
+    fn confirm(&mut self, batch: Batch) {
+        if !std::mem::replace(&mut self.outcomes[batch.0].confirmed, true) {
+            self.confirmed.push(batch);
+        }
+    }
+
+    /// The first batch that is yet to come.
+    pub fn now(&self) -> Batch {
+        Batch(self.outcomes.len())
+    }
+
+    pub fn sent(&self) -> Sent {
+        Sent { confirmed: self.confirmed.len() }
+    }
+
+    /// An answer says that `version` covers every write confirmed before it was `sent`.
+    pub fn covers(&mut self, sent: Sent, version: u64) -> Result<()> {
+        self.newest_version = self.newest_version.max(version);
+        for batch in &self.confirmed[..sent.confirmed] {
+            let Outcome { versions, mode: Mode::Shares, .. } = &mut self.outcomes[batch.0] else {
+                continue;
+            };
+            ensure!(
+                *versions.start() <= version,
+                "version {version} misses a write of {versions:?}"
+            );
+            *versions = *versions.start()..=version.min(*versions.end());
+        }
+        Ok(())
+    }
+
+    /// The ids, with their last values, that `writer` can write now and be sure to come last.
+    pub fn writable(&self, writer: Option<&str>) -> Vec<(&str, Option<Tag>)> {
+        let last = self.writes.iter().filter_map(|(id, writes)| Some((id, writes.last()?)));
+        let open = last.filter(|(_, (batch, _))| {
+            let outcome = &self.outcomes[batch.0];
+            outcome.is_settled() || outcome.saved_on(writer) == Saved::Yes
+        });
+        open.map(|(id, &(_, tag))| (id.as_str(), tag)).collect()
+    }
+
+    /// Whether only the back office has written to `id`.
+    pub fn has_only_admin_writes(&self, id: &str) -> bool {
+        self.writes[id].iter().all(|(batch, _)| self.outcomes[batch.0].author.is_none())
+    }
+
+    /// The writes that the cloud is known to have replaced.
+    pub fn replaced(&self) -> BTreeSet<Tag> {
+        let replaces = |(batch, _): &Write| {
+            self.outcomes[batch.0].is_settled() && self.outcomes[batch.0].mode == Mode::Shares
+        };
+        let earlier = self
+            .writes
+            .values()
+            .flat_map(|writes| &writes[..writes.iter().rposition(replaces).unwrap_or(0)]);
+        earlier.filter_map(|write| write.1).collect()
+    }
+
+    /// Any id that was ever written.
+    pub fn ids(&self) -> impl Iterator<Item = &String> {
+        self.writes.keys()
+    }
+}

@@ -1,0 +1,119 @@
+//! What a tablet has saved, sent and been allowed to forget.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::outcome::{Outcome, Upload};
+use super::{Batch, Mode, Model, Saved, Tag, Write};
+
+impl Model {
+    /// Records an add or a delete that a tablet has just been given.
+    pub fn tablet_writes(&mut self, tablet: &str, id: &str, tag: Option<Tag>, saved: Saved) {
+        let mode = if tag.is_some() { self.mode } else { Mode::Shares };
+        let batch = self.open(Some((tablet.to_owned(), saved)), mode);
+        self.writes.entry(id.to_owned()).or_default().push((batch, tag));
+        self.outcomes[batch.0].upload = tag.map(Upload::Unsent);
+    }
+
+    /// A tablet's writes from `since` on.
+    fn own(&mut self, tablet: &str, since: Batch) -> impl DoubleEndedIterator<Item = &mut Outcome> {
+        let is_own = move |outcome: &&mut Outcome| {
+            outcome.author.as_ref().is_some_and(|(author, _)| author == tablet)
+        };
+        self.outcomes[since.0..].iter_mut().filter(is_own)
+    }
+
+    /// A tablet is sending these captures.
+    pub fn uploading(&mut self, tablet: &str, tags: &BTreeSet<Tag>) {
+        for outcome in self.own(tablet, Batch::FIRST) {
+            if matches!(outcome.upload, Some(Upload::Unsent(tag)) if tags.contains(&tag)) {
+                outcome.upload = Some(Upload::Sent);
+            }
+        }
+        self.release_held(tablet, self.keep_captures);
+    }
+
+    /// Lets a tablet stop searching the held captures that it has sent, all but the `newest`.
+    fn release_held(&mut self, tablet: &str, newest: usize) {
+        let held = self.own(tablet, Batch::FIRST).filter(|o| o.mode != Mode::Shares && o.is_sent());
+        held.rev().skip(newest).for_each(Outcome::release);
+    }
+
+    /// A tablet has left the region, and may let go of the captures that it has sent there.
+    pub fn left_by(&mut self, tablet: &str) {
+        for outcome in self.own(tablet, Batch::FIRST).filter(|outcome| outcome.is_sent()) {
+            outcome.upload = Some(Upload::LeftBehind);
+        }
+        self.release_held(tablet, 0);
+    }
+
+    /// From an old replica, a tablet passes versions that lack the shared captures that it let go.
+    pub fn given_old_replica(&mut self, tablet: &str) {
+        let let_go =
+            self.own(tablet, Batch::FIRST).filter(|o| o.upload == Some(Upload::LeftBehind));
+        let_go.for_each(Outcome::release);
+    }
+
+    /// A tablet says that the cloud has confirmed all its writes.
+    pub fn drained(&mut self, tablet: &str) {
+        for batch in 0..self.outcomes.len() {
+            if self.outcomes[batch].saved_on(Some(tablet)) == Saved::Yes {
+                self.confirm(Batch(batch));
+            }
+        }
+    }
+
+    /// A tablet's disk has lost its writes from `since` on.
+    pub fn forgot(&mut self, tablet: &str, since: Batch) {
+        self.own(tablet, since).flat_map(|o| &mut o.author).for_each(|own| own.1 = Saved::No);
+    }
+
+    /// A flipped bit may have destroyed a write to any id that `is_near_log_damage`.
+    pub fn damaged(&mut self, is_near_log_damage: impl Fn(&str) -> bool) {
+        for (_, writes) in self.writes.iter().filter(|(id, _)| is_near_log_damage(id)) {
+            writes.iter().for_each(|(batch, _)| self.outcomes[batch.0].release());
+        }
+    }
+
+    /// The ids that `seen` shows as one of the tablet's `captures`, and whose next deletes its disk
+    /// doesn't have.
+    pub fn undeleted(
+        &self,
+        tablet: &str,
+        captures: &BTreeSet<Tag>,
+        seen: &BTreeMap<String, Tag>,
+    ) -> BTreeSet<String> {
+        let saved = |write: &Write| self.outcomes[write.0.0].saved_on(Some(tablet));
+        let is_undeleted = |(id, tag): &(&String, &Tag)| {
+            let writes = self.writes.get(*id).into_iter().flatten();
+            let mut later = writes.skip_while(|write| write.1 != Some(**tag));
+            later.next().is_some_and(|capture| saved(capture) != Saved::No)
+                && later.clone().any(|write| write.1.is_none())
+                && later.all(|write| saved(write) != Saved::Yes)
+        };
+        let shown = seen.iter().filter(|(_, tag)| captures.contains(tag));
+        shown.filter(is_undeleted).map(|(id, _)| id.clone()).collect()
+    }
+
+    /// Whether the last write to `id` is one that `tablet` made and still has.
+    pub fn is_last_writer(&self, tablet: &str, id: &str) -> bool {
+        let last = self.writes.get(id).and_then(|writes| writes.last());
+        last.is_some_and(|(batch, _)| self.outcomes[batch.0].saved_on(Some(tablet)) == Saved::Yes)
+    }
+
+    /// The tablet's captures that are still the last writes to their ids, and that it can follow.
+    pub fn standing_captures(&self, tablet: &str) -> Vec<String> {
+        let is_standing = |&(id, tag): &(&str, Option<Tag>)| {
+            let last = self.writes[id].last().map(|(batch, _)| &self.outcomes[batch.0]);
+            tag.is_some() && id.starts_with(tablet) && last.is_some_and(Outcome::is_on_disk)
+        };
+        let writable = self.writable(Some(tablet)).into_iter();
+        writable.filter(is_standing).map(|(id, _)| id.to_owned()).collect()
+    }
+
+    /// The tablets' writes that nothing has replaced, and that their disks still have.
+    pub fn standing_writes(&self) -> BTreeMap<String, Option<Tag>> {
+        let last = self.writes.iter().filter_map(|(id, writes)| Some((id, writes.last()?)));
+        let kept = last.filter(|(_, (batch, _))| self.outcomes[batch.0].is_on_disk());
+        kept.map(|(id, &(_, tag))| (id.clone(), tag)).collect()
+    }
+}

@@ -1,0 +1,115 @@
+//! A run's one random generator, which also decides on its faults, and its trace.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::Instant;
+
+use crate::faults::{Fault, Tally};
+
+/// Shared by everything in one run.
+#[derive(Clone, Debug)]
+pub(crate) struct Sim(Arc<Mutex<State>>);
+
+#[derive(Debug)]
+struct State {
+    rng: ChaCha8Rng,
+    start: Instant,
+    /// Scales each fault's odds. Runs that lack some faults reach states that the rest would hide.
+    weights: BTreeMap<Fault, f64>,
+    tally: Tally,
+    trace: DefaultHasher,
+}
+
+impl Sim {
+    pub fn new(seed: u64) -> Sim {
+        let (start, trace) = (Instant::now(), DefaultHasher::new());
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        let state = State { rng, start, weights: BTreeMap::new(), tally: Tally::new(), trace };
+        Sim(Arc::new(Mutex::new(state)))
+    }
+
+    /// Lets faults strike, each kind at this run's own rate.
+    pub fn enable_faults(&self) {
+        let weigh = |&fault| (fault, self.pick([0., 0., 0.3, 1., 1., 3.]).unwrap_or_default());
+        let weights = Fault::ALL.iter().map(weigh).collect();
+        self.0.lock().weights = weights;
+    }
+
+    /// Ends all faults.
+    pub fn disable_faults(&self) {
+        self.0.lock().weights.clear();
+    }
+
+    /// Whether to set `fault` up now. Call [`Sim::record`] once it has hit something.
+    pub fn plans(&self, fault: Fault, odds: f64) -> bool {
+        let weight = self.0.lock().weights.get(&fault).copied().unwrap_or_default();
+        self.chance((odds * weight).min(1.))
+    }
+
+    /// Whether to inject `fault` here, which also records it.
+    pub fn injects(&self, fault: Fault, odds: f64) -> bool {
+        let injects = self.plans(fault, odds);
+        if injects {
+            self.record(fault);
+        }
+        injects
+    }
+
+    pub fn record(&self, fault: Fault) {
+        *self.0.lock().tally.entry(fault).or_default() += 1;
+        self.trace(format_args!("fault: {}", fault.meaning()));
+    }
+
+    pub fn has_injected(&self, fault: Fault) -> bool {
+        self.0.lock().tally.contains_key(&fault)
+    }
+
+    /// Adds an event to the trace.
+    pub fn trace(&self, event: std::fmt::Arguments) {
+        let (elapsed, event) = (self.elapsed(), event.to_string());
+        tracing::info!("{:9.3} {event}", elapsed.as_secs_f64());
+        (elapsed, event).hash(&mut self.0.lock().trace);
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.0.lock().start.elapsed()
+    }
+
+    /// The faults so far, and a hash of the trace.
+    pub fn summary(&self) -> (Tally, u64) {
+        let state = self.0.lock();
+        (state.tally.clone(), state.trace.finish())
+    }
+
+    pub fn chance(&self, odds: f64) -> bool {
+        self.0.lock().rng.random_bool(odds)
+    }
+
+    pub fn range(&self, range: Range<u64>) -> u64 {
+        self.0.lock().rng.random_range(range)
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.0.lock().rng.random()
+    }
+
+    pub fn pick<T>(&self, options: impl IntoIterator<Item = T>) -> Option<T> {
+        options.into_iter().choose(&mut self.0.lock().rng)
+    }
+
+    pub fn millis(&self, range: Range<u64>) -> Duration {
+        Duration::from_millis(self.range(range))
+    }
+
+    pub async fn sleep_ms(&self, range: Range<u64>) {
+        tokio::time::sleep(self.millis(range)).await;
+    }
+}

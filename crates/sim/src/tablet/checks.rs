@@ -1,0 +1,191 @@
+//! Checks a tablet's answers against the model.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cellsync::{Engine, Filter, Scope, Search, Status, SyncOptions};
+use serde_json::json;
+
+use super::{FOLDER, Tablet};
+use crate::model::Tag;
+use crate::world::{EVERYTHING, Payload, REGIONS, tag_in};
+
+/// By region and id.
+pub(crate) type Contents = BTreeMap<&'static str, BTreeMap<String, Tag>>;
+
+impl Tablet {
+    /// Checks what a sync claims if it succeeds, which only a run without faults can require.
+    pub async fn sync(
+        &mut self,
+        engine: &Engine,
+        time: Duration,
+    ) -> Result<cellsync::Result<Status>> {
+        let sent = REGIONS.map(|region| (region, self.world.model(region).sent()));
+        let outcome = engine.sync(SyncOptions::within(time)).await;
+        let summary = outcome.as_ref().map(|status| &status.versions);
+        self.world.sim.trace(format_args!("{} syncs: {summary:?}", self.name));
+        match &outcome {
+            Ok(status) => {
+                ensure!(!self.is_revoked, "{} syncs with a revoked token", self.name);
+                (self.rolled_back_at, self.forgotten_uploads) = (None, BTreeSet::new());
+                ensure!(status.pending == 0, "a sync left {} writes pending", status.pending);
+                for (region, sent) in
+                    sent.into_iter().filter(|sent| status.regions.iter().any(|r| r == sent.0))
+                {
+                    let version =
+                        status.versions.get(region).context("a sync left a region out")?;
+                    self.world.model(region).covers(sent, *version).context("a sync")?;
+                }
+            }
+            Err(error) => {
+                let is_fork = matches!(error, cellsync::Error::Forked(_));
+                ensure!(!is_fork, "{} is told of a fork in a history that has none", self.name);
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// All that a search shows, and the status at that moment, unchecked against the model.
+    pub fn contents(&self, engine: &Engine) -> Result<(Contents, Status)> {
+        let query = self.world.query();
+        let found = engine.search(Search::new(&query, EVERYTHING)).context("a search failed")?;
+        let mut status = engine.status();
+        status.complete &= found.complete;
+        ensure!(status.versions == *found.versions, "a search and the status name other versions");
+        let is_short = status.complete
+            && !self.may_have_index_damage
+            && status.count != found.hits.len() as u64;
+        ensure!(!is_short, "a search found {} of {} records", found.hits.len(), status.count);
+        let tags =
+            |&region: &&'static str| Ok((region, self.world.tags_of(&query, &found.hits, region)?));
+        Ok((REGIONS.iter().map(tags).collect::<Result<_>>()?, status))
+    }
+
+    /// A filter, a scope and `get` must each show their part of what a plain search does.
+    pub(super) fn cross_check(&self, engine: &Engine) -> Result<()> {
+        if self.may_have_index_damage {
+            return Ok(());
+        }
+        let (world, sim) = (&self.world, &self.world.sim);
+        let ((contents, _), query) = (self.contents(engine)?, world.query());
+        let group = sim.range(0..Payload::GROUPS);
+        let filter: Filter = serde_json::from_value(json!({"group": group}))?;
+        let scope = if sim.chance(0.3) { Scope::Captures } else { Scope::All };
+        let found = engine.search(Search::new(&query, EVERYTHING).filter(&filter).scope(scope))?;
+        for (region, all) in &contents {
+            let mut wanted = all.clone();
+            wanted.retain(|id, &mut tag| {
+                Payload::of(tag).group == group
+                    && (scope == Scope::All || id.starts_with(&self.name))
+            });
+            let seen = world.tags_of(&query, &found.hits, region)?;
+            ensure!(seen == wanted, "a filter of {scope:?} shows {seen:?}, not {wanted:?}");
+        }
+
+        let Some(id) = sim.pick(world.model(world.any_region()).ids()).cloned() else {
+            return Ok(());
+        };
+        let record = match engine.get(&id) {
+            Err(_) if self.is_dead() => return Ok(()),
+            record => record?,
+        };
+        let Some(record) = record else {
+            ensure!(contents.values().all(|all| !all.contains_key(&id)), "get doesn't find {id}");
+            return Ok(());
+        };
+        let tag = tag_in(record.payload.as_deref())?;
+        let is_searched = contents[&*record.region].get(&id) == Some(&tag);
+        let is_as_given = record.vector.as_ref().is_none_or(|vector| *vector == world.vector(tag));
+        ensure!(is_searched && is_as_given, "get gives {record:?}");
+        Ok(())
+    }
+
+    /// Searches for everything, and checks that against the model.
+    pub fn check_view(&mut self, engine: &Engine) -> Result<Contents> {
+        let (contents, status) = self.contents(engine).with_context(|| self.name.clone())?;
+        let Status { versions, count, pending, complete, last_error, .. } = &status;
+        let name = &self.name;
+        self.world.sim.trace(format_args!(
+            "{name} is at {versions:?}: {count} records, {pending} pending, complete: {complete}, {last_error:?}"
+        ));
+        self.observer.note_departures();
+        for (&region, seen) in &contents {
+            let mut model = self.world.model(region);
+            let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
+            let version = versions.get(region).copied();
+            ensure!(
+                version.is_none_or(|v| v >= *acknowledged),
+                "{name} went back from {acknowledged}"
+            );
+            *acknowledged = version.unwrap_or(*acknowledged);
+            // A bundle can't tell a disk that has gone back which of its captures were deleted.
+            let mut excused = model.undeleted(name, &self.forgotten_uploads, seen);
+            excused.retain(|_| self.seeded.contains(&(region.into(), *acknowledged)));
+            let saw_some = || model.saw_some(name, *acknowledged, seen, &excused);
+            match version {
+                Some(version) if *complete && !self.may_have_index_damage => {
+                    model.saw_all(Some(name), version, seen, &excused)
+                }
+                _ if self.may_have_index_damage => saw_some(),
+                _ => saw_some().and(model.saw_own(name, seen)),
+            }
+            .with_context(|| format!("{name}'s search of {region}"))?;
+            if *pending == 0 {
+                model.drained(name);
+            }
+        }
+        Ok(contents)
+    }
+
+    /// The share of the exact top ten of `contents` that searches find.
+    pub fn recall(&self, engine: &Engine, contents: &Contents) -> Result<f64> {
+        let (mut found, mut wanted) = (0, 0);
+        for _ in 0..20 {
+            // Not a stored vector, which would be its own nearest neighbour.
+            let (near, far) = (self.world.query(), self.world.query());
+            let query: Vec<f32> =
+                near.iter().zip(far).map(|(near, far)| near + 0.01 * far).collect();
+            let all = contents.values().flat_map(BTreeMap::values);
+            let mut similarities: Vec<f32> =
+                all.map(|&tag| self.world.similarity(&query, tag)).collect();
+            similarities.sort_by(|a, b| b.total_cmp(a));
+            similarities.truncate(10);
+            wanted += similarities.len();
+            for hit in engine.search(Search::new(&query, 10))?.hits {
+                let similarity = self.world.similarity(&query, tag_in(hit.payload.as_deref())?);
+                let ties = |tenth: &f32| similarity >= tenth - 4. * f32::EPSILON * tenth.abs();
+                found += usize::from(similarities.last().is_some_and(ties));
+            }
+        }
+        Ok(if wanted == 0 { 1. } else { found as f64 / wanted as f64 })
+    }
+
+    /// Checks the tablet's own among `lost` captures. A flipped bit excuses the one that it hit, if
+    /// the tablet still reports the damage.
+    pub fn check_losses(&self, lost: &BTreeSet<(String, Tag)>) -> Result<()> {
+        let own: Vec<_> = lost.iter().filter(|(id, _)| id.starts_with(&self.name)).collect();
+        let is_near_log_damage = |tag| {
+            self.log_damage.as_ref().is_some_and(|around| Payload::tags_in(around).contains(tag))
+        };
+        let reports = self.running.iter().flat_map(|(engine, _)| engine.status().damage).count();
+        match own[..] {
+            [] => {}
+            [(id, tag)] if is_near_log_damage(tag) => {
+                ensure!(reports > 0, "the loss of {id} isn't reported")
+            }
+            _ => bail!("the cloud never got {own:?}"),
+        }
+        Ok(())
+    }
+
+    /// Stops the device and checks every byte of its folder.
+    pub fn verify(&mut self) -> Result<()> {
+        self.stop();
+        let faults = Engine::verify(&self.host(), Path::new(FOLDER))?;
+        let is_excused = |fault: &String| self.log_damage.is_some() && !fault.starts_with("index/");
+        ensure!(faults.iter().all(is_excused), "{}'s folder is unsound: {faults:?}", self.name);
+        Ok(())
+    }
+}

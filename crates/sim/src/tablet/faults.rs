@@ -1,0 +1,149 @@
+//! The faults of a tablet's process, disk, link and clock.
+
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result};
+use cellsync_host::{Disk, MemoryDisk};
+
+use super::{Backup, FOLDER, RESERVE_BYTES, Tablet};
+use crate::faults::Fault;
+use crate::model::Batch;
+use crate::world::REGIONS;
+
+const LOG_FOLDER: &str = "/tablet/captures";
+const INDEX_FOLDER: &str = "/tablet/index";
+
+impl Tablet {
+    /// Sets up the next faults.
+    pub fn inject_faults(&mut self) -> Result<()> {
+        let sim = self.world.sim.clone();
+        self.clock.maybe_jump(0.005);
+        let is_offline = self.offline.load(Relaxed);
+        let stays =
+            if is_offline { sim.chance(0.95) } else { !sim.plans(Fault::TabletOffline, 0.03) };
+        self.offline.store(is_offline == stays, Relaxed);
+
+        if sim.plans(Fault::TabletDiskFull, 0.015) {
+            self.disk.set_capacity(Some(self.disk.used_bytes() + sim.range(0..2 * RESERVE_BYTES)));
+            (self.has_small_disk, self.has_been_full) = (true, true);
+        } else if sim.chance(0.1) {
+            self.disk.set_capacity(None);
+            self.has_small_disk = false;
+        }
+        let disk_faults = [
+            (Fault::TabletKilled, cellsync_host::Fault::Kill),
+            (Fault::TabletPowerLost, cellsync_host::Fault::PowerLoss),
+            (Fault::TabletWriteFailed, cellsync_host::Fault::Error),
+            (Fault::TabletSyncFailed, cellsync_host::Fault::SyncError),
+        ];
+        for (fault, effect) in disk_faults {
+            if self.armed.is_none() && sim.plans(fault, 0.04) {
+                self.armed = Some((fault, self.disk.counters().faults));
+                self.disk.inject(sim.range(0..30), effect);
+            }
+        }
+        if let Some((_, process)) = &self.running
+            && process.is_mid_call()
+            && sim.injects(Fault::TabletPaused, 0.03)
+        {
+            process.pause(sim.millis(500..20_000));
+        }
+        if self.has_opened
+            && self.log_damage.is_none()
+            && !self.may_have_index_damage
+            && sim.chance(0.03)
+        {
+            let taken = REGIONS.map(|region| self.world.model(region).now());
+            let (disk, acknowledged) = (self.disk.copy(sim.seed()), self.acknowledged.clone());
+            let uploads = &self.uploads() - &self.forgotten_uploads;
+            self.backup = Some(Backup { disk, taken, acknowledged, uploads });
+        }
+        if sim.chance(0.02) { self.crash() } else { Ok(()) }
+    }
+
+    pub fn heal(&mut self) {
+        self.offline.store(false, Relaxed);
+        self.disk.set_capacity(None);
+        if self.armed.is_some() {
+            self.stop();
+        }
+    }
+
+    /// Ends the process, and perhaps harms the disk while it is down.
+    pub(super) fn crash(&mut self) -> Result<()> {
+        let (world, sim) = (self.world.clone(), self.world.sim.clone());
+        sim.trace(format_args!("{} dies", self.name));
+        self.stop();
+        if sim.chance(0.3) {
+            self.disk.lose_power();
+        }
+        let forget = |name: &str, since: [Batch; REGIONS.len()]| {
+            for (region, since) in REGIONS.into_iter().zip(since) {
+                world.model(region).forgot(name, since);
+            }
+        };
+        let is_log = |path: &str| path.starts_with(LOG_FOLDER);
+        if let Some(backup) = self.backup.take_if(|_| sim.injects(Fault::TabletDiskOld, 0.1)) {
+            forget(&self.name, backup.taken);
+            (self.disk, self.acknowledged) = (backup.disk, backup.acknowledged);
+            self.rolled_back_at = Some(sim.elapsed());
+            self.forgotten_uploads = &self.uploads() - &backup.uploads;
+        } else if sim.injects(Fault::TabletDiskEmpty, 0.02) {
+            forget(&self.name, [Batch::FIRST; _]);
+            (self.disk, self.backup) = (MemoryDisk::new(sim.seed()), None);
+            self.acknowledged.clear();
+            self.has_opened = false;
+        } else if self.has_opened && sim.injects(Fault::IndexLost, 0.05) {
+            replace_indexes(&self.disk, &MemoryDisk::new(0))?;
+        } else if let Some(backup) =
+            self.backup.as_ref().filter(|_| sim.injects(Fault::IndexOld, 0.1))
+        {
+            replace_indexes(&self.disk, &backup.disk)?;
+            self.acknowledged = backup.acknowledged.clone();
+            REGIONS.iter().for_each(|region| world.model(region).given_old_replica(&self.name));
+        } else if sim.plans(Fault::IndexBitFlipped, 0.2)
+            && world.flip_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))?.is_some()
+        {
+            sim.record(Fault::IndexBitFlipped);
+            self.may_have_index_damage = true;
+        } else if self.log_damage.is_none()
+            && sim.plans(Fault::LogBitFlipped, 0.03)
+            && let Some(around) = world.flip_bit(&self.disk, is_log)?
+        {
+            sim.record(Fault::LogBitFlipped);
+            (self.log_damage, self.backup) = (Some(around), None);
+            REGIONS
+                .iter()
+                .for_each(|region| world.model(region).damaged(|id| self.is_near_log_damage(id)));
+        }
+        Ok(())
+    }
+
+    /// Whether a write to `id` lay around the bit that has flipped in the capture log.
+    pub fn is_near_log_damage(&self, id: &str) -> bool {
+        let Some(key) = id.strip_prefix(&format!("{}/", self.name)) else { return false };
+        // The log has each key after its length.
+        let key = [&[key.len() as u8], key.as_bytes()].concat();
+        self.log_damage
+            .iter()
+            .flat_map(|around| around.windows(key.len()))
+            .any(|window| window == key)
+    }
+}
+
+/// Durably gives `disk` the indexes of `source`.
+fn replace_indexes(disk: &MemoryDisk, source: &MemoryDisk) -> Result<()> {
+    disk.set_capacity(None);
+    disk.remove_dir_all(Path::new(INDEX_FOLDER))?;
+    disk.sync_dir(Path::new(FOLDER))?;
+    for (path, size) in source.files().into_iter().filter(|file| file.0.starts_with(INDEX_FOLDER)) {
+        let folder = path.parent().context("a file has a folder")?;
+        disk.create_dir_all(folder)?;
+        let file = disk.create(&path)?;
+        file.write_at(0, &source.open(&path)?.map(0..size)?)?;
+        file.sync()?;
+        disk.sync_dir(folder)?;
+    }
+    Ok(())
+}

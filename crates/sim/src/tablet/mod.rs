@@ -1,0 +1,234 @@
+//! A tablet: its disk, and the device that runs on it.
+
+mod checks;
+mod faults;
+pub mod observer;
+mod workload;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use cellsync::{Engine, Error, ErrorKind, Options, Tuning};
+use cellsync_host::{Host, MemoryDisk};
+use cellsync_replica::Bundle;
+use futures::executor::block_on;
+
+use crate::env::clock::WallClock;
+use crate::env::network::TabletLink;
+use crate::env::process::Process;
+use crate::faults::Fault;
+use crate::model::{Batch, Tag};
+use crate::tablet::observer::LinkObserver;
+use crate::world::{REGIONS, World};
+
+const FOLDER: &str = "/tablet";
+const RESERVE_BYTES: u64 = 16 << 10;
+
+pub(crate) struct Tablet {
+    pub world: Arc<World>,
+    pub name: String,
+    /// What the back office last asked for. It writes to the first.
+    pub regions: Vec<&'static str>,
+    /// Its token or its regions have changed, or may yet by a request that got no answer.
+    pub is_reenrolled: bool,
+    pub is_reassigned: bool,
+    /// The highest version of each region that any answer has shown.
+    pub acknowledged: BTreeMap<String, u64>,
+    /// An index may have damage that no check has reached yet, so a search may miss a record.
+    pub may_have_index_damage: bool,
+    /// What lay around the bit that has flipped in the capture log's folder, if one has.
+    log_damage: Option<Bytes>,
+    pub token: String,
+    /// The cloud has confirmed that it revoked `token`.
+    pub is_revoked: bool,
+    pub observer: Arc<LinkObserver>,
+    /// When its disk last went back, unless it has synced since.
+    pub rolled_back_at: Option<Duration>,
+    /// The captures that were sent, though a disk that has gone back doesn't know it.
+    pub forgotten_uploads: BTreeSet<Tag>,
+    /// The regions and versions of the bundles that it has been given.
+    pub seeded: BTreeSet<(String, u64)>,
+    /// Its disk has been short of space, so it may have dropped the originals of ended captures.
+    pub has_been_full: bool,
+    /// It is offered at every start, as by an app that leaves its options alone.
+    pub bundle: Option<Bundle>,
+    disk: Arc<MemoryDisk>,
+    has_small_disk: bool,
+    has_opened: bool,
+    backup: Option<Backup>,
+    clock: Arc<WallClock>,
+    offline: Arc<AtomicBool>,
+    /// A disk fault that is waiting for its write, and how many had struck before it.
+    armed: Option<(Fault, u64)>,
+    running: Option<(Engine, Process)>,
+}
+
+struct Backup {
+    disk: Arc<MemoryDisk>,
+    /// In each of the regions.
+    taken: [Batch; REGIONS.len()],
+    acknowledged: BTreeMap<String, u64>,
+    /// The captures that it knows to have been sent.
+    uploads: BTreeSet<Tag>,
+}
+
+impl Tablet {
+    pub fn new(
+        world: &Arc<World>,
+        name: String,
+        regions: Vec<&'static str>,
+        token: String,
+    ) -> Tablet {
+        Tablet {
+            world: world.clone(),
+            observer: LinkObserver::new(world, &name),
+            name,
+            regions,
+            is_reenrolled: false,
+            is_reassigned: false,
+            acknowledged: BTreeMap::new(),
+            may_have_index_damage: false,
+            log_damage: None,
+            token,
+            is_revoked: false,
+            rolled_back_at: None,
+            forgotten_uploads: BTreeSet::new(),
+            seeded: BTreeSet::new(),
+            has_been_full: false,
+            bundle: None,
+            disk: MemoryDisk::new(world.sim.seed()),
+            has_small_disk: false,
+            has_opened: false,
+            backup: None,
+            clock: WallClock::new(&world.sim),
+            offline: Arc::default(),
+            armed: None,
+            running: None,
+        }
+    }
+
+    /// The running device, started first if it has died. Only a failing disk may keep it down.
+    pub fn engine(&mut self) -> Result<Option<Engine>> {
+        if let Some((fault, _)) = self.armed.take_if(|armed| self.disk.counters().faults > armed.1)
+        {
+            self.world.sim.record(fault);
+        }
+        if self.is_dead() {
+            self.crash()?;
+        }
+        if self.running.is_none() {
+            let faults = self.disk.counters().faults;
+            match self.start() {
+                Ok(running) => (self.running, self.has_opened) = (Some(running), true),
+                Err(error) => {
+                    // A folder that was never set up has nothing to search or to send.
+                    let has_no_room = error.kind() == ErrorKind::DiskFull && !self.has_opened;
+                    let is_excused = has_no_room || self.disk.counters().faults > faults;
+                    ensure!(is_excused, "{} doesn't open: {error}", self.name);
+                }
+            }
+        }
+        Ok(self.running.as_ref().map(|(engine, _)| engine.clone()))
+    }
+
+    fn start(&mut self) -> cellsync::Result<(Engine, Process)> {
+        let (world, sim, process) = (&self.world, &self.world.sim, Process::default());
+        sim.trace(format_args!("{} starts", self.name));
+        let tail_records = sim.range(1..10) as usize;
+        let tuning = Tuning {
+            tail_records,
+            max_tail_records: 2 * tail_records,
+            segment_bytes: 256 << sim.range(0..6),
+            retention: self.retention(),
+            reserve_bytes: RESERVE_BYTES,
+            poll_interval: sim.millis(500..5000),
+            frame_writes: sim.range(1..6) as usize,
+            ..Tuning::default()
+        };
+        let token = Some(self.token.clone());
+        let options = Options { cloud: world.urls.clone(), token, tuning, ..Options::default() };
+        let link = TabletLink {
+            network: world.network.clone(),
+            process: process.clone(),
+            offline: self.offline.clone(),
+            observer: self.observer.clone(),
+            replies: Default::default(),
+        };
+        let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
+        if let Some(bundle) = &self.bundle {
+            self.seeded.insert((bundle.region().into(), bundle.step().target.version));
+            world.model(bundle.region()).given_old_replica(&self.name);
+            let before = engine.status().versions;
+            match block_on(engine.seed(bundle)) {
+                Ok(()) if engine.status().versions != before => sim.record(Fault::Seeded),
+                // It may have been reassigned, and an app that has no room can do without.
+                Ok(()) | Err(Error::Mismatch(_) | Error::DiskFull) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if sim.chance(0.8) {
+            let engine = engine.clone();
+            process.spawn(async move {
+                tokio::join!(biased; engine.upload_forever(), engine.download_forever(), engine.maintain_forever());
+            });
+        }
+        *self.observer.engine.lock() = Some(engine.clone());
+        Ok((engine, process))
+    }
+
+    /// How long it keeps a confirmed write.
+    pub fn retention(&self) -> Duration {
+        if self.world.short_retention {
+            Duration::from_secs(5)
+        } else {
+            Tuning::default().retention
+        }
+    }
+
+    fn host(&self) -> Host {
+        let host = Host::simulated(self.disk.clone(), self.world.sim.seed());
+        Host { clock: self.clock.clone(), ..host }
+    }
+
+    /// The captures that it has ever sent.
+    pub fn uploads(&self) -> BTreeSet<Tag> {
+        self.observer.uploads.lock().keys().copied().collect()
+    }
+
+    pub fn stop(&mut self) {
+        // The disk goes first, so that nothing is saved on the way out.
+        self.disk.restart();
+        self.armed = None;
+        self.observer.note_departures();
+        self.observer.engine.lock().take();
+        if let Some((_, process)) = self.running.take() {
+            process.kill();
+        }
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.disk.is_halted()
+    }
+
+    /// Makes a write, and says whether it returned. Only the disk excuses a failure.
+    pub fn attempt<T>(&self, write: impl FnOnce() -> cellsync::Result<T>) -> Result<bool> {
+        let faults = self.disk.counters().faults;
+        let Err(error) = write() else { return Ok(true) };
+        self.world.sim.trace(format_args!("{} fails to write: {error}", self.name));
+        let is_excused = match error.kind() {
+            ErrorKind::Storage => self.is_dead() || self.disk.counters().faults > faults,
+            ErrorKind::DiskFull => {
+                self.world.sim.record(Fault::TabletDiskFull);
+                self.has_small_disk
+            }
+            _ => false,
+        };
+        ensure!(is_excused, "{} refuses a good write: {error}", self.name);
+        Ok(false)
+    }
+}

@@ -31,6 +31,7 @@ pub enum Kind {
     MemberLists = 12,
     RecordLists = 13,
     BundleHead = 14,
+    WipeOrder = 15,
 }
 
 /// Something that travels in an envelope.

@@ -7,6 +7,7 @@
 
 mod collection;
 mod envelope;
+mod features;
 mod fetch;
 mod floats;
 mod manifest;
@@ -25,6 +26,7 @@ pub use collection::{
 pub use envelope::{
     FORMAT, HEADER_BYTES, Kind, Message, WireError, open, seal, sealed_len, unseal,
 };
+pub use features::Features;
 pub use fetch::{
     AnchorList, CellMembers, CellRecords, MAX_FETCH_RECORDS, MemberLists, Pick, RecordLists,
     Resource, Table,
@@ -33,7 +35,7 @@ pub use floats::PackedVectors;
 pub use manifest::{CellState, Digest, Held, Manifest, content_digest};
 pub use moves::{MoveReader, Moves};
 pub use pack::{Anchor, CellDelta, Pack};
-pub use poll::{Health, MAX_ERROR_BYTES, Next, Poll, PollReply, Route, Step};
+pub use poll::{Health, MAX_ERROR_BYTES, Next, Poll, PollReply, Route, Step, WipeOrder};
 pub use receipts::{Receipt, Receipts};
 pub use token::{Token, TokenError};
 pub use upload::{

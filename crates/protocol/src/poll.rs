@@ -57,6 +57,15 @@ pub struct PollReply {
 }
 message!(PollReply);
 
+/// Takes the place of a [`PollReply`] once an operator has revoked the device's token and ordered a
+/// wipe: the device erases all but its unconfirmed captures. Only with [`crate::Features::wipe`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WipeOrder {
+    /// [`Poll::nonce`].
+    pub nonce: [u8; 8],
+}
+message!(WipeOrder);
+
 /// What a device should do about a region.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Next {

@@ -16,6 +16,21 @@ pub const NONCE_HEADER: &str = "cellsync-nonce";
 /// the region. A device that was given that URL saves the cloud a hop by going there next.
 pub const WRITER_HEADER: &str = "cellsync-writer";
 
+/// A header of every request, and of its reply: the [`crate::Features`] that the sender understands.
+pub const FEATURES_HEADER: &str = "cellsync-features";
+
+/// A header of a [`poll`]: for how many seconds the cloud may wait for a change, instead of answering
+/// [`crate::Next::InStep`] at once. It waits for [`MAX_HOLD_SECONDS`] at most, and may answer sooner.
+/// The reply is as fresh as any poll's at the moment when it is sent.
+pub const HOLD_HEADER: &str = "cellsync-hold";
+
+/// The longest that the cloud holds a poll.
+pub const MAX_HOLD_SECONDS: u64 = 600;
+
+/// A header of a [`poll`]: 16 hexadecimal digits that a device draws at random each time it opens.
+/// If an earlier value comes back after a later one, two devices are using one token.
+pub const SESSION_HEADER: &str = "cellsync-session";
+
 /// `POST` a [`crate::Poll`] here.
 pub fn poll(region: &str) -> String {
     format!("/sync/v1/regions/{region}/poll")

@@ -16,7 +16,7 @@ mod transaction;
 mod writer;
 
 pub use error::{Error, Result};
-pub use filter::{Filter, FilterError, MAX_FILTER_FIELDS, MAX_FILTER_VALUES};
+pub use filter::*;
 pub use originals::Original;
 pub use search::{Found, Hit, MAX_K, Query, Work, search};
 pub use snapshot::Snapshot;

@@ -95,9 +95,14 @@ impl Run {
             .all(|chunk| chunk.blob.checked().inspect(|bytes| on_read(bytes.len())).is_some())
     }
 
-    fn iter(&self) -> impl Iterator<Item = Entry> {
-        let chunks = self.chunks.iter().inspect(|chunk| chunk.blob.fetch());
-        chunks.filter_map(Chunk::entries).flatten().copied()
+    /// The entries whose keys are `from` or more, and a `None` for each damaged chunk.
+    fn iter_from(&self, from: u64) -> impl Iterator<Item = Option<Entry>> {
+        self.chunks[chunk_of(from, self.chunks.len())..].iter().flat_map(move |chunk| {
+            chunk.blob.fetch();
+            let (entries, is_damaged) = chunk.entries().map_or((&[][..], true), |all| (all, false));
+            let rest = &entries[entries.partition_point(|entry| { entry.key } < from)..];
+            rest.iter().copied().map(Some).chain(is_damaged.then_some(None))
+        })
     }
 
     fn write(
@@ -118,8 +123,8 @@ impl Run {
     }
 }
 
-fn merge(runs: &[Arc<Run>]) -> impl Iterator<Item = Entry> {
-    let mut sources: Vec<_> = runs.iter().map(|run| run.iter()).collect();
+fn merge(runs: &[Arc<Run>], from: u64) -> impl Iterator<Item = Option<Entry>> {
+    let mut sources: Vec<_> = runs.iter().map(|run| run.iter_from(from)).collect();
     let firsts = sources.iter_mut().enumerate();
     let mut heads: BinaryHeap<_> =
         firsts.filter_map(|(index, source)| Some(Reverse((source.next()?, index)))).collect();
@@ -190,7 +195,13 @@ impl Keys {
 
     /// Every entry in order, but for those of damaged chunks.
     pub fn iter(&self) -> impl Iterator<Item = Entry> {
-        merge(&self.runs)
+        self.iter_from(0).flatten()
+    }
+
+    /// The entries whose keys are `from` or more, in order. A `None` comes before any that damage
+    /// may hide.
+    pub fn iter_from(&self, from: u64) -> impl Iterator<Item = Option<Entry>> {
+        merge(&self.runs, from)
     }
 
     /// Adds a run, merged with the newest ones that are not much longer.
@@ -211,7 +222,8 @@ impl Keys {
         }
         let merged = self.runs.split_off(position);
         store.remove_from(kind::KEYS, blob_id(position, 0).number);
-        let entries = merge_two(merge(&merged), sorted).filter(|entry| is_live(entry.row));
+        let entries =
+            merge_two(merge(&merged, 0).flatten(), sorted).filter(|entry| is_live(entry.row));
         self.runs.push(Arc::new(Run::write(position, total, entries, store)?));
         Ok(())
     }

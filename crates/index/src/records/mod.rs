@@ -13,7 +13,7 @@ mod keys;
 mod page;
 mod pages;
 mod reclaim;
-mod segments;
+pub(crate) mod segments;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -275,6 +275,25 @@ impl Records {
             let cell = block.and_then(|block| block.get((entry.row % BLOCK_ROWS) as usize));
             Member { key: Key(entry.key), digest: entry.digest, cell: cell.copied().unwrap_or(0) }
         })
+    }
+
+    /// The live rows whose keys are `from` or more, in key order. It reads only as far as it is taken.
+    #[allow(dead_code)]
+    pub fn rows_by_key(&self, from: Key) -> impl Iterator<Item = (Key, Row)> {
+        let (mut listed, mut scanned, mut last) = (self.keys.iter_from(from.0), None, None);
+        let entries = std::iter::from_fn(move || {
+            if scanned.is_none() {
+                if let Some(entry) = listed.next()? {
+                    last = Some(entry);
+                    return last;
+                }
+                // Until the key table is mended, only a scan gives the right answer.
+                self.note_damage();
+                scanned = Some(self.entries_from_pages().into_iter());
+            }
+            scanned.as_mut()?.find(|entry| Some(*entry) > last && entry.key >= from.0)
+        });
+        entries.filter(|entry| self.is_live(entry.row)).map(|entry| (Key(entry.key), entry.row))
     }
 
     /// What the key table should hold.

@@ -1,55 +1,59 @@
-"""Builds, tunes and times Faiss, ScaNN and USearch beside cellsync, and updates docs/peers.md.
+"""Builds, tunes and times other engines beside cellsync, and prints the results as Markdown.
 
 It needs `cargo build --release` and `pip install . -r tools/peers/requirements.txt`. The real
-sets come from tools/make_real_embeddings.py, as DATA/text and DATA/photos.
+sets come from `python -m tools.embeddings`, as DATA/text, DATA/text-e5 and DATA/photos.
 """
 
 import argparse
 import json
 import multiprocessing
 import os
-import shutil
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from . import report
 from .cache import folder_of
 from .datasets import SIZES, Dataset
+from .engines import peers
 from .measure import Bench, compare
 from .tablet import Cellsync
 
 
 def main() -> None:
-    cores = os.sched_getaffinity(0)
+    cores, known = os.sched_getaffinity(0), {peer.key: peer for peer in peers()}
     parser = argparse.ArgumentParser(prog="python -m tools.peers", description=__doc__)
-    parser.add_argument(
-        "--sets", nargs="*", choices=SIZES, default=list(SIZES), help="to time anew"
-    )
-    parser.add_argument("--data", type=Path, default=Path("data"), help="the real sets' folder")
-    parser.add_argument("--cache", type=Path, default=Path("data/peers"), help="needs 20 GB")
-    parser.add_argument("--binary", type=Path, default=Path("target/release/cellsync"))
-    parser.add_argument("--core", type=int, default=max(cores), help="the core to time on")
-    parser.add_argument("--threads", type=int, default=min(8, len(cores)), help="for building")
-    parser.add_argument("--page", type=Path, default=Path("docs/peers.md"))
+    add = parser.add_argument
+    add("--sets", nargs="+", choices=SIZES, default=list(SIZES))
+    add("--peers", nargs="+", choices=known, default=list(known))
+    add("--kinds", nargs="+", help="such as held-out, typed-mix or word (default: all of a set's)")
+    add("--data", type=Path, default=Path("data"), help="the real sets' folder")
+    add("--cache", type=Path, default=Path("data/peers"), help="for built indexes; needs 35 GB")
+    add("--binary", type=Path, default=Path("target/release/cellsync"))
+    add("--reuse-tablet", action="store_true", help="search the last run's cellsync index again")
+    add("--core", type=int, default=max(cores), help="the core to time on")
+    add("--threads", type=int, default=min(8, len(cores)), help="for building and tuning")
     args = parser.parse_args()
 
-    # The OpenBLAS in Faiss's wheel takes a processor newer than itself for one of 2004.
+    datasets = [Dataset(name, args.data, args.cache) for name in args.sets]
+    for dataset in datasets:
+        if dataset.source and not (dataset.source / "DONE").exists():
+            parser.error(f"{dataset.name} needs {dataset.source}, from tools.embeddings")
+        if missing := set(args.kinds or ()) - set(dataset.kinds()):
+            parser.error(f"{dataset.name} lacks {sorted(missing)}, and has {dataset.kinds()}")
+
+    # The OpenBLAS in Faiss's wheel doesn't recognise newer processors, and then uses no SIMD.
     if "avx512f" in Path("/proc/cpuinfo").read_text():
         os.environ.setdefault("OPENBLAS_CORETYPE", "SkylakeX")
 
-    ours = Cellsync(args.binary.resolve())
-    for name in args.sets:
-        dataset = Dataset(name, args.data, args.cache)
-        # The peers' indexes are kept, but ours must come from this build.
-        folder_of(ours, dataset).with_suffix(".built").unlink(missing_ok=True)
+    ours, rivals = Cellsync(args.binary.resolve()), [known[key] for key in args.peers]
+    for dataset in datasets:
+        if not args.reuse_tablet:
+            folder_of(ours, dataset).with_suffix(".built").unlink(missing_ok=True)
+        bench, kinds = Bench(dataset, args.core, args.threads), args.kinds or dataset.kinds()
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
-            result = fresh.submit(compare, ours, Bench(dataset, args.core, args.threads)).result()
-        shutil.rmtree(folder_of(ours, dataset))
+            result = fresh.submit(compare, ours, rivals, bench, kinds).result()
         (dataset.folder / "result.json").write_text(json.dumps(result))
-        print(report.markdown({name: result}), flush=True)
-
-    saved = {name: args.cache / name / "result.json" for name in SIZES}
-    report.write({n: json.loads(p.read_text()) for n, p in saved.items() if p.exists()}, args.page)
+        print(report.markdown(dataset.name, result), flush=True)
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ def log(message: str) -> None:
 
 
 def folder_of(engine: Engine, dataset: Dataset) -> Path:
-    return dataset.folder / engine.name.lower().replace(" ", "-")
+    return dataset.folder / engine.key
 
 
 def build_seconds(engine: Engine, dataset: Dataset, threads: int) -> float:

@@ -6,6 +6,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from tools.embeddings import typed
+
 Floats = NDArray[np.float32]
 Rows = NDArray[np.int64]
 
@@ -14,11 +16,13 @@ DIM = 384
 SIZES = {
     "text-2m": 2_000_000,
     "clusters-2m": 2_000_000,
+    "text-e5-500k": 500_000,
     "text-100k": 100_000,
     "clusters-100k": 100_000,
-    "photos": 60_000,
+    "photos-100k": 100_000,
 }
 QUERIES = 2_000
+HELD_OUT, TYPED_MIX = "held-out", "typed-mix"
 CLUSTER_SIZE = 1_000
 NOISE_LENGTH = 0.7
 KEPT_NEIGHBOURS = 100
@@ -44,13 +48,30 @@ class Dataset:
     def base(self) -> Floats:
         return self._vectors("base", self.size)
 
-    def queries(self) -> Floats:
-        return np.array(self._vectors("queries", QUERIES))
+    @property
+    def source(self) -> Path | None:
+        """The folder of the real set, or None if the set is generated."""
+        family = self.name.rpartition("-")[0]
+        return None if family == "clusters" else self.data / family
+
+    def kinds(self) -> list[str]:
+        """The kinds of query that the set has."""
+        files = (self.source / "kinds").glob("*.txt") if self.source else ()
+        stored = sorted(file.stem for file in files)
+        mix = [TYPED_MIX] if typed.KINDS.keys() <= set(stored) else []
+        return list(dict.fromkeys([HELD_OUT, *mix, *stored]))
+
+    def queries(self, kind: str) -> Floats:
+        if kind == HELD_OUT or self.source is None:
+            return np.array(self._vectors("queries", QUERIES))
+        if kind != TYPED_MIX:
+            return np.asarray(np.load(self.source / "kinds" / f"{kind}.npy"))
+        in_turn = np.stack([self.queries(part) for part in typed.KINDS], axis=1)
+        return in_turn.reshape(-1, DIM)[:QUERIES]
 
     def _vectors(self, part: str, count: int) -> Floats:
-        kind = self.name.partition("-")[0]
-        if kind != "clusters":
-            return np.asarray(np.load(self.data / kind / f"{part}.npy", mmap_mode="r")[:count])
+        if self.source:
+            return np.asarray(np.load(self.source / f"{part}.npy", mmap_mode="r")[:count])
         shape = (self.size // CLUSTER_SIZE, DIM)
         centres = unit(np.random.default_rng(1).standard_normal(shape, np.float32))
         rng = np.random.default_rng(2 if part == "base" else 3)
@@ -60,11 +81,11 @@ class Dataset:
             block[:] = unit(chosen + block * np.float32(NOISE_LENGTH / DIM**0.5))
         return vectors
 
-    def right_answers(self) -> Rows:
+    def right_answers(self, kind: str) -> Rows:
         """Each query's true top `K` and the rows that tie with the last, padded with -2."""
-        path = self.folder / "truth.npy"
+        path = self.folder / f"{kind}.truth.npy"
         if not path.exists():
-            base, queries = self.base(), self.queries()
+            base, queries = self.base(), self.queries(kind)
             right = np.empty((len(queries), KEPT_NEIGHBOURS), np.int64)
             for start in range(0, len(queries), 100):
                 for query, scores in enumerate(queries[start : start + 100] @ base.T, start):

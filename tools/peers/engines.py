@@ -30,6 +30,11 @@ class Engine(ABC):
     name: str
     module: str
 
+    @property
+    def key(self) -> str:
+        """Its name in paths and flags."""
+        return self.name.lower().replace(" ", "-")
+
     @abstractmethod
     def build(self, base: Floats, folder: Path, threads: int) -> None: ...
 
@@ -231,8 +236,44 @@ class Usearch(Peer):
         return f"expansion {setting.effort}"
 
 
+class SymphonyQg(Peer):
+    name = "SymphonyQG"
+    module = "rabitqlib"
+    least_effort = K
+
+    def build(self, base: Floats, folder: Path, threads: int) -> None:
+        from rabitqlib import SymqgIndex
+
+        # On unit vectors L2 ranks as cosine does, and spares each query a normalisation.
+        index = SymqgIndex(DIM, nbits=8, max_degree=32, ef_construction=200, metric="l2", seed=1)
+        index.add(base, num_threads=threads)
+        index.save(folder / "index")
+
+    def open(self, folder: Path) -> None:
+        from rabitqlib import SymqgIndex
+
+        self.index: Any = SymqgIndex.load(folder / "index")
+
+    def searcher(self, setting: Setting) -> Callable[[Floats], Any]:
+        search, width = self.index.search, setting.effort
+        return lambda query: search(query, K, width)
+
+    def search_all(self, queries: Floats, setting: Setting, threads: int) -> Rows:
+        return np.asarray(self.index.search(queries, K, setting.effort, num_threads=threads)[0])
+
+    def rows(self, answer: Any) -> Rows:
+        return np.asarray(answer[0][0])
+
+    def shaped(self, queries: Floats) -> list[Floats]:
+        return list(queries[:, None, :])
+
+    def describe(self, setting: Setting) -> str:
+        return f"ef_search {setting.effort}"
+
+
 def peers() -> list[Peer]:
     return [
+        SymphonyQg(),
         FaissHnsw(),
         Scann(),
         Usearch("i8"),

@@ -16,13 +16,11 @@ from typing import Any
 import numpy as np
 
 from .cache import build_seconds, folder_of, log
-from .datasets import Dataset, Floats, K, recall
-from .engines import Engine, Peer, Setting, peers
+from .datasets import HELD_OUT, Dataset, Floats, K, recall
+from .engines import Engine, Peer, Setting
 
-PROMISED_RECALL = 0.95
-CURVE_FACTORS = (0.25, 0.5, 2)
-"""The plot also shows each peer at these multiples of its effort at the shared recall."""
-MOST_EFFORT = 1024
+TARGET_RECALL = 0.97
+MOST_EFFORT = 4096
 TRIAL_QUERIES = 300
 ROUNDS = 3
 DEFAULTS = Setting(0, 0)
@@ -64,16 +62,16 @@ def time_queries(engine: Engine, setting: Setting, queries: Floats) -> tuple[Flo
 class Tuner:
     """Finds a peer's quickest setting for a recall, on the very queries that are then timed."""
 
-    def __init__(self, peer: Peer, bench: Bench) -> None:
-        self.peer, self.bench = peer, bench
-        self.queries, self.right = bench.dataset.queries(), bench.dataset.right_answers()
+    def __init__(self, peer: Peer, bench: Bench, kind: str) -> None:
+        self.peer, self.bench, self.kind = peer, bench, kind
+        self.queries, self.right = bench.dataset.queries(kind), bench.dataset.right_answers(kind)
         self.path = folder_of(peer, bench.dataset).with_suffix(".recalls")
         self.known: dict[str, float] = {}
         if self.path.exists():
             self.known = json.loads(self.path.read_text())
 
     def recall_at(self, setting: Setting) -> float:
-        key = self.peer.describe(setting)
+        key = f"{self.kind}: {self.peer.describe(setting)}"
         if key not in self.known:
             found = self.peer.search_all(self.queries, setting, self.bench.threads)
             self.known[key] = recall(found, self.right)
@@ -115,28 +113,9 @@ class Tuner:
         with pinned(self.bench.core):
             return min(distinct.values(), key=self.trial_us)
 
-    def settings(self, shared: float) -> Iterator[tuple[str, float, Setting]]:
-        """Those to time, each with its purpose and the recall that it must reach."""
-        equal = self.best(shared)
-        yield "equal", shared, equal
-        yield "promised", PROMISED_RECALL, self.best(PROMISED_RECALL)
-        for factor in CURVE_FACTORS:
-            effort = max(self.peer.least_effort, round(factor * equal.effort))
-            yield "curve", 0.0, equal._replace(effort=effort)
-
     def trial_us(self, setting: Setting) -> float:
         trials = (time_queries(self.peer, setting, self.queries[:TRIAL_QUERIES]) for _ in range(2))
         return min(float(np.median(took)) for took, _ in trials)
-
-
-def shared_recall(tuners: list[Tuner], ours: float) -> float:
-    """Our recall, or if no peer reaches it, the last hundredth that one does."""
-    most = 0.0
-    for tuner in tuners:
-        most = max(most, tuner.recall_at(tuner.best(ours)))
-        if most >= ours:
-            return ours
-    return math.floor(100 * most) / 100
 
 
 def resident_mb() -> float:
@@ -146,7 +125,8 @@ def resident_mb() -> float:
 def footprint(engine: Engine, dataset: Dataset) -> dict[str, float]:
     """Run in a new process: the time to the first answer, and what is resident after all."""
     import_module(engine.module)
-    queries, folder, setting = dataset.queries(), folder_of(engine, dataset), Setting(64, 40)
+    queries, folder = dataset.queries(HELD_OUT), folder_of(engine, dataset)
+    setting = Setting(64, 40)
     before, start = resident_mb(), time.perf_counter()
     engine.open(folder)
     time_queries(engine, setting, queries[:1])
@@ -156,41 +136,46 @@ def footprint(engine: Engine, dataset: Dataset) -> dict[str, float]:
     return {"open_s": open_s, "memory_mb": resident_mb() - before, "disk_mb": disk / 1e6}
 
 
-def compare(ours: Engine, bench: Bench) -> dict[str, Any]:
-    """Every engine's costs, and its timings at each recall of interest."""
-    dataset, rivals = bench.dataset, peers()
-    queries, right = dataset.queries(), dataset.right_answers()
-    costs = {}
-    for engine in [ours, *rivals]:
-        built = build_seconds(engine, dataset, bench.threads)
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
-            costs[engine.name] = fresh.submit(footprint, engine, dataset).result()
-        costs[engine.name]["build_s"] = built
-        engine.open(folder_of(engine, dataset))
+def costs_of(engine: Engine, bench: Bench) -> dict[str, float]:
+    """What the engine takes to build, store and open. It is built if it isn't cached."""
+    built = build_seconds(engine, bench.dataset, bench.threads)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
+        return {"build_s": built, **fresh.submit(footprint, engine, bench.dataset).result()}
 
+
+def time_kind(ours: Engine, rivals: list[Peer], bench: Bench, kind: str) -> list[dict[str, Any]]:
+    """Our timings, then each peer's at `TARGET_RECALL` and at our own recall."""
+    queries, right = bench.dataset.queries(kind), bench.dataset.right_answers(kind)
     our_recall = recall(time_queries(ours, DEFAULTS, queries)[1], right)
     runs: list[tuple[Engine, Setting, dict[str, Any]]] = [
-        (ours, DEFAULTS, {"goal": "equal", "target": our_recall, "setting": "defaults"})
+        (ours, DEFAULTS, {"goal": "ours", "target": our_recall, "setting": "defaults"})
     ]
-    tuners = [Tuner(peer, bench) for peer in rivals]
-    shared = shared_recall(tuners, our_recall)
-    for peer, tuner in zip(rivals, tuners, strict=True):
-        log(f"{dataset.name}: tuning {peer.name}")
-        for goal, target, setting in tuner.settings(shared):
-            point: dict[str, Any] = {"goal": goal, "target": target}
-            point["setting"] = peer.describe(setting)
+    for peer in rivals:
+        log(f"{bench.dataset.name}, {kind}: tuning {peer.name}")
+        tuner = Tuner(peer, bench, kind)
+        for goal, target in (("fixed", TARGET_RECALL), ("equal", our_recall)):
+            setting = tuner.best(target)
+            point = {"goal": goal, "target": target, "setting": peer.describe(setting)}
             runs.append((peer, setting, point))
 
-    log(f"{dataset.name}: timing")
+    log(f"{bench.dataset.name}, {kind}: timing")
+    # The last held-out queries warm the code and the routing tables.
+    warm_up = bench.dataset.queries(HELD_OUT)[-TRIAL_QUERIES:]
     with pinned(bench.core):
-        for turn in range(ROUNDS):
+        for _ in range(ROUNDS):
             for engine, setting, point in runs:
-                if turn > 0 and point["goal"] == "curve":
-                    continue
-                # The last queries warm the code and the routing tables.
-                time_queries(engine, setting, queries[-TRIAL_QUERIES:])
+                time_queries(engine, setting, warm_up)
                 took, found = time_queries(engine, setting, queries)
                 point.update(engine=engine.name, recall=recall(found, right))
                 point.setdefault("p50_us", []).append(float(np.percentile(took, 50)))
                 point.setdefault("p99_us", []).append(float(np.percentile(took, 99)))
-    return {"costs": costs, "points": [point for _, _, point in runs]}
+    return [point for _, _, point in runs]
+
+
+def compare(ours: Engine, rivals: list[Peer], bench: Bench, kinds: list[str]) -> dict[str, Any]:
+    """Every engine's costs, and its timings on each kind of query."""
+    costs = {}
+    for engine in [ours, *rivals]:
+        costs[engine.name] = costs_of(engine, bench)
+        engine.open(folder_of(engine, bench.dataset))
+    return {"costs": costs, "kinds": {kind: time_kind(ours, rivals, bench, kind) for kind in kinds}}

@@ -35,7 +35,7 @@ pub struct Plan {
     /// Queries for each case
     #[arg(long, default_value_t = 2000)]
     queries: u64,
-    /// A folder of real embeddings to use, from tools/make_real_embeddings.py
+    /// A folder of real embeddings to use, from tools/embeddings
     #[arg(long, value_name = "DIR")]
     real: Option<PathBuf>,
 }

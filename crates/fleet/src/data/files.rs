@@ -22,7 +22,7 @@ pub struct Files {
 }
 
 impl Files {
-    /// Opens the files in `folder`, as `tools/make_real_embeddings.py` writes them.
+    /// Opens the files in `folder`, as `tools/embeddings` writes them.
     pub fn open(folder: &Path) -> Result<Files> {
         let open = |name| {
             let path = folder.join(name);

@@ -23,7 +23,7 @@ pub struct Plan {
     /// Queries for each set
     #[arg(long, default_value_t = 1000)]
     queries: u64,
-    /// A folder of real embeddings to add, from tools/make_real_embeddings.py
+    /// A folder of real embeddings to add, from tools/embeddings
     #[arg(long, value_name = "DIR")]
     real: Vec<PathBuf>,
     /// How the records reach the tablet

@@ -1,0 +1,1 @@
+"""Tools that measure cellsync and make its test data."""

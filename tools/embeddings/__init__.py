@@ -1,0 +1,1 @@
+"""Builds sets of real embeddings, with queries and their exact nearest neighbours."""

@@ -1,11 +1,23 @@
 //! The admin API as its users see it: the JSON bodies, and a [`Client`] that sends them.
 
-mod bodies;
 mod client;
+mod devices;
+mod feed;
+mod import;
+mod keys;
+mod operations;
+mod records;
+mod settings;
 mod status;
 
-pub use bodies::*;
 pub use client::{Client, ClientError};
+pub use devices::*;
+pub use feed::*;
+pub use import::*;
+pub use keys::*;
+pub use operations::*;
+pub use records::*;
+pub use settings::*;
 pub use status::*;
 
 /// The header that makes a write safe to send again: a repeat gets the first one's answer.

@@ -11,6 +11,7 @@ mod operate;
 mod page;
 mod regions;
 mod relay;
+mod routes;
 mod sync;
 mod upload;
 
@@ -23,75 +24,28 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, delete, get, post, put};
 use cellsync_protocol::check_name;
-use cellsync_server::{ApiError, Json, discard, with_json_errors};
+use cellsync_server::{ApiError, discard, with_json_errors};
 use tokio::time::Instant;
 
-use crate::Error;
 use crate::admission::{QUERY_BYTES, Urgency};
-use crate::api::Role;
-use crate::cluster::{PEER_KEY, PING_PATH};
+use crate::cluster::PEER_KEY;
 use crate::context::stopped;
 use crate::node::Cloud;
-use auth::Need;
+use crate::{Error, Node};
 
 /// A handler's result.
 type Answer<T> = Result<T, ApiError>;
 type Shared = State<Arc<Cloud>>;
 
-pub(crate) fn router(cloud: Arc<Cloud>) -> Router {
-    type Route = MethodRouter<Arc<Cloud>>;
-    let here = |need: Need, route: Route| {
-        route.route_layer(from_fn_with_state((cloud.clone(), need), auth::guard))
-    };
-    let at_writer = |need: Need, route: Route| {
-        here(need, route).route_layer(from_fn_with_state((cloud.clone(), need), relay::relay))
-    };
-    let once = |route: Route| {
-        let route = at_writer(Need::Role(Role::Admin), route);
-        route.route_layer(from_fn_with_state(cloud.clone(), relay::stamp))
-    };
-    let hinted =
-        |route: Route| route.route_layer(from_fn_with_state(cloud.clone(), relay::name_writer));
-    let (read, admin) = (Need::Role(Role::ReadOnly), Need::Role(Role::Admin));
-
-    let routes = [
-        ("/healthz", get(|| async { Json(serde_json::json!({"status": "ok"})) })),
-        ("/fleet", get(page::fleet)),
-        ("/metrics", here(read, get(operate::metrics))),
-        ("/v1/status", here(read, get(operate::status))),
-        ("/v1/collection", here(read, get(operate::collection))),
-        ("/v1/collection", here(admin, put(operate::put_collection))),
-        ("/v1/retrain", here(admin, post(operate::retrain))),
-        ("/v1/restore", here(admin, post(operate::restore))),
-        ("/v1/verify", here(admin, get(operate::verify))),
-        ("/v1/regions/{region}", at_writer(read, get(regions::info))),
-        // Settings have no ticket. A copy left with a paused writer could undo later ones.
-        ("/v1/regions/{region}", here(admin, put(regions::put))),
-        ("/v1/regions/{region}/changes", once(post(regions::change))),
-        ("/v1/regions/{region}/captures", here(read, get(regions::captures))),
-        ("/v1/regions/{region}/records/{*id}", at_writer(read, get(regions::record))),
-        ("/v1/regions/{region}/search", at_writer(read, post(regions::search))),
-        ("/v1/regions/{region}/parts", here(admin, post(bulk::stage))),
-        ("/v1/regions/{region}/parts/{digest}", here(admin, get(bulk::staged))),
-        ("/v1/regions/{region}/import", once(post(bulk::import))),
-        ("/v1/regions/{region}/bundle", here(read, get(bulk::bundle))),
-        ("/v1/regions/{region}/export", here(read, get(bulk::export))),
-        ("/v1/devices", here(admin, post(devices::enroll))),
-        ("/v1/devices/{name}", here(admin, put(devices::reassign).delete(devices::revoke))),
-        ("/v1/keys", here(admin, get(keys::list).post(keys::create))),
-        ("/v1/keys/{key_id}", here(admin, delete(keys::revoke))),
-        ("/sync/v1/regions/{region}/poll", hinted(at_writer(Need::Token, post(sync::poll)))),
-        ("/sync/v1/regions/{region}/fetch", hinted(here(Need::Token, post(download::fetch)))),
-        ("/sync/v1/regions/{region}/packs/{digest}", here(Need::Token, get(download::pack))),
-        ("/sync/v1/regions/{region}/upload", hinted(post(upload::upload))),
-        (PING_PATH, get(operate::ping)),
-        ("/peer/v1/regions/{region}/publish", here(Need::Peer, post(regions::publish))),
-    ];
-    let router =
-        routes.into_iter().fold(Router::new(), |all, (path, route)| all.route(path, route));
-    with_json_errors(router).layer(from_fn_with_state(cloud.clone(), enter)).with_state(cloud)
+impl Node {
+    /// The admin API, the sync protocol and the fleet page.
+    pub fn router(&self) -> Router {
+        let cloud = self.cloud.clone();
+        with_json_errors(routes::all(&cloud))
+            .layer(from_fn_with_state(cloud.clone(), enter))
+            .with_state(cloud)
+    }
 }
 
 /// Every request's first and last step.

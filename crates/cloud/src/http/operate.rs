@@ -14,6 +14,10 @@ use super::{Answer, Shared};
 use crate::api::{CollectionSettings, Restore, Restored, Retrained, Verified};
 use crate::control::Control;
 
+pub(super) async fn health() -> Json<serde_json::Value> {
+    Json(serde_json::json!({"status": "ok"}))
+}
+
 pub(super) async fn status(
     State(cloud): Shared,
     Extension(access): Extension<Access>,

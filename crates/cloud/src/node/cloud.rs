@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cellsync_codec::Space;
 use cellsync_protocol::{Collection, Digest};
 use cellsync_server::Key;
 use object_store::path::Path;
@@ -12,16 +11,15 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::Served;
+use super::Vectors;
 use super::health::HealthBoard;
 use crate::admission::{Budget, Gate, Outbox, Shedder, Throttle};
 use crate::cluster::Cluster;
 use crate::context::Context;
 use crate::control::{Control, Edit};
 use crate::log::Log;
-use crate::publisher::Publisher;
 use crate::region::Region;
-use crate::{Error, Peers, Result};
+use crate::{Peers, Result};
 
 /// More would only take the processors from the commits and heartbeats.
 const COMPUTING_REQUESTS: usize = 8;
@@ -48,17 +46,9 @@ pub(crate) struct Cloud {
     /// When this node last started a retrain unasked.
     pub last_retrain: Mutex<Option<Instant>>,
     computing: Semaphore,
-    cache: PathBuf,
+    pub(super) cache: PathBuf,
     logs: Mutex<BTreeMap<String, Arc<Region>>>,
-    vectors: Mutex<Option<Arc<Vectors>>>,
-}
-
-/// The part of a node that needs the collection to be fixed.
-pub(crate) struct Vectors {
-    pub collection: Collection,
-    pub space: Space,
-    pub publisher: Publisher,
-    served: Mutex<BTreeMap<String, Arc<Served>>>,
+    pub(super) vectors: Mutex<Option<Arc<Vectors>>>,
 }
 
 impl Cloud {
@@ -94,29 +84,6 @@ impl Cloud {
     pub fn region(&self, name: &str) -> Arc<Region> {
         let new = || Arc::new(Region::new(self.context.clone(), name));
         self.logs.lock().entry(name.into()).or_insert_with(new).clone()
-    }
-
-    /// The publisher and its collection, which a write or an enrolment must have fixed.
-    pub fn vectors(&self, control: &Control) -> Result<Arc<Vectors>> {
-        let mut vectors = self.vectors.lock();
-        if let Some(vectors) = vectors.as_ref() {
-            return Ok(vectors.clone());
-        }
-        let empty = || Error::NotFound("the collection has no records yet".into());
-        let collection = control.collection().ok_or_else(empty)?;
-        let space = collection.space().map_err(|error| Error::Damaged(error.to_string()))?;
-        let tuning = self.context.tuning.publish.clone();
-        let publisher =
-            Publisher::new(self.context.clone(), self.cache.clone(), &collection, tuning)?;
-        let new = Vectors { collection, space, publisher, served: Mutex::default() };
-        Ok(vectors.insert(Arc::new(new)).clone())
-    }
-
-    /// A region's log together with what is published of it, whether or not the region exists.
-    pub fn served(&self, control: &Control, name: &str) -> Result<Arc<Served>> {
-        let vectors = self.vectors(control)?;
-        let new = || Arc::new(Served::new(self.context.clone(), &vectors, name, self.region(name)));
-        Ok(vectors.served.lock().entry(name.into()).or_insert_with(new).clone())
     }
 
     /// Readies `region` for a write whose vectors, if any, were checked against `draft`: it fixes

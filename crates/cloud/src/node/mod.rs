@@ -9,6 +9,7 @@ mod rollout;
 mod served;
 mod status;
 mod upkeep;
+mod vectors;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -23,8 +24,9 @@ use crate::context::Context;
 use crate::store::probe;
 use crate::{Error, Peers, Result, Tuning};
 pub(crate) use backup::back_up;
-pub(crate) use cloud::{Cloud, Vectors};
+pub(crate) use cloud::Cloud;
 pub(crate) use served::Served;
+pub(crate) use vectors::Vectors;
 
 /// What a [`Node`] is made of.
 pub struct NodeParts {
@@ -47,7 +49,7 @@ pub struct NodeParts {
 /// One node of a cloud. It is cheap to clone.
 #[derive(Clone)]
 pub struct Node {
-    cloud: Arc<Cloud>,
+    pub(crate) cloud: Arc<Cloud>,
     _cache_lock: Arc<Lock>,
 }
 
@@ -68,11 +70,6 @@ impl Node {
         cloud.control.refresh().await?;
         cloud.cluster.beat().await?;
         Ok(Node { cloud, _cache_lock: Arc::new(lock) })
-    }
-
-    /// The admin API, the sync protocol and the fleet page.
-    pub fn router(&self) -> axum::Router {
-        crate::http::router(self.cloud.clone())
     }
 
     /// Heartbeats, publishing, retraining and collection, until it is dropped or the node is killed.

@@ -29,13 +29,14 @@ fn check(document: &Value, described: &Value, content_type: &str, body: &[u8], l
 
 #[test]
 fn it_has_the_routers_paths() {
-    // A router can't list its routes, so they are read from its table.
-    let quoted = include_str!("../../src/http/mod.rs")
-        .split('"')
-        .skip(1)
-        .filter(|text| text.starts_with('/'));
-    let public = quoted.filter(|path| !path.starts_with("/sync/") && !path.starts_with("/peer/"));
-    let routed: BTreeSet<String> = public.map(|path| path.replace('*', "")).collect();
+    // A router can't list its routes, so they are read from its tables.
+    let tables = [
+        include_str!("../../src/http/routes/admin.rs"),
+        include_str!("../../src/http/routes/bulk.rs"),
+    ];
+    let paths = tables.iter().flat_map(|table| table.split('"').skip(1));
+    let routed: BTreeSet<String> =
+        paths.filter(|text| text.starts_with('/')).map(|path| path.replace('*', "")).collect();
     assert_eq!(routed, document()["paths"].as_object().unwrap().keys().cloned().collect());
 }
 

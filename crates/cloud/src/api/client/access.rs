@@ -1,0 +1,42 @@
+//! Devices' tokens and operators' keys.
+
+use bytes::Bytes;
+use reqwest::Method;
+
+use super::{Result, escape};
+use crate::api::*;
+
+impl Client {
+    /// Enrols devices, up to 10,000 at once, and returns their tokens in order.
+    pub async fn enroll(&self, devices: Vec<Enrolment>) -> Result<Vec<String>> {
+        let tokens: Tokens = self.post("devices", &Enrolments { devices }).await?;
+        Ok(tokens.tokens)
+    }
+
+    /// Gives a device other regions.
+    pub async fn reassign(&self, device: &str, regions: Vec<String>) -> Result<()> {
+        let path = format!("devices/{}", escape(device));
+        self.json(Method::PUT, &path, &Assignment { regions }).await.map(drop)
+    }
+
+    /// Revokes a device's token, on every node at once.
+    pub async fn revoke(&self, device: &str) -> Result<()> {
+        let path = format!("devices/{}", escape(device));
+        self.send(Method::DELETE, &path, Bytes::new()).await.map(drop)
+    }
+
+    /// The keys that work.
+    pub async fn keys(&self) -> Result<Vec<KeyInfo>> {
+        Ok(self.get::<Keys>("keys").await?.keys)
+    }
+
+    /// Makes a key, which works on every node at once.
+    pub async fn create_key(&self, role: Role) -> Result<NewKey> {
+        self.post("keys", &KeyRequest { role }).await
+    }
+
+    /// Revokes any key but this client's own.
+    pub async fn revoke_key(&self, id: &str) -> Result<()> {
+        self.send(Method::DELETE, &format!("keys/{}", escape(id)), Bytes::new()).await.map(drop)
+    }
+}

@@ -1,0 +1,162 @@
+//! A typed client of the admin API.
+
+mod access;
+mod bulk;
+mod operations;
+mod regions;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use backon::{ExponentialBuilder, Retryable};
+use bytes::Bytes;
+use cellsync_host::Host;
+use cellsync_protocol::Digest;
+use cellsync_server::{ErrorBody, Key};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::{ClientBuilder, Method, Response, StatusCode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use url::Url;
+
+use super::IDEMPOTENCY_KEY;
+use crate::serve::http_client;
+
+const RETRIES: usize = 7;
+/// How long a node may take over a request before the next is tried.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Requests that work through whole regions, and take as long as they take.
+const UNHURRIED: [&str; 7] =
+    ["import", "bundle", "export", "search", "retrain", "restore", "verify"];
+
+/// Talks to any node of a cloud, and is cheap to clone.
+///
+/// A request that is refused for load, or gets no answer, is sent again for about ten seconds, to
+/// each URL in turn. A write takes effect once however often it is sent.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    urls: Arc<[Url]>,
+    turn: Arc<AtomicUsize>,
+    key: Key,
+}
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The URLs or the certificate can't be used.
+    #[error("{0}")]
+    Setup(String),
+    /// The cloud answered with an error. After a 4xx nothing has changed.
+    #[error("{message} (HTTP {})", status.as_u16())]
+    Refused {
+        /// The HTTP status.
+        status: StatusCode,
+        /// The cause.
+        message: String,
+    },
+    /// There was no whole answer, so a write's outcome is unknown.
+    #[error("cannot reach the cloud")]
+    Network(#[from] reqwest::Error),
+    /// What answered is not a cellsync cloud.
+    #[error("the answer is not from a cellsync cloud: {0}")]
+    Foreign(#[from] serde_json::Error),
+    /// A download couldn't be saved.
+    #[error("cannot save the download: {0}")]
+    Save(#[from] std::io::Error),
+}
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+impl ClientError {
+    /// The status that the cloud answered with.
+    pub fn status(&self) -> Option<StatusCode> {
+        if let ClientError::Refused { status, .. } = self { Some(*status) } else { None }
+    }
+
+    fn is_transient(&self) -> bool {
+        matches!(self, ClientError::Network(_))
+            || matches!(self.status().map(|status| status.as_u16()), Some(429 | 502..=504))
+    }
+}
+
+impl Client {
+    /// A client of the nodes at `urls`, which commas separate. With `ca_pem` it trusts that
+    /// certificate authority instead of the system's.
+    pub fn new(urls: &str, key: Key, ca_pem: Option<&[u8]>) -> Result<Client> {
+        let parse = |text: &str| match Url::parse(text.trim()) {
+            Ok(url) if ["http", "https"].contains(&url.scheme()) => Ok(url),
+            _ => Err(ClientError::Setup(format!("{text:?} is not an http:// or https:// URL"))),
+        };
+        let urls: Arc<[Url]> = urls.split(',').map(parse).collect::<Result<_>>()?;
+        // Without TLS, a proxy that the environment names would be shown the key, even on loopback.
+        let is_secure = urls.iter().all(|url| url.scheme() == "https");
+        let build = |http: ClientBuilder| if is_secure { http } else { http.no_proxy() }.build();
+        let http = http_client(ca_pem).and_then(build).map_err(|error| {
+            ClientError::Setup(format!("cannot use the certificate authority: {error}"))
+        })?;
+        Ok(Client { http, urls, turn: Arc::default(), key })
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        decode(self.send(Method::GET, path, Bytes::new()).await?).await
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        decode(self.json(Method::POST, path, body).await?).await
+    }
+
+    async fn json(&self, method: Method, path: &str, body: &impl Serialize) -> Result<Response> {
+        self.send(method, path, serde_json::to_vec(body)?.into()).await
+    }
+
+    async fn send(&self, method: Method, path: &str, body: Bytes) -> Result<Response> {
+        self.send_as(&Digest(Host::real().random()).to_string(), method, path, body).await
+    }
+
+    async fn send_as(&self, id: &str, method: Method, path: &str, body: Bytes) -> Result<Response> {
+        let attempt = || async {
+            let base = &self.urls[self.turn.load(Relaxed) % self.urls.len()];
+            let url = format!("{}/v1/{path}", base.as_str().trim_end_matches('/'));
+            let request = self.http.request(method.clone(), url).bearer_auth(self.key.expose());
+            let request = request.header(IDEMPOTENCY_KEY, id).body(body.clone());
+            let unhurried = UNHURRIED.iter().any(|name| path.ends_with(name));
+            check(if unhurried { request } else { request.timeout(PATIENCE) }.send().await?).await
+        };
+        let backoff = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50));
+        attempt
+            .retry(backoff.with_jitter().with_max_times(RETRIES))
+            .when(ClientError::is_transient)
+            .notify(|_, _| _ = self.turn.fetch_add(1, Relaxed))
+            .await
+    }
+}
+
+async fn check(response: Response) -> Result<Response> {
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let message = match serde_json::from_slice::<ErrorBody>(&response.bytes().await?) {
+        Ok(body) => body.error.message,
+        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {
+            "a proxy in front of the cloud limits the size of a request's body".into()
+        }
+        Err(_) if status.is_server_error() => "a proxy got no answer from the cloud".into(),
+        Err(_) => "what answered is not a cellsync node".into(),
+    };
+    Err(ClientError::Refused { status, message })
+}
+
+async fn decode<T: DeserializeOwned>(response: Response) -> Result<T> {
+    Ok(serde_json::from_slice(&response.bytes().await?)?)
+}
+
+fn region_path(region: &str, rest: &str) -> String {
+    format!("regions/{}{rest}", escape(region))
+}
+
+fn escape(text: &str) -> impl std::fmt::Display {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}

@@ -1,0 +1,64 @@
+//! Settings, records and the captures feed.
+
+use reqwest::{Method, StatusCode};
+use serde::Serialize;
+
+use super::{Result, escape, region_path};
+use crate::api::*;
+
+impl Client {
+    /// The collection's settings.
+    pub async fn collection(&self) -> Result<CollectionSettings> {
+        self.get("collection").await
+    }
+
+    /// Sets the collection's settings.
+    pub async fn put_collection(&self, settings: &CollectionSettings) -> Result<()> {
+        self.json(Method::PUT, "collection", settings).await.map(drop)
+    }
+
+    /// Creates a region, or changes its settings.
+    pub async fn put_region(&self, region: &str, settings: &RegionSettings) -> Result<()> {
+        self.json(Method::PUT, &region_path(region, ""), settings).await.map(drop)
+    }
+
+    /// A region, with every write confirmed so far.
+    pub async fn region(&self, region: &str) -> Result<RegionInfo> {
+        self.get(&region_path(region, "")).await
+    }
+
+    /// Writes to a region, and returns the first version that has the changes.
+    pub async fn change(&self, region: &str, changes: &Changes) -> Result<u64> {
+        let written: Written = self.post(&region_path(region, "/changes"), changes).await?;
+        Ok(written.version)
+    }
+
+    /// Up to `limit` of a region's confirmed adds, from the start or after a cursor.
+    pub async fn captures(
+        &self,
+        region: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Captures> {
+        let after = after.map(|cursor| format!("&after={}", escape(cursor))).unwrap_or_default();
+        let path = region_path(region, &format!("/captures?encoding=base64&limit={limit}{after}"));
+        Ok(self.get::<Captures<Base64>>(&path).await?.map(|vector| vector.0))
+    }
+
+    /// A record as it was given, if the region has it.
+    pub async fn record(&self, region: &str, id: &str) -> Result<Option<Record>> {
+        match self.get(&region_path(region, &format!("/records/{}", escape(id)))).await {
+            Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Searches a region. The request and the answer are as on a device.
+    pub async fn search(
+        &self,
+        region: &str,
+        request: &impl Serialize,
+    ) -> Result<serde_json::Value> {
+        self.post(&region_path(region, "/search"), request).await
+    }
+}

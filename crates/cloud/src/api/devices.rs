@@ -1,0 +1,40 @@
+//! Enrolling and reassigning devices.
+
+use serde::{Deserialize, Serialize};
+
+/// Asks for a device's token.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Enrolment {
+    /// The device's name.
+    pub name: String,
+    /// What it searches. It writes to the first. A replacement without any keeps those it has.
+    #[serde(default)]
+    pub regions: Vec<String>,
+    /// Whether to replace the token of a device that is enrolled already.
+    #[serde(default)]
+    pub replace: bool,
+}
+
+/// Enrols devices: all of them, or none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Enrolments {
+    /// Each has its own name.
+    pub devices: Vec<Enrolment>,
+}
+
+/// The answer to [`Enrolments`]. The cloud keeps only hashes, so it can't give these again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Tokens {
+    /// One for each device, in order.
+    pub tokens: Vec<String>,
+}
+
+/// Reassigns a device.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Assignment {
+    /// What it searches. It writes to the first.
+    pub regions: Vec<String>,
+}

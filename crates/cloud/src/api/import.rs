@@ -1,0 +1,30 @@
+//! Imports of whole files.
+
+use serde::{Deserialize, Serialize};
+
+/// A part of an import that the cloud has checked and stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Staged {
+    /// Its name.
+    pub part: String,
+}
+
+/// Makes staged parts one version of their region.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Import {
+    /// Their names, in order.
+    pub parts: Vec<String>,
+    /// Whether they may replace records that the region has.
+    #[serde(default)]
+    pub overwrite: bool,
+}
+
+/// The answer to an [`Import`], once devices can sync it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Imported {
+    /// The first version that has its records.
+    pub version: u64,
+    /// The region's records after it.
+    pub count: u64,
+}

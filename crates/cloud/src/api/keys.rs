@@ -1,0 +1,48 @@
+//! The keys of the admin API.
+
+use serde::{Deserialize, Serialize};
+
+/// What a key allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Every request that changes nothing.
+    ReadOnly,
+    /// Every request.
+    Admin,
+}
+
+/// Asks for a new key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyRequest {
+    /// What it allows.
+    pub role: Role,
+}
+
+/// A key that works.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyInfo {
+    /// Names it, and is no secret.
+    pub id: String,
+    /// What it allows.
+    pub role: Role,
+    /// Whether it is the one that asked.
+    pub current: bool,
+}
+
+/// The keys that the answering node accepts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keys {
+    /// By id.
+    pub keys: Vec<KeyInfo>,
+}
+
+/// A new key. The cloud keeps only its hash, so it can't give it again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NewKey {
+    /// Names it, and is no secret.
+    pub id: String,
+    /// The secret.
+    pub key: String,
+}

@@ -1,0 +1,56 @@
+//! Records, and the back office's changes to them.
+
+use cellsync_server::{Payload, Vector};
+use serde::{Deserialize, Serialize};
+
+/// A record as it was given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Record<V = Vector> {
+    /// Unique in its region.
+    pub id: String,
+    /// Its embedding.
+    pub vector: V,
+    /// Any JSON.
+    #[serde(default)]
+    pub payload: Payload,
+}
+
+/// Writes that take effect together, or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Changes {
+    /// Records to add or replace.
+    #[serde(deserialize_with = "null_as_empty")]
+    pub upsert: Vec<Record>,
+    /// Ids to delete.
+    #[serde(deserialize_with = "null_as_empty")]
+    pub delete: Vec<String>,
+}
+
+impl Changes {
+    /// Only upserts.
+    pub fn upserts(upsert: Vec<Record>) -> Changes {
+        Changes { upsert, ..Changes::default() }
+    }
+
+    /// Only deletes.
+    pub fn deletes(delete: Vec<String>) -> Changes {
+        Changes { delete, ..Changes::default() }
+    }
+}
+
+fn null_as_empty<'de, D, T>(deserializer: D) -> Result<Vec<T>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
+}
+
+/// The answer to a write, once it is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    /// The first version that has it.
+    pub version: u64,
+}

@@ -1,0 +1,23 @@
+//! The routes by which devices upload, and those that nodes call on each other.
+
+use axum::middleware::from_fn_with_state;
+use axum::routing::{get, post};
+
+use super::{Need, Route, Serve, Table};
+use crate::cluster::PING_PATH;
+use crate::http::{operate, regions, relay, upload};
+
+pub(super) fn table(serve: &Serve) -> Table {
+    vec![
+        ("/sync/v1/regions/{region}/upload", serve.naming_writer(post(upload::upload))),
+        (PING_PATH, get(operate::ping)),
+        ("/peer/v1/regions/{region}/publish", serve.here(Need::Peer, post(regions::publish))),
+    ]
+}
+
+impl Serve<'_> {
+    /// The answer tells a device which node writes its region.
+    pub(super) fn naming_writer(&self, route: Route) -> Route {
+        route.route_layer(from_fn_with_state(self.0.clone(), relay::name_writer))
+    }
+}

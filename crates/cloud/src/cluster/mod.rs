@@ -10,6 +10,7 @@
 
 mod forward;
 mod pulse;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::context::Context;
 use crate::log::Coalesced;
-use crate::store::Store;
+use crate::store::{Format, Store, stored};
 use crate::{Error, Result};
 pub use forward::Peers;
 pub(crate) use forward::{Forwarded, PEER_KEY};
@@ -47,9 +48,22 @@ pub(crate) struct Card {
     key: Digest,
 }
 
+/// What a node writes to show that it is alive.
+#[derive(Serialize, Deserialize)]
+struct Heartbeat {
+    card: Card,
+    /// Random, so that each one changes the object.
+    change: [u8; 8],
+    /// The newest store format that the node reads. Release 0.1.0 doesn't say.
+    #[serde(deserialize_with = "stored::appended")]
+    format: u8,
+}
+
 /// Another node.
 pub(crate) struct Peer {
     card: Card,
+    /// It can't read the current store format.
+    is_outdated: bool,
     pulse: Mutex<Pulse>,
     pings: Coalesced<()>,
 }
@@ -93,6 +107,8 @@ pub(crate) struct Cluster {
     /// When this node last looked for a reason to beat. It is absent once it leaves.
     watched: Mutex<Option<Instant>>,
     has_newcomer: AtomicBool,
+    /// When this node started, or last saw a live one that is outdated.
+    outdated_seen: Mutex<Instant>,
 }
 
 impl Cluster {
@@ -109,6 +125,7 @@ impl Cluster {
             peers: Mutex::default(),
             watched: Mutex::default(),
             has_newcomer: AtomicBool::default(),
+            outdated_seen: Mutex::new(Instant::now()),
         }
     }
 
@@ -116,7 +133,8 @@ impl Cluster {
     pub fn writer(&self, region: &str) -> Option<Arc<Peer>> {
         let rank = |url: &str| xxh3_64_with_seed(region.as_bytes(), xxh3_64(url.as_bytes()));
         let peers = self.peers.lock();
-        let able = peers.as_ref()?.values().filter(|peer| peer.takes_requests());
+        let is_shut_out = |peer: &Peer| peer.is_outdated && self.store.format().is_current();
+        let able = peers.as_ref()?.values().filter(|p| p.takes_requests() && !is_shut_out(p));
         let best = able.max_by_key(|peer| rank(&peer.card.url))?;
         (rank(&best.card.url) > rank(&self.card.url)).then(|| best.clone())
     }
@@ -144,8 +162,9 @@ impl Cluster {
     /// Says that this node is alive, and sees who else is.
     pub async fn beat(&self) -> Result<()> {
         let beat = async {
-            let change: [u8; 8] = self.context.host.random();
-            self.store.put_value(&self.path, &(&self.card, change)).await?;
+            let (card, change) = (self.card.clone(), self.context.host.random());
+            let heartbeat = Heartbeat { card, change, format: Format::Current as u8 };
+            self.store.put_value(&self.path, &heartbeat).await?;
             self.look(1).await
         };
         let patience = self.beats(2 * BEATS_TO_DEATH);
@@ -161,6 +180,9 @@ impl Cluster {
         let observe = listed.into_iter().map(|object| self.observe(object, known.as_ref(), beats));
         let peers = try_join_all(observe).await?.into_iter().flatten().collect();
         *self.peers.lock() = Some(peers);
+        if self.outdated_node().is_some() {
+            *self.outdated_seen.lock() = Instant::now();
+        }
         Ok(())
     }
 
@@ -179,8 +201,8 @@ impl Cluster {
         beats: u32,
     ) -> Result<Option<(Path, Arc<Peer>)>> {
         let Some(peer) = known.and_then(|known| known.get(&location)) else {
-            let card = match self.store.get_value::<(Card, [u8; 8])>(&location).await {
-                Ok(Some((card, _))) => card,
+            let Heartbeat { card, format, .. } = match self.store.get_value(&location).await {
+                Ok(Some(heartbeat)) => heartbeat,
                 Ok(None) | Err(Error::Damaged(_)) => return Ok(None),
                 Err(error) => return Err(error),
             };
@@ -194,7 +216,9 @@ impl Cluster {
                 proven,
                 suspect: false,
             };
-            let peer = Peer { card, pulse: Mutex::new(pulse), pings: Coalesced::default() };
+            let is_outdated = format < Format::Current as u8;
+            let peer =
+                Peer { card, is_outdated, pulse: Mutex::new(pulse), pings: Coalesced::default() };
             return Ok(Some((location, Arc::new(peer))));
         };
         let changed = {

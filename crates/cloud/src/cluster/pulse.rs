@@ -80,9 +80,12 @@ impl Cluster {
     }
 
     fn has_doubts(&self) -> bool {
-        let is_doubted =
-            |peer: &Arc<Peer>| peer.is_alive() && !self.is_recent(peer.pulse.lock().steady);
+        let is_doubted = |peer: &Arc<Peer>| peer.is_alive() && !self.is_steady(peer);
         self.is_stalled() || self.peers().iter().any(is_doubted)
+    }
+
+    pub(super) fn is_steady(&self, peer: &Peer) -> bool {
+        self.is_recent(peer.pulse.lock().steady)
     }
 
     fn is_stalled(&self) -> bool {

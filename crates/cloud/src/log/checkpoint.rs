@@ -5,7 +5,7 @@ use std::sync::Arc;
 use object_store::path::Path;
 
 use super::{Log, State, Tip};
-use crate::store::{Store, numbered};
+use crate::store::{Store, numbered, stored};
 use crate::{Error, Result};
 
 /// The spare is for a newest one that is damaged.
@@ -45,7 +45,7 @@ impl<S: State> Log<S> {
 
 /// Saves `tip`, and removes the checkpoints before it that are no longer needed.
 pub(super) async fn save<S: State>(store: &Store, folder: &Path, tip: &Tip<S>) -> Result<()> {
-    store.put_value(&numbered(folder, tip.slot), tip).await?;
+    store.put(&numbered(folder, tip.slot), stored::seal_as(store.format(), tip).0).await?;
     let saved = store.list_numbers(folder).await?;
     for slot in saved.into_iter().rev().filter(|&slot| slot <= tip.slot).skip(KEPT) {
         store.delete(&numbered(folder, slot)).await?;

@@ -29,7 +29,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::store::stored;
+use crate::store::{Format, stored};
 use crate::{Error, Result};
 pub(crate) use body::{Body, Piece};
 pub(crate) use coalesce::Coalesced;
@@ -114,8 +114,30 @@ impl<S: State> Log<S> {
         entry: S::Entry,
         body: Body,
     ) -> Result<Option<Arc<Tip<S>>>> {
+        self.append_as(self.context.store.format(), tip, entry, body).await
+    }
+
+    /// Appends an `empty` entry in the current format, unless the store has that already.
+    pub async fn switch_format(&self, empty: impl Fn() -> S::Entry) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let tip = self.refresh().await?;
+            if self.context.store.format().is_current() {
+                return Ok(());
+            }
+            self.append_as(Format::Current, &tip, empty(), Body::default()).await?;
+        }
+        Err(self.contended())
+    }
+
+    async fn append_as(
+        &self,
+        format: Format,
+        tip: &Tip<S>,
+        entry: S::Entry,
+        body: Body,
+    ) -> Result<Option<Arc<Tip<S>>>> {
         let (slot, bytes, stripes) =
-            Slot::seal(&self.context, (tip.slot + 1, tip.digest), entry, body);
+            Slot::seal(&self.context, format, (tip.slot + 1, tip.digest), entry, body);
         let won = self.slots.create(&slot, bytes, stripes).await?;
         let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip))?;
         if slot.number < floor {
@@ -134,6 +156,7 @@ impl<S: State> Log<S> {
             self.context.metrics.lost_races.inc();
             return Ok(None);
         }
+        self.context.store.note_format(format);
         let mut next = tip.clone();
         next.advance(&slot);
         self.slots.remember(Arc::new(slot));

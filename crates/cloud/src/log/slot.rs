@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::body::{Body, Piece};
 use crate::context::Context;
-use crate::store::{Store, numbered, stored};
+use crate::store::{Format, Store, numbered, stored};
 use crate::{Error, Result};
 
 /// The first read of a slot. A longer entry takes a second.
@@ -57,6 +57,7 @@ impl<E: Serialize> Slot<E> {
     /// A new slot, the object that holds it, and the stripes of its body if that is too long to fit.
     pub(super) fn seal(
         context: &Context,
+        format: Format,
         (number, parent): (u64, Digest),
         entry: E,
         body: Body,
@@ -73,7 +74,7 @@ impl<E: Serialize> Slot<E> {
             digest: Digest::default(),
             sealed_bytes: 0,
         };
-        let (sealed, digest) = stored::seal(&slot);
+        let (sealed, digest) = stored::seal_as(format, &slot);
         (slot.digest, slot.sealed_bytes) = (digest, sealed.len() as u64);
         match slot.stripe_bytes {
             Some(bytes) => (slot, sealed.into(), body.into_stripes(bytes.get() as usize)),
@@ -141,7 +142,8 @@ impl<E: DeserializeOwned> Slots<E> {
         let Some(mut bytes) = self.store.get_range(&path, 0..FIRST_READ_BYTES).await? else {
             return Ok(None);
         };
-        let sealed_bytes = stored::sealed_len(&path, &bytes)? as u64;
+        let (format, sealed_bytes) = stored::header(&path, &bytes)?;
+        let sealed_bytes = sealed_bytes as u64;
         if sealed_bytes > bytes.len() as u64 {
             let Some(whole) = self.store.get_range(&path, 0..sealed_bytes).await? else {
                 return Ok(None);
@@ -152,6 +154,7 @@ impl<E: DeserializeOwned> Slots<E> {
         if slot.number != number {
             return Err(stored::damaged(&path, "belongs under another name"));
         }
+        self.store.note_format(format);
         Ok(Some((Slot { digest, sealed_bytes, ..slot }, bytes.split_off(sealed_bytes as usize))))
     }
 

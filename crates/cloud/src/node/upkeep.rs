@@ -1,6 +1,8 @@
 //! What a node does unasked. Each duty is safe on any node at any time, so none needs a lock:
 //! they go to a region's writer only so that they aren't done twice.
 
+mod format;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +36,9 @@ impl Cloud {
             self.every(publish, "publish", || self.publish_own()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),
             self.every(tuning.collect_interval, "collect", || self.collect_own()),
+            self.every(publish * ROUNDS_TO_FULL_PUBLISH, "switch the store's format", || {
+                self.switch_format_when_due()
+            }),
         );
     }
 

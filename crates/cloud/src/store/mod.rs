@@ -3,6 +3,7 @@
 //! Each has a deadline, and one that seems [stuck](Progress) or [slow](Hedger) is sent again. So any
 //! write may land twice, as it may through the S3 client's own retries.
 
+mod format;
 mod hedge;
 mod probe;
 mod progress;
@@ -23,6 +24,8 @@ use tokio::time::{Instant, timeout};
 
 use crate::context::Metrics;
 use crate::{Error, Result};
+pub(crate) use format::Format;
+use format::NewestFormat;
 use hedge::Hedger;
 pub(crate) use probe::probe;
 use progress::Progress;
@@ -45,14 +48,26 @@ pub(crate) struct Store {
     metrics: Arc<Metrics>,
     progress: Arc<Progress>,
     hedger: Arc<Hedger>,
+    format: Arc<NewestFormat>,
     /// For short calls, and for long ones.
     turns: Arc<[Semaphore; 2]>,
 }
 
 impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
-        let (progress, hedger) = (Arc::new(Progress::new()), Arc::default());
-        Store { objects, timeout, metrics, progress, hedger, turns: turns() }
+        let (progress, hedger, format) =
+            (Arc::new(Progress::new()), Arc::default(), Arc::default());
+        Store { objects, timeout, metrics, progress, hedger, format, turns: turns() }
+    }
+
+    /// The format that logs are written in, as of this node's last read of the control log.
+    pub fn format(&self) -> Format {
+        self.format.get()
+    }
+
+    /// Notes that the store has a slot in `format`.
+    pub fn note_format(&self, format: Format) {
+        self.format.note(format);
     }
 
     /// The same store, for calls that mustn't wait for the others.

@@ -3,17 +3,22 @@
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use object_store::path::Path;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use super::Format;
 use crate::{Error, Result};
 
 const MAGIC: [u8; 4] = *b"CSOB";
-const FORMAT: u8 = 1;
 const HEADER_BYTES: usize = 9;
 
-/// Wraps a value of under 4 GiB. The digest covers all the bytes before it.
+/// Wraps a value of under 4 GiB that every release may read.
 pub(crate) fn seal(value: &impl Serialize) -> (Bytes, Digest) {
-    let header = [MAGIC.as_slice(), &[FORMAT, 0, 0, 0, 0]].concat();
+    seal_as(Format::First, value)
+}
+
+/// Wraps a value of under 4 GiB. The digest covers all the bytes before it.
+pub(crate) fn seal_as(format: Format, value: &impl Serialize) -> (Bytes, Digest) {
+    let header = [MAGIC.as_slice(), &[format as u8, 0, 0, 0, 0]].concat();
     let mut bytes = postcard::to_io(value, header).expect("writing to memory can't fail");
     let len = u32::try_from(bytes.len() - HEADER_BYTES).expect("stored values are bounded");
     bytes[5..HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
@@ -22,28 +27,35 @@ pub(crate) fn seal(value: &impl Serialize) -> (Bytes, Digest) {
     (bytes.into(), digest)
 }
 
-/// The length of the wrapped value that the object at `path` starts with.
-pub(crate) fn sealed_len(path: &Path, bytes: &[u8]) -> Result<usize> {
-    match bytes.strip_prefix(&MAGIC) {
-        Some(&[FORMAT, a, b, c, d, ..]) => {
-            Ok(u32::from_le_bytes([a, b, c, d]) as usize + HEADER_BYTES + size_of::<Digest>())
-        }
-        Some(&[format, ..]) if format != FORMAT => {
-            Err(damaged(path, &format!("has format {format}, and this build reads {FORMAT}")))
-        }
-        _ => Err(damaged(path, "is not a cellsync object")),
-    }
+/// The format and the length of the wrapped value that the object at `path` starts with.
+pub(crate) fn header(path: &Path, bytes: &[u8]) -> Result<(Format, usize)> {
+    let Some(&[number, a, b, c, d, ..]) = bytes.strip_prefix(&MAGIC) else {
+        return Err(damaged(path, "is not a cellsync object"));
+    };
+    let format = Format::from_number(number).ok_or_else(|| {
+        let newest = Format::Current as u8;
+        damaged(path, &format!("has format {number}, and this build reads up to {newest}"))
+    })?;
+    Ok((format, u32::from_le_bytes([a, b, c, d]) as usize + HEADER_BYTES + size_of::<Digest>()))
 }
 
 /// Unwraps the value that the object at `path` starts with.
 pub(crate) fn open<'a, T: Deserialize<'a>>(path: &Path, bytes: &'a [u8]) -> Result<(T, Digest)> {
-    let sealed = bytes.get(..sealed_len(path, bytes)?).and_then(<[u8]>::split_last_chunk);
+    let sealed = bytes.get(..header(path, bytes)?.1).and_then(<[u8]>::split_last_chunk);
     let (covered, &digest) = sealed.ok_or_else(|| damaged(path, "is cut off"))?;
     if Digest::of(covered) != Digest(digest) {
         return Err(damaged(path, "fails its checksum"));
     }
     let value = postcard::from_bytes(&covered[HEADER_BYTES..]);
     Ok((value.map_err(|_| damaged(path, "doesn't parse"))?, Digest(digest)))
+}
+
+/// Reads a field that was added at the very end of a stored value, and so is absent from older
+/// ones. The checksum has passed by then, so a failure can only be the end of the bytes.
+pub(crate) fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> std::result::Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// Says what is wrong with the object at `path`.

@@ -15,6 +15,8 @@
 
 mod admission;
 pub mod api;
+#[allow(dead_code)]
+mod audit;
 mod cluster;
 mod context;
 mod control;

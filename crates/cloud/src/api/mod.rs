@@ -1,5 +1,6 @@
 //! The admin API as its users see it: the JSON bodies, and a [`Client`] that sends them.
 
+mod audit;
 mod client;
 mod devices;
 mod feed;
@@ -10,6 +11,7 @@ mod records;
 mod settings;
 mod status;
 
+pub use audit::*;
 pub use client::{Client, ClientError};
 pub use devices::*;
 pub use feed::*;

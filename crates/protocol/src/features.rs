@@ -13,11 +13,18 @@ pub struct Features {
     pub hold: bool,
     /// A poll may be answered with a [`WipeOrder`](crate::WipeOrder).
     pub wipe: bool,
+    /// A [`Pack`](crate::Pack) may leave out the code of a record that only has a new payload.
+    pub patch: bool,
+    /// Records can be downloaded by a [`GET` that proxies may cache](crate::routes::records).
+    pub cache: bool,
+    /// A reply may name a node for uploads: see [`UPLOAD_TO_HEADER`](crate::routes::UPLOAD_TO_HEADER).
+    pub spread: bool,
 }
 
 impl Features {
     /// All that this build understands.
-    pub const ALL: Features = Features { hold: true, wipe: true };
+    pub const ALL: Features =
+        Features { hold: true, wipe: true, patch: true, cache: true, spread: true };
 
     /// Reads a header's value: names with commas between them.
     pub fn parse(header: &[u8]) -> Features {
@@ -28,8 +35,14 @@ impl Features {
         features
     }
 
-    fn by_name(&mut self) -> [(&'static str, &mut bool); 2] {
-        [("hold", &mut self.hold), ("wipe", &mut self.wipe)]
+    fn by_name(&mut self) -> [(&'static str, &mut bool); 5] {
+        [
+            ("hold", &mut self.hold),
+            ("wipe", &mut self.wipe),
+            ("patch", &mut self.patch),
+            ("cache", &mut self.cache),
+            ("spread", &mut self.spread),
+        ]
     }
 }
 

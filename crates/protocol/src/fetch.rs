@@ -3,12 +3,14 @@
 
 use std::ops::Range;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use cellsync_codec::{AnchorId, Cell, Record};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::message;
-use crate::{Anchor, CellState, Digest};
+use crate::{Anchor, CellState, Digest, WireError, open, seal};
 
 /// The most records, or anchors, that one [`Resource`] asks for.
 pub const MAX_FETCH_RECORDS: usize = 8192;
@@ -53,6 +55,24 @@ pub enum Resource {
     },
 }
 message!(Resource);
+
+impl Resource {
+    /// Its envelope as text.
+    pub fn to_header(&self) -> String {
+        URL_SAFE_NO_PAD.encode(seal(self))
+    }
+
+    /// The reverse of [`Resource::to_header`].
+    pub fn from_header(header: &[u8]) -> Result<Resource, WireError> {
+        open(&URL_SAFE_NO_PAD.decode(header).map_err(|_| WireError::Foreign)?)
+    }
+}
+
+/// Names the records that `picks` choose from `cells` by their content, and not by a version.
+pub fn records_name(cells: &[CellState], picks: &[Pick]) -> Digest {
+    let sum = |pick: &Pick| cells.get(usize::from(pick.cell)).map(|state| state.sum);
+    Digest::of_value(&(picks, Vec::from_iter(picks.iter().map(sum))))
+}
 
 /// Some of a cell's records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

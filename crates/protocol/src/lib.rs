@@ -29,7 +29,7 @@ pub use envelope::{
 pub use features::Features;
 pub use fetch::{
     AnchorList, CellMembers, CellRecords, MAX_FETCH_RECORDS, MemberLists, Pick, RecordLists,
-    Resource, Table,
+    Resource, Table, records_name,
 };
 pub use floats::PackedVectors;
 pub use manifest::{CellState, Digest, Held, Manifest, content_digest};

@@ -57,6 +57,13 @@ pub struct PollReply {
 }
 message!(PollReply);
 
+impl PollReply {
+    /// Stands for [`PollReply::assigned`] and [`PollReply::keep_captures`].
+    pub fn settings_tag(&self) -> String {
+        hex::encode(&Digest::of_value(&(&self.assigned, self.keep_captures)).0[..4])
+    }
+}
+
 /// Takes the place of a [`PollReply`] once an operator has revoked the device's token and ordered a
 /// wipe: the device erases all but its unconfirmed captures. Only with [`crate::Features::wipe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

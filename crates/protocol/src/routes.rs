@@ -2,6 +2,8 @@
 //!
 //! A download that the cloud no longer keeps answers 410, and the device polls again.
 
+use std::time::Duration;
+
 use crate::Digest;
 
 /// The type of every successful reply. A device keeps no byte of any other: the middle of a
@@ -25,7 +27,22 @@ pub const FEATURES_HEADER: &str = "cellsync-features";
 pub const HOLD_HEADER: &str = "cellsync-hold";
 
 /// The longest that the cloud holds a poll.
-pub const MAX_HOLD_SECONDS: u64 = 600;
+pub const MAX_HOLD_SECONDS: u64 = 900;
+
+/// Proxies close a connection that is idle for a minute. So the reply to a poll that is held for
+/// longer than this begins with a zero byte at each such interval. If the poll then fails, the body
+/// ends with no message.
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(50);
+
+/// A header of a held [`poll`]: the [`crate::PollReply::settings_tag`] of the device's last reply. If
+/// the settings have changed since, the poll is answered at once.
+pub const SETTINGS_HEADER: &str = "cellsync-settings";
+
+/// A header of a reply: the URL of the node that the device should send its uploads to.
+pub const UPLOAD_TO_HEADER: &str = "cellsync-upload-to";
+
+/// A header of a request for [`records`]: which they are, as [`crate::Resource::to_header`].
+pub const RESOURCE_HEADER: &str = "cellsync-resource";
 
 /// A header of a [`poll`]: 16 hexadecimal digits that a device draws at random each time it opens.
 /// If an earlier value comes back after a later one, two devices are using one token.
@@ -44,6 +61,12 @@ pub fn upload(region: &str) -> String {
 /// `GET` a pack here, with `Range: bytes=OFFSET-` to resume.
 pub fn pack(region: &str, digest: Digest) -> String {
     format!("/sync/v1/regions/{region}/packs/{digest}")
+}
+
+/// `GET` records here as a [`pack`], with [`RESOURCE_HEADER`]. The name is their
+/// [`crate::records_name`], so a proxy's copy serves every version that has the same records.
+pub fn records(region: &str, name: Digest) -> String {
+    format!("/sync/v1/regions/{region}/records/{name}")
 }
 
 /// `POST` any other [`crate::Resource`] here, to get its bytes from `offset` on.

@@ -55,6 +55,11 @@ impl Placement {
         self.digests.is_empty()
     }
 
+    /// Whether the target lacks any of the records.
+    pub fn drops_any(&self) -> bool {
+        self.cells.contains(&None)
+    }
+
     /// The cell that a record belongs in, or none if the target doesn't have it.
     pub fn cell_of(&self, member: Member) -> Option<Cell> {
         if self.differs.get(usize::from(member.cell)) != Some(&true) {

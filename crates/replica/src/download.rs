@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_index::Snapshot;
-use cellsync_protocol::{Receipt, Receipts, Resource, Route, Step, open};
+use cellsync_protocol::{Pack, Receipt, Receipts, Resource, Route, Step, open};
 
 use crate::compare::{Plan, record_batches};
 use crate::staging::Staging;
@@ -59,6 +59,17 @@ impl Part {
     /// Whether installing it finishes the step.
     pub fn is_last(&self) -> bool {
         self.is_last
+    }
+
+    /// Whether installing it takes any record or capture out of the search.
+    pub fn removes_records(&self) -> bool {
+        let removes = match &self.content {
+            Content::Nothing => false,
+            Content::Pack(bytes) => open::<Pack>(bytes)
+                .is_ok_and(|pack| pack.cells.iter().any(|delta| !delta.removed.is_empty())),
+            Content::Batches { plan, is_first, .. } => *is_first && plan.placement.drops_any(),
+        };
+        removes || self.receipts.iter().any(|receipt| matches!(receipt, Receipt::Touched(_)))
     }
 
     /// The step's receipts, in the last part.

@@ -1,6 +1,6 @@
 //! Where a replica's data comes from: the cloud, a bundle, or a node's own publisher.
 
-use cellsync_protocol::Resource;
+use cellsync_protocol::{Digest, Resource};
 
 use crate::Result;
 
@@ -12,4 +12,16 @@ pub type Sink<'a> = dyn FnMut(&[u8]) -> Result<()> + Send + 'a;
 pub trait Source: Send + Sync {
     /// Passes a resource's bytes from `offset` on to `sink`.
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()>;
+
+    /// The same for records that other tablets are likely to want too, by their
+    /// [`records_name`](cellsync_protocol::records_name). A cache on the way may serve them.
+    async fn read_cacheable(
+        &self,
+        _name: Digest,
+        resource: &Resource,
+        offset: u64,
+        sink: &mut Sink<'_>,
+    ) -> Result<()> {
+        self.read(resource, offset, sink).await
+    }
 }

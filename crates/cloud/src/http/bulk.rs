@@ -26,9 +26,6 @@ use crate::node::Served;
 use crate::region::history::Given;
 use crate::{Error, ImportPart};
 
-/// The most parts of one import. That is about a terabyte.
-const MAX_PARTS: usize = 1 << 16;
-
 fn part_digest(name: &str) -> Answer<Digest> {
     name.parse().map_err(|_| ApiError::invalid("a part's name is 32 hexadecimal digits"))
 }
@@ -76,8 +73,9 @@ pub(super) async fn import(
 ) -> Answer<Json<Imported>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Import { parts, overwrite } = parse(&body)?;
-    if !(1..=MAX_PARTS).contains(&parts.len()) {
-        return Err(ApiError::invalid(format!("an import has 1 to {MAX_PARTS} parts")));
+    let most = ImportPart::MAX_PARTS;
+    if !(1..=most).contains(&parts.len()) {
+        return Err(ApiError::invalid(format!("an import has 1 to {most} parts")));
     }
     let parts = parts.iter().map(|part| part_digest(part)).collect::<Answer<_>>()?;
     let ticket = ticket(&cloud, &headers, &body);

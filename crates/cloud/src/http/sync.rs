@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use cellsync_protocol::{Next, Poll, PollReply, open, routes, seal};
+use cellsync_protocol::{Features, Next, Poll, PollReply, WipeOrder, open, routes, seal};
 use cellsync_server::ApiError;
 
 use super::auth::Access;
@@ -20,6 +21,19 @@ const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);
 /// A successful answer of the sync protocol.
 pub(super) fn reply(bytes: impl Into<Bytes>) -> Response {
     ([(CONTENT_TYPE, routes::CONTENT_TYPE)], bytes.into()).into_response()
+}
+
+/// What the device that sent a request understands.
+pub(super) fn features(headers: &HeaderMap) -> Features {
+    let named = headers.get(routes::FEATURES_HEADER);
+    named.map(|names| Features::parse(names.as_bytes())).unwrap_or_default()
+}
+
+/// The order to wipe, as the answer to the poll in `body`, if its device would understand that.
+#[expect(dead_code)]
+pub(super) fn wipe_order(headers: &HeaderMap, body: &[u8]) -> Option<Response> {
+    let Poll { nonce, .. } = open(body).ok().filter(|_| features(headers).wipe)?;
+    Some(reply(seal(&WipeOrder { nonce })))
 }
 
 pub(super) async fn poll(

@@ -22,8 +22,6 @@ use crate::{Error, Result};
 const HEADER: &[u8] = b"CSIP\x01";
 /// The size at which a part is sent. It leaves room for one more record of any size.
 const FULL_BYTES: usize = 8 << 20;
-/// Publishing an import takes 64 bytes of memory for each record.
-const MAX_RECORDS: usize = 16_000_000;
 const IDS_PER_READ: usize = 1 << 16;
 const PARALLEL_READS: usize = 16;
 
@@ -41,6 +39,11 @@ impl ImportPart {
     /// The longest body that a node takes.
     pub const MAX_BYTES: usize = 16 << 20;
 
+    /// The most records of one import. Publishing takes about 100 bytes of memory for each.
+    pub const MAX_RECORDS: usize = 16_000_000;
+    /// The most parts of one import.
+    pub const MAX_PARTS: usize = 1 << 16;
+
     /// An empty part.
     pub fn new() -> ImportPart {
         ImportPart::default()
@@ -49,6 +52,11 @@ impl ImportPart {
     /// Adds a record. The payload is JSON text, or empty for none.
     pub fn push(&mut self, id: &str, payload: &str, vector: &[f32]) {
         encode_onto(&mut self.0, &Original { id, payload, vector: bytemuck::cast_slice(vector) });
+    }
+
+    /// The length of the body that [`ImportPart::finish`] would make now.
+    pub fn len(&self) -> usize {
+        self.0.len() + size_of::<u64>()
     }
 
     /// Whether it has no record.
@@ -204,10 +212,10 @@ impl Publication {
         let edition = self.refresh().await?;
         let staged = self.staged(&edition, parts).await?;
         let mut ids: Vec<u128> = staged.iter().flat_map(|part| &part.ids).map(|id| id.0).collect();
-        if ids.len() > MAX_RECORDS {
-            let count = ids.len();
+        if ids.len() > ImportPart::MAX_RECORDS {
+            let (count, most) = (ids.len(), ImportPart::MAX_RECORDS);
             return Err(Error::Invalid(format!(
-                "the import has {count} records, and may have {MAX_RECORDS} at most"
+                "the import has {count} records, and may have {most} at most"
             )));
         }
         let sort = move || {

@@ -213,5 +213,8 @@ impl Publication {
 
 /// Whether a commit concerns the whole region, and so gets an edition to itself.
 fn is_whole(commit: &Commit) -> bool {
-    matches!(commit.changes[..], [(_, Change::Import { .. } | Change::Epoch(_) | Change::Restore)])
+    matches!(
+        commit.changes[..],
+        [(_, Change::Import { .. } | Change::Epoch(_) | Change::Restore | Change::Clear)]
+    )
 }

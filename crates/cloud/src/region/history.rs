@@ -30,6 +30,9 @@ pub(crate) enum Change {
     Epoch(u32),
     /// An operator declared this history the true one. Versions jump past any issued before.
     Restore,
+    /// The region was deleted, and with it every record.
+    #[allow(dead_code)]
+    Clear,
 }
 
 /// What one slot of the log did.

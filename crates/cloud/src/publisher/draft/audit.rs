@@ -4,18 +4,15 @@
 //! shows, such as a huge region without features, where all neighbours are about equally far.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use cellsync_codec::{Anchors, CellSum, Reading};
-use cellsync_protocol::CellState;
+use cellsync_codec::Reading;
 
 use super::Draft;
-use super::pack::PackDraft;
 use super::survey::Survey;
 use crate::Result;
 use crate::publisher::edition::{Coded, IdHash, Original, Place};
 use crate::publisher::outline::points_of;
-use crate::publisher::storage::{Tree, decode};
+use crate::publisher::storage::decode;
 
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 4;
@@ -93,18 +90,7 @@ impl Draft {
 
     /// Replaces every code and anchor. Devices compare cells to reach this version.
     async fn encode_anew(&mut self) -> Result<()> {
-        let trees = &mut self.edition.trees;
-        for tree in
-            [&mut trees.catalog, &mut trees.cells, &mut trees.anchors, &mut trees.anchor_uses]
-        {
-            *tree = Tree::default();
-        }
-        let emptied = CellState { version: self.version, sum: CellSum::default() };
-        Arc::make_mut(&mut self.outline.table).fill(emptied);
-        self.outline.anchors = Anchors::new(self.blobs.shared.space.clone());
-        self.anchor_uses.clear();
-        self.edition.record_bytes = 0;
-        self.pack = PackDraft::default();
+        self.drop_codes();
         let arrivals = self.route_all(self.edition.trees.originals.clone(), false).await?;
         self.encode(arrivals).await
     }

@@ -38,6 +38,7 @@ impl Draft {
                 }
                 Change::Import { parts: names } => self.import(parts, names).await?,
                 Change::Epoch(epoch) => self.regroup(*epoch).await?,
+                Change::Clear => self.clear().await?,
                 Change::Restore => self.edition.restored_at = self.version,
             }
         }

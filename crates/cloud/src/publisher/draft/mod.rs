@@ -15,12 +15,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Cell, Record};
-use cellsync_protocol::{Manifest, content_digest};
+use cellsync_codec::{AnchorId, Anchors, Cell, CellSum, Record};
+use cellsync_protocol::{CellState, Manifest, content_digest};
 
 use self::pack::PackDraft;
 use self::survey::Survey;
-use super::edition::{Coded, Edition, IdHash, Link, Place, Trees};
+use super::edition::{CodeQuality, Coded, Edition, IdHash, Link, Place, Trees};
 use super::ledger::Postings;
 use super::outline::{Outline, malformed};
 use super::storage::{BlobWriter, Blobs, Edits, Tree, decode, encode};
@@ -114,6 +114,33 @@ impl Draft {
         self.edits.anchors.insert(id.into(), Some(anchor));
         self.edition.next_anchor = id + 1;
         Ok(())
+    }
+
+    /// Forgets every code and anchor. Devices compare cells to reach this version.
+    fn drop_codes(&mut self) {
+        let trees = &mut self.edition.trees;
+        for tree in
+            [&mut trees.catalog, &mut trees.cells, &mut trees.anchors, &mut trees.anchor_uses]
+        {
+            *tree = Tree::default();
+        }
+        let emptied = CellState { version: self.version, sum: CellSum::default() };
+        Arc::make_mut(&mut self.outline.table).fill(emptied);
+        self.outline.anchors = Anchors::new(self.blobs.shared.space.clone());
+        self.anchor_uses.clear();
+        self.edition.record_bytes = 0;
+        self.pack = PackDraft::default();
+    }
+
+    /// Removes every record. What is left is written anew, so that it keeps no older blob alive.
+    async fn clear(&mut self) -> Result<()> {
+        self.drop_codes();
+        let edition = &mut self.edition;
+        edition.trees.originals = Tree::default();
+        edition.forget_packs_before(self.version);
+        edition.codes = CodeQuality { measured_at: edition.next_serial, ..CodeQuality::default() };
+        edition.unerased = None;
+        self.rewrite(&Edition::default(), &Edition::default()).await
     }
 
     /// Writes out the edits so far, which frees their memory and lets the trees be read.

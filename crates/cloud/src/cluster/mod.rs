@@ -14,7 +14,7 @@ mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync_protocol::Digest;
 use futures::future::try_join_all;
@@ -107,6 +107,9 @@ pub(crate) struct Cluster {
     /// When this node last looked for a reason to beat. It is absent once it leaves.
     watched: Mutex<Option<Instant>>,
     has_newcomer: AtomicBool,
+    has_left: AtomicBool,
+    /// When this node started, or last had a reason to doubt which nodes are alive.
+    doubted: Mutex<Instant>,
     /// When this node started, or last saw a live one that is outdated.
     outdated_seen: Mutex<Instant>,
 }
@@ -125,6 +128,8 @@ impl Cluster {
             peers: Mutex::default(),
             watched: Mutex::default(),
             has_newcomer: AtomicBool::default(),
+            has_left: AtomicBool::default(),
+            doubted: Mutex::new(Instant::now()),
             outdated_seen: Mutex::new(Instant::now()),
         }
     }
@@ -137,6 +142,18 @@ impl Cluster {
         let able = peers.as_ref()?.values().filter(|p| p.takes_requests() && !is_shut_out(p));
         let best = able.max_by_key(|peer| rank(&peer.card.url))?;
         (rank(&best.card.url) > rank(&self.card.url)).then(|| best.clone())
+    }
+
+    /// Whether this node can suppose that no other writes `region`: it is the writer, and every node
+    /// has had time to see that.
+    pub fn is_sole_writer(&self, region: &str) -> bool {
+        let is_calm = self.doubted.lock().elapsed() >= self.beats(2 * BEATS_TO_DEATH);
+        is_calm && self.is_recent(*self.watched.lock()) && self.writer(region).is_none()
+    }
+
+    /// Whether this node is shutting down.
+    pub fn has_left(&self) -> bool {
+        self.has_left.load(Relaxed)
     }
 
     /// The URL of the node that should write `region`.
@@ -188,6 +205,7 @@ impl Cluster {
 
     /// Tells the others to stop sending requests here.
     pub async fn leave(&self) -> Result<()> {
+        self.has_left.store(true, Relaxed);
         self.store.delete(&self.path).await?;
         // Its next answers send them to the store.
         self.watched.lock().take();

@@ -46,10 +46,11 @@ impl Cluster {
         let until = Instant::now() + self.beats(BEATS_OF_REST);
         loop {
             *self.watched.lock() = Some(Instant::now());
-            if self.has_newcomer.swap(false, Relaxed)
-                || self.has_doubts()
-                || Instant::now() >= until
-            {
+            if self.has_newcomer.swap(false, Relaxed) || self.has_doubts() {
+                *self.doubted.lock() = Instant::now();
+                return;
+            }
+            if Instant::now() >= until {
                 return;
             }
             sleep(self.beats(1) / 4).await;
@@ -92,7 +93,7 @@ impl Cluster {
         self.store.is_stalled(self.beats(1) / 2)
     }
 
-    fn is_recent(&self, time: Option<Instant>) -> bool {
+    pub(super) fn is_recent(&self, time: Option<Instant>) -> bool {
         time.is_some_and(|time| time.elapsed() < self.beats(BEATS_TO_DOUBT))
     }
 

@@ -4,6 +4,7 @@ mod metrics;
 mod tuning;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellsync_host::Host;
 use object_store::ObjectStore;
@@ -53,6 +54,11 @@ impl Context {
     pub fn steady_unix_ms(&self) -> u64 {
         let (instant, unix_ms) = self.started;
         self.host.clock.unix_ms().min(unix_ms + instant.elapsed().as_millis() as u64)
+    }
+
+    /// How long the node has run.
+    pub fn uptime(&self) -> Duration {
+        self.started.0.elapsed()
     }
 
     /// What was logged before this time has passed its retention.

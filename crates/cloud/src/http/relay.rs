@@ -6,7 +6,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, RETRY_AFTER, TRANSFER_ENCODING};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
@@ -94,10 +94,8 @@ pub(super) async fn forward(
     }
     let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
     let mut request = Request::builder().method(&parts.method).uri(path);
-    for name in [AUTHORIZATION.as_str(), IDEMPOTENCY_KEY, SINCE_SLOT] {
-        if let Some(value) = parts.headers.get(name) {
-            request = request.header(name, value);
-        }
+    for (name, value) in parts.headers.iter().filter(|(name, _)| is_relayed(name)) {
+        request = request.header(name, value);
     }
     let request = request.body(body()).expect("its parts come from a request");
     let mut forwarded = cloud.cluster.forward(region, &request).await;
@@ -106,6 +104,11 @@ pub(super) async fn forward(
         answer.headers_mut().remove(TRANSFER_ENCODING);
     }
     forwarded
+}
+
+fn is_relayed(name: &HeaderName) -> bool {
+    name.as_str().starts_with("cellsync-")
+        || [AUTHORIZATION.as_str(), IDEMPOTENCY_KEY, "prefer"].contains(&name.as_str())
 }
 
 /// The body of a writer's answer, or else its error.

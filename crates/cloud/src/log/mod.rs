@@ -18,7 +18,9 @@ mod coalesce;
 mod floor;
 mod slot;
 mod verify;
+mod watch;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cellsync_protocol::Digest;
@@ -27,6 +29,8 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::store::{Format, stored};
@@ -80,6 +84,10 @@ pub(crate) struct Log<S: State> {
     refreshes: Coalesced<Result<Arc<Tip<S>>>>,
     /// Keeps a node's own updates from racing each other.
     updating: tokio::sync::Mutex<()>,
+    /// Wakes those who [watch](Log::watch) the log.
+    advanced: Notify,
+    /// When the store is next asked on their behalf. The one who will do that holds the lock.
+    next_look: tokio::sync::Mutex<Instant>,
 }
 
 impl<S: State> Log<S> {
@@ -93,6 +101,8 @@ impl<S: State> Log<S> {
             tip: Mutex::default(),
             refreshes: Coalesced::default(),
             updating: Default::default(),
+            advanced: Notify::new(),
+            next_look: Instant::now().into(),
         }
     }
 
@@ -226,16 +236,27 @@ impl<S: State> Log<S> {
         last: u64,
         is_needed: impl Fn(&S::Entry) -> bool,
     ) -> Result<u64> {
-        let mut next = self.floor().await?;
-        while next <= last {
-            for slot in self.read(next, last.min(next + READ_AHEAD - 1)).await? {
-                if slot.unix_ms >= unix_ms || is_needed(&slot.entry) {
-                    return Ok(next);
-                }
-                next += 1;
+        let is_kept = |slot: &Slot<S::Entry>| slot.unix_ms >= unix_ms || is_needed(&slot.entry);
+        match self.find(1..=last, is_kept).await? {
+            Some(number) => Ok(number),
+            None => Ok(self.floor().await?.max(last + 1)),
+        }
+    }
+
+    /// The number of the first kept slot `among` these that is `wanted`.
+    pub async fn find(
+        &self,
+        among: RangeInclusive<u64>,
+        wanted: impl Fn(&Slot<S::Entry>) -> bool,
+    ) -> Result<Option<u64>> {
+        let (first, last) = among.into_inner();
+        for start in (first.max(self.floor().await?)..=last).step_by(READ_AHEAD as usize) {
+            let slots = self.read(start, last.min(start + READ_AHEAD - 1)).await?;
+            if let Some(slot) = slots.iter().find(|slot| wanted(slot)) {
+                return Ok(Some(slot.number));
             }
         }
-        Ok(next)
+        Ok(None)
     }
 
     /// Removes the slots before `keep_from`, but never the newest.
@@ -308,6 +329,7 @@ impl<S: State> Log<S> {
         let mut seen = self.tip.lock();
         if seen.as_ref().is_none_or(|seen| seen.slot < tip.slot) {
             *seen = Some(tip.clone());
+            self.advanced.notify_waiters();
         }
         tip
     }

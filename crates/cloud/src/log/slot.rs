@@ -203,13 +203,8 @@ impl<E: DeserializeOwned> Slots<E> {
 
     pub async fn delete_before(&self, floor: u64) -> Result<()> {
         self.newest.lock().retain(|&number, _| number >= floor);
-        let slot_of = |path: &Path| path.filename()?.split('-').next()?.parse::<u64>().ok();
-        for folder in [&self.folder, &self.stripes] {
-            let is_old = |path: &Path| slot_of(path).is_some_and(|number| number < floor);
-            let old = self.store.list_where(folder, is_old).await?;
-            self.store.delete_all(old.into_iter().map(|object| object.location).collect()).await?;
-        }
-        Ok(())
+        self.store.delete_numbered_before(&self.folder, floor).await?;
+        self.store.delete_numbered_before(&self.stripes, floor).await
     }
 
     /// Keeps a slot that is known to be committed, for whoever follows the log closely.

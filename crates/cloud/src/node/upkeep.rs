@@ -2,6 +2,7 @@
 //! they go to a region's writer only so that they aren't done twice.
 
 mod format;
+mod news;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use tokio::time::sleep;
 
 use super::Cloud;
 use crate::Result;
+use crate::api::CaptureMode;
 use crate::control::Control;
 
 /// The duties that concern no one region go to the writer of this name, which no region can have.
@@ -98,6 +100,9 @@ impl Cloud {
             let served = self.served(control, &region)?;
             served.log().collect(served.publish_all().await?.slot).await?;
             served.publication.collect().await?;
+            if served.log().seen().await?.state.mode == CaptureMode::Hold {
+                served.replay.update_id_index().await?;
+            }
             served.collect_part_notes().await
         })
         .await;

@@ -18,7 +18,7 @@ pub(crate) struct Batch {
     pub(super) has_upserts: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Stored {
     /// Id, payload and vector.
     upserts: Vec<(String, String, Vec<f32>)>,
@@ -48,6 +48,14 @@ impl Batch {
         let stored = Stored { upserts: upserts.collect(), deletes: changes.delete };
         let bytes = postcard::to_stdvec(&stored).expect("writing to memory can't fail");
         Ok(Batch { bytes: bytes.into(), has_upserts: !stored.upserts.is_empty() })
+    }
+
+    /// Upserts of records that were checked when they were first logged.
+    pub(super) fn of_upserts(records: impl Iterator<Item = Given>) -> Batch {
+        let upserts = records.map(|record| (record.id, record.payload, record.vector)).collect();
+        let stored = Stored { upserts, ..Stored::default() };
+        let bytes = postcard::to_stdvec(&stored).expect("writing to memory can't fail");
+        Batch { bytes: bytes.into(), has_upserts: !stored.upserts.is_empty() }
     }
 
     /// The changes in a stored batch. Of two upserts of one id, the later wins.

@@ -135,7 +135,12 @@ impl Region {
                 Some(head) => head,
                 None => self.head().await?,
             };
-            let (entry, body, versions) = self.plan(&head, writes);
+            let (entry, body, versions) = match writes {
+                [Write::Promote(promotion)] => {
+                    self.plan(&head, &[Box::pin(promotion.after(&head)).await?])
+                }
+                writes => self.plan(&head, writes),
+            };
             if entry.ops.is_empty() {
                 if fresh {
                     return Ok((head, versions));

@@ -21,6 +21,14 @@ const MAX_PAGE_VALUES: usize = 8 << 20;
 
 type Slots = Vec<Arc<Slot<Entry>>>;
 
+/// A capture in the feed.
+pub(crate) struct FeedEntry {
+    /// When the cloud confirmed it, by the clock of the node that logged it.
+    #[allow(dead_code)]
+    pub logged_unix_ms: u64,
+    pub record: Given,
+}
+
 /// A place in the feed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
@@ -74,9 +82,18 @@ impl FromStr for Cursor {
 }
 
 impl Replay {
+    pub async fn feed(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
+        let (entries, next) = self.feed_entries(after, limit).await?;
+        Ok((entries.into_iter().map(|entry| entry.record).collect(), next))
+    }
+
     /// Up to `limit` captures, from the oldest that is kept or after a cursor, and the next cursor.
     /// There are none only at the end.
-    pub async fn feed(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
+    pub async fn feed_entries(
+        &self,
+        after: Option<Cursor>,
+        limit: usize,
+    ) -> Result<(Vec<FeedEntry>, Cursor)> {
         match self.page(after, limit).await {
             // A collection may have overtaken the read, and taken nothing that it needs.
             Err(Error::Gone(_)) => self.page(after, limit).await,
@@ -84,7 +101,7 @@ impl Replay {
         }
     }
 
-    async fn page(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
+    async fn page(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<FeedEntry>, Cursor)> {
         let head = self.region.head().await?;
         let (mut cursor, mut slots) = self.resume(&head, after).await?;
         let limit = limit.min(MAX_PAGE_VALUES / self.collection.dim) as u64;
@@ -118,7 +135,7 @@ impl Replay {
             return Ok((cursor, Vec::new()));
         }
         // By the store's floor, as this node may still remember slots that were collected.
-        let floor = self.region.log.floor().await?;
+        let floor = self.region.log.floor().await?.max(head.state.deleted_slot);
         let slot = self.slot(floor.max(cursor.slot).min(head.slot)).await?;
         let kept_from = slot.entry.captures;
         match after {
@@ -129,7 +146,7 @@ impl Replay {
             // Its own slot is gone, but it can't have passed captures that came after that one.
             _ if slot.number > cursor.slot && cursor.passed > kept_from => Err(lost()),
             _ if cursor.passed < kept_from => Err(Error::Gone(format!(
-                "{} captures after the cursor have passed their retention; read from the start",
+                "{} captures after the cursor have expired or were deleted; read from the start",
                 kept_from - cursor.passed
             ))),
             _ => Ok((cursor, vec![slot])),
@@ -162,12 +179,12 @@ impl Replay {
         Ok(among.start)
     }
 
-    async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
+    pub(super) async fn slot(&self, number: u64) -> Result<Arc<Slot<Entry>>> {
         Ok(self.region.log.read(number, number).await?.remove(0))
     }
 
     /// A slot's share of the `wanted` captures.
-    async fn read(&self, slot: Arc<Slot<Entry>>, wanted: Range<u64>) -> Result<Vec<Given>> {
+    async fn read(&self, slot: Arc<Slot<Entry>>, wanted: Range<u64>) -> Result<Vec<FeedEntry>> {
         let mut start = slot.entry.captures;
         let (mut picks, mut pieces) = (Vec::new(), Vec::new());
         for (at, (_, run)) in slot.entry.runs().enumerate() {
@@ -186,7 +203,8 @@ impl Replay {
             for ((at, pick), frames) in picks.into_iter().zip(bodies) {
                 found.extend(captures(runs[at].0, runs[at].1, &frames, pick, &collection)?);
             }
-            Ok(found)
+            let entry = |record| FeedEntry { logged_unix_ms: slot.unix_ms, record };
+            Ok(found.into_iter().map(entry).collect())
         };
         self.region.context.host.offload(decode).await
     }

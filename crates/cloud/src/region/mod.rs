@@ -3,14 +3,17 @@
 //! ```text
 //! regions/REGION/{slots,stripes,checkpoints,floors}/  the log
 //! regions/REGION/marks/DEVICE/N                       the marks of a device's older streams
-//! regions/REGION/bookmark                             how far the back office has read the feed
+//! regions/REGION/acknowledged                         how far the back office has the feed
+//! regions/REGION/ids/                                 an index of captures' ids, for promotions
 //! ```
 
 mod batch;
 mod commit;
 mod feed;
 pub(crate) mod history;
+mod id_index;
 mod marks;
+mod promote;
 mod replay;
 mod retention;
 mod state;
@@ -54,6 +57,10 @@ impl Region {
         let log = Log::new(context.clone(), folder.clone());
         let (queue, arrived, polls) = Default::default();
         Region { context, folder, log, queue, arrived, polls }
+    }
+
+    pub fn log(&self) -> &Log<RegionState> {
+        &self.log
     }
 
     /// A head that covers every write confirmed before this call.

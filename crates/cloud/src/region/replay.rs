@@ -8,7 +8,7 @@ use cellsync_protocol::{
 };
 use futures::future::try_join_all;
 
-use super::state::{Entry, Op, Run};
+use super::state::{Entry, LoggedUpload, Op, Run};
 use super::{Batch, Region};
 use crate::log::Slot;
 use crate::region::history::{Change, Commit, Given, History};
@@ -74,7 +74,7 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
     for op in &slot.entry.ops {
         let mut changes = Vec::new();
         match op {
-            Op::Upload { device, shared, runs } => {
+            Op::Upload(LoggedUpload { device, shared, runs }) => {
                 for run in runs {
                     let adds = match shared {
                         true => captures(device, run, body(), 0..run.adds(), collection)?,
@@ -87,6 +87,7 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
             Op::Import { parts, .. } => changes.push(Change::Import { parts: parts.clone() }),
             Op::Epoch(epoch) => changes.push(Change::Epoch(*epoch)),
             Op::Restore { .. } => changes.push(Change::Restore),
+            Op::Delete { .. } => changes.push(Change::Clear),
             Op::Settings(_) | Op::Archive { .. } | Op::Pad => {}
         }
         let after = op.version_after(commit.version);
@@ -98,7 +99,7 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
 }
 
 /// A run's changes in order, given its adds if they are shared.
-fn run_changes(device: &str, shared: bool, run: &Run, adds: Vec<Given>) -> Vec<Change> {
+pub(super) fn run_changes(device: &str, shared: bool, run: &Run, adds: Vec<Given>) -> Vec<Change> {
     let logged = |seq| Change::Logged {
         device: device.into(),
         upto: Position { stream: run.stream, seq },

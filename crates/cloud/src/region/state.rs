@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{CaptureMode, RegionSettings};
 use crate::log::{Piece, State};
+use crate::store::stored::appended;
 
 const DEFAULT_KEEP_CAPTURES: u64 = 200_000;
 
@@ -27,11 +28,7 @@ pub(crate) struct Entry {
 /// What one write did.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Op {
-    Upload {
-        device: String,
-        shared: bool,
-        runs: Vec<Run>,
-    },
+    Upload(LoggedUpload),
     /// The body is a [`Batch`](super::Batch).
     Change {
         request: Digest,
@@ -55,6 +52,18 @@ pub(crate) enum Op {
     },
     /// Nothing. A log keeps its newest slot, so this lets the one before it be erased.
     Pad,
+    /// The region loses its records and its feed. The log goes on, in case the name is used again.
+    Delete {
+        request: Digest,
+    },
+}
+
+/// What was new in a device's upload.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LoggedUpload {
+    pub device: String,
+    pub shared: bool,
+    pub runs: Vec<Run>,
 }
 
 /// Consecutive writes of one stream.
@@ -76,13 +85,36 @@ impl Run {
 }
 
 impl Op {
+    pub fn upload(&self) -> Option<&LoggedUpload> {
+        match self {
+            Op::Upload(upload) => Some(upload),
+            _ => None,
+        }
+    }
+
+    /// The pieces of its body, in order, with or without those of held captures.
+    pub fn pieces(&self, with_held: bool) -> Vec<Piece> {
+        match self {
+            Op::Upload(upload) if upload.shared || with_held => {
+                upload.runs.iter().map(|run| run.frames).collect()
+            }
+            Op::Change { body, .. } => vec![*body],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether it makes a region exist again that was deleted.
+    fn revives(&self) -> bool {
+        !matches!(self, Op::Epoch(_) | Op::Restore { .. } | Op::Archive { .. } | Op::Pad)
+    }
+
     /// The region's version after it, if that was `version` before.
     pub fn version_after(&self, version: u64) -> u64 {
         match self {
-            Op::Upload { shared, runs, .. } => {
+            Op::Upload(LoggedUpload { shared, runs, .. }) => {
                 version + u64::from(*shared || runs.iter().any(|run| !run.deletes.is_empty()))
             }
-            Op::Change { .. } | Op::Import { .. } | Op::Epoch(_) => version + 1,
+            Op::Change { .. } | Op::Import { .. } | Op::Epoch(_) | Op::Delete { .. } => version + 1,
             Op::Restore { version } => *version,
             Op::Settings(_) | Op::Archive { .. } | Op::Pad => version,
         }
@@ -92,31 +124,23 @@ impl Op {
 impl Entry {
     /// Each run, with its device.
     pub fn runs(&self) -> impl Iterator<Item = (&str, &Run)> {
-        let uploads = self.ops.iter().filter_map(|op| match op {
-            Op::Upload { device, runs, .. } => Some(runs.iter().map(|run| (device.as_str(), run))),
-            _ => None,
-        });
-        uploads.flatten()
+        let uploads = self.ops.iter().filter_map(Op::upload);
+        uploads.flat_map(|upload| upload.runs.iter().map(|run| (upload.device.as_str(), run)))
     }
 
     /// The pieces of its body, in order, with or without those of held captures.
     pub fn pieces(&self, with_held: bool) -> Vec<Piece> {
-        let pieces = |op: &Op| match op {
-            Op::Upload { shared, runs, .. } if *shared || with_held => {
-                runs.iter().map(|run| run.frames).collect()
-            }
-            Op::Change { body, .. } => vec![*body],
-            _ => Vec::new(),
-        };
-        self.ops.iter().flat_map(pieces).collect()
+        self.ops.iter().flat_map(|op| op.pieces(with_held)).collect()
     }
 
-    /// Whether it has adds that didn't join the region.
-    pub fn holds_captures(&self) -> bool {
-        let has_adds = |runs: &[Run]| runs.iter().any(|run| run.adds() > 0);
-        self.ops
-            .iter()
-            .any(|op| matches!(op, Op::Upload { shared: false, runs, .. } if has_adds(runs)))
+    /// Whether it has a held capture that is not among the first `count` of the feed.
+    pub fn holds_captures_past(&self, count: u64) -> bool {
+        let mut passed = self.captures;
+        self.ops.iter().filter_map(Op::upload).any(|upload| {
+            let adds: u64 = upload.runs.iter().map(Run::adds).sum();
+            passed += adds;
+            !upload.shared && adds > 0 && passed > count
+        })
     }
 
     /// The adds that the region had confirmed after it.
@@ -141,6 +165,11 @@ pub(crate) struct RegionState {
     pub requests: Vector<Answered>,
     /// The last slot with a write that `requests` has dropped.
     pub forgotten_slot: u64,
+    /// The slot that last deleted the region, or 0.
+    #[serde(deserialize_with = "appended")]
+    pub deleted_slot: u64,
+    #[serde(deserialize_with = "appended")]
+    is_deleted: bool,
 }
 
 /// How far one device's streams are logged.
@@ -156,7 +185,7 @@ pub(crate) struct Marks {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Answered {
     pub request: Digest,
-    slot: u64,
+    pub slot: u64,
     pub version: u64,
 }
 
@@ -172,6 +201,8 @@ impl Default for RegionState {
             devices: OrdMap::new(),
             requests: Vector::new(),
             forgotten_slot: 0,
+            deleted_slot: 0,
+            is_deleted: false,
         }
     }
 }
@@ -180,8 +211,9 @@ impl RegionState {
     /// Takes in one write of the commit in `slot`.
     pub fn apply_op(&mut self, slot: u64, op: &Op) {
         self.version = op.version_after(self.version);
+        self.is_deleted &= !op.revives();
         match op {
-            Op::Upload { device, runs, .. } => {
+            Op::Upload(LoggedUpload { device, runs, .. }) => {
                 let recent = &mut self.devices.entry(device.clone()).or_default().recent;
                 for run in runs {
                     recent.retain(|&(stream, _)| stream != run.stream);
@@ -199,6 +231,11 @@ impl RegionState {
                     self.last_upsert = self.version;
                 }
             }
+            &Op::Delete { request } => {
+                self.requests.push_back(Answered { request, slot, version: self.version });
+                (self.is_deleted, self.deleted_slot) = (true, slot);
+                self.keep_captures = DEFAULT_KEEP_CAPTURES;
+            }
             Op::Epoch(epoch) => self.epoch = *epoch,
             Op::Settings(settings) => {
                 self.mode = settings.captures.unwrap_or(self.mode);
@@ -215,7 +252,16 @@ impl RegionState {
 
     /// The version that a recent back-office write made.
     pub fn answer_to(&self, request: Digest) -> Option<u64> {
-        self.requests.iter().find(|done| done.request == request).map(|done| done.version)
+        self.answered(request).map(|done| done.version)
+    }
+
+    pub fn answered(&self, request: Digest) -> Option<Answered> {
+        self.requests.iter().find(|done| done.request == request).copied()
+    }
+
+    /// Whether the region was deleted, and nothing has been written to it since.
+    pub fn is_deleted(&self) -> bool {
+        self.is_deleted
     }
 }
 

@@ -11,7 +11,7 @@ use cellsync_protocol::{
 };
 
 use super::marks::Archive;
-use super::state::{Op, RegionState, Run};
+use super::state::{LoggedUpload, Op, RegionState, Run};
 use super::write::Decision;
 use super::{Head, Region, Write};
 use crate::api::CaptureMode;
@@ -128,11 +128,11 @@ impl Upload {
                 frames: body.push(frames.iter().map(|(_, frame)| frame.sealed.clone())),
             }
         };
-        Decision::Log(Op::Upload {
+        Decision::Log(Op::Upload(LoggedUpload {
             device: self.device.to_string(),
             shared: state.mode == CaptureMode::Share,
             runs: new.chunk_by(consecutive).map(run).collect(),
-        })
+        }))
     }
 }
 

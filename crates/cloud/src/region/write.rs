@@ -3,6 +3,7 @@
 use cellsync_protocol::{Digest, StreamId};
 
 use super::marks::Archive;
+use super::promote::PendingPromotion;
 use super::state::{Op, RegionState};
 use super::{Batch, Upload};
 use crate::api::RegionSettings;
@@ -44,6 +45,13 @@ pub(crate) enum Write {
         moved: Vec<(StreamId, u64)>,
     },
     Pad,
+    /// A commit makes a change of it.
+    Promote(Box<PendingPromotion>),
+    /// It is stale if the feed no longer has exactly the `captures` that were checked.
+    Delete {
+        ticket: Ticket,
+        captures: u64,
+    },
 }
 
 /// What a [`Write`] comes to.
@@ -67,12 +75,22 @@ impl Write {
 
     /// Whether it needs a commit of its own, so that it is published as a step of its own.
     pub(super) fn goes_alone(&self) -> bool {
-        matches!(self, Write::Import { .. } | Write::Epoch(_) | Write::Restore { .. })
+        matches!(
+            self,
+            Write::Import { .. }
+                | Write::Epoch(_)
+                | Write::Restore { .. }
+                | Write::Promote(_)
+                | Write::Delete { .. }
+        )
     }
 
     /// Decides what it does after `state`, and adds its bulk to `body` if that is anything.
     pub(super) fn decide(&self, state: &RegionState, body: &mut Body) -> Result<Decision> {
-        if let Write::Change(ticket, _) | Write::Import { ticket, .. } = self {
+        if let Write::Change(ticket, _)
+        | Write::Import { ticket, .. }
+        | Write::Delete { ticket, .. } = self
+        {
             if let Some(version) = state.answer_to(ticket.request) {
                 return Ok(Decision::Done(version));
             }
@@ -108,6 +126,12 @@ impl Write {
                 Op::Archive { device: device.clone(), slot: *slot, moved: moved.clone() }
             }
             Write::Pad => Op::Pad,
+            Write::Promote(_) => unreachable!("its commit has made a change of it"),
+            Write::Delete { .. } if state.is_deleted() => return Ok(nothing),
+            Write::Delete { captures, .. } if state.captures != *captures => {
+                return Ok(Decision::Stale);
+            }
+            Write::Delete { ticket, .. } => Op::Delete { request: ticket.request },
         }))
     }
 }

@@ -39,6 +39,9 @@ const DELETE_BATCH: usize = 200;
 const SHORT_CALLS: usize = 128;
 const LONG_CALLS: usize = 64;
 const SHORT_BYTES: u64 = 64 << 10;
+/// How long a check that the store is reachable holds, and how long it waits for the store.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Where the truth is. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -49,6 +52,8 @@ pub(crate) struct Store {
     progress: Arc<Progress>,
     hedger: Arc<Hedger>,
     format: Arc<NewestFormat>,
+    /// When it was last checked for being reachable, and whether it answered.
+    last_check: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
     /// For short calls, and for long ones.
     turns: Arc<[Semaphore; 2]>,
 }
@@ -57,7 +62,16 @@ impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
         let (progress, hedger, format) =
             (Arc::new(Progress::new()), Arc::default(), Arc::default());
-        Store { objects, timeout, metrics, progress, hedger, format, turns: turns() }
+        Store {
+            objects,
+            timeout,
+            metrics,
+            progress,
+            hedger,
+            format,
+            last_check: Arc::default(),
+            turns: turns(),
+        }
     }
 
     /// The format that logs are written in, as of this node's last read of the control log.
@@ -78,6 +92,22 @@ impl Store {
     /// Whether calls are failing, or have waited for `patience` while none was answered.
     pub fn is_stalled(&self, patience: Duration) -> bool {
         self.progress.is_stalled(patience)
+    }
+
+    /// Whether the node can work with the store. It asks the store about once a second at most.
+    #[allow(dead_code)]
+    pub async fn is_reachable(&self) -> bool {
+        let ask = async {
+            let mut last = self.last_check.lock().await;
+            let is_recent = |&(at, _): &(Instant, bool)| at.elapsed() < CHECK_INTERVAL;
+            if let Some((_, has_answered)) = last.filter(is_recent) {
+                return has_answered;
+            }
+            let (store, path) = (self.with_own_queue(), Path::from("probes/absent"));
+            let answer = timeout(CHECK_PATIENCE, store.get(&path)).await;
+            last.insert((Instant::now(), answer.is_ok_and(|found| found.is_ok()))).1
+        };
+        ask.await && !self.progress.has_failed_for(CHECK_PATIENCE)
     }
 
     /// A whole object, if it exists.
@@ -139,6 +169,13 @@ impl Store {
             self.timed("delete", outcomes.map(found).try_collect::<Vec<_>>()).await?;
         }
         Ok(())
+    }
+
+    /// Removes the objects under a folder whose names start with a number below `first_kept`.
+    pub async fn delete_numbered_before(&self, folder: &Path, first_kept: u64) -> Result<()> {
+        let is_old = |path: &Path| leading_number(path).is_some_and(|number| number < first_kept);
+        let old = self.list_where(folder, is_old).await?;
+        self.delete_all(old.into_iter().map(|object| object.location).collect()).await
     }
 
     /// The objects under a folder, sorted by name.
@@ -231,7 +268,9 @@ impl Store {
             };
             outcome.inspect(|_| self.hedger.wrote(len, began.elapsed()))
         };
-        self.call(kind, len, hedged).await.inspect(|_| self.progress.wrote())
+        let outcome = self.call(kind, len, hedged).await;
+        self.progress.wrote(outcome.is_ok());
+        outcome
     }
 
     /// The first outcome of `attempt`, or of its latest repeat.
@@ -286,6 +325,11 @@ impl Store {
 /// A name in `folder` that sorts by `number`.
 pub(crate) fn numbered(folder: &Path, number: u64) -> Path {
     folder.clone().join(format!("{number:016}"))
+}
+
+/// The number that an object's name starts with, up to any dash.
+pub(crate) fn leading_number(path: &Path) -> Option<u64> {
+    path.filename()?.split('-').next()?.parse().ok()
 }
 
 fn turns() -> Arc<[Semaphore; 2]> {

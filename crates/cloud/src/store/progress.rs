@@ -31,6 +31,8 @@ struct State {
     first_after_outage: Instant,
     /// A call has failed, and no write has succeeded since.
     is_failing: bool,
+    /// The first and the last of the writes that have failed since one succeeded.
+    failed_writes: Option<(Instant, Instant)>,
 }
 
 /// A call that is under way, until this is dropped.
@@ -43,8 +45,13 @@ pub(super) struct Call<'a> {
 impl Progress {
     pub fn new() -> Progress {
         let now = Instant::now();
-        let state =
-            State { under_way: 0, waiting_since: now, first_after_outage: now, is_failing: false };
+        let state = State {
+            under_way: 0,
+            waiting_since: now,
+            first_after_outage: now,
+            is_failing: false,
+            failed_writes: None,
+        };
         Progress { state: Mutex::new(state), changed: Notify::new() }
     }
 
@@ -57,9 +64,17 @@ impl Progress {
         Call { progress: self, began, has_ended: false }
     }
 
-    /// Notes the success of a write. Only that ends a failure, as a store may refuse writes alone.
-    pub fn wrote(&self) {
-        self.state.lock().is_failing = false;
+    /// Notes the end of a write. Only its success ends a failure, as a store may refuse writes alone.
+    pub fn wrote(&self, has_succeeded: bool) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.is_failing &= !has_succeeded;
+        let first = state.failed_writes.map_or(now, |(first, _)| first);
+        state.failed_writes = (!has_succeeded).then_some((first, now));
+    }
+
+    /// Whether every write has failed for this long.
+    pub fn has_failed_for(&self, time: Duration) -> bool {
+        self.state.lock().failed_writes.is_some_and(|(first, last)| last - first >= time)
     }
 
     /// Whether the store is failing, or calls have waited for `patience` with no quick answer.

@@ -35,7 +35,7 @@ async fn held_captures_outlast_their_retention_until_the_back_office_has_read_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bookmark_from_another_history_lets_no_capture_go() {
+async fn an_acknowledgement_from_another_history_lets_no_capture_go() {
     let cluster = Cluster::new(Tuning::tiny());
     let node = cluster.start_idle().await;
     node.hold("north").await;
@@ -44,7 +44,7 @@ async fn a_bookmark_from_another_history_lets_no_capture_go() {
     tablet.capture(&node, 1).await;
     read_to_end(&node).await;
     let (name, bytes) = cluster.stored("regions/north").await.pop_first().unwrap();
-    assert_eq!(name, "regions/north/bookmark");
+    assert_eq!(name, "regions/north/acknowledged");
     backup.objects.put(&name.into(), bytes.into()).await.unwrap();
 
     let restored = backup.start().await;

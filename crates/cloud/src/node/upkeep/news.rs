@@ -1,0 +1,54 @@
+//! Waiting for a change on behalf of a held poll, at next to no cost in calls of the store.
+//!
+//! A node learns of its own commits at once, so a region's writer needn't look for any. Nothing
+//! here makes an answer right: that takes a fresh read afterwards.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::control::Control;
+use crate::node::Cloud;
+use crate::region::RegionState;
+
+/// Shorter holds end just when they were asked to.
+const SHORTEST_ALIGNED: Duration = Duration::from_secs(20);
+/// Regions' holds end at this many moments, so that they share reads of the control log too.
+const PHASES: u32 = 10;
+
+impl Cloud {
+    /// Returns once `is_news` holds for what this node has seen, or the node is leaving, and else
+    /// within `hold`.
+    #[allow(dead_code)]
+    pub async fn wait_for_news(
+        &self,
+        region: &str,
+        hold: Duration,
+        is_news: impl Fn(&RegionState, &Control) -> bool,
+    ) {
+        let log = self.region(region);
+        let is_over = || match log.log().seen().zip(self.control.seen()) {
+            Some((head, control)) => {
+                is_news(&head.state, &control.state) || self.cluster.has_left()
+            }
+            None => true,
+        };
+        tokio::select! {
+            biased;
+            () = log.log().watch(is_over, || !self.cluster.is_sole_writer(region)) => {}
+            () = self.control.watch(is_over, || true) => {}
+            () = sleep_until(self.end_of_hold(region, hold)) => {}
+        }
+    }
+
+    /// All equal holds in a region end together, so that one read of the store serves them all.
+    fn end_of_hold(&self, region: &str, hold: Duration) -> Instant {
+        if hold < SHORTEST_ALIGNED {
+            return Instant::now() + hold;
+        }
+        let phase = hold / PHASES * (xxh3_64(region.as_bytes()) as u32 % PHASES);
+        let since_last = (self.context.uptime() + phase).as_nanos() % hold.as_nanos();
+        Instant::now() + hold - Duration::from_nanos(since_last as u64)
+    }
+}

@@ -13,6 +13,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+/// The least that the page cache reads, and so loses to one bad sector.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
+/// Whether the disk refused to read or write a sector.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EIO)
+}
+
+pub(crate) fn overwrites_lent_bytes() -> io::Error {
+    io::Error::new(io::ErrorKind::ResourceBusy, "the change would alter bytes that are mapped")
+}
+
 /// Held for as long as a folder is in use.
 pub type Lock = Box<dyn Any + Send + Sync>;
 
@@ -40,6 +52,11 @@ pub trait Disk: Debug + Send + Sync {
     fn cache_bytes(&self) -> u64 {
         u64::MAX
     }
+    /// False if `dir` is mounted so that no sync empties the drive's own cache. A power loss may
+    /// then undo synced writes, unless the drive protects that cache.
+    fn can_flush(&self, _dir: &Path) -> bool {
+        true
+    }
     /// Claims a folder, or fails with [`io::ErrorKind::WouldBlock`] if another has.
     fn lock(&self, dir: &Path) -> io::Result<Lock>;
 }
@@ -50,6 +67,24 @@ pub trait File: Debug + Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Fills `buffer` from `offset`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Like [`File::read_at`], but a page that the disk refuses to read comes back as zeros. It is
+    /// for bytes that have a checksum.
+    fn salvage_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        match self.read_at(offset, buffer) {
+            Err(error) if is_unreadable(&error) => {}
+            outcome => return outcome,
+        }
+        let first_len = buffer.len().min(PAGE_BYTES - (offset % PAGE_BYTES as u64) as usize);
+        let ((first, rest), mut offset) = (buffer.split_at_mut(first_len), offset);
+        for page in [first].into_iter().chain(rest.chunks_mut(PAGE_BYTES)) {
+            match self.read_at(offset, page) {
+                Err(error) if is_unreadable(&error) => page.fill(0),
+                outcome => outcome?,
+            }
+            offset += page.len() as u64;
+        }
+        Ok(())
+    }
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Cuts the file, or extends it with zeros.
@@ -60,9 +95,20 @@ pub trait File: Debug + Send + Sync {
     }
     /// Makes earlier writes durable.
     fn sync(&self) -> io::Result<()>;
-    /// Written bytes, without a copy. They must not be overwritten or cut off while the result
-    /// lives. Its address is aligned as `range.start` is, up to 64 bytes.
+    /// Lends written bytes, without a copy, at an address that is aligned as `range.start` is, up
+    /// to 64. While they live, this handle refuses to write or cut the file before their end.
+    ///
+    /// A page that the disk refuses to read shows as zeros, so they need a checksum.
     fn map(&self, range: Range<u64>) -> io::Result<Bytes>;
+    /// Says how large the file will grow, so that one mapping can serve it until then.
+    fn expect_size(&self, _bytes: u64) {}
+    /// Stops counting against the process's limit of open files, until the next write. Call it
+    /// only when all is synced. From then on the file must keep its name; lent bytes stay valid.
+    fn close_descriptor(&self) {}
+    /// Whether the disk has refused a read through this handle, or through bytes that it has lent.
+    fn has_bad_sectors(&self) -> bool {
+        false
+    }
     /// Tells the page cache what will happen to a range. It may be ignored.
     fn advise(&self, range: Range<u64>, advice: Advice);
     /// Says whether a range is all in memory, and if so counts it as just used. Reads through a

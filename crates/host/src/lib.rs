@@ -12,7 +12,7 @@ mod simulated;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-pub use disk::{Advice, Disk, File, Lock};
+pub use disk::{Advice, Disk, File, Lock, is_unreadable};
 pub use memory::{Counters, Fault, MemoryDisk};
 pub use paging::{Paging, fetch, keep};
 pub use real::system::heap_bytes;

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
+use std::process::Command;
 
-use cellsync_host::{Advice, Disk, Fault, Host, MemoryDisk, RealDisk};
+use cellsync_host::{Advice, Disk, Fault, Host, MemoryDisk, RealDisk, is_unreadable};
 
 fn read(disk: &dyn Disk, path: &str) -> Option<Vec<u8>> {
     let file = disk.open(Path::new(path)).ok()?;
@@ -27,6 +29,13 @@ fn keeps_the_contract(disk: &dyn Disk, root: &Path) {
     assert_eq!(mapped.as_ptr().addr() % 64, 0);
     assert_eq!(file.map(64..70).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     assert_eq!(file.read_at(68, &mut [0; 2]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    assert_eq!(file.write_at(68, b"!").unwrap_err().kind(), ErrorKind::ResourceBusy);
+    assert_eq!(file.set_size(68).unwrap_err().kind(), ErrorKind::ResourceBusy);
+    file.close_descriptor();
+    file.write_at(69, b"!").unwrap();
+    file.sync().unwrap();
+    file.close_descriptor();
+    assert_eq!(file.map(64..70).unwrap(), b"hello!"[..]);
     for advice in [Advice::Warm, Advice::Hot, Advice::Passed, Advice::Cold] {
         file.advise(0..69, advice);
     }
@@ -41,6 +50,12 @@ fn keeps_the_contract(disk: &dyn Disk, root: &Path) {
     drop(file);
     assert_eq!(mapped, b"hello"[..]);
 
+    let file = disk.create(&dir.join("three")).unwrap();
+    file.write_at(0, b"old").unwrap();
+    drop(file.map(0..3).unwrap());
+    file.write_at(0, b"new").unwrap();
+    assert_eq!(file.map(0..3).unwrap(), b"new"[..]);
+
     disk.remove_dir_all(&dir).unwrap();
     disk.remove_dir_all(&dir).unwrap();
     assert_eq!(disk.list(&dir).unwrap_err().kind(), ErrorKind::NotFound);
@@ -50,6 +65,65 @@ fn keeps_the_contract(disk: &dyn Disk, root: &Path) {
 fn both_disks_keep_the_contract() {
     keeps_the_contract(&RealDisk, tempfile::tempdir().unwrap().path());
     keeps_the_contract(&*MemoryDisk::new(0), Path::new("/"));
+}
+
+#[test]
+fn a_mapped_page_that_the_kernel_cannot_read_is_zeros_and_is_reported() {
+    let dir = tempfile::tempdir().unwrap();
+    let [file, other] =
+        ["file", "other"].map(|name| RealDisk.create(&dir.path().join(name)).unwrap());
+    let [bytes, others] = [&file, &other].map(|file| {
+        file.write_at(0, &[7; 1 << 18]).unwrap();
+        file.map(0..1 << 18).unwrap()
+    });
+    // A page past the file's end raises the same signal as a bad sector.
+    RealDisk.open(&dir.path().join("file")).unwrap().set_size(1 << 16).unwrap();
+    assert!(!file.has_bad_sectors());
+    assert_eq!(bytes, [vec![7; 1 << 16], vec![0; 3 << 16]].concat());
+    assert_eq!(others, [7; 1 << 18][..]);
+    assert!(file.has_bad_sectors() && !other.has_bad_sectors());
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_fault_in_another_mapping_of_the_process_still_ends_it() {
+    const NAME: &str = "a_fault_in_another_mapping_of_the_process_still_ends_it";
+    let Some(dir) = std::env::var_os(NAME) else {
+        let (dir, program) = (tempfile::tempdir().unwrap(), std::env::current_exe().unwrap());
+        let ended =
+            Command::new(program).arg(NAME).env(NAME, dir.path()).current_dir(&dir).output();
+        return assert_eq!(ended.unwrap().status.signal(), Some(libc::SIGBUS));
+    };
+    let path = Path::new(&dir).join("file");
+    let file = RealDisk.create(&path).unwrap();
+    file.write_at(0, b"short").unwrap();
+    let _ours = file.map(0..5).unwrap();
+    let file = std::fs::File::open(path).unwrap();
+    // SAFETY: nothing writes to the file. Reading past its end is what the test is for.
+    let theirs = unsafe { memmap2::MmapOptions::new().len(1 << 20).map(&file).unwrap() };
+    std::hint::black_box(theirs[1 << 19]);
+}
+
+#[test]
+fn simulated_damage_reaches_mapped_bytes_and_a_bad_sector_lasts_until_it_is_overwritten() {
+    let (disk, path) = (MemoryDisk::new(0), Path::new("/file"));
+    let file = disk.create(path).unwrap();
+    file.write_at(0, &[1; 10_000]).unwrap();
+    let bytes = file.map(4000..9000).unwrap();
+    disk.flip_mapped_bit(path, 4000 * 8 + 1).unwrap();
+    disk.break_sector(path, 5000).unwrap();
+    let expected = [vec![3], vec![1; 95], vec![0; 4096], vec![1; 808]].concat();
+    assert_eq!(bytes, expected);
+    assert!(file.has_bad_sectors());
+
+    disk.restart();
+    let (file, mut buffer) = (disk.open(path).unwrap(), vec![9; 5000]);
+    assert!(is_unreadable(&file.read_at(4000, &mut buffer).unwrap_err()));
+    file.salvage_at(4000, &mut buffer).unwrap();
+    assert_eq!(buffer, expected);
+    assert!(is_unreadable(&file.write_at(5000, &[2]).unwrap_err()));
+    file.write_at(4096, &[2; 4096]).unwrap();
+    file.read_at(4000, &mut buffer).unwrap();
 }
 
 #[test]

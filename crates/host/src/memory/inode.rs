@@ -1,7 +1,17 @@
 //! One simulated file: what the page cache holds, and what the medium does.
 
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+
+use super::lent::{Lender, Loan, Loans};
+use crate::disk::{PAGE_BYTES, overwrites_lent_bytes};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -25,12 +35,21 @@ fn write(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     content[offset..][..bytes.len()].copy_from_slice(bytes);
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Inode {
     /// What a read sees.
     pub cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    /// Where each page that can't be read starts.
+    bad_pages: BTreeSet<usize>,
+    pub loans: Loans,
+}
+
+fn lose_page(loan: &Loan, start: usize) {
+    if loan.damage(start..start + PAGE_BYTES, |_| 0) {
+        loan.lender.has_bad_sectors.store(true, Relaxed);
+    }
 }
 
 impl Inode {
@@ -41,6 +60,7 @@ impl Inode {
     }
 
     pub fn resize(&mut self, size: usize) {
+        self.bad_pages.retain(|&page| page < size);
         self.change(Change::Resize(size));
     }
 
@@ -84,6 +104,45 @@ impl Inode {
         self.cached.clone_from(&self.durable);
     }
 
+    pub fn break_page(&mut self, offset: usize) {
+        let start = offset / PAGE_BYTES * PAGE_BYTES;
+        if start < self.cached.len() {
+            self.bad_pages.insert(start);
+            self.loans.iter().for_each(|loan| lose_page(&loan, start));
+        }
+    }
+
+    fn bad_pages_in(&self, range: Range<usize>) -> impl Iterator<Item = usize> {
+        let pages = self.bad_pages.range(range.start / PAGE_BYTES * PAGE_BYTES..range.end);
+        pages.copied().filter(move |_| !range.is_empty())
+    }
+
+    pub fn check_readable(&self, range: Range<usize>) -> io::Result<()> {
+        self.bad_pages_in(range).next().map_or(Ok(()), |_| Err(bad_sector()))
+    }
+
+    /// A write mends the bad pages that it covers whole. To change part of one, it must read it.
+    pub fn check_writable(&mut self, range: Range<usize>) -> io::Result<()> {
+        let size = self.cached.len();
+        self.bad_pages
+            .retain(|&page| page < range.start || size.min(page + PAGE_BYTES) > range.end);
+        self.check_readable(range)
+    }
+
+    /// Fails if `lender` has lent bytes from `offset` on.
+    pub fn check_not_lent(&self, offset: usize, lender: &Arc<Lender>) -> io::Result<()> {
+        let is_in_use =
+            |loan: Arc<Loan>| loan.range.end > offset && Arc::ptr_eq(&loan.lender, lender);
+        let is_lent = offset < self.cached.len() && self.loans.iter().any(is_in_use);
+        if is_lent { Err(overwrites_lent_bytes()) } else { Ok(()) }
+    }
+
+    pub fn lend(&mut self, range: Range<usize>, lender: Arc<Lender>) -> Bytes {
+        let (bytes, loan) = self.loans.lend(&self.cached, range.clone(), lender);
+        self.bad_pages_in(range).for_each(|start| lose_page(&loan, start));
+        bytes
+    }
+
     pub fn flip_bit(&mut self, bit: usize) {
         for content in [&mut self.cached, &mut self.durable] {
             if let Some(byte) = content.get_mut(bit / 8) {
@@ -91,6 +150,10 @@ impl Inode {
             }
         }
     }
+}
+
+fn bad_sector() -> io::Error {
+    io::Error::from_raw_os_error(libc::EIO)
 }
 
 /// How likely each unsynced change is to survive. "None" and "all" would be too rare by chance.

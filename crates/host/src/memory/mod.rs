@@ -1,24 +1,23 @@
 //! A disk in memory that fails in every way that [`Disk`] allows, from a seed.
 
+mod file;
 mod inode;
+mod lent;
 mod tree;
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Advice, Disk, File, Lock};
+use crate::{Disk, File, Lock};
+use file::MemoryFile;
 use tree::{SharedInode, Tree};
-
-const MAP_ALIGNMENT: usize = 64;
 
 /// What [`MemoryDisk::inject`] does to a call that changes the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,6 +189,24 @@ impl MemoryDisk {
         self.0.lock().tree.file(path).map(|inode| inode.lock().flip_bit(bit as usize))
     }
 
+    /// Like [`MemoryDisk::flip_bit`], but it also shows in the bytes that were mapped before, as
+    /// when a page is evicted and read again. No other thread may be reading them.
+    pub fn flip_mapped_bit(&self, path: &Path, bit: u64) -> io::Result<()> {
+        self.flip_bit(path, bit)?;
+        let (inode, byte) = (self.0.lock().tree.file(path)?, bit as usize / 8);
+        for loan in inode.lock().loans.iter() {
+            loan.damage(byte..byte + 1, |value| value ^ 1 << (bit % 8));
+        }
+        Ok(())
+    }
+
+    /// Makes the page of 4 KiB around `offset` unreadable, until it is overwritten whole or cut off.
+    /// Reads of it fail, as do writes to part of it, and it is zeros in all mapped bytes. No other
+    /// thread may be reading those.
+    pub fn break_sector(&self, path: &Path, offset: u64) -> io::Result<()> {
+        self.0.lock().tree.file(path).map(|inode| inode.lock().break_page(offset as usize))
+    }
+
     /// The totals since the disk was made.
     pub fn counters(&self) -> Counters {
         self.0.lock().counters
@@ -204,7 +221,7 @@ impl MemoryDisk {
     }
 
     fn handle(&self, inode: SharedInode) -> Arc<dyn File> {
-        Arc::new(MemoryFile { disk: self.clone(), life: self.0.lock().life, inode })
+        Arc::new(MemoryFile::new(self.clone(), inode))
     }
 }
 
@@ -277,88 +294,4 @@ impl Drop for MemoryLock {
             state.locks.remove(&self.dir);
         }
     }
-}
-
-struct MemoryFile {
-    disk: MemoryDisk,
-    life: u64,
-    inode: SharedInode,
-}
-
-impl fmt::Debug for MemoryFile {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("MemoryFile")
-    }
-}
-
-impl MemoryFile {
-    fn running(&self) -> io::Result<MutexGuard<'_, State>> {
-        Some(self.disk.0.lock()).filter(|state| state.life == self.life).ok_or_else(dead)
-    }
-
-    /// The size that the file can grow to.
-    fn size_limit(&self, state: &State) -> u64 {
-        let free = state.free_bytes();
-        self.inode.lock().cached.len() as u64 + free
-    }
-}
-
-impl File for MemoryFile {
-    fn size(&self) -> io::Result<u64> {
-        let _state = self.running()?;
-        Ok(self.inode.lock().cached.len() as u64)
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _state = self.running()?;
-        let inode = self.inode.lock();
-        let bytes = inode.cached.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
-        buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
-        Ok(())
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut state = self.running()?;
-        state.counters.writes += 1;
-        state.counters.bytes_written += bytes.len() as u64;
-        let fitting = bytes.len().min(self.size_limit(&state).saturating_sub(offset) as usize);
-        let write = |len: usize| self.inode.lock().write(offset as usize, &bytes[..len]);
-        let partly = |state: &mut State| write(state.rng.random_range(0..=fitting));
-        state.change(false, partly, |_| {
-            write(fitting);
-            if fitting == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
-        })
-    }
-
-    fn set_size(&self, size: u64) -> io::Result<()> {
-        let resize = |state: &mut State| {
-            if size > self.size_limit(state) {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
-            self.inode.lock().resize(size as usize);
-            Ok(())
-        };
-        self.running()?.change(false, |_| {}, resize)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        let partly = |state: &mut State| self.inode.lock().sync_partly(&mut state.rng);
-        self.running()?.change(true, partly, |_| {
-            self.inode.lock().sync();
-            Ok(())
-        })
-    }
-
-    fn map(&self, range: Range<u64>) -> io::Result<Bytes> {
-        if range.end > self.size()? || range.start > range.end {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        let len = (range.end - range.start) as usize;
-        let mut copy = vec![0; len + MAP_ALIGNMENT];
-        let skip = (range.start as usize).wrapping_sub(copy.as_ptr().addr()) % MAP_ALIGNMENT;
-        self.read_at(range.start, &mut copy[skip..][..len])?;
-        Ok(Bytes::from(copy).slice(skip..skip + len))
-    }
-
-    fn advise(&self, _range: Range<u64>, _advice: Advice) {}
 }

@@ -4,25 +4,23 @@
 #[cfg_attr(not(any(target_os = "linux", target_os = "android")), path = "other.rs")]
 pub(crate) mod system;
 
-use std::fmt;
+mod file;
+mod flush;
+mod mapping;
+
 use std::fs;
 use std::io;
-use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use bytes::Bytes;
-use memmap2::{Mmap, MmapOptions};
-use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, flock};
 use rustix::param::page_size;
 
-use crate::{Advice, Clock, Disk, Entropy, File, Lock, fetch};
-
-/// Addresses cost nothing, so a file's mapping leaves room for it to grow.
-const LEAST_MAPPING_BYTES: u64 = 64 << 20;
+use crate::{Clock, Disk, Entropy, File, Lock};
+use file::RealFile;
+use flush::Flush;
 
 #[derive(Debug)]
 pub(crate) struct SystemClock;
@@ -78,7 +76,7 @@ pub struct RealDisk;
 impl RealDisk {
     /// Opens a file that may be on a read-only medium. Writes to it fail.
     pub fn open_read_only(path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(RealFile::wrap(fs::File::open(path)?))
+        RealFile::open(path, fs::File::options().read(true))
     }
 }
 
@@ -90,11 +88,11 @@ fn private_file() -> fs::OpenOptions {
 
 impl Disk for RealDisk {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(RealFile::wrap(private_file().open(path)?))
+        RealFile::open(path, &private_file())
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(RealFile::wrap(private_file().create_new(true).open(path)?))
+        RealFile::open(path, private_file().create_new(true))
     }
 
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
@@ -149,6 +147,10 @@ impl Disk for RealDisk {
         system::cache_bytes().unwrap_or(u64::MAX)
     }
 
+    fn can_flush(&self, dir: &Path) -> bool {
+        fs::metadata(dir).map_or(true, |folder| Flush::of(&folder) != Flush::Never)
+    }
+
     fn lock(&self, dir: &Path) -> io::Result<Lock> {
         let folder = fs::File::open(dir)?;
         // The standard library's `try_lock` always fails on Android.
@@ -166,71 +168,6 @@ impl Drop for FolderLock {
     }
 }
 
-struct RealFile {
-    file: fs::File,
-    view: Mutex<View>,
-}
-
-/// The newest mapping of a file. Older ones last as long as the bytes cut from them.
-#[derive(Default)]
-struct View {
-    mapping: Bytes,
-    /// The file is at least this long. Reading a mapping past the file's end kills the process.
-    known_size: u64,
-}
-
-impl fmt::Debug for RealFile {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // Showing the mapping would read past the file's end.
-        self.file.fmt(formatter)
-    }
-}
-
-impl RealFile {
-    fn wrap(file: fs::File) -> Arc<dyn File> {
-        system::read_sparingly(&file);
-        Arc::new(RealFile { file, view: Mutex::default() })
-    }
-
-    #[allow(unsafe_code)]
-    fn map_with_room(&self, len: usize) -> io::Result<Mmap> {
-        // SAFETY: only ranges inside the file are handed out, and `File::map` binds the caller,
-        // who holds the folder's lock, to leave them unchanged while they are in use.
-        let mapping = unsafe { MmapOptions::new().len(len).map(&self.file)? };
-        // Under memory pressure, a fault should read the one page that it needs.
-        mapping.advise(memmap2::Advice::Random)?;
-        Ok(mapping)
-    }
-
-    fn try_advise(&self, range: Range<u64>, advice: Advice) -> io::Result<()> {
-        let bytes = self.map(range.clone())?;
-        match advice {
-            Advice::Warm => map_pages(&bytes),
-            Advice::Hot => {
-                let has_huge_pages = system::load_huge(&self.file, range).is_ok();
-                map_pages(&bytes);
-                if has_huge_pages {
-                    system::collapse(&bytes);
-                }
-            }
-            Advice::Passed => system::evict(&self.file, range),
-            Advice::Cold => {
-                // The mapping is shared and read-only, so a later read finds the same bytes.
-                advise_memory(&bytes, libc::MADV_DONTNEED)?;
-                system::evict(&self.file, range);
-            }
-        }
-        Ok(())
-    }
-}
-
-fn map_pages(bytes: &[u8]) {
-    fetch(bytes);
-    for byte in bytes.iter().step_by(page_size()).chain(bytes.last()) {
-        std::hint::black_box(*byte);
-    }
-}
-
 /// The address and the length of the whole pages that `bytes` lie in.
 fn pages_of(bytes: &[u8]) -> (*mut libc::c_void, usize) {
     let skew = bytes.as_ptr().addr() % page_size();
@@ -244,65 +181,4 @@ pub(crate) fn advise_memory(bytes: &[u8], advice: i32) -> io::Result<()> {
     // SAFETY: the pages are mapped for as long as `bytes` lives, and keep their content.
     let failed = unsafe { libc::madvise(start, len, advice) } != 0;
     if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
-}
-
-fn view_len(end: u64) -> io::Result<usize> {
-    usize::try_from(end.next_power_of_two().max(LEAST_MAPPING_BYTES)).map_err(io::Error::other)
-}
-
-impl File for RealFile {
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
-    }
-
-    fn set_size(&self, size: u64) -> io::Result<()> {
-        self.view.lock().known_size = 0;
-        self.file.set_len(size)
-    }
-
-    fn allocate(&self, size: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size) {
-            Err(rustix::io::Errno::OPNOTSUPP) => self.set_size(size),
-            outcome => Ok(outcome?),
-        }
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
-    }
-
-    fn map(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let mut view = self.view.lock();
-        if range.end > view.known_size {
-            view.known_size = self.size()?;
-        }
-        if range.end > view.known_size || range.start > range.end {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        if view.mapping.is_empty() || range.end > view.mapping.len() as u64 {
-            view.mapping = Bytes::from_owner(self.map_with_room(view_len(range.end)?)?);
-        }
-        // A slice allocates nothing. A small allocation for each blob would pin pages of the heap.
-        Ok(view.mapping.slice(range.start as usize..range.end as usize))
-    }
-
-    fn advise(&self, range: Range<u64>, advice: Advice) {
-        if !range.is_empty() {
-            // A hint that fails costs only time.
-            let _ = self.try_advise(range, advice);
-        }
-    }
-
-    fn touch(&self, range: Range<u64>) -> bool {
-        let offset = range.start;
-        self.map(range).is_ok_and(|bytes| system::touch(&self.file, offset, &bytes))
-    }
 }

@@ -1,0 +1,205 @@
+//! A file of the operating system.
+
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::{fmt, fs, io};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::param::page_size;
+
+use super::mapping::Mapping;
+use super::{advise_memory, flush, system};
+use crate::disk::overwrites_lent_bytes;
+use crate::{Advice, File, fetch, is_unreadable};
+
+pub(super) struct RealFile {
+    path: PathBuf,
+    /// `None` after [`File::close_descriptor`], until the next write.
+    descriptor: Mutex<Option<Arc<fs::File>>>,
+    view: Mutex<View>,
+    has_failed_a_read: AtomicBool,
+}
+
+#[derive(Default)]
+struct View {
+    /// The newest mapping. Older ones last as long as the bytes cut from them.
+    newest: Bytes,
+    all: Vec<Weak<Mapping>>,
+    /// The least length of a mapping.
+    capacity: u64,
+    /// The file is at least this long.
+    known_size: u64,
+    /// No byte from here on has been lent.
+    lent_end: u64,
+}
+
+impl View {
+    /// Fails if bytes from `offset` on may still be in use.
+    fn take_back(&mut self, offset: u64) -> io::Result<()> {
+        if offset < self.lent_end {
+            self.newest = Bytes::new();
+            if self.all.iter().any(|mapping| mapping.strong_count() > 0) {
+                return Err(overwrites_lent_bytes());
+            }
+            self.lent_end = 0;
+        }
+        Ok(())
+    }
+}
+
+struct SharedMapping(Arc<Mapping>);
+
+impl AsRef<[u8]> for SharedMapping {
+    fn as_ref(&self) -> &[u8] {
+        (*self.0).as_ref()
+    }
+}
+
+impl fmt::Debug for RealFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.path.fmt(formatter)
+    }
+}
+
+impl RealFile {
+    pub fn open(path: &Path, options: &fs::OpenOptions) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(RealFile {
+            path: path.to_owned(),
+            descriptor: Mutex::new(Some(open_descriptor(path, options)?)),
+            view: Mutex::default(),
+            has_failed_a_read: false.into(),
+        }))
+    }
+
+    /// The open descriptor, or else one for this call alone.
+    fn reader(&self) -> io::Result<Arc<fs::File>> {
+        let held = self.descriptor.lock().clone();
+        held.map_or_else(|| open_descriptor(&self.path, fs::File::options().read(true)), Ok)
+    }
+
+    /// A descriptor that stays open, so that a later sync hears of any write that failed.
+    fn writer(&self) -> io::Result<Arc<fs::File>> {
+        match &mut *self.descriptor.lock() {
+            Some(descriptor) => Ok(descriptor.clone()),
+            none => Ok(none.insert(open_descriptor(&self.path, &super::private_file())?).clone()),
+        }
+    }
+
+    fn try_advise(&self, range: Range<u64>, advice: Advice) -> io::Result<()> {
+        match advice {
+            Advice::Warm => map_pages(&self.map(range)?),
+            Advice::Hot => {
+                let bytes = self.map(range.clone())?;
+                let has_huge_pages = system::load_huge(&*self.reader()?, range).is_ok();
+                map_pages(&bytes);
+                if has_huge_pages {
+                    system::collapse(&bytes);
+                }
+            }
+            Advice::Passed => system::evict(&*self.reader()?, range),
+            Advice::Cold => {
+                // The mapping is shared and read-only, so a later read finds the same bytes.
+                advise_memory(&self.map(range.clone())?, libc::MADV_DONTNEED)?;
+                system::evict(&*self.reader()?, range);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn open_descriptor(path: &Path, options: &fs::OpenOptions) -> io::Result<Arc<fs::File>> {
+    options.open(path).inspect(system::read_sparingly).map(Arc::new)
+}
+
+fn map_pages(bytes: &[u8]) {
+    fetch(bytes);
+    for byte in bytes.iter().step_by(page_size()).chain(bytes.last()) {
+        std::hint::black_box(*byte);
+    }
+}
+
+impl File for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.reader()?.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let note = |error: &io::Error| {
+            self.has_failed_a_read.fetch_or(is_unreadable(error), Relaxed);
+        };
+        self.reader()?.read_exact_at(buffer, offset).inspect_err(note)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.view.lock().take_back(offset)?;
+        self.writer()?.write_all_at(bytes, offset)
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        let mut view = self.view.lock();
+        view.take_back(size)?;
+        view.known_size = 0;
+        self.writer()?.set_len(size)
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(self.writer()?, rustix::fs::FallocateFlags::empty(), 0, size) {
+            Err(rustix::io::Errno::OPNOTSUPP) => self.set_size(size),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        flush::sync(&*self.reader()?, &self.path)
+    }
+
+    fn map(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let mut view = self.view.lock();
+        if range.end > view.known_size {
+            view.known_size = self.size()?;
+        }
+        if range.end > view.known_size || range.start > range.end {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if range.end > view.newest.len() as u64 {
+            let len = usize::try_from(view.known_size.max(view.capacity)).map_err(io::Error::other);
+            let mapping = Arc::new(Mapping::new(&*self.reader()?, len?)?);
+            view.all.retain(|mapping| mapping.strong_count() > 0);
+            view.all.push(Arc::downgrade(&mapping));
+            view.newest = Bytes::from_owner(SharedMapping(mapping));
+        }
+        view.lent_end = view.lent_end.max(range.end);
+        // A slice allocates nothing. A small allocation for each blob would pin pages of the heap.
+        Ok(view.newest.slice(range.start as usize..range.end as usize))
+    }
+
+    fn expect_size(&self, bytes: u64) {
+        self.view.lock().capacity = bytes;
+    }
+
+    fn close_descriptor(&self) {
+        *self.descriptor.lock() = None;
+    }
+
+    fn has_bad_sectors(&self) -> bool {
+        let has_failed =
+            |mapping: &Weak<Mapping>| mapping.upgrade().is_some_and(|m| m.has_failed());
+        self.has_failed_a_read.load(Relaxed) || self.view.lock().all.iter().any(has_failed)
+    }
+
+    fn advise(&self, range: Range<u64>, advice: Advice) {
+        if !range.is_empty() {
+            // A hint that fails costs only time.
+            let _ = self.try_advise(range, advice);
+        }
+    }
+
+    fn touch(&self, range: Range<u64>) -> bool {
+        let (Ok(file), Ok(bytes)) = (self.reader(), self.map(range.clone())) else { return true };
+        system::touch(&file, range.start, &bytes)
+    }
+}

@@ -1,0 +1,156 @@
+//! Mapped files that outlive an unreadable sector.
+//!
+//! When the disk refuses to read a mapped page, the kernel raises `SIGBUS`, which ends the process.
+//! The handler here puts a page of zeros in its place and marks the mapping. The reader carries on
+//! and finds a failed checksum, as it would after any other damage. Every other `SIGBUS` goes to
+//! whichever handler the process had before.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_int, c_void};
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::{fs, io, iter, mem};
+
+use memmap2::{Mmap, MmapOptions};
+use parking_lot::Mutex;
+use rustix::param::page_size;
+
+/// A read-only mapping of a file from its start. It may reach past the file's end.
+pub(super) struct Mapping {
+    memory: Mmap,
+    slot: &'static Slot,
+}
+
+impl Mapping {
+    pub fn new(file: &fs::File, len: usize) -> io::Result<Mapping> {
+        HANDLER.get_or_init(install_handler);
+        // SAFETY: a file's handle refuses to change the bytes that it has lent, and the folder's
+        // lock keeps other writers away. A read past the file's end is caught by the handler.
+        let memory = unsafe { MmapOptions::new().len(len).map(file)? };
+        // Under memory pressure, a fault should read the one page that it needs.
+        memory.advise(memmap2::Advice::Random)?;
+        Ok(Mapping { slot: Slot::claim(&memory), memory })
+    }
+
+    /// Whether any page has been replaced by zeros.
+    pub fn has_failed(&self) -> bool {
+        self.slot.has_failed.load(SeqCst)
+    }
+}
+
+impl AsRef<[u8]> for Mapping {
+    fn as_ref(&self) -> &[u8] {
+        &self.memory
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        self.slot.set(0, 0);
+        FREE_SLOTS.lock().free.push(self.slot);
+    }
+}
+
+/// Where one mapping lies. Slots are reused and never freed, so the handler needs no lock.
+#[derive(Default)]
+struct Slot {
+    /// Odd while the addresses are being changed.
+    version: AtomicUsize,
+    start: AtomicUsize,
+    len: AtomicUsize,
+    has_failed: AtomicBool,
+    next: OnceLock<&'static Slot>,
+}
+
+struct FreeSlots {
+    free: Vec<&'static Slot>,
+    /// The end of the list of all slots.
+    end: &'static OnceLock<&'static Slot>,
+}
+
+static FIRST_SLOT: OnceLock<&'static Slot> = OnceLock::new();
+static FREE_SLOTS: Mutex<FreeSlots> = Mutex::new(FreeSlots { free: Vec::new(), end: &FIRST_SLOT });
+
+impl Slot {
+    fn claim(memory: &[u8]) -> &'static Slot {
+        let FreeSlots { free, end } = &mut *FREE_SLOTS.lock();
+        let slot = free.pop().unwrap_or_else(|| {
+            let slot = *end.get_or_init(|| Box::leak(Box::default()));
+            *end = &slot.next;
+            slot
+        });
+        slot.has_failed.store(false, SeqCst);
+        slot.set(memory.as_ptr().addr(), memory.len());
+        slot
+    }
+
+    fn set(&self, start: usize, len: usize) {
+        self.version.fetch_add(1, SeqCst);
+        self.start.store(start, SeqCst);
+        self.len.store(len, SeqCst);
+        self.version.fetch_add(1, SeqCst);
+    }
+
+    /// A slot that is changing is not the one at fault, since nobody is reading its mapping.
+    fn holds(&self, address: usize) -> bool {
+        let version = self.version.load(SeqCst);
+        let is_inside = address.wrapping_sub(self.start.load(SeqCst)) < self.len.load(SeqCst);
+        is_inside && version.is_multiple_of(2) && self.version.load(SeqCst) == version
+    }
+}
+
+struct Handler {
+    previous: libc::sigaction,
+    page_bytes: usize,
+}
+
+static HANDLER: OnceLock<Handler> = OnceLock::new();
+
+fn install_handler() -> Handler {
+    // SAFETY: all zeros are a valid `sigaction`, and `on_bus_error` has the signature that
+    // `SA_SIGINFO` calls for.
+    unsafe {
+        let (mut action, mut previous): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        action.sa_sigaction = on_bus_error as *const () as usize;
+        action.sa_flags = (libc::SA_SIGINFO | libc::SA_ONSTACK) as _;
+        libc::sigaction(libc::SIGBUS, &action, &mut previous);
+        Handler { previous, page_bytes: page_size() }
+    }
+}
+
+/// It takes no lock and allocates nothing.
+extern "C" fn on_bus_error(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    // Until it is set, nothing is mapped. A fault of someone else's will strike again.
+    let Some(Handler { previous, page_bytes }) = HANDLER.get() else { return };
+    // SAFETY: the kernel passes a valid `siginfo_t`.
+    let (cause, address) = unsafe { ((*info).si_code, (*info).si_addr()) };
+    let mut slots = iter::successors(FIRST_SLOT.get(), |slot| slot.next.get());
+    if cause == libc::BUS_ADRERR
+        && let Some(slot) = slots.find(|slot| slot.holds(address.addr()))
+    {
+        slot.has_failed.store(true, SeqCst);
+        let page = address.map_addr(|address| address / page_bytes * page_bytes);
+        let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+        // SAFETY: the page is inside a mapping of ours, which the faulting thread keeps alive.
+        if unsafe { libc::mmap(page, *page_bytes, libc::PROT_READ, flags, -1, 0) } == page {
+            return;
+        }
+    }
+    type Plain = extern "C" fn(c_int);
+    type WithInfo = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+    // SAFETY: the flags of the previous action say which signature its handler has.
+    unsafe {
+        match previous.sa_sigaction {
+            libc::SIG_DFL | libc::SIG_IGN => {
+                libc::sigaction(signal, previous, std::ptr::null_mut());
+                libc::raise(signal);
+            }
+            handler if previous.sa_flags as c_int & libc::SA_SIGINFO != 0 => {
+                mem::transmute::<usize, WithInfo>(handler)(signal, info, context)
+            }
+            handler => mem::transmute::<usize, Plain>(handler)(signal),
+        }
+    }
+}

@@ -3,21 +3,41 @@
 //! A page fault reads one page and waits for it. A reader who knows what comes next does far
 //! better by asking for it all first. None of this changes what is read, so it needs no simulation.
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use crate::real::{advise_memory, system};
 
-/// The kernel cuts a longer request to read ahead down to the device's limit.
-const REQUEST_BYTES: usize = 128 << 10;
+/// The kernel cuts a request to read ahead down to the device's limit, which lies between these.
+const REQUEST_BYTES: [usize; 2] = [2 << 20, 128 << 10];
+/// The unit in which the system counts a thread's reads.
+const BLOCK_BYTES: u64 = 512;
 /// How many rounds a [`Paging`] stays on after the last one that read from the disk.
 const PATIENCE_ROUNDS: u32 = 8;
 
 /// Starts loading mapped bytes from the disk, and returns at once. It costs a system call.
 pub fn fetch(bytes: &[u8]) {
-    bytes.chunks(REQUEST_BYTES).for_each(|piece| _ = advise_memory(piece, libc::MADV_WILLNEED));
+    // Long requests are fewer, and the short ones then ask only for what those were denied.
+    let [long, short] = REQUEST_BYTES;
+    let pieces = bytes.chunks(long).chain(bytes.chunks(short).skip(1));
+    pieces.for_each(|piece| _ = advise_memory(piece, libc::MADV_WILLNEED));
 }
 
 /// Waits for mapped bytes, and has them outlast the pages that are only read. It costs system calls.
 pub fn keep(bytes: &[u8]) {
     system::promote(bytes);
+}
+
+static PAGED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    /// The blocks that this thread has read inside [`Paging::apart`].
+    static BLOCKS_APART: Cell<i64> = const { Cell::new(0) };
+}
+
+/// How many bytes all of this process's [`Paging`]s have seen read from the disk.
+pub fn paged_bytes() -> u64 {
+    PAGED_BYTES.load(Relaxed)
 }
 
 /// Tells one thread whether [`fetch`] is worth its cost, from whether it has waited on the disk.
@@ -30,10 +50,28 @@ pub struct Paging {
 impl Paging {
     /// Begins a round of work, such as a search, and says whether recent ones read from the disk.
     pub fn is_likely(&mut self) -> bool {
-        let before = std::mem::replace(&mut self.blocks_read, system::blocks_read());
-        let has_read = before != self.blocks_read;
-        self.rounds_left =
-            if has_read { PATIENCE_ROUNDS } else { self.rounds_left.saturating_sub(1) };
+        let now = system::blocks_read() - BLOCKS_APART.get();
+        let before = std::mem::replace(&mut self.blocks_read, now);
+        self.end_round(now - before);
         self.rounds_left > 0
+    }
+
+    /// Runs a round of `work` on bytes that may be on the disk while all others are in memory. It
+    /// is told whether recent rounds read from the disk, and no other `Paging` sees what it reads.
+    pub fn apart<T>(&mut self, work: impl FnOnce(bool) -> T) -> T {
+        let before = system::blocks_read();
+        let outcome = work(self.rounds_left > 0);
+        let blocks = system::blocks_read() - before;
+        BLOCKS_APART.set(BLOCKS_APART.get() + blocks);
+        self.end_round(blocks);
+        outcome
+    }
+
+    fn end_round(&mut self, blocks_read: i64) {
+        self.rounds_left = self.rounds_left.saturating_sub(1);
+        if blocks_read > 0 {
+            self.rounds_left = PATIENCE_ROUNDS;
+            PAGED_BYTES.fetch_add(blocks_read as u64 * BLOCK_BYTES, Relaxed);
+        }
     }
 }

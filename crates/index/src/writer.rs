@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cellsync_codec::Space;
 use cellsync_host::Disk;
 
-use crate::blob_store::{BlobStore, Findings, Purpose, Waste};
+use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
 use crate::leaves::Leaves;
 use crate::records::{Draft, Records};
 use crate::{Error, Result, Snapshot, Transaction};
@@ -16,9 +16,6 @@ use crate::{Error, Result, Snapshot, Transaction};
 /// A chore that found the disk full is tried again with this much more room, or with ample room.
 const MORE_ROOM_BYTES: u64 = 16 << 10;
 const AMPLE_ROOM_BYTES: u64 = 128 << 20;
-
-/// Something has evicted pages if searches ask the disk for this many records: about 200 do.
-const FETCHES_PER_REVIEW: usize = 10_000;
 
 /// An open index folder. The caller holds the folder's lock.
 ///
@@ -30,8 +27,6 @@ pub struct Index {
     last: Snapshot,
     /// How far the key table has been purged.
     purge_cursor: usize,
-    /// [`Records::fetches`] when the page cache was last looked at for their sake.
-    fetches_seen: usize,
     /// Chores that found the disk full wait for more room, or for a change. Each try leaves
     /// garbage, and compacting that for ever would wear the flash out.
     room_needed: BTreeMap<Chore, u64>,
@@ -61,8 +56,7 @@ impl Index {
         let leaves = Leaves::load(&space, &draft.records, &mut store)?;
         let last = Snapshot { records: draft.records, leaves, note: store.label().note.clone() };
         let damaged = store.missing();
-        let mut index =
-            Index { store, last, purge_cursor: 0, fetches_seen: 0, room_needed: BTreeMap::new() };
+        let mut index = Index { store, last, purge_cursor: 0, room_needed: BTreeMap::new() };
         index.act_on(&Findings::of_damage(damaged))?;
         Ok(index)
     }
@@ -86,17 +80,16 @@ impl Index {
     /// What is due, the most urgent first.
     fn chores(&self) -> impl Iterator<Item = Chore> + use<> {
         let Index { store, last: Snapshot { records, leaves, .. }, .. } = self;
-        let waste = store.waste(&records.dead_bytes());
-        let are_searches_paging = records.fetches() - self.fetches_seen > FETCHES_PER_REVIEW;
+        let garbage = store.garbage(&records.dead_bytes());
         let chores = [
             (Chore::Audit, records.is_damaged()),
             (Chore::Warm, store.is_cold()),
-            (Chore::ReviewCache, are_searches_paging && store.can_be_evicted()),
-            (Chore::Compact, waste == Waste::Pressing),
+            (Chore::ReviewCache, store.are_searches_paging()),
+            (Chore::Compact, garbage == Garbage::Pressing),
             (Chore::SaveFromHeap, store.has_blobs_on_heap()),
             (Chore::TendLeaves, leaves.has_work(records)),
             (Chore::Purge, records.needs_purge()),
-            (Chore::Compact, waste == Waste::Due),
+            (Chore::Compact, garbage == Garbage::Due),
         ];
         chores.into_iter().filter(|&(_, is_due)| is_due).map(|(chore, _)| chore)
     }
@@ -131,7 +124,6 @@ impl Index {
                 return Ok(());
             }
             Chore::ReviewCache => {
-                self.fetches_seen = draft.records.fetches();
                 store.review_cache(true);
                 return Ok(());
             }
@@ -157,10 +149,12 @@ impl Index {
     }
 
     /// Checks about `bytes` more of the stored blobs, and drops or mends the damaged ones.
-    /// Returns true at the end of each full pass.
+    /// Returns true at the end of each full pass. A pass goes on where it was after a restart.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
         let (findings, is_done) = self.store.scrub(bytes)?;
         self.act_on(&findings)?;
+        // If this fails, the next open only checks some blobs again.
+        let _ = self.store.save_scrub_cursor();
         Ok(is_done)
     }
 

@@ -32,6 +32,18 @@ impl Folder {
         unless_missing(self.disk.open(&self.dir.join(name)))
     }
 
+    /// A whole file, with zeros for any page that the disk refuses to read.
+    pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let Some(file) = self.open(name)? else { return Ok(None) };
+        let mut bytes = vec![0; file.size()? as usize];
+        file.salvage_at(0, &mut bytes).map(|()| Some(bytes))
+    }
+
+    /// Opens a file that must exist.
+    pub fn reopen(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.disk.open(&self.dir.join(name))
+    }
+
     pub fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.disk.create(&self.dir.join(name))
     }

@@ -4,16 +4,14 @@
 //! Whatever is wrong with one mirror, the other holds every commit that returned.
 
 use std::io;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::File;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::Folder;
 use super::reserve::Reserve;
-use super::{BlobId, FORMAT, Place};
+use super::{BlobId, FORMAT, Location};
 use crate::{Error, Result};
 
 const MIRRORS: [&str; 2] = ["journal-a", "journal-b"];
@@ -27,7 +25,7 @@ const SLACK_BYTES: u64 = 32 << 10;
 pub(super) struct Commit {
     pub head: Bytes,
     pub note: Option<Bytes>,
-    pub blobs: Vec<(BlobId, Option<Place>)>,
+    pub blobs: Vec<(BlobId, Option<Location>)>,
 }
 
 fn encode_frame(sequence: u64, commit: &Commit) -> Vec<u8> {
@@ -56,6 +54,8 @@ fn split_frame(bytes: &[u8]) -> Option<(u32, &[u8])> {
 struct Replay {
     commits: Vec<Commit>,
     sequence: u64,
+    /// That of the last frame.
+    format: u32,
     checkpoint_len: usize,
     /// Whether it has frames, and nothing else.
     is_whole: bool,
@@ -66,7 +66,7 @@ impl Replay {
         let mut replay = Replay::default();
         let mut rest = bytes;
         while let Some((format, body)) = split_frame(rest) {
-            if format != FORMAT {
+            if !(1..=FORMAT).contains(&format) {
                 return Err(Error::Format(format));
             }
             let Ok((sequence, commit)) = postcard::from_bytes(body) else { break };
@@ -74,7 +74,7 @@ impl Replay {
             if replay.commits.is_empty() {
                 replay.checkpoint_len = bytes.len() - rest.len();
             }
-            replay.sequence = sequence;
+            (replay.sequence, replay.format) = (sequence, format);
             replay.commits.push(commit);
         }
         replay.is_whole = rest.is_empty() && !bytes.is_empty();
@@ -100,8 +100,9 @@ pub(super) enum Condition {
 #[derive(Debug)]
 pub(super) struct Journal {
     folder: Folder,
-    /// `None` unless both are known to end with the last commit. Only a checkpoint restores that.
-    mirrors: Option<[Arc<dyn File>; 2]>,
+    /// Whether both mirrors are known to end with the last commit. Only a checkpoint restores that.
+    are_mirrors_sound: bool,
+    format_at_open: u32,
     /// Rises with every attempt, so that the mirror with the higher one is the newer.
     sequence: u64,
     len: u64,
@@ -111,13 +112,14 @@ pub(super) struct Journal {
 impl Journal {
     /// Reads the commits, and changes nothing.
     pub fn read(folder: Folder) -> Result<(Journal, Vec<Commit>, Condition)> {
-        let [a, b] = MIRRORS.map(|name| folder.open(name));
+        let [a, b] = MIRRORS.map(|name| folder.read(name));
         let (a, b) = (a?, b?);
-        let (bytes_a, bytes_b) = (read_all(a.as_deref())?, read_all(b.as_deref())?);
+        let are_absent = a.is_none() && b.is_none();
+        let (bytes_a, bytes_b) = (a.unwrap_or_default(), b.unwrap_or_default());
         let first = Replay::of(&bytes_a)?;
         let second = if bytes_a == bytes_b { Replay::default() } else { Replay::of(&bytes_b)? };
         let condition = match () {
-            () if a.is_none() && b.is_none() => Condition::Absent,
+            () if are_absent => Condition::Absent,
             () if first.is_whole && bytes_a == bytes_b => Condition::Sound,
             () if first.is_whole && (second.is_whole || bytes_a.starts_with(&bytes_b)) => {
                 Condition::Uneven
@@ -129,7 +131,8 @@ impl Journal {
         let newer = if second.sequence > first.sequence { second } else { first };
         let journal = Journal {
             folder,
-            mirrors: a.zip(b).filter(|_| condition == Condition::Sound).map(<[_; 2]>::from),
+            are_mirrors_sound: condition == Condition::Sound,
+            format_at_open: newer.format,
             sequence: newer.sequence,
             len: bytes_a.len() as u64,
             checkpoint_len: newer.checkpoint_len as u64,
@@ -140,36 +143,45 @@ impl Journal {
 
     /// Makes sure of what was read, which a killed process may have left in the page cache only.
     pub fn sync(&self) -> io::Result<()> {
-        self.mirrors.iter().flatten().try_for_each(|mirror| mirror.sync())?;
+        if self.are_mirrors_sound {
+            MIRRORS.into_iter().try_for_each(|name| self.folder.reopen(name)?.sync())?;
+        }
         self.folder.sync()
+    }
+
+    /// Whether an older build wrote the commit that was read.
+    pub fn has_old_format(&self) -> bool {
+        (1..FORMAT).contains(&self.format_at_open)
     }
 
     /// Whether the disk is known to name no commit but the last.
     pub fn is_certain(&self) -> bool {
-        self.mirrors.is_some() || self.sequence == 0
+        self.are_mirrors_sound || self.sequence == 0
     }
 
     /// Whether the next commit must be, or had better be, a checkpoint.
     pub fn needs_checkpoint(&self) -> bool {
-        self.mirrors.is_none() || self.len > 2 * self.checkpoint_len + SLACK_BYTES
+        !self.are_mirrors_sound || self.len > 2 * self.checkpoint_len + SLACK_BYTES
     }
 
     /// Logs a change to the last commit.
     pub fn append(&mut self, commit: &Commit, reserve: &mut Reserve) -> io::Result<()> {
-        let mirrors = self.mirrors.take().expect("an uncertain journal takes only checkpoints");
+        assert!(self.are_mirrors_sound, "an uncertain journal takes only checkpoints");
+        self.are_mirrors_sound = false;
         let frame = self.next_frame(commit, reserve)?;
-        for mirror in &mirrors {
+        for name in MIRRORS {
+            let mirror = self.folder.reopen(name)?;
             mirror.write_at(self.len, &frame)?;
             mirror.sync()?;
         }
         self.len += frame.len() as u64;
-        self.mirrors = Some(mirrors);
+        self.are_mirrors_sound = true;
         Ok(())
     }
 
     /// Replaces both mirrors with a commit that names every blob.
     pub fn checkpoint(&mut self, commit: &Commit, reserve: &mut Reserve) -> io::Result<()> {
-        self.mirrors = None;
+        self.are_mirrors_sound = false;
         let frame = self.next_frame(commit, reserve)?;
         let replace = |name: &str| {
             let draft = format!("{name}.new");
@@ -177,12 +189,12 @@ impl Journal {
             let file = self.folder.create(&draft)?;
             file.write_at(0, &frame)?;
             file.sync()?;
-            self.folder.rename(&draft, name).map(|()| file)
+            self.folder.rename(&draft, name)
         };
-        let mirrors = [replace(MIRRORS[0])?, replace(MIRRORS[1])?];
+        MIRRORS.into_iter().try_for_each(replace)?;
         self.folder.sync()?;
         (self.len, self.checkpoint_len) = (frame.len() as u64, frame.len() as u64);
-        self.mirrors = Some(mirrors);
+        self.are_mirrors_sound = true;
         Ok(())
     }
 
@@ -198,11 +210,4 @@ impl Journal {
         let is_same = condition == Condition::Sound && stored.sequence == self.sequence;
         Ok(is_same || self.sequence == 0)
     }
-}
-
-fn read_all(file: Option<&dyn File>) -> io::Result<Vec<u8>> {
-    let Some(file) = file else { return Ok(Vec::new()) };
-    let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(0, &mut bytes)?;
-    Ok(bytes)
 }

@@ -1,15 +1,17 @@
 //! Named, immutable blobs in mapped files, committed atomically.
 //!
-//! Blobs are appended to *volumes*, and a *journal* says which lie where. A commit syncs the
-//! volumes, then the journal, and only then deletes volumes. `docs/index-format.md` has the rest.
+//! Blobs are appended to *segment files*, and a *journal* says which lie where. A commit syncs the
+//! segment files, then the journal, and only then deletes segment files. `docs/index-format.md` has the rest.
 
 mod cache;
 mod folder;
+mod garbage;
 mod journal;
+pub(crate) mod kind;
 mod reserve;
+mod scrub;
+mod segment_files;
 mod upkeep;
-mod volumes;
-mod waste;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,33 +28,26 @@ use crate::Result;
 use crate::error::is_lack_of_room;
 use cache::Cache;
 use folder::Folder;
+pub(crate) use garbage::Garbage;
 use journal::{Commit, Condition, Journal};
+use kind::Stream;
 use reserve::Reserve;
+use segment_files::{ALIGNMENT, SegmentFiles};
 pub(crate) use upkeep::Findings;
-use volumes::{ALIGNMENT, Stream, Volumes};
-pub(crate) use waste::Waste;
 
-/// The version of everything in an index's folder.
-const FORMAT: u32 = 1;
+/// The version of everything in an index's folder. Format 1 is read too, and upkeep converts it.
+const FORMAT: u32 = 2;
 /// No blob takes more of a checkpoint.
 const JOURNAL_BYTES_PER_BLOB: u64 = 32;
-/// Small commits write small blobs, and the next ones replace them.
+/// Small commits write small blobs, and the next ones replace them. In one file, they take one sync.
 const BRIEF_BYTES: usize = 16 << 10;
+const SMALL_COMMIT_BYTES: usize = 128 << 10;
 /// A blob this long is worth a request to read ahead, before it is read whole.
 const FETCH_BYTES: usize = 8 << 10;
 /// Room for a few removals, however small the index.
 const LEAST_RESERVE_BYTES: u64 = 16 << 10;
 
-/// A blob's name. Its kind says whose it is, and how it is used:
-///
-/// | Kinds | Owner | Use |
-/// | --- | --- | --- |
-/// | 0 and 1 | records | searched, and long-lived |
-/// | 2 to 15 | records | searched, and soon replaced |
-/// | 16 to 21 | records | tables that no search reads |
-/// | 22 to 31 | records | read by searches with a filter |
-/// | 32 to 63 | leaves | searched, and long-lived |
-/// | from 64 | leaves | searched, and soon replaced |
+/// A blob's name. Its [`kind`] says whose it is, and how it is used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct BlobId {
     pub kind: u8,
@@ -61,40 +56,21 @@ pub(crate) struct BlobId {
 
 impl BlobId {
     pub fn is_of_leaves(self) -> bool {
-        self.kind >= 32
-    }
-
-    fn first_stream(self, len: usize) -> Stream {
-        if !self.is_of_leaves() && len < BRIEF_BYTES {
-            Stream::Brief
-        } else {
-            self.lasting_stream()
-        }
-    }
-
-    /// Where it goes once it has outlived its volume.
-    fn lasting_stream(self) -> Stream {
-        match self.kind {
-            ..2 => Stream::Records,
-            2..16 | 64.. => Stream::Brief,
-            16..22 => Stream::Tables,
-            22..32 => Stream::Filters,
-            32..64 => Stream::Leaves,
-        }
+        self.kind >= kind::FIRST_OF_LEAVES
     }
 }
 
 /// Where a blob lies, and what its bytes hash to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Place {
-    volume: u32,
+struct Location {
+    segment: u32,
     offset: u32,
     len: u32,
     #[serde(with = "postcard::fixint::le")]
     checksum: u64,
 }
 
-impl Place {
+impl Location {
     fn range(&self) -> Range<u64> {
         self.offset.into()..u64::from(self.offset) + u64::from(self.len)
     }
@@ -158,17 +134,19 @@ pub(crate) enum Purpose {
 #[derive(Debug)]
 pub(crate) struct BlobStore {
     folder: Folder,
-    volumes: Volumes,
+    segments: SegmentFiles,
     journal: Journal,
     condition_at_open: Condition,
     reserve: Reserve,
-    places: BTreeMap<BlobId, Place>,
+    locations: BTreeMap<BlobId, Location>,
     label: Label,
     /// Where the last commit has each blob that was put or removed since.
-    replaced: BTreeMap<BlobId, Option<Place>>,
+    replaced: BTreeMap<BlobId, Option<Location>>,
     purpose: Purpose,
     /// The last blob that this pass of the scrub has checked.
     scrubbed: Option<BlobId>,
+    /// How much the change under way has written.
+    written_bytes: usize,
     cache: Cache,
 }
 
@@ -177,27 +155,28 @@ impl BlobStore {
     pub fn read(disk: Arc<dyn Disk>, dir: &Path) -> Result<BlobStore> {
         let folder = Folder::new(disk, dir);
         let (journal, commits, condition_at_open) = Journal::read(folder.clone())?;
-        let (mut places, mut label) = (BTreeMap::new(), Label::default());
+        let (mut locations, mut label) = (BTreeMap::new(), Label::default());
         for commit in commits {
             label = Label { head: commit.head, note: commit.note.unwrap_or(label.note) };
-            for (id, place) in commit.blobs {
-                match place {
-                    Some(place) => places.insert(id, place),
-                    None => places.remove(&id),
+            for (id, location) in commit.blobs {
+                match location {
+                    Some(location) => locations.insert(id, location),
+                    None => locations.remove(&id),
                 };
             }
         }
         Ok(BlobStore {
-            volumes: Volumes::open(folder.clone(), places.values())?,
+            segments: SegmentFiles::open(folder.clone(), locations.values())?,
             journal,
             condition_at_open,
             reserve: Reserve::open(folder.clone())?,
             folder,
-            places,
+            locations,
             label,
             replaced: BTreeMap::new(),
             purpose: Purpose::default(),
             scrubbed: None,
+            written_bytes: 0,
             cache: Cache::default(),
         })
     }
@@ -211,8 +190,13 @@ impl BlobStore {
         if !matches!(store.condition_at_open, Condition::Absent | Condition::Sound) {
             let outcome = store.checkpoint(&store.label.clone());
             store.bear(outcome)?;
+        } else if store.journal.has_old_format() {
+            // An older build must refuse the folder before it holds a file that it doesn't know.
+            let outcome = store.log(&store.label.clone());
+            store.bear(outcome)?;
         }
         store.tidy();
+        store.load_scrub_cursor();
         store.review_cache(false);
         Ok(store)
     }
@@ -224,25 +208,25 @@ impl BlobStore {
 
     /// A blob with its checksum. One that is missing from the disk has no bytes.
     pub fn blob(&self, id: BlobId) -> Option<Blob> {
-        self.places.get(&id).map(|place| self.blob_at(place))
+        self.locations.get(&id).map(|location| self.blob_at(location))
     }
 
-    fn blob_at(&self, place: &Place) -> Blob {
-        Blob { bytes: self.volumes.map(place).unwrap_or_default(), checksum: place.checksum }
+    fn blob_at(&self, location: &Location) -> Blob {
+        Blob { bytes: self.segments.map(location).unwrap_or_default(), checksum: location.checksum }
     }
 
     /// Every blob of a kind, by rising number. It reads none of them.
     pub fn blobs(&self, kind: u8) -> impl Iterator<Item = (u32, Blob)> {
-        self.places_of(kind).map(|(id, place)| (id.number, self.blob_at(place)))
+        self.locations_of(kind).map(|(id, location)| (id.number, self.blob_at(location)))
     }
 
-    fn places_of(&self, kind: u8) -> impl Iterator<Item = (&BlobId, &Place)> {
-        self.places.range(BlobId { kind, number: 0 }..=BlobId { kind, number: u32::MAX })
+    fn locations_of(&self, kind: u8) -> impl Iterator<Item = (&BlobId, &Location)> {
+        self.locations.range(BlobId { kind, number: 0 }..=BlobId { kind, number: u32::MAX })
     }
 
     /// Starts loading every blob of a kind, so that reading them all waits for the disk once.
     pub fn fetch(&self, kind: u8) {
-        self.blobs(kind).for_each(|(_, blob)| fetch(&blob.bytes));
+        self.segments.fetch(self.locations_of(kind).map(|(_, location)| *location).collect());
     }
 
     /// A blob's mapped bytes, aligned to 64. They are not checked, and may hold flipped bits.
@@ -262,12 +246,12 @@ impl BlobStore {
 
     /// Whether a blob exists, and is not intact.
     pub fn is_damaged(&self, id: BlobId) -> bool {
-        self.places.contains_key(&id) && !self.is_intact(id)
+        self.locations.contains_key(&id) && !self.is_intact(id)
     }
 
     /// The blobs that a missing or cut file has taken with it. It reads nothing.
     pub fn missing(&self) -> Vec<BlobId> {
-        let missing = self.places.iter().filter(|(_, place)| !self.volumes.has(place));
+        let missing = self.locations.iter().filter(|(_, location)| !self.segments.has(location));
         missing.map(|(&id, _)| id).collect()
     }
 
@@ -278,53 +262,58 @@ impl BlobStore {
 
     /// [`BlobStore::put`], with the checksum.
     pub fn put_blob(&mut self, id: BlobId, bytes: &[u8]) -> Result<Blob> {
-        self.store(id, id.first_stream(bytes.len()), bytes, xxh3_64(bytes))
+        let is_small = bytes.len() < BRIEF_BYTES && self.written_bytes < SMALL_COMMIT_BYTES;
+        // A spare is of no use in the same file as its original.
+        let is_brief = is_small && !id.is_of_leaves() && id.kind != kind::SPARE_DICTIONARY;
+        let stream = if is_brief { Stream::Brief } else { Stream::of(id.kind) };
+        self.store(id, stream, bytes, xxh3_64(bytes))
     }
 
     fn store(&mut self, id: BlobId, stream: Stream, bytes: &[u8], checksum: u64) -> Result<Blob> {
         self.pass(bytes.len());
+        self.written_bytes += bytes.len();
         let floor = match self.purpose {
             Purpose::Growing => None,
             Purpose::Opening if id.is_of_leaves() => None,
-            Purpose::Shrinking => Some(self.volumes.compaction_bytes()),
+            Purpose::Shrinking => Some(self.segments.compaction_bytes()),
             Purpose::Essential | Purpose::Opening => Some(0),
         };
         let room = floor.map_or(Ok(()), |floor| self.reserve.make_room(bytes.len() as u64, floor));
-        let place = match room.and_then(|()| self.volumes.append(stream, bytes, checksum)) {
-            Err(error) if self.can_bear(&error) => self.volumes.keep_on_heap(bytes, checksum),
+        let location = match room.and_then(|()| self.segments.append(stream, bytes, checksum)) {
+            Err(error) if self.can_bear(&error) => self.segments.keep_on_heap(bytes, checksum),
             outcome => outcome?,
         };
-        let bytes = self.volumes.map(&place)?;
-        self.change(id, Some(place));
+        let bytes = self.segments.map(&location)?;
+        self.change(id, Some(location));
         Ok(Blob { bytes, checksum })
     }
 
     /// Forgets a blob. Snapshots that hold its bytes can still read them.
     pub fn remove(&mut self, id: BlobId) {
-        if self.places.contains_key(&id) {
+        if self.locations.contains_key(&id) {
             self.change(id, None);
         }
     }
 
     /// Forgets the blobs of a kind whose numbers are `first` or more.
     pub fn remove_from(&mut self, kind: u8, first: u32) {
-        let ids = self.places_of(kind).map(|(&id, _)| id).filter(|id| id.number >= first);
+        let ids = self.locations_of(kind).map(|(&id, _)| id).filter(|id| id.number >= first);
         ids.collect::<Vec<_>>().into_iter().for_each(|id| self.remove(id));
     }
 
-    fn change(&mut self, id: BlobId, place: Option<Place>) {
-        let old = self.set_place(id, place);
+    fn change(&mut self, id: BlobId, location: Option<Location>) {
+        let old = self.set_location(id, location);
         let committed = *self.replaced.entry(id).or_insert(old);
-        old.filter(|_| old != committed).inspect(|old| self.volumes.forget(old));
+        old.filter(|_| old != committed).inspect(|old| self.segments.forget(old));
     }
 
-    fn set_place(&mut self, id: BlobId, place: Option<Place>) -> Option<Place> {
-        place.inspect(|place| self.volumes.count_in(place));
-        let old = match place {
-            Some(place) => self.places.insert(id, place),
-            None => self.places.remove(&id),
+    fn set_location(&mut self, id: BlobId, location: Option<Location>) -> Option<Location> {
+        location.inspect(|location| self.segments.count_in(location));
+        let old = match location {
+            Some(location) => self.locations.insert(id, location),
+            None => self.locations.remove(&id),
         };
-        old.inspect(|old| self.volumes.count_out(old))
+        old.inspect(|old| self.segments.count_out(old))
     }
 
     /// Declares what the change under way is for.
@@ -335,10 +324,10 @@ impl BlobStore {
     /// Makes the changes durable.
     pub fn commit(&mut self, label: Label) -> Result<()> {
         if self.replaced.is_empty() && label == self.label && self.journal.is_certain() {
-            self.volumes.remove_unused();
+            self.segments.remove_unused();
             return Ok(());
         }
-        self.volumes.sync()?;
+        self.segments.sync()?;
         if self.purpose == Purpose::Growing {
             self.reserve.hold(self.reserve_target())?;
         }
@@ -346,7 +335,7 @@ impl BlobStore {
         self.bear(outcome)?;
         self.label = label;
         for old in std::mem::take(&mut self.replaced).values().flatten() {
-            self.volumes.forget(old);
+            self.segments.forget(old);
         }
         self.tidy();
         self.review_cache(false);
@@ -366,7 +355,7 @@ impl BlobStore {
         if self.journal.needs_checkpoint() {
             return self.checkpoint(label);
         }
-        let blobs = self.replaced.keys().map(|id| (*id, self.places.get(id).copied()));
+        let blobs = self.replaced.keys().map(|id| (*id, self.locations.get(id).copied()));
         let note = (label.note != self.label.note).then(|| label.note.clone());
         let commit = Commit { head: label.head.clone(), note, blobs: blobs.collect() };
         self.journal.append(&commit, &mut self.reserve)
@@ -376,7 +365,7 @@ impl BlobStore {
         let commit = Commit {
             head: label.head.clone(),
             note: Some(label.note.clone()),
-            blobs: self.places.iter().map(|(&id, &place)| (id, Some(place))).collect(),
+            blobs: self.locations.iter().map(|(&id, &location)| (id, Some(location))).collect(),
         };
         self.journal.checkpoint(&commit, &mut self.reserve)
     }
@@ -385,32 +374,32 @@ impl BlobStore {
     pub fn roll_back(&mut self) {
         let has_written = !self.replaced.is_empty();
         for (id, old) in std::mem::take(&mut self.replaced) {
-            self.set_place(id, old);
+            self.set_location(id, old);
         }
         if has_written {
             self.tidy();
         }
-        self.purpose = Purpose::default();
+        (self.purpose, self.written_bytes) = (Purpose::default(), 0);
     }
 
     fn tidy(&mut self) {
-        // Otherwise the disk may name another commit than the last, and it would need its volumes.
+        // Otherwise the disk may name another commit than the last, and it would need its segment files.
         if self.journal.is_certain() {
-            self.volumes.remove_unused();
+            self.segments.remove_unused();
         }
-        if !self.places.is_empty() {
+        if !self.locations.is_empty() {
             // What is missing is taken later, and until then nothing can grow.
             let _ = self.reserve.refill(self.reserve_target());
         }
     }
 
-    /// Enough to rewrite a blob, to empty its volume, and to write a checkpoint.
+    /// Enough to rewrite a blob, to empty its segment file, and to write a checkpoint.
     fn reserve_target(&self) -> u64 {
         let checkpoint =
-            self.places.len() as u64 * JOURNAL_BYTES_PER_BLOB + self.label.note.len() as u64;
+            self.locations.len() as u64 * JOURNAL_BYTES_PER_BLOB + self.label.note.len() as u64;
         LEAST_RESERVE_BYTES
-            + self.volumes.rewrite_bytes()
-            + self.volumes.compaction_bytes()
+            + self.segments.rewrite_bytes()
+            + self.segments.compaction_bytes()
             + 2 * checkpoint
     }
 
@@ -426,6 +415,6 @@ impl BlobStore {
 
     /// Whether the disk is so full that the reserve has been broken into.
     pub fn is_short_of_space(&self) -> bool {
-        !self.places.is_empty() && self.reserve.size() < self.reserve_target()
+        !self.locations.is_empty() && self.reserve.size() < self.reserve_target()
     }
 }

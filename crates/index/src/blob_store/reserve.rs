@@ -1,9 +1,6 @@
 //! A file that holds disk space back, so that removals and compaction work on a full disk.
 
 use std::io;
-use std::sync::Arc;
-
-use cellsync_host::File;
 
 use super::folder::Folder;
 
@@ -14,15 +11,13 @@ const MARGIN_BYTES: u64 = 8 << 10;
 #[derive(Debug)]
 pub(super) struct Reserve {
     folder: Folder,
-    file: Option<Arc<dyn File>>,
     size: u64,
 }
 
 impl Reserve {
     pub fn open(folder: Folder) -> io::Result<Reserve> {
-        let file = folder.open(NAME)?;
-        let size = file.as_ref().map_or(Ok(0), |file| file.size())?;
-        Ok(Reserve { folder, file, size })
+        let size = folder.open(NAME)?.map_or(Ok(0), |file| file.size())?;
+        Ok(Reserve { folder, size })
     }
 
     pub fn size(&self) -> u64 {
@@ -31,14 +26,14 @@ impl Reserve {
 
     /// Holds at least `bytes`, and not many more.
     pub fn hold(&mut self, bytes: u64) -> io::Result<()> {
-        let file = match &self.file {
-            Some(file) => file,
-            None => self.file.insert(self.folder.create(NAME)?),
-        };
-        let outcome = match self.size {
-            size if size < bytes => file.allocate(bytes.next_multiple_of(MARGIN_BYTES)),
-            size if size > 2 * bytes => file.set_size(bytes),
-            _ => return Ok(()),
+        if (bytes..=2 * bytes).contains(&self.size) {
+            return Ok(());
+        }
+        let file = self.folder.open(NAME)?.map_or_else(|| self.folder.create(NAME), Ok)?;
+        let outcome = if self.size < bytes {
+            file.allocate(bytes.next_multiple_of(MARGIN_BYTES))
+        } else {
+            file.set_size(bytes)
         };
         self.size = file.size()?;
         outcome
@@ -53,7 +48,10 @@ impl Reserve {
     /// Gives up what the disk lacks for a write of `bytes`, unless that leaves less than `floor`.
     pub fn make_room(&mut self, bytes: u64, floor: u64) -> io::Result<()> {
         let lacking = (bytes + MARGIN_BYTES).saturating_sub(self.folder.free_bytes()?);
-        let Some(file) = self.file.as_ref().filter(|_| lacking > 0) else { return Ok(()) };
+        if lacking == 0 {
+            return Ok(());
+        }
+        let Some(file) = self.folder.open(NAME)? else { return Ok(()) };
         if self.size + MARGIN_BYTES < lacking + floor {
             return Err(io::ErrorKind::StorageFull.into());
         }

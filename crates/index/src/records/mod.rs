@@ -18,7 +18,7 @@ pub(crate) mod segments;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record, Space};
@@ -27,7 +27,7 @@ use cellsync_kernels::prefetch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::blob_store::{BlobId, BlobStore};
+use crate::blob_store::{BlobId, BlobStore, kind};
 use crate::{Error, Result};
 use cells::Cells;
 use column::Column;
@@ -38,20 +38,6 @@ use segments::Segments;
 
 /// A record's number on this device. It never changes and is never reused.
 pub(crate) type Row = u32;
-
-/// The kinds of the records' blobs.
-mod kind {
-    pub const PAGE: u8 = 0;
-    pub const ANCHORS: u8 = 1;
-    pub const FRAGMENT: u8 = 2;
-    pub const KEYS: u8 = 17;
-    pub const CELLS: u8 = 18;
-    pub const LIVE: u8 = 19;
-    pub const SUMS: u8 = 20;
-    pub const BURIED: u8 = 21;
-    pub const SEGMENT: u8 = 22;
-    pub const OWNERS: u8 = 23;
-}
 
 /// What the records keep in each commit's label.
 #[derive(Default, Serialize, Deserialize)]
@@ -82,8 +68,6 @@ pub(crate) struct Records {
     owners: Column<u64, { kind::OWNERS }>,
     /// Shared by all commits since the last audit, so that any reader can call for the next.
     is_damaged: Arc<AtomicBool>,
-    /// How many records searches have had to ask the disk for, in all commits.
-    fetches: Arc<AtomicUsize>,
     /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
     anchors_swept_at: Option<usize>,
 }
@@ -119,7 +103,6 @@ impl Records {
             buried: Column::load(store, &mut is_intact),
             owners: Column::load(store, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
-            fetches: Arc::default(),
             anchors_swept_at: head.anchors_swept_at,
         };
         Ok((records, is_intact))
@@ -145,7 +128,9 @@ impl Records {
     pub fn moved(&mut self, id: BlobId, store: &BlobStore) {
         let Some(blob) = store.blob(id) else { return };
         match id.kind {
-            kind::PAGE | kind::FRAGMENT => self.pages.moved(id, blob.unchecked().clone()),
+            kind::LEGACY_PAGE | kind::LEGACY_FRAGMENT => {
+                self.pages.moved(id, blob.unchecked().clone())
+            }
             kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),
             kind::SEGMENT => self.segments.moved(id.number, blob.unchecked().clone()),
             kind::KEYS => self.keys.moved(id.number, blob),
@@ -213,7 +198,6 @@ impl Records {
 
     /// Starts reading a row's whole record from the disk. It waits for the row's place.
     pub fn fetch_record(&self, row: Row) {
-        self.fetches.fetch_add(1, Ordering::Relaxed);
         // A page of places serves hundreds of rows, and a page of records a dozen.
         self.pages
             .find(row)
@@ -223,11 +207,6 @@ impl Records {
         {
             fetch(bytes);
         }
-    }
-
-    /// How often [`Records::fetch_record`] has been called, which shows that pages were evicted.
-    pub fn fetches(&self) -> usize {
-        self.fetches.load(Ordering::Relaxed)
     }
 
     /// Where a row's code lies, found without touching it. The bytes are not checked.

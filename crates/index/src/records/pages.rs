@@ -33,13 +33,14 @@ pub(super) struct Pages {
 
 impl Pages {
     pub fn load(store: &BlobStore, end: Row) -> Pages {
-        let page = |number| store.get(BlobId { kind: kind::PAGE, number }).unwrap_or_default();
+        let page =
+            |number| store.get(BlobId { kind: kind::LEGACY_PAGE, number }).unwrap_or_default();
         let full = Arc::new((0..end / BLOCK_ROWS).map(page).collect());
-        Pages { full, fragments: store.list(kind::FRAGMENT), end }
+        Pages { full, fragments: store.list(kind::LEGACY_FRAGMENT), end }
     }
 
     pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
-        if id.kind == kind::PAGE {
+        if id.kind == kind::LEGACY_PAGE {
             Arc::make_mut(&mut self.full)[id.number as usize] = bytes;
         } else if let Some(fragment) = self.fragments.iter_mut().find(|(row, _)| *row == id.number)
         {
@@ -64,9 +65,12 @@ impl Pages {
     /// The blobs that a block's rows lie in, with their lengths.
     pub fn blobs(&self, block: u32) -> impl Iterator<Item = (BlobId, usize)> {
         let full = self.full.get(block as usize);
-        let page = full.filter(|page| !page.is_empty()).map(|page| (kind::PAGE, block, page));
+        let page =
+            full.filter(|page| !page.is_empty()).map(|page| (kind::LEGACY_PAGE, block, page));
         let fragments = self.fragments.iter().filter(move |_| full.is_none());
-        let all = page.into_iter().chain(fragments.map(|(row, page)| (kind::FRAGMENT, *row, page)));
+        let all = page
+            .into_iter()
+            .chain(fragments.map(|(row, page)| (kind::LEGACY_FRAGMENT, *row, page)));
         all.map(|(kind, number, page)| (BlobId { kind, number }, page.len()))
     }
 
@@ -74,9 +78,9 @@ impl Pages {
     pub fn is_intact(&self, block: u32, store: &BlobStore) -> bool {
         let is_intact = |kind, number| !store.is_damaged(BlobId { kind, number });
         if (block as usize) < self.full.len() {
-            return is_intact(kind::PAGE, block);
+            return is_intact(kind::LEGACY_PAGE, block);
         }
-        self.fragments.iter().all(|&(first, _)| is_intact(kind::FRAGMENT, first))
+        self.fragments.iter().all(|&(first, _)| is_intact(kind::LEGACY_FRAGMENT, first))
     }
 
     /// Adds rows, which must fit in the last block.
@@ -119,15 +123,15 @@ impl Pages {
         let block = first / BLOCK_ROWS;
         if block as usize == self.full.len() {
             self.fragments.retain(|&(row, _)| row < first);
-            store.remove_from(kind::FRAGMENT, first);
+            store.remove_from(kind::LEGACY_FRAGMENT, first);
             if page.rows() < BLOCK_ROWS as usize {
-                let id = BlobId { kind: kind::FRAGMENT, number: first };
+                let id = BlobId { kind: kind::LEGACY_FRAGMENT, number: first };
                 self.fragments.push((first, store.put(id, &page.finish())?));
                 return Ok(());
             }
             Arc::make_mut(&mut self.full).push(Bytes::new());
         }
-        let id = BlobId { kind: kind::PAGE, number: block };
+        let id = BlobId { kind: kind::LEGACY_PAGE, number: block };
         store.remove(id);
         let bytes = if page.has_records() { store.put(id, &page.finish())? } else { Bytes::new() };
         self.moved(id, bytes);

@@ -67,7 +67,7 @@ impl Draft {
 
     /// Writes a page that [`Records::dead_bytes`] named again, without its dead records.
     pub fn repack_page(&mut self, id: BlobId, store: &mut BlobStore) -> Result<()> {
-        let block = if id.kind == kind::PAGE { id.number } else { id.number / BLOCK_ROWS };
+        let block = if id.kind == kind::LEGACY_PAGE { id.number } else { id.number / BLOCK_ROWS };
         if !self.is_block_intact(block, store) {
             self.audit(store)?;
         }

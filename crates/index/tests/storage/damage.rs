@@ -241,10 +241,10 @@ fn an_index_of_another_space_or_a_newer_format_is_refused_and_left_alone() {
     assert!(matches!(open_as(&disk, 100), Err(Error::Invalid(_))));
     model.check(&open(&disk).snapshot());
 
-    let frame = [2u32.to_le_bytes(), [0; 4]].concat();
+    let frame = [3u32.to_le_bytes(), [0; 4]].concat();
     let frame = [&xxhash_rust::xxh3::xxh3_64(&frame).to_le_bytes()[..], &frame].concat();
     disk.open(&Path::new(DIR).join("journal-b")).unwrap().write_at(0, &frame).unwrap();
     let before = disk.files();
-    assert!(matches!(open_as(&disk, 16), Err(Error::Format(2))));
+    assert!(matches!(open_as(&disk, 16), Err(Error::Format(3))));
     assert_eq!(disk.files(), before);
 }

@@ -52,7 +52,7 @@ impl RegionView {
         let fresh = self.tail.iter().map(|fresh| &fresh.original).find(|fresh| fresh.id == id);
         let payload = match fresh {
             Some(fresh) => &fresh.payload,
-            None => self.snapshots().find_map(|snapshot| snapshot.get(id))?.payload,
+            None => &self.snapshots().find_map(|snapshot| snapshot.get(id))?.payload,
         };
         Some(Record {
             id: id.into(),
@@ -134,8 +134,8 @@ impl View {
         best.extend(indexed.iter().map(|hit| Candidate {
             distance: hit.distance,
             region: names[hit.part],
-            id: hit.record.id,
-            payload: hit.record.payload,
+            id: &hit.record.id,
+            payload: &hit.record.payload,
         }));
         for region in regions {
             for Original { id, payload, point: fresh } in

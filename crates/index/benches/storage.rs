@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use cellsync_codec::{Cell, Key, Metric, Record, Space};
 use cellsync_host::Host;
-use cellsync_index::{Filter, Index, Query, Snapshot, search};
+use cellsync_index::{Filter, Index, Query, Snapshot, StoredRecord, search};
 use clap::{Parser, Subcommand};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -93,6 +93,7 @@ fn fill(index: &mut Index, source: &Snapshot, payloads: bool) -> Result<()> {
     for row in 0..source.count() {
         let id = row.to_string();
         let record = source.get(&id).context("the source's ids must be row numbers")?;
+        let record = record.as_record();
         let hash = record.key().0;
         let (half, site, tag) = (hash & 1 == 1, (hash >> 8) % 100, (hash >> 24) % 10_000);
         let json =
@@ -103,7 +104,7 @@ fn fill(index: &mut Index, source: &Snapshot, payloads: bool) -> Result<()> {
     Ok(change.commit(b"").map(drop)?)
 }
 
-fn random_record<'a>(snapshot: &'a Snapshot, rng: &mut ChaCha8Rng) -> Record<'a> {
+fn random_record<'a>(snapshot: &'a Snapshot, rng: &mut ChaCha8Rng) -> StoredRecord<'a> {
     let mut ids = (0..100_000).map(|_| rng.random_range(0..1 << 21).to_string());
     ids.find_map(|id| snapshot.get(&id)).expect("the index must be filled first")
 }
@@ -114,6 +115,7 @@ fn replace(index: &mut Index, count: usize, rng: &mut ChaCha8Rng) -> Result<Snap
     let mut change = index.begin();
     for _ in 0..count {
         let record = random_record(&before, rng);
+        let record = record.as_record();
         ensure!(change.remove(cell_of(record.key()), record.key())?, "fill the index first");
         change.insert(cell_of(record.key()), record)?;
     }
@@ -180,7 +182,10 @@ fn time_filters(snapshot: &Snapshot, rng: &mut ChaCha8Rng) -> Result<()> {
             let started = Instant::now();
             let found = search(&[snapshot], Query { point: &point, k: 10, filter: Some(&filter) });
             times.push(started.elapsed());
-            ensure!(found.hits.iter().filter(|hit| filter.accepts(hit.record)).count() == 10);
+            ensure!(
+                found.hits.iter().filter(|hit| filter.accepts(hit.record.as_record())).count()
+                    == 10
+            );
         }
         println!("{name}: {}", spread(times));
     }

@@ -18,6 +18,7 @@ mod writer;
 pub use error::{Error, Result};
 pub use filter::*;
 pub use originals::Original;
+pub use records::StoredRecord;
 pub use search::{Found, Hit, MAX_K, Query, Work, search};
 pub use snapshot::Snapshot;
 pub use transaction::Transaction;

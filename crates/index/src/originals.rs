@@ -4,6 +4,7 @@
 //! encoded beside the records around it. Those lie in the leaves that it will join, so one pass
 //! over the tree serves both purposes.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::blob_store::Purpose;
 use crate::leaves::Homes;
-use crate::records::Row;
+use crate::records::{Row, StoredRecord};
 use crate::transaction::{check_text, invalid};
 use crate::{Result, Snapshot, Transaction};
 
@@ -100,11 +101,13 @@ impl Transaction<'_> {
         let mut refined = BTreeSet::new();
         for group in &mut groups {
             for &position in group.encoded.too_coarse.iter().rev() {
-                let Record { id, payload, .. } = group.settled[position];
-                if let Some(point) = refined.insert(id).then(|| point_of(id)).flatten() {
-                    self.draft.remove_id(id, self.store)?;
+                let row = group.settled[position].0;
+                let record = refined.insert(row).then(|| before.records.checked(row)).flatten();
+                let Some(StoredRecord { id, payload, .. }) = record else { continue };
+                if let Some(point) = point_of(&id) {
+                    self.draft.remove_id(&id, self.store)?;
                     group.settled.remove(position);
-                    group.texts.push((id, payload));
+                    group.texts.push((id.into(), payload.into()));
                     group.points.extend(point);
                 }
             }
@@ -120,13 +123,13 @@ impl Transaction<'_> {
                 self.add_anchor(*id, anchor)?;
             }
             let mut records = texts.iter().zip(&encoded.codes);
-            for (&(id, payload), code) in records.by_ref().take(positions.len()) {
+            for ((id, payload), code) in records.by_ref().take(positions.len()) {
                 self.insert(0, Record { id, payload, code })?;
             }
             homes.extend(positions.iter().filter_map(|&at| Some(around.get(at)?.0)));
             refined.extend(records);
         }
-        for (&(id, payload), code) in refined {
+        for ((id, payload), code) in refined {
             self.insert(0, Record { id, payload, code })?;
         }
         if homes.is_empty() { Ok(()) } else { self.place(&homes) }
@@ -138,9 +141,10 @@ struct Group<'a> {
     /// Where the first of them are in the batch. Any others are being refined.
     positions: Vec<usize>,
     /// Each point's id and payload.
-    texts: Vec<(&'a str, &'a str)>,
+    texts: Vec<(Cow<'a, str>, Cow<'a, str>)>,
     points: Vec<f32>,
-    settled: Vec<Record<'a>>,
+    /// The rows of the records around them, and their codes.
+    settled: Vec<(Row, &'a [u8])>,
     encoded: Encoded,
 }
 
@@ -156,9 +160,15 @@ impl<'a> Group<'a> {
         let originals = positions.iter().map(|&at| batch[at]);
         Group {
             positions: positions.to_vec(),
-            texts: originals.clone().map(|original| (&*original.id, &*original.payload)).collect(),
+            texts: originals
+                .clone()
+                .map(|one| (Cow::from(&one.id), Cow::from(&one.payload)))
+                .collect(),
             points: Vec::from_iter(originals.map(|original| &*original.point)).concat(),
-            settled: live.into_iter().filter_map(|row| records.checked(row)).collect(),
+            settled: live
+                .into_iter()
+                .filter_map(|row| Some((row, records.checked(row)?.code)))
+                .collect(),
             encoded: Encoded::default(),
         }
     }
@@ -166,7 +176,7 @@ impl<'a> Group<'a> {
     /// Does nothing if every point has its code.
     fn encode(&mut self, anchors: &Anchors, first_free: AnchorId) {
         if self.encoded.codes.len() < self.texts.len() {
-            let codes: Vec<_> = self.settled.iter().map(|record| record.code).collect();
+            let codes: Vec<_> = self.settled.iter().map(|&(_, code)| code).collect();
             self.encoded = encode_group(anchors, first_free, &codes, &self.points);
         }
     }

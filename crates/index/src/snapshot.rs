@@ -1,10 +1,10 @@
 //! One commit of an index, as readers see it.
 
 use bytes::Bytes;
-use cellsync_codec::{Anchors, CellSum, Key, Member, Record};
+use cellsync_codec::{Anchors, CellSum, Key, Member};
 
 use crate::leaves::Leaves;
-use crate::records::Records;
+use crate::records::{Records, StoredRecord};
 
 /// Immutable, and cheap to clone. It stays readable whatever the writer does next.
 #[derive(Clone, Debug)]
@@ -42,7 +42,7 @@ impl Snapshot {
     }
 
     /// The record with this id.
-    pub fn get(&self, id: &str) -> Option<Record<'_>> {
+    pub fn get(&self, id: &str) -> Option<StoredRecord<'_>> {
         let rows = self.records.rows_of([Key::of(id)]);
         rows.into_iter().filter_map(|row| self.records.checked(row)).find(|record| record.id == id)
     }

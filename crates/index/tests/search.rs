@@ -360,7 +360,10 @@ fn several_parts_answer_as_one_index() {
         });
         let found = find(&parts, &point, 10);
         assert!(
-            found.hits.iter().all(|hit| parts[hit.part].get(hit.record.id) == Some(hit.record))
+            found
+                .hits
+                .iter()
+                .all(|hit| parts[hit.part].get(&hit.record.id).as_ref() == Some(&hit.record))
         );
         right += ids(&found).iter().filter(|id| exact[..10].contains(id)).count();
     }

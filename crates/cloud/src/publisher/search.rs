@@ -91,7 +91,7 @@ impl Question {
         let query = Query { point: &self.point, k: self.k, filter: self.filter.as_ref() };
         let hits = cellsync_index::search(&[snapshot], query).hits.into_iter();
         (!snapshot.is_damaged())
-            .then(|| hits.map(|hit| Hit::new(hit.distance, hit.record)).collect())
+            .then(|| hits.map(|hit| Hit::new(hit.distance, hit.record.as_record())).collect())
     }
 
     /// The best of some entries of the tree of cells.

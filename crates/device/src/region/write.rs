@@ -192,7 +192,7 @@ impl Region {
         };
         let mut held = vec![0.0; point.len()];
         let is_alike =
-            add.has_payload(record.payload) && anchors.decode(record.code, &mut held).is_ok();
+            add.has_payload(&record.payload) && anchors.decode(record.code, &mut held).is_ok();
         let error: f32 = held.iter().zip(&point).map(|(a, b)| (a - b) * (a - b)).sum();
         let is_near = error <= CODE_TOLERANCE * point.iter().map(|x| x * x).sum::<f32>();
         Ok(if is_alike && is_near { Holding::Same } else { Holding::Other })

@@ -31,7 +31,7 @@ impl Selection {
             keep_matches(&mut words[..len], &wanted, &segment);
         }
         for row in unindexed.filter(|&row| records.is_live(row)) {
-            if !records.checked(row).is_some_and(|record| filter.accepts(record)) {
+            if !records.checked(row).is_some_and(|record| filter.accepts(record.as_record())) {
                 bits[row as usize / 64] &= !(1 << (row % 64));
             }
         }

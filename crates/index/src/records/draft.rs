@@ -11,9 +11,9 @@ use cellsync_codec::{AnchorId, Cell, CellSum, Key, Member, Record};
 use super::keys::{self, Entry};
 use super::page::PageWriter;
 use super::pages::{BLOCK_ROWS, block_rows};
+use super::segments::SEGMENT_ROWS;
 use super::{Records, Row, anchors, is_set};
 use crate::blob_store::{BlobId, BlobStore};
-use crate::filter::SEGMENT_ROWS;
 use crate::{Error, Result};
 
 /// Limits on what waits on the heap: about 9 MB of keys and 2 MB of anchors.

@@ -14,6 +14,7 @@ mod page;
 mod pages;
 mod reclaim;
 pub(crate) mod segments;
+mod stored;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -35,6 +36,7 @@ pub(crate) use draft::Draft;
 use keys::{Entry, Keys};
 use pages::{BLOCK_ROWS, Pages};
 use segments::Segments;
+pub use stored::StoredRecord;
 
 /// A record's number on this device. It never changes and is never reused.
 pub(crate) type Row = u32;
@@ -216,12 +218,19 @@ impl Records {
     }
 
     /// A whole record, if it matches its digest. A mismatch is noted for the writer to repair.
-    pub fn checked(&self, row: Row) -> Option<Record<'_>> {
-        let record = self.with_digest(row).map(|(record, _)| record);
+    pub fn checked(&self, row: Row) -> Option<StoredRecord<'_>> {
+        let record = self.with_digest(row).map(|(record, _)| record.into());
         if record.is_none() && self.is_live(row) {
             self.note_damage();
         }
         record
+    }
+
+    /// [`Records::checked`] for each of `rows`, which is many times quicker if they are in order.
+    pub fn visit(&self, rows: impl Iterator<Item = Row>, mut visit: impl FnMut(Row, Record<'_>)) {
+        for row in rows {
+            self.checked(row).inspect(|record| visit(row, record.as_record()));
+        }
     }
 
     fn with_digest(&self, row: Row) -> Option<(Record<'_>, u64)> {

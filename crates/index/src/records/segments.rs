@@ -92,9 +92,7 @@ impl Records {
             let mut segment = SegmentWriter::default();
             while next < end && !segment.is_full() {
                 let live = self.live_among(next..next + WORD_ROWS);
-                for (row, record) in live.filter_map(|row| Some((row, self.checked(row)?))) {
-                    segment.push((row - first) as u16, record);
-                }
+                self.visit(live, |row, record| segment.push((row - first) as u16, record));
                 next += WORD_ROWS;
             }
             if let Some(bytes) = segment.finish() {

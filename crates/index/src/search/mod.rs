@@ -17,7 +17,6 @@ mod watch;
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use cellsync_codec::Record;
 use cellsync_host::Paging;
 
 use self::agenda::Agenda;
@@ -32,7 +31,7 @@ use self::walk::Walk;
 pub(crate) use self::watch::Watch;
 use crate::filter::Selection;
 use crate::leaves::{Aim, Branch, Route};
-use crate::records::{Records, Row};
+use crate::records::{Records, Row, StoredRecord};
 use crate::{Filter, Snapshot};
 
 /// The most hits that one search returns.
@@ -50,14 +49,14 @@ pub struct Query<'a> {
 }
 
 /// One result.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Hit<'a> {
     /// The position of its snapshot among those searched.
     pub part: usize,
     /// Lower is nearer.
     pub distance: f32,
     /// The record, checked against its digest.
-    pub record: Record<'a>,
+    pub record: StoredRecord<'a>,
 }
 
 /// What a search had to do.
@@ -136,7 +135,7 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
     let sound = |part, row| {
         records(part)
             .checked(row)
-            .filter(|&record| filter.is_none_or(|filter| filter.accepts(record)))
+            .filter(|record| filter.is_none_or(|filter| filter.accepts(record.as_record())))
     };
     Searcher::with(|searcher| {
         let mut work = Work::default();
@@ -292,7 +291,7 @@ impl Searcher {
     }
 
     /// Those of the rescorer's best that have a `sound` record.
-    fn hits<'a>(&self, sound: impl Fn(u32, Row) -> Option<Record<'a>>) -> Vec<Hit<'a>> {
+    fn hits<'a>(&self, sound: impl Fn(u32, Row) -> Option<StoredRecord<'a>>) -> Vec<Hit<'a>> {
         let hit = |&Best { distance, candidate: Candidate { part, row, .. }, .. }| {
             Some(Hit { part: part as usize, distance, record: sound(part, row)? })
         };

@@ -97,8 +97,11 @@ fn scribbled_volumes_give_no_panic_and_no_record_that_was_not_stored() {
         let (snapshot, point) = (index.snapshot(), random_point(rng));
         for filter in [None, Some(&filter)] {
             for hit in search(&[&snapshot], Query { point: &point, k: 200, filter }).hits {
-                let stored = &model.records[hit.record.id];
-                assert_eq!((hit.record.code, hit.record.payload), (stored.code, &*stored.payload));
+                let stored = &model.records[&hit.record.id];
+                assert_eq!(
+                    (hit.record.code, &*hit.record.payload),
+                    (stored.code, &*stored.payload)
+                );
             }
         }
         // Callers hide records by this list, so it must have all that can be read.

@@ -101,7 +101,7 @@ fn check(index: &Index, records: &BTreeMap<String, String>, rng: &mut ChaCha8Rng
         let expected: BTreeSet<_> =
             records.iter().filter(is_match).map(|(id, _)| &id[..]).collect();
         let found = search(&[&snapshot], Query { point: &point, k: MAX_K, filter: Some(filter) });
-        let found: BTreeSet<_> = found.hits.iter().map(|hit| hit.record.id).collect();
+        let found: BTreeSet<_> = found.hits.iter().map(|hit| &*hit.record.id).collect();
         assert_eq!(found, expected, "{filter:?}");
     }
 }

@@ -168,7 +168,7 @@ impl Model {
         let mut sums = vec![CellSum::default(); CELLS.into()];
         for (id, stored) in &self.records {
             let record = record(id, stored);
-            assert_eq!(snapshot.get(id), Some(record));
+            assert_eq!(snapshot.get(id), Some(record.into()));
             members.push(Member { key: record.key(), digest: record.digest(), cell: stored.cell });
             sums[usize::from(stored.cell)].add(record.digest());
         }
@@ -189,10 +189,10 @@ impl Model {
         let point = random_point(&mut rng(self.records.len() as u64));
         let hits = search(&[snapshot], Query { point: &point, k: MAX_K, filter: None }).hits;
         for hit in &hits {
-            let stored = self.records.get(hit.record.id).expect("a removed record was found");
-            assert_eq!(hit.record, record(hit.record.id, stored));
+            let stored = self.records.get(&hit.record.id).expect("a removed record was found");
+            assert_eq!(hit.record.as_record(), record(&hit.record.id, stored));
         }
-        let ids: BTreeSet<_> = hits.iter().map(|hit| hit.record.id).collect();
+        let ids: BTreeSet<_> = hits.iter().map(|hit| &hit.record.id).collect();
         assert_eq!((ids.len(), hits.len()), (self.records.len().min(MAX_K), ids.len()));
 
         let filter = Filter::try_from(serde_json::json!({"n": {"lt": 5}})).unwrap();

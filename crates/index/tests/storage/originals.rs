@@ -28,7 +28,7 @@ fn recall(index: &Index, points: &Points, queries: &[Vec<f32>]) -> f64 {
         let mut distances: Vec<_> = points.keys().map(|id| distance(id)).collect();
         distances.sort_by(f32::total_cmp);
         let hits = search(&[&snapshot], Query { point, k: 10, filter: None }).hits;
-        hits.iter().filter(|hit| distance(hit.record.id) <= distances[9]).count()
+        hits.iter().filter(|hit| distance(&hit.record.id) <= distances[9]).count()
     });
     found.sum::<usize>() as f64 / (10 * queries.len()) as f64
 }
@@ -68,7 +68,7 @@ fn the_last_write_to_an_id_wins_and_a_bad_point_changes_nothing() {
         assert!(matches!(outcome, Err(Error::Invalid(message)) if message.contains("\"b\"")));
     }
     let snapshot = change.commit(b"").unwrap();
-    assert_eq!((snapshot.count(), snapshot.get("a").unwrap().payload), (1, "3"));
+    assert_eq!((snapshot.count(), &*snapshot.get("a").unwrap().payload), (1, "3"));
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn assert_holds(replica: &Replica, origin: &Origin) {
     assert_eq!((view.manifest.as_ref(), view.complete), (Some(&origin.manifest), true));
     assert_eq!(view.snapshot.count(), origin.all().len());
     for record in origin.all() {
-        assert_eq!(view.snapshot.get(record.id), Some(record));
+        assert_eq!(view.snapshot.get(record.id), Some(record.into()));
     }
 }
 

@@ -1,13 +1,21 @@
-"""`cellsync import`, on files as NumPy and PyArrow write them."""
+"""`cellsync import`, on files as NumPy, pandas and PyArrow write them."""
 
+import datetime
 import gzip
+import http.client
+import http.server
 import json
+import os
 import subprocess
+import threading
 import uuid
+import zipfile
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -21,7 +29,7 @@ Records = dict[str, tuple[bytes, Any]]
 
 def imported(path: Path, *options: str) -> Records:
     """What a new region holds once `path` is imported."""
-    region, out = path.stem, path.with_suffix(".export")
+    region, out = uuid.uuid4().hex, path.with_suffix(".export")
     for arguments in (["import", path, *options], ["export", out]):
         done = subprocess.run(["cellsync", *arguments, "--region", region], capture_output=True)
         if done.returncode != 0:
@@ -153,3 +161,220 @@ def test_bad_parquet_rows_are_named(tmp_path: Path) -> None:
         pq.write_table(pa.table({"vector": [[1.0, 2.0], bad]}), path := tmp_path / "bad.parquet")
         with pytest.raises(ValueError, match="row 1"):
             imported(path)
+
+
+def labelled(vectors: Floats, ids: Any, payloads: Any = None) -> Records:
+    payloads = [None] * len(vectors) if payloads is None else payloads
+    rows = zip(ids, vectors, payloads, strict=True)
+    return {str(label): (vector.tobytes(), payload) for label, vector, payload in rows}
+
+
+def test_parquet_with_empty_pages_keeps_every_row(tmp_path: Path) -> None:
+    wide = np.random.default_rng(0).standard_normal((120, 1536), np.float32)
+    table = pa.table({"id": range(120), "vector": list(wide)})
+    pq.write_table(table, path := tmp_path / "a.parquet", row_group_size=50, data_page_size=1024)
+    assert imported(path) == numbered(wide)
+
+
+def test_parquet_vectors_of_integers_or_text(tmp_path: Path, vectors: Floats) -> None:
+    whole = (vectors * 20).astype("i1")
+    for column in (list(whole), list(whole.astype("i8")), [str(row.tolist()) for row in whole]):
+        pq.write_table(pa.table({"vector": column}), path := tmp_path / "a.parquet")
+        assert imported(path) == numbered(whole)
+
+
+def test_a_frames_index_gives_the_ids(tmp_path: Path, vectors: Floats) -> None:
+    frame = pd.DataFrame({"vector": list(vectors)})
+    indexes = [
+        pd.RangeIndex(200),
+        pd.RangeIndex(1, 201, name="id"),
+        pd.RangeIndex(900, 300, -3),
+        pd.Index(np.arange(200) ** 2),
+        pd.Index([f"pole-{n}" for n in range(200)]),
+    ]
+    for index in indexes:
+        frame.set_index(index).to_parquet(parquet := tmp_path / "a.parquet")
+        frame.set_index(index).map(np.ndarray.tolist).to_csv(csv := tmp_path / "a.csv")
+        assert imported(parquet) == imported(csv) == labelled(vectors, index)
+
+    frame.set_index(pd.RangeIndex(5, 205, name="asset")).to_parquet(parquet)
+    payloads = [{"asset": n} for n in range(5, 205)]
+    assert imported(parquet) == labelled(vectors, range(5, 205), payloads)
+    assert imported(parquet, "--first-id", "0") == labelled(vectors, range(200), payloads)
+    pd.concat([frame[:100], frame[100:].reset_index(drop=True)]).to_parquet(parquet)
+    with pytest.raises(ValueError, match=r"(?s)--first-id 0.*row 100"):
+        imported(parquet)
+    assert imported(parquet, "--first-id", "0") == numbered(vectors)
+
+
+def test_parquet_numbers_and_times_have_one_form(tmp_path: Path) -> None:
+    when, name = datetime.datetime(2024, 3, 5, 14, 7, 9), uuid.UUID(int=1 << 100)
+    instant = "2024-03-05T14:07:09Z"
+    values: list[tuple[Any, Any, Any]] = [
+        *((when, pa.timestamp(unit), instant) for unit in ("s", "ms", "us", "ns")),
+        (when.replace(tzinfo=datetime.UTC), pa.timestamp("us", "Asia/Tokyo"), instant),
+        (when.replace(microsecond=500_000), pa.timestamp("ns"), "2024-03-05T14:07:09.500Z"),
+        (when.date(), pa.date32(), "2024-03-05"),
+        (when.date(), pa.date64(), "2024-03-05"),
+        (when.time(), pa.time64("ns"), "14:07:09"),
+        (datetime.timedelta(seconds=1.5), pa.duration("ns"), 1.5),
+        (Decimal(10**30 + 1), pa.decimal128(38, 0), 10**30 + 1),
+        (Decimal("-0.50"), pa.decimal128(9, 2), -0.5),
+        (2**64 - 1, pa.uint64(), 2**64 - 1),
+        (float("nan"), pa.float32(), None),
+        ([(1, 0.1)], pa.map_(pa.int8(), pa.float32()), {"1": 0.1}),
+        ({"at": [when]}, pa.struct({"at": pa.list_(pa.timestamp("ns"))}), {"at": [instant]}),
+        ("mast", pa.dictionary(pa.int8(), pa.string()), "mast"),
+    ]
+    columns = {str(n): pa.array([value], kind) for n, (value, kind, _) in enumerate(values)}
+    columns["uuids"] = pa.ListArray.from_arrays([0, 1], pa.array([name.bytes], pa.uuid()))
+    columns["id"] = pa.array([Decimal(101)], pa.decimal128(38, 0))
+    pq.write_table(pa.table({"vector": [[1.0, 2.0]], **columns}), path := tmp_path / "a.parquet")
+    expected = {str(n): value for n, (_, _, value) in enumerate(values)}
+    assert imported(path)["101"][1] == expected | {"uuids": [str(name)]}
+
+    table = pa.table({"vector": [[1.0, 2.0]], "until": [datetime.datetime(9999, 12, 31)]})
+    pq.write_table(table, path, use_deprecated_int96_timestamps=True, store_schema=False)
+    assert imported(path)["0"][1] == {"until": "9999-12-31T00:00:00Z"}
+
+
+def test_a_folder_of_parquet_parts(tmp_path: Path, vectors: Floats) -> None:
+    rows = [{"kind": ["a/b", "é", None][n % 3], "year": 2000 + n % 2} for n in range(200)]
+    frame = pd.DataFrame(rows).assign(id=range(200), vector=list(vectors))
+    frame.to_parquet(folder := tmp_path / "parts", partition_cols=["kind", "year"])
+    (folder / "_SUCCESS").touch()
+    assert imported(folder) == labelled(vectors, range(200), rows)
+    (folder / "stray.csv").write_text("1,2")
+    with pytest.raises(ValueError, match=r"stray\.csv: it is not a Parquet file"):
+        imported(folder)
+
+    frame = frame.drop(columns="id").set_index(pd.RangeIndex(1, 201, name="id"))
+    frame.to_parquet(folder := tmp_path / "lost", partition_cols=["year"])
+    with pytest.raises(ValueError, match="index=True"):
+        imported(folder)
+
+
+def test_npz(tmp_path: Path, vectors: Floats) -> None:
+    ids, depths = [f"é{n}" for n in range(200)], np.arange(-100, 100, dtype=">i2")
+    expected = labelled(vectors, ids, [{"depth": int(depth)} for depth in depths])
+    for save in (np.savez, np.savez_compressed):
+        save(path := tmp_path / "a.npz", ids=ids, train=vectors, depth=depths)
+        assert imported(path) == expected
+    np.savez(path, train=vectors, test=vectors[:5])
+    with pytest.raises(ValueError, match="--vector-field"):
+        imported(path)
+    assert imported(path, "--vector-field", "train", "--payload-fields") == numbered(vectors)
+    with zipfile.ZipFile(path, "w") as archive:
+        archive.writestr("archive/data.pkl", b"")
+    with pytest.raises(ValueError, match="PyTorch"):
+        imported(path)
+
+
+def test_any_format_may_be_gzipped_under_any_name(tmp_path: Path, vectors: Floats) -> None:
+    frame = pd.DataFrame({"vector": vectors.tolist()})
+    np.save(tmp_path / "a.npy", vectors)
+    frame.to_parquet(tmp_path / "a.parquet")
+    frame.to_csv(tmp_path / "a.csv")
+    (tmp_path / "a.json").write_text(json.dumps(frame.to_dict("records"), indent=1))
+    for name in ("a.npy", "a.parquet", "a.csv", "a.json"):
+        plain = (tmp_path / name).read_bytes()
+        for suffix, content in ((".gz", plain), (".GZ", gzip.compress(plain))):
+            (path := tmp_path / (name + suffix)).write_bytes(content)
+            assert imported(path) == numbered(vectors), path
+        assert imported(path.rename(tmp_path / name)) == numbered(vectors), name
+
+
+def test_csv_of_any_layout(tmp_path: Path, vectors: Floats) -> None:
+    path, vectors = tmp_path / "a.csv", (vectors * 64).round() / 64
+    for delimiter in ",;\t ":
+        np.savetxt(path, vectors, delimiter=delimiter)
+        assert imported(path) == numbered(vectors), delimiter
+    frames = [
+        pd.DataFrame(vectors),
+        pd.DataFrame(vectors).add_prefix("emb_"),
+        pd.DataFrame({"embedding": list(vectors)}),
+    ]
+    for frame in frames:
+        for has_index in (False, True):
+            frame.to_csv(path, index=has_index)
+            assert imported(path) == numbered(vectors)
+
+
+def test_a_csv_column_has_one_type(tmp_path: Path) -> None:
+    rows = [
+        {"asset": "123", "zip": "01234", "m": 1.5, "ok": True, "tags": ["a"], "note": 'a,"\nb'},
+        {"asset": "123A", "zip": "12345", "m": None, "ok": False, "tags": [], "note": "NA"},
+    ]
+    frame = pd.DataFrame(rows).assign(id=[101.0, 102.0], vector=[[1, 0], [0, 1]])
+    for delimiter, encoding in ((",", "utf-8"), (";", "utf-8-sig"), ("\t", "utf-16")):
+        frame.to_csv(path := tmp_path / "a.csv", sep=delimiter, encoding=encoding)
+        assert imported(path) == labelled(np.eye(2, dtype="f4"), [101, 102], rows)
+
+
+def test_ids_as_people_save_them(tmp_path: Path, vectors: Floats) -> None:
+    np.save(path := tmp_path / "a.npy", vectors[:2])
+    numbers, names = ["101", "102"], ["pole-1", "pole-2"]
+    files = {
+        "1.010000000000000000e+02\n1.020000000000000000e+02\n": numbers,
+        "101.0\n102.0\n": numbers,
+        "1.0\n1.1\n": ["1.0", "1.1"],
+        "007\n1e5\n": ["007", "1e5"],
+        "0,pole-1\n1,pole-2\n": names,
+        ",0\n0,pole-1\n1,pole-2\n": names,
+        "ID\npole-1\npole-2\n": names,
+        "kind;id\na;pole-1\nb;pole-2\n": names,
+        '"a,b"\n"c,d"\n': ["a,b", "c,d"],
+        "a,b\nc\n": ["a,b", "c"],
+    }
+    for text, ids in files.items():
+        (beside := tmp_path / "ids.txt").write_text(text)
+        assert imported(path, "--ids", str(beside)) == labelled(vectors[:2], ids), text
+    for text, cause in {"a,b\nc,d\n": "2 columns", "1.2e+17\n1.3e+17\n": "lost digits"}.items():
+        beside.write_text(text)
+        with pytest.raises(ValueError, match=cause):
+            imported(path, "--ids", str(beside))
+    for array, ids in ((np.array([101.0, 102.0]), numbers), (np.array(names, ">U9"), names)):
+        np.save(beside := tmp_path / "ids.npy", array)
+        assert imported(path, "--ids", str(beside)) == labelled(vectors[:2], ids)
+
+
+def test_json_as_python_and_mongodb_write_it(tmp_path: Path) -> None:
+    rows = [
+        {"_id": {"$oid": "65e7"}, "vector": [1, 0], "depth": [float("nan"), -np.inf], "n": "NaN"},
+        {"_id": 7.0, "vector": [0, 1], "payload": '{"kind": "mast"}'},
+    ]
+    (path := tmp_path / "a.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    payloads = [{"depth": [None, None], "n": "NaN"}, {"kind": "mast"}]
+    assert imported(path) == labelled(np.eye(2, dtype="f4"), ["65e7", 7], payloads)
+
+
+def test_parts_shrink_to_fit_a_proxy(tmp_path: Path) -> None:
+    node, limit = os.environ["CELLSYNC_URL"].removeprefix("http://"), 1 << 20
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def relay(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if len(body) > limit:
+                return self.send_error(413)
+            upstream = http.client.HTTPConnection(node)
+            upstream.request(self.command, self.path, body, dict(self.headers))
+            reply = upstream.getresponse()
+            self.send_response(reply.status)
+            self.end_headers()
+            self.wfile.write(reply.read())
+            return upstream.close()
+
+        do_GET = do_POST = relay  # noqa: N815
+
+    array = np.random.default_rng(3).standard_normal((1500, 384), np.float32)
+    np.save(path := tmp_path / "a.npy", array)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        url = f"http://127.0.0.1:{proxy.server_port}"
+        try:
+            assert imported(path, "--url", url) == numbered(array)
+            limit = 1000
+            with pytest.raises(ValueError, match="proxy"):
+                imported(path, "--url", url)
+        finally:
+            proxy.shutdown()

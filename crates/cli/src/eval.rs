@@ -2,6 +2,7 @@
 //! in a temporary folder.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -30,7 +31,7 @@ const BLOCK_ROWS: usize = 512;
 #[derive(clap::Args)]
 #[command(after_help = "It needs room in TMPDIR for about twice the vectors as float32.")]
 pub struct Args {
-    /// The vectors: a .npy, .parquet, .jsonl or .fvecs file
+    /// The vectors: any file that `import` reads
     file: PathBuf,
     /// The queries, in any of those formats
     #[arg(long, value_name = "FILE")]
@@ -76,8 +77,9 @@ impl Args {
 
     async fn measure(&self, dir: &Path) -> Result<Report> {
         let unreadable = |path: &Path| format!("cannot read {}", path.display());
-        let first = Input::open(&self.file, &self.input)
-            .and_then(|mut rows| rows.next().context("it has no rows")?);
+        let input = block_in_place(|| Input::open(&self.file, &self.input));
+        let input = Arc::new(input.with_context(|| unreadable(&self.file))?);
+        let first = input.rows().and_then(|mut rows| rows.next().context("it has no rows")?);
         let space = first.and_then(|row| Ok(Space::new(row.vector.len(), self.metric, 0)?));
         let space = space.with_context(|| unreadable(&self.file))?;
         let queries = self.read_queries(&space).with_context(|| unreadable(&self.queries))?;
@@ -86,7 +88,7 @@ impl Args {
         let cloud = Client::new(&node.url, key, None)?;
         let (dim, metric) = (Some(space.dim()), self.metric);
         cloud.put_collection(&CollectionSettings { dim, metric, ..Default::default() }).await?;
-        import(&cloud, REGION, &self.file, &self.input, false).await?;
+        import(&cloud, REGION, &input, false).await.with_context(|| unreadable(&self.file))?;
         let tablet =
             Enrolment { name: REGION.into(), regions: vec![REGION.into()], replace: false };
         let token = cloud.enroll(vec![tablet]).await?.concat();
@@ -111,7 +113,7 @@ impl Args {
                 dim: space.dim(),
                 queries: queries.len(),
                 k: self.k,
-                recall: self.recall(&space, &queries, &answers, status.count)?,
+                recall: self.recall(&input, &space, &queries, &answers, status.count)?,
                 p50_us: percentile_us(50),
                 p99_us: percentile_us(99),
                 disk_bytes: disk_bytes(&folder),
@@ -121,8 +123,8 @@ impl Args {
     }
 
     fn read_queries(&self, space: &Space) -> Result<Vec<Row>> {
-        let rows = Input::open(&self.queries, &self.input.for_queries())?;
-        let rows = rows.take(self.max_queries as usize).collect::<Result<Vec<_>>>()?;
+        let input = Input::open(&self.queries, &self.input.for_queries())?;
+        let rows = input.rows()?.take(self.max_queries as usize).collect::<Result<Vec<_>>>()?;
         rows.iter().try_for_each(|row| row.check(space))?;
         Ok(rows)
     }
@@ -130,6 +132,7 @@ impl Args {
     /// Recall against an exact search of the file's own values.
     fn recall(
         &self,
+        input: &Input,
         space: &Space,
         queries: &[Row],
         answers: &[Vec<Hit>],
@@ -145,7 +148,7 @@ impl Args {
             let ids = hits.iter().map(|hit| hit.id.as_str()).collect();
             judges.push(Judge { query: point(query)?, ids, nearest: Vec::new() });
         }
-        let mut input = Input::open(&self.file, &self.input)?.peekable();
+        let mut input = input.rows()?.peekable();
         while input.peek().is_some() {
             let block = input.by_ref().take(BLOCK_ROWS).collect::<Result<Vec<_>>>()?;
             let points = block.par_iter().map(point).collect::<Result<Vec<_>, _>>()?;

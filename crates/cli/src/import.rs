@@ -4,10 +4,11 @@
 //! run again after a kill sends only the rest. If the cloud had begun to commit it, it is recognised.
 
 use std::collections::HashSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::{env, fs, mem};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use cellsync_cloud::api::{CollectionSettings, Import, Imported};
 use cellsync_cloud::{Client, ClientError, ImportPart};
 use cellsync_codec::Space;
@@ -18,10 +19,14 @@ use tokio::task::{block_in_place, spawn_blocking};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::connect::{Connection, ask};
-use crate::console::{Progress, print, waiting};
-use crate::input::{Input, InputOptions};
+use crate::console::{Progress, note, print, waiting};
+use crate::input::{IdSource, Input, InputOptions};
 
 const PARTS_AT_ONCE: usize = 12;
+/// The sizes at which parts are cut, in turn, while a proxy refuses them. A part passes its size by
+/// a record at most, so the second fits nginx's default limit of 1 MiB.
+const PART_BYTES: [usize; 4] = [8 << 20, 950 << 10, 220 << 10, 30 << 10];
+const OTHER_IDS: &str = "--id-field names another field, and --first-id 0 numbers the rows";
 
 #[derive(clap::Args)]
 #[command(
@@ -29,7 +34,8 @@ const PARTS_AT_ONCE: usize = 12;
     again: it sends only what the cloud lacks."
 )]
 pub struct Args {
-    /// A .npy, .parquet, .jsonl or .fvecs file
+    /// A .npy, .npz, Parquet, JSON Lines, CSV or .fvecs file, which may be gzipped; or a folder of
+    /// Parquet parts
     file: PathBuf,
     /// The region, which is created if need be
     #[arg(long, value_name = "R")]
@@ -46,9 +52,18 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let Args { file, region, overwrite, input, cloud } = self;
-        let (rows, Imported { version, count }) =
-            import(&cloud.client()?, &region, &file, &input, overwrite).await?;
-        print(format_args!("imported {rows} records: {region} has {count} at version {version}"))
+        let cloud = cloud.client()?;
+        let steps = async {
+            check_name(&region)?;
+            let input = waiting("opening", async { block_in_place(|| Input::open(&file, &input)) });
+            let input = Arc::new(input.await?);
+            let (rows, Imported { version, count }) =
+                import(&cloud, &region, &input, overwrite).await?;
+            anyhow::Ok(format!(
+                "imported {rows} records: {region} has {count} at version {version}"
+            ))
+        };
+        print(steps.await.with_context(|| format!("cannot import {}", file.display()))?)
     }
 }
 
@@ -56,53 +71,85 @@ impl Args {
 pub async fn import(
     cloud: &Client,
     region: &str,
-    file: &Path,
-    options: &InputOptions,
+    input: &Arc<Input>,
     overwrite: bool,
 ) -> Result<(u64, Imported)> {
-    let steps = async {
-        check_name(region)?;
-        let input = Input::open(file, options)?;
-        let collection = ask(cloud.collection()).await?;
-        let rows = block_in_place(|| check(input, &collection))?;
-        let parts = send(cloud, region, Input::open(file, options)?, rows).await?;
-        let request = Import { parts, overwrite };
-        anyhow::Ok((
-            rows,
-            waiting("encoding and publishing", commit(cloud, region, &request)).await?,
-        ))
-    };
-    steps.await.with_context(|| format!("cannot import {}", file.display()))
+    let collection = ask(cloud.collection()).await?;
+    let size = block_in_place(|| check(input, &collection))?;
+    let request = Import { parts: send(cloud, region, input, size).await?, overwrite };
+    Ok((size.rows, waiting("encoding and publishing", commit(cloud, region, &request)).await?))
+}
+
+/// How much a file holds.
+#[derive(Clone, Copy, Default)]
+struct Size {
+    rows: u64,
+    /// About what they take in parts.
+    bytes: usize,
 }
 
 /// Reads every row before any is sent, because the first part fixes a new collection's `dim`.
-fn check(mut input: Input, collection: &CollectionSettings) -> Result<u64> {
-    let progress = Progress::counting("checking", "rows", input.rows());
-    let (mut space, mut rows) = (None, 0);
-    let mut seen = HashSet::new();
-    while let Some(row) = input.next().transpose()? {
+fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
+    let within_limit = |rows: u64| {
+        let most = ImportPart::MAX_RECORDS;
+        ensure!(rows <= most as u64, "it has over {most} rows, the most for one import: split it");
+        Ok(())
+    };
+    within_limit(input.count().unwrap_or(0))?;
+    let progress = Progress::counting("checking", "rows", input.count());
+    let (mut space, mut size, mut seen) = (None, Size::default(), HashSet::new());
+    for row in input.rows()? {
+        let row = row?;
+        let (number, id) = (row.number, &row.id);
         let space = match &mut space {
             Some(space) => space,
             None => {
+                if row.id_source == IdSource::Implied {
+                    note(format!(
+                        "the ids are the file's `_id` or index, from {id:?}: {OTHER_IDS}"
+                    ));
+                }
                 let dim = collection.dim.unwrap_or(row.vector.len());
                 space.insert(Space::new(dim, collection.metric, 0).context("row 0")?)
             }
         };
         row.check(space)?;
-        if input.has_ids() && !seen.insert(xxh3_128(row.id.as_bytes())) {
-            bail!("row {}: the id {:?} is an earlier row's too", row.number, row.id);
+        if row.id_source != IdSource::RowNumber && !seen.insert(xxh3_128(id.as_bytes())) {
+            bail!("row {number}: the id {id:?} is an earlier row's too");
         }
+        size.rows += 1;
+        size.bytes += id.len() + row.payload.len() + size_of_val(&row.vector[..]);
+        within_limit(size.rows)?;
         progress.advance(1);
-        rows += 1;
     }
-    Ok(rows)
+    Ok(size)
 }
 
-/// Stages the file's parts, and returns their names in order.
-async fn send(cloud: &Client, region: &str, input: Input, rows: u64) -> Result<Vec<String>> {
+/// Stages the file in the largest parts that reach the cloud, and returns their names in order.
+async fn send(cloud: &Client, region: &str, input: &Arc<Input>, size: Size) -> Result<Vec<String>> {
+    let mut outcome = Err(anyhow!("it is too large for one import: split it"));
+    for part_bytes in PART_BYTES.into_iter().filter(|one| size.bytes / one < ImportPart::MAX_PARTS)
+    {
+        outcome = send_parts(cloud, region, input, size.rows, part_bytes).await;
+        let error = outcome.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>());
+        if error.and_then(ClientError::status).is_none_or(|status| status != 413) {
+            break;
+        }
+    }
+    outcome
+}
+
+async fn send_parts(
+    cloud: &Client,
+    region: &str,
+    input: &Arc<Input>,
+    rows: u64,
+    part_bytes: usize,
+) -> Result<Vec<String>> {
     let progress = Progress::counting("sending", "rows", Some(rows));
     let (sender, mut parts) = mpsc::channel(1);
-    let reader = spawn_blocking(move || split(input, &sender));
+    let input = input.clone();
+    let reader = spawn_blocking(move || split(&input, part_bytes, &sender));
     let stage = |(part, rows): (ImportPart, u64)| {
         let (cloud, region) = (cloud.clone(), region.to_owned());
         // As tasks, the parts are finished and hashed on several cores.
@@ -110,9 +157,12 @@ async fn send(cloud: &Client, region: &str, input: Input, rows: u64) -> Result<V
         let progress = &progress;
         async move { anyhow::Ok(staged.await?.inspect(|_| progress.advance(rows))?) }
     };
-    let parts = stream::poll_fn(|context| parts.poll_recv(context));
-    let names = parts.map(stage).buffered(PARTS_AT_ONCE).try_collect().await?;
-    reader.await??;
+    let parts = stream::poll_fn(move |context| parts.poll_recv(context));
+    let names: Result<_> = parts.map(stage).buffered(PARTS_AT_ONCE).try_collect().await;
+    // Even after a failure, it must have stopped before the file is read again.
+    let read = reader.await?;
+    let (names, sent) = (names?, read?);
+    ensure!(sent == rows, "it changed while it was read, from {rows} rows to {sent}");
     Ok(names)
 }
 
@@ -148,17 +198,17 @@ async fn commit(cloud: &Client, region: &str, request: &Import) -> Result<Import
     Ok(outcome?)
 }
 
-/// Cuts the file into parts, each with its number of rows.
-fn split(input: Input, parts: &mpsc::Sender<(ImportPart, u64)>) -> Result<()> {
-    let (mut part, mut rows) = (ImportPart::new(), 0);
-    let mut input = input.peekable();
+/// Cuts the file into parts, each with its number of rows, and counts them all.
+fn split(input: &Input, part_bytes: usize, parts: &mpsc::Sender<(ImportPart, u64)>) -> Result<u64> {
+    let (mut part, mut rows, mut total) = (ImportPart::new(), 0, 0);
+    let mut input = input.rows()?.peekable();
     while let Some(row) = input.next().transpose()? {
         part.push(&row.id, &row.payload, &row.vector);
-        rows += 1;
-        if part.is_full() || input.peek().is_none() {
-            let full = (mem::replace(&mut part, ImportPart::new()), mem::take(&mut rows));
+        (rows, total) = (rows + 1, total + 1);
+        if part.len() >= part_bytes || input.peek().is_none() {
+            let full = (mem::take(&mut part), mem::take(&mut rows));
             parts.blocking_send(full).ok().context("the upload has stopped")?;
         }
     }
-    Ok(())
+    Ok(total)
 }

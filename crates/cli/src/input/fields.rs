@@ -2,13 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cellsync_server::Payload;
+use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::Entry;
+use super::IdSource;
+use super::cells::whole_number;
 
 const VECTOR_NAMES: [&str; 5] = ["vector", "embedding", "embeddings", "emb", "values"];
+/// What MongoDB and Elasticsearch call an id.
+const IMPLIED_ID: &str = "_id";
+/// What pandas calls an index that has no name, in Parquet.
+pub const UNNAMED_INDEX: &str = "__index_level_0__";
+pub const LEAVE_OUT: &str = "leave it out with --payload-fields";
 
 /// A row's fields, each as JSON text.
 pub type Object = BTreeMap<String, Box<RawValue>>;
@@ -18,18 +25,18 @@ pub struct Fields {
     /// The field that holds the vector [default: vector, embedding, embeddings, emb or values]
     #[arg(long, value_name = "NAME")]
     vector_field: Option<String>,
-    /// The field that holds the id [default: id, if there is one]
+    /// The field that holds the id [default: id, or else _id, or else a data frame's index]
     #[arg(long, value_name = "NAME")]
     id_field: Option<String>,
     /// The fields that make up the payload [default: the field `payload`, or else all the others]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', num_args = 0..=1)]
     payload_fields: Option<Vec<String>>,
-    /// Those of them that some row has had.
-    #[arg(skip)]
-    seen: BTreeSet<String>,
     /// Whether the usual names will do for a row that lacks `vector_field`.
     #[arg(skip)]
     or_usual: bool,
+    /// Whether `_id` or a data frame's index is the id of a row that has no other.
+    #[arg(skip)]
+    has_implied_ids: bool,
 }
 
 impl Fields {
@@ -37,6 +44,20 @@ impl Fields {
     pub fn only_vectors(&self) -> Fields {
         let (vector_field, payload_fields) = (self.vector_field.clone(), Some(Vec::new()));
         Fields { vector_field, payload_fields, or_usual: true, ..Fields::default() }
+    }
+
+    pub fn with_implied_ids(self, are_wanted: bool) -> Fields {
+        Fields { has_implied_ids: are_wanted && self.id_field.is_none() && !self.or_usual, ..self }
+    }
+
+    /// What `--vector-field` names, if the file must have it.
+    pub fn required_vector(&self) -> Option<&str> {
+        self.vector_field.as_deref().filter(|_| !self.or_usual)
+    }
+
+    /// What `--payload-fields` names.
+    pub fn named_for_payload(&self) -> impl Iterator<Item = &String> {
+        self.payload_fields.iter().flatten()
     }
 
     /// The vector's field, among `names`.
@@ -50,15 +71,15 @@ impl Fields {
         match names.clone().filter(wanted).collect::<Vec<_>>()[..] {
             [name] => Ok(name),
             _ => {
-                let names: Vec<_> = names.collect();
-                bail!("which of the fields {names:?} is the vector? Give --vector-field")
+                let names = format!("{:?}", names.collect::<Vec<_>>());
+                bail!("which of the fields {names:.400} is the vector? Give --vector-field")
             }
         }
     }
 
     /// Whether a field other than the vector's is read at all.
     pub fn wants(&self, name: &str) -> bool {
-        self.is_id(name)
+        self.may_be_id(name)
             || self.payload_fields.as_ref().is_none_or(|kept| kept.iter().any(|k| k == name))
     }
 
@@ -66,52 +87,91 @@ impl Fields {
         self.id_field.as_ref().map_or(name.eq_ignore_ascii_case("id"), |field| name == field)
     }
 
-    /// Makes an entry of a vector and its row's other fields.
-    pub(super) fn entry(&mut self, vector: Vec<f32>, mut others: Object) -> Result<Entry> {
-        // Lower case sorts last, so `id` goes before `ID`.
-        let id_name = others.keys().rfind(|name| self.is_id(name)).cloned();
-        let id = id_name.as_ref().map(|name| id_text(&others[name])).transpose()?;
-        if let (Some(name), None) = (&self.id_field, &id) {
-            bail!("it has no field {name:?}");
-        }
-        match &self.payload_fields {
-            Some(kept) => {
-                others.retain(|name, _| kept.contains(name));
-                self.seen.extend(others.keys().cloned());
-            }
-            None => others.retain(|name, _| Some(name) != id_name.as_ref()),
-        }
-        let payload = match others.remove("payload") {
-            Some(payload) => {
-                let names: Vec<_> = others.keys().collect();
-                ensure!(
-                    names.is_empty(),
-                    "it has a payload and also {names:?}: give --payload-fields"
-                );
-                payload.get().to_owned()
-            }
-            None if others.is_empty() => "null".to_owned(),
-            None => serde_json::to_string(&others)?,
-        };
-        Ok(Entry { id, payload: serde_json::from_str::<Payload>(&payload)?.0, vector })
+    pub fn may_be_id(&self, name: &str) -> bool {
+        self.is_id(name) || self.has_implied_ids && name == IMPLIED_ID
     }
 
-    /// After the last row: a mistyped name must not leave every payload short of a field.
-    pub fn check_all_seen(&self) -> Result<()> {
-        match self.payload_fields.iter().flatten().find(|name| !self.seen.contains(*name)) {
-            Some(name) => bail!("no row has the field {name:?}, which --payload-fields names"),
-            None => Ok(()),
+    /// Whether a data frame's index gives the ids of a table with these columns.
+    pub fn takes_index<'a>(&self, mut columns: impl Iterator<Item = &'a str>) -> bool {
+        self.has_implied_ids && !columns.any(|name| self.may_be_id(name))
+    }
+
+    /// A row's id, if it has one, and its payload. `fields` are all but its vector.
+    pub fn id_and_payload(
+        &self,
+        mut fields: Object,
+        index: Option<Box<RawValue>>,
+    ) -> Result<(Option<(String, IdSource)>, String)> {
+        // Lower case sorts last, so `id` goes before `ID`.
+        let named = fields.keys().rfind(|name| self.is_id(name));
+        if let (Some(name), None) = (&self.id_field, named) {
+            bail!("it has no field {name:?}");
         }
+        let source = if named.is_some() { IdSource::Named } else { IdSource::Implied };
+        let id_name = named.or_else(|| fields.keys().find(|name| self.may_be_id(name))).cloned();
+        let id = match (&id_name, &index) {
+            (Some(name), _) => Some(id_text(&fields[name])?),
+            (None, Some(label)) => Some(id_text(label).context(
+                "the data frame's index gives the ids, unless --id-field or --first-id is given",
+            )?),
+            (None, None) => None,
+        };
+        match &self.payload_fields {
+            Some(kept) => fields.retain(|name, _| kept.contains(name)),
+            None => fields.retain(|name, _| Some(name) != id_name.as_ref()),
+        }
+        Ok((id.map(|id| (id, source)), payload(fields)?))
     }
 }
 
-fn id_text(id: &RawValue) -> Result<String> {
-    let text = id.get();
-    if text.parse::<i128>().is_ok() {
-        return Ok(text.into());
+fn payload(mut fields: Object) -> Result<String> {
+    let json = match fields.remove("payload") {
+        Some(payload) => {
+            let names: Vec<_> = fields.keys().collect();
+            ensure!(names.is_empty(), "it has a payload and also {names:?}: give --payload-fields");
+            // Payloads seldom share one schema, so they are often saved as JSON text.
+            let text = payload.get().starts_with('"').then(|| serde_json::from_str(payload.get()));
+            let object = text.and_then(Result::ok).filter(|text: &String| is_object(text));
+            object.unwrap_or_else(|| payload.get().to_owned())
+        }
+        None if fields.is_empty() => return Ok(String::new()),
+        None => serde_json::to_string(&fields)?,
+    };
+    let payload = serde_json::from_str::<Payload>(&json);
+    Ok(payload.context("its payload is text that starts as an object, but is not JSON")?.0)
+}
+
+/// Whether text starts as an object does, in JSON or in Python.
+fn is_object(text: &str) -> bool {
+    let inside = text.trim_start().strip_prefix('{').map(str::trim_start);
+    inside.is_some_and(|inside| inside.starts_with(['"', '\'', '}']))
+}
+
+pub fn id_text(id: &RawValue) -> Result<String> {
+    /// What `mongoexport` writes.
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct ObjectId {
+        #[serde(rename = "$oid")]
+        hex: String,
     }
-    match serde_json::from_str(text) {
-        Ok(id) => Ok(id),
-        Err(_) => bail!("the id is {text:.40}, but must be a string or a whole number"),
+    let json = id.get();
+    let text = match json.as_bytes()[0] {
+        b'"' => serde_json::from_str(json).ok(),
+        b'{' => serde_json::from_str(json).ok().map(|ObjectId { hex }| hex),
+        _ if json.parse::<i128>().is_ok() => Some(json.to_owned()),
+        _ => whole_number(json),
+    };
+    text.with_context(|| {
+        format!("the id is {json:.40}, but must be a string or a whole number that is not rounded")
+    })
+}
+
+/// Of two columns with one name, one would be lost.
+pub fn check_distinct<'a>(mut columns: impl Iterator<Item = &'a str>) -> Result<()> {
+    let mut seen = BTreeSet::new();
+    match columns.find(|name| !seen.insert(*name)) {
+        Some(name) => bail!("two columns are named {name:?}: rename one"),
+        None => Ok(()),
     }
 }

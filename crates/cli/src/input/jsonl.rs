@@ -1,89 +1,119 @@
-//! JSON Lines: an object a line, or just a vector.
-//!
-//! Reading its numbers would take longer than all the rest of an import. So one block of lines is
-//! parsed on every core, while the next is read.
+//! JSON Lines: an object a line, or just a vector. One JSON list of such rows is read too.
 
 use std::collections::BTreeMap;
-use std::mem;
+use std::fmt;
+use std::fs::File;
+use std::io::{BufWriter, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_server::{Vector, parse};
-use rayon::prelude::*;
-use serde::Deserialize;
+use serde::de::{self, IgnoredAny, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::fields::Object;
-use super::{Entry, Fields, Lines, Source, within_line};
+use super::cells::parse_list;
+use super::parallel::map_ahead;
+use super::text::within_line;
+use super::{Entry, Fields, Object, Source, Stream, Text};
 
-const BLOCK_BYTES: usize = 4 << 20;
-const BLOCK_LINES: usize = 4096;
 /// A shorter list is more likely part of a payload, and costs little by the general parser.
 const LONG_LIST: usize = 32;
+/// Each costs another parse of its line.
+const MOST_NON_FINITE: usize = 1024;
 
-/// Something from a line, with that line's number.
-type Numbered<T> = Result<(u64, T)>;
 /// A line's vector, and its other fields.
 type Parsed = (Vector, Object);
 
-pub struct Jsonl {
-    lines: Lines,
-    unparsed: Vec<Numbered<String>>,
-    parsed: std::vec::IntoIter<Numbered<Parsed>>,
-}
+pub struct Jsonl(Text);
 
 impl Jsonl {
-    pub fn new(mut lines: Lines) -> Jsonl {
-        Jsonl { unparsed: read_block(&mut lines), lines, parsed: Default::default() }
+    pub fn open(text: Text) -> Result<Jsonl> {
+        Ok(Jsonl(as_lines(text, b"{[")?))
     }
 }
 
 impl Source for Jsonl {
-    fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>> {
-        let name = |number| move || format!("line {number}");
-        if self.parsed.len() == 0 {
-            let block = mem::take(&mut self.unparsed).into_par_iter().map(|line| {
-                let (number, line) = line?;
-                Ok((number, parse_line(&line, fields).with_context(name(number))?))
-            });
-            let (unparsed, parsed) =
-                rayon::join(|| read_block(&mut self.lines), || block.collect::<Vec<_>>());
-            (self.unparsed, self.parsed) = (unparsed, parsed.into_iter());
-        }
-        let Some((number, (vector, others))) = self.parsed.next().transpose()? else {
-            return Ok(None);
-        };
-        fields.entry(vector.0, others).with_context(name(number)).map(Some)
+    fn count(&self) -> Option<u64> {
+        None
+    }
+
+    fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>> {
+        Ok(map_ahead(
+            self.0.lines()?,
+            |(_, line)| line.len(),
+            |(origin, line)| {
+                let (vector, fields) = parse_line(&line, fields).context(origin.clone())?;
+                Ok(Entry { vector: vector.0, fields, index: None, origin: Some(origin) })
+            },
+        ))
     }
 }
 
-/// A line that can't be read is the block's last, so that the rows before it are still given.
-fn read_block(lines: &mut Lines) -> Vec<Numbered<String>> {
-    let (mut block, mut bytes) = (Vec::new(), 0);
-    while block.len() < BLOCK_LINES && bytes < BLOCK_BYTES {
-        let Some(line) = lines.next().transpose() else { break };
-        bytes += line.as_ref().map_or(BLOCK_BYTES, |line| line.len());
-        block.push(line.map(String::from).map(|line| (lines.number(), line)));
+/// The text itself, unless it is one list of rows that start with one of `openers`. Then it is a
+/// temporary copy with each on a line.
+pub fn as_lines(text: Text, openers: &[u8]) -> Result<Text> {
+    struct Copier(BufWriter<File>);
+
+    impl<'de> Visitor<'de> for Copier {
+        type Value = File;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("a list of rows")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<File, A::Error> {
+            while let Some(row) = rows.next_element::<Box<RawValue>>()? {
+                let line = row.get().replace(['\n', '\r'], " ");
+                writeln!(self.0, "{line}").map_err(de::Error::custom)?;
+            }
+            self.0.into_inner().map_err(de::Error::custom)
+        }
     }
-    block
+
+    let mut start = text.read()?.bytes().map_while(Result::ok).filter(|b| !b.is_ascii_whitespace());
+    if start.next() != Some(b'[') || !start.next().is_some_and(|byte| openers.contains(&byte)) {
+        return Ok(text);
+    }
+    let copy = tempfile::tempfile().context("cannot make a file in TMPDIR")?;
+    let mut reader = serde_json::Deserializer::from_reader(text.read()?);
+    let copy = reader.deserialize_seq(Copier(BufWriter::new(copy))).context("bad JSON")?;
+    // With more after it, that list was only the first line.
+    Ok(if reader.end().is_ok() { Text::new(copy) } else { text })
 }
 
 fn parse_line(line: &str, fields: &Fields) -> Result<Parsed> {
     if let Some((vector, [])) = Vector::split_from(line.as_bytes()) {
         return Ok((vector, Object::new()));
     }
-    if let Some(list) = line.strip_prefix('[') {
-        ensure!(
-            !matches!(list.trim_start().as_bytes(), [] | [b'{' | b'[', ..]),
-            "it starts one list of all the rows: put each on a line, as `jq -c '.[]'` does"
-        );
+    if line.starts_with('[') {
         return Ok((parse_vector(line)?, Object::new()));
     }
-    ensure!(line.starts_with('{'), "each line must be one JSON object, or one list of numbers");
-    if let Some(parsed) = parse_usual(line, fields) {
-        return Ok(parsed);
+    ensure!(
+        line.starts_with('{') && line != "{",
+        "each line must be one whole JSON object, or one list of numbers, as `jq -c` writes them"
+    );
+    let parse = |line: &str| match parse_usual(line, fields) {
+        Some(parsed) => Ok(parsed),
+        None => {
+            let (vector, others) = split_object(line, fields)?;
+            Ok((parse_vector(vector)?, others))
+        }
+    };
+    parse(line).or_else(|error| parse(&with_nulls(line)).map_err(|_| error))
+}
+
+/// Python writes a missing number as `NaN`, which is not JSON. It becomes null, as in Parquet.
+fn with_nulls(line: &str) -> String {
+    let mut line = line.to_owned();
+    for _ in 0..MOST_NON_FINITE {
+        let Err(error) = serde_json::from_str::<IgnoredAny>(&line) else { break };
+        let at = error.column().saturating_sub(1);
+        let is_there = |word: &&str| line.get(at..).is_some_and(|rest| rest.starts_with(word));
+        let Some(word) = ["NaN", "Infinity"].into_iter().find(is_there) else { break };
+        let start = line[..at].trim_end_matches('-').len();
+        line.replace_range(start..at + word.len(), "null");
     }
-    let (vector, others) = split_object(line, fields)?;
-    Ok((parse_vector(vector)?, others))
+    line
 }
 
 /// Reads it as a request's field, so that an error names the bad value by its place in the list.
@@ -92,6 +122,14 @@ fn parse_vector(text: &str) -> Result<Vector> {
     #[serde(deny_unknown_fields)]
     struct Body {
         vector: Vector,
+    }
+    ensure!(
+        !text.starts_with('{'),
+        "the vector is an object. If pandas wrote the file a column at a time, save it again with \
+         to_json(OUT, orient=\"records\", lines=True)"
+    );
+    if let Ok(list) = serde_json::from_str::<String>(text) {
+        return Ok(Vector(parse_list(&list)?));
     }
     match parse(format!(r#"{{"vector":{text}}}"#).as_bytes()) {
         Ok(Body { vector }) => Ok(vector),

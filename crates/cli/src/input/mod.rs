@@ -1,39 +1,53 @@
-//! Files of vectors, read a row at a time in bounded memory.
+//! Files of vectors, read a row at a time in bounded memory. `docs/import.md` is the manual.
+//!
+//! Each format's reader gives [`Entry`]s: a vector, and the row's other fields as JSON. What those
+//! fields mean is decided in one place, [`Fields`], so that all formats agree.
 
+mod cells;
+mod csv;
 mod fields;
-mod fvecs;
+mod format;
+mod ids;
 mod jsonl;
-mod lines;
 mod npy;
+mod npz;
+mod parallel;
 mod parquet;
+mod text;
+mod vecs;
 
-use std::fs::File;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, iter};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_codec::Space;
 use cellsync_protocol::{check_id, check_payload};
 use cellsync_server::Payload;
+use serde_json::value::RawValue;
 
-use fields::Fields;
-use lines::{Lines, within_line};
+use fields::{Fields, Object};
+use format::Format;
+use ids::Ids;
+use text::Text;
 
 /// How to read a file of vectors.
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct InputOptions {
-    /// The file's format [default: by its extension]
+    /// The file's format [default: by its first bytes, or else its extension]
     #[arg(long, value_enum)]
     format: Option<Format>,
-    /// A text file with one id a line, for a file that has none
+    /// A text, CSV or .npy file with one id a row, for a file that has none
     #[arg(long, value_name = "FILE")]
     ids: Option<PathBuf>,
     /// A JSON Lines file with one payload a line, for a file that has none
     #[arg(long, value_name = "FILE")]
     payloads: Option<PathBuf>,
-    /// The first row's id, where rows are numbered
-    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "ids")]
-    first_id: u32,
+    /// Number the rows from N [default: 0, for a file that has no ids]
+    #[arg(long, value_name = "N", conflicts_with = "ids")]
+    first_id: Option<u32>,
     #[command(flatten)]
     fields: Fields,
 }
@@ -45,45 +59,26 @@ impl InputOptions {
     }
 }
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Format {
-    Npy,
-    #[value(alias = "pq")]
-    Parquet,
-    #[value(aliases = ["ndjson", "json"])]
-    Jsonl,
-    Fvecs,
-}
-
-impl Format {
-    fn of(path: &Path) -> Result<Format> {
-        let name = path.to_string_lossy();
-        let extension = name.trim_end_matches(".gz").rsplit('.').next().unwrap_or_default();
-        match clap::ValueEnum::from_str(extension, true) {
-            Ok(Format::Jsonl) => Ok(Format::Jsonl),
-            _ if name.ends_with(".gz") => bail!("only JSON Lines can be read gzipped: unpack it"),
-            Ok(format) => Ok(format),
-            Err(_) => {
-                bail!("its name doesn't end in .npy, .parquet, .jsonl or .fvecs: give --format")
-            }
-        }
-    }
-}
-
-fn rereadable(path: &Path) -> Result<()> {
-    ensure!(path.metadata()?.is_file(), "it must be a regular file, which can be read twice");
-    Ok(())
-}
-
 /// One row of a file.
 #[derive(Debug)]
 pub struct Row {
     /// Its position, from 0.
     pub number: u64,
     pub id: String,
+    pub id_source: IdSource,
     /// JSON text, or empty for none.
     pub payload: String,
     pub vector: Vec<f32>,
+}
+
+/// Where a row's id came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdSource {
+    RowNumber,
+    /// The field `id`, `--id-field` or `--ids`.
+    Named,
+    /// The field `_id`, or a data frame's index. `--first-id` overrules these.
+    Implied,
 }
 
 impl Row {
@@ -94,123 +89,169 @@ impl Row {
             check_id(&self.id)?;
             check_payload(&self.payload)
         };
-        check().with_context(|| format!("row {} (id {:?})", self.number, cut(&self.id)))
+        let id = &self.id[..self.id.floor_char_boundary(cellsync_codec::MAX_ID_BYTES)];
+        check().with_context(|| format!("row {} (id {id:?})", self.number))
     }
-}
-
-fn cut(id: &str) -> &str {
-    &id[..id.floor_char_boundary(cellsync_codec::MAX_ID_BYTES)]
 }
 
 /// What a format holds of one row.
+#[derive(Default)]
 struct Entry {
-    id: Option<String>,
-    payload: String,
     vector: Vec<f32>,
+    fields: Object,
+    /// The row's label in the data frame that was saved, unless that is just its number.
+    index: Option<Box<RawValue>>,
+    origin: Option<Origin>,
 }
 
-/// A reader of one format.
-trait Source: Send {
-    /// How many rows there are, if the format says.
-    fn rows(&self) -> Option<u64> {
-        None
+/// Where to find a row, for messages.
+#[derive(Clone)]
+enum Origin {
+    Line(u64),
+    Part(Arc<str>),
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Origin::Line(number) => write!(f, "line {number}"),
+            Origin::Part(name) => f.write_str(name),
+        }
     }
-
-    fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>>;
 }
 
-/// A file's rows, joined with their ids and payloads.
+/// Items that are read as they are asked for. None may be asked for after an error.
+type Stream<'a, T> = Box<dyn Iterator<Item = Result<T>> + Send + 'a>;
+
+/// An open file of one format.
+trait Source: Send + Sync {
+    /// How many rows there are, if the file says.
+    fn count(&self) -> Option<u64>;
+
+    /// Reads from the first row. Only one reading may be under way.
+    fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>>;
+}
+
+/// An open file of vectors, with the files that hold its ids and payloads.
 pub struct Input {
     source: Box<dyn Source>,
     fields: Fields,
-    ids: Option<Lines>,
-    payloads: Option<Lines>,
+    ids: Option<Ids>,
+    payloads: Option<Text>,
     first_id: u64,
-    /// Whether the first row had an id. Either all have one or none.
-    named: Option<bool>,
-    number: u64,
 }
 
 impl Input {
     pub fn open(path: &Path, options: &InputOptions) -> Result<Input> {
-        rereadable(path)?;
-        let fields = options.fields.clone();
-        let source: Box<dyn Source> = match options.format.map_or_else(|| Format::of(path), Ok)? {
-            Format::Npy => Box::new(npy::Npy::open(File::open(path)?)?),
-            Format::Parquet => Box::new(parquet::Parquet::open(File::open(path)?, &fields)?),
-            Format::Jsonl => Box::new(jsonl::Jsonl::new(Lines::open(path)?)),
-            Format::Fvecs => Box::new(fvecs::Fvecs::new(File::open(path)?)),
-        };
-        let beside = |path: &Path| {
-            let lines = rereadable(path).and_then(|()| Ok(Lines::open(path)?));
-            lines.with_context(|| format!("cannot open {}", path.display()))
-        };
+        let InputOptions { format, ids, payloads, first_id, fields } = options;
+        let fields = fields.clone().with_implied_ids(ids.is_none() && first_id.is_none());
+        let beside = |path: &Path| format!("cannot read {}", path.display());
+        let ids = ids.as_deref().map(|path| Ids::open(path).with_context(|| beside(path)));
+        let payloads = payloads.as_deref().map(|path| {
+            let text = Text::open(path).with_context(|| beside(path))?;
+            jsonl::as_lines(text, b"{").with_context(|| beside(path))
+        });
         Ok(Input {
-            source,
+            source: format::open(path, *format, &fields)?,
             fields,
-            ids: options.ids.as_deref().map(beside).transpose()?,
-            payloads: options.payloads.as_deref().map(beside).transpose()?,
-            first_id: options.first_id.into(),
-            named: None,
-            number: 0,
+            ids: ids.transpose()?,
+            payloads: payloads.transpose()?,
+            first_id: first_id.unwrap_or(0).into(),
         })
     }
 
-    /// How many rows there are, if the format says.
-    pub fn rows(&self) -> Option<u64> {
-        self.source.rows()
+    /// How many rows there are, if the file says.
+    pub fn count(&self) -> Option<u64> {
+        self.source.count()
     }
 
-    /// Whether the rows read so far brought their own ids, rather than being numbered.
-    pub fn has_ids(&self) -> bool {
-        self.named == Some(true)
-    }
-
-    fn read(&mut self) -> Result<Option<Row>> {
-        let Some(Entry { mut id, mut payload, vector }) = self.source.next(&mut self.fields)?
-        else {
-            return Ok(None);
+    /// Reads from the first row. Only one reading may be under way.
+    pub fn rows(&self) -> Result<impl Iterator<Item = Result<Row>>> {
+        let mut reading = Reading {
+            input: self,
+            entries: self.source.entries(&self.fields)?,
+            ids: self.ids.as_ref().map(Ids::read).transpose()?,
+            payloads: self.payloads.as_ref().map(read_payloads).transpose()?,
+            unseen_fields: self.fields.named_for_payload().cloned().collect(),
+            is_numbered: None,
+            number: 0,
         };
-        if let Some(ids) = &mut self.ids {
-            ensure!(id.is_none(), "it has an id of its own, so --ids can't apply");
-            let line = ids.next().context("--ids")?.context("--ids has too few lines")?;
-            id = Some(line.into());
-        }
-        if let Some(payloads) = &mut self.payloads {
-            ensure!(payload.is_empty(), "it has a payload of its own, so --payloads can't apply");
-            let line = payloads.next().context("--payloads")?;
-            let line = line.context("--payloads has too few lines")?;
-            let parsed = serde_json::from_str::<Payload>(line).map_err(within_line);
-            payload = parsed.with_context(|| format!("--payloads: line {}", payloads.number()))?.0;
-        }
-        if *self.named.get_or_insert(id.is_some()) != id.is_some() {
-            bail!("some rows have an id and others don't");
-        }
-        ensure!(id.is_none() || self.first_id == 0, "it has an id, so --first-id can't apply");
-        let id = id.unwrap_or_else(|| (self.first_id + self.number).to_string());
-        Ok(Some(Row { number: self.number, id, payload, vector }))
-    }
-
-    fn check_end(&mut self) -> Result<()> {
-        ensure!(self.number > 0, "it has no rows");
-        for (option, lines) in [("--ids", &mut self.ids), ("--payloads", &mut self.payloads)] {
-            if let Some(lines) = lines
-                && lines.next()?.is_some()
-            {
-                bail!("{option} has more lines than the {} vectors", self.number);
-            }
-        }
-        self.fields.check_all_seen()
+        Ok(iter::from_fn(move || reading.next().transpose()))
     }
 }
 
-impl Iterator for Input {
-    type Item = Result<Row>;
+fn read_payloads(text: &Text) -> Result<Stream<'_, String>> {
+    Ok(Box::new(text.lines()?.map(|line| {
+        let (origin, line) = line?;
+        let payload = serde_json::from_str::<Payload>(&line).map_err(text::within_line);
+        let advice = || format!("{origin}: each line must be one JSON value");
+        Ok(payload.with_context(advice)?.0)
+    })))
+}
 
-    fn next(&mut self) -> Option<Result<Row>> {
-        let number = self.number;
-        let Some(row) = self.read().transpose() else { return self.check_end().err().map(Err) };
+/// One pass over an [`Input`].
+struct Reading<'a> {
+    input: &'a Input,
+    entries: Stream<'a, Entry>,
+    ids: Option<Stream<'a, String>>,
+    payloads: Option<Stream<'a, String>>,
+    /// Those of `--payload-fields` that no row has had yet.
+    unseen_fields: BTreeSet<String>,
+    /// Whether the first row had no id. Either all have one or none.
+    is_numbered: Option<bool>,
+    number: u64,
+}
+
+impl Reading<'_> {
+    fn next(&mut self) -> Result<Option<Row>> {
+        let Some(entry) = self.entries.next() else { return self.check_end().map(|()| None) };
+        let row = entry.and_then(|mut entry| match entry.origin.take() {
+            Some(origin) => self.row(entry).context(origin),
+            None => self.row(entry),
+        });
+        let row = row.with_context(|| format!("row {}", self.number))?;
         self.number += 1;
-        Some(row.with_context(|| format!("row {number}")))
+        Ok(Some(row))
+    }
+
+    fn row(&mut self, Entry { vector, fields, index, .. }: Entry) -> Result<Row> {
+        self.unseen_fields.retain(|name| !fields.contains_key(name));
+        let (mut id, mut payload) = self.input.fields.id_and_payload(fields, index)?;
+        if let Some(ids) = &mut self.ids {
+            ensure!(id.is_none(), "it has an id of its own, so --ids can't apply");
+            let next = ids.next().context("--ids has too few lines")?;
+            id = Some((next.context("--ids")?, IdSource::Named));
+        }
+        if let Some(payloads) = &mut self.payloads {
+            ensure!(payload.is_empty(), "it has a payload of its own, so --payloads can't apply");
+            let next = payloads.next().context("--payloads has too few lines")?;
+            payload = next.context("--payloads")?;
+        }
+        if *self.is_numbered.get_or_insert(id.is_none()) != id.is_none() {
+            bail!("some rows have an id and others don't");
+        }
+        let first_id = self.input.first_id;
+        ensure!(id.is_none() || first_id == 0, "it has an id, so --first-id can't apply");
+        let (id, id_source) =
+            id.unwrap_or_else(|| ((first_id + self.number).to_string(), IdSource::RowNumber));
+        Ok(Row { number: self.number, id, id_source, payload, vector })
+    }
+
+    fn check_end(&mut self) -> Result<()> {
+        let rows = self.number;
+        if let Some(count) = self.input.count() {
+            ensure!(rows == count, "it is damaged: it should have {count} rows, but has {rows}");
+        }
+        ensure!(rows > 0, "it has no rows");
+        for (option, rest) in [("--ids", &mut self.ids), ("--payloads", &mut self.payloads)] {
+            if rest.as_mut().and_then(Iterator::next).transpose().context(option)?.is_some() {
+                bail!("{option} has more lines than the {rows} vectors");
+            }
+        }
+        // A mistyped name must not leave every payload short of a field.
+        match self.unseen_fields.first() {
+            Some(name) => bail!("no row has the field {name:?}, which --payload-fields names"),
+            None => Ok(()),
+        }
     }
 }

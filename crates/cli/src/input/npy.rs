@@ -1,15 +1,19 @@
-//! NumPy's .npy format: a matrix of floats or integers, in either byte order and either layout.
+//! NumPy's .npy format, in either byte order and either layout.
 
 use std::fs::File;
-use std::io::Seek;
+use std::io::{Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_codec::DIMS;
 use half::f16;
 use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
+use serde_json::value::{RawValue, to_raw_value};
 
-use super::{Entry, Fields, Source};
+use super::cells::float32_json;
+use super::parallel::flatten;
+use super::{Entry, Fields, Source, Stream};
 
 /// Rows are read this much at a time, which for a column-major file is one read for each column.
 const BLOCK_BYTES: usize = 8 << 20;
@@ -17,91 +21,163 @@ const BLOCK_BYTES: usize = 8 << 20;
 /// Turns little-endian values into floats.
 type Decode = fn(&[u8]) -> Vec<f32>;
 
-pub struct Npy {
+/// An array of any shape and type.
+pub struct Array {
     file: File,
-    data_offset: u64,
+    data: Range<u64>,
+    header: NpyHeader,
+}
+
+/// The type of an array's values.
+#[derive(Clone, Copy)]
+struct Element {
+    kind: TypeChar,
+    bytes: usize,
+    is_big_endian: bool,
+}
+
+impl Array {
+    pub fn open(file: File) -> Result<Array> {
+        let all = 0..file.metadata()?.len();
+        Array::within(file, all)
+    }
+
+    /// One that takes up a part of a file.
+    pub fn within(mut file: File, bytes: Range<u64>) -> Result<Array> {
+        file.seek(SeekFrom::Start(bytes.start))?;
+        let header = NpyHeader::from_reader(&mut file);
+        let header = header.context("it is not a .npy file, or is cut off in its header")?;
+        Ok(Array { data: file.stream_position()?..bytes.end, file, header })
+    }
+
+    pub fn shape(&self) -> &[u64] {
+        self.header.shape()
+    }
+
+    fn unusable(&self, wanted: &str) -> String {
+        format!("it holds {}, not {wanted}", self.header.dtype().descr())
+    }
+
+    fn element(&self) -> Result<Element> {
+        let DType::Plain(kind) = self.header.dtype() else {
+            bail!("{}: save each field as an array", self.unusable("plain numbers"))
+        };
+        let bytes = kind.num_bytes().filter(|bytes| (1..=BLOCK_BYTES).contains(bytes)).context(
+            "it holds Python objects: save vectors with np.stack, and text with astype(str)",
+        )?;
+        let is_big_endian = kind.endianness() == Endianness::Big;
+        Ok(Element { kind: kind.type_char(), bytes, is_big_endian })
+    }
+
+    /// Checks that the file has just its rows, and cuts them into blocks.
+    fn blocks(&self, row_bytes: usize) -> Result<impl Iterator<Item = Range<u64>> + use<>> {
+        let (rows, held) = (self.shape()[0], self.data.end.saturating_sub(self.data.start));
+        let whole = held / row_bytes as u64;
+        ensure!(whole >= rows, "it is cut off (truncated): {whole} of its {rows} rows are there");
+        let extra = held - rows * row_bytes as u64;
+        ensure!(extra == 0, "it has {extra} more bytes after its {rows} rows");
+        let step = BLOCK_BYTES / row_bytes;
+        Ok((0..rows).step_by(step).map(move |first| first..rows.min(first + step as u64)))
+    }
+
+    /// Some of its values, made little-endian.
+    fn read(&self, values: Range<u64>, element: Element) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; (values.end - values.start) as usize * element.bytes];
+        self.file
+            .read_exact_at(&mut bytes, self.data.start + values.start * element.bytes as u64)?;
+        if element.is_big_endian {
+            let unit = if element.kind == TypeChar::UnicodeStr { 4 } else { element.bytes };
+            bytes.chunks_mut(unit).for_each(<[u8]>::reverse);
+        }
+        Ok(bytes)
+    }
+
+    /// Its values as JSON, if it has one for each row.
+    pub(super) fn column(&self) -> Result<Stream<'_, Box<RawValue>>> {
+        let shape = self.shape();
+        ensure!(matches!(shape, [_] | [_, 1]), "its shape is {shape:?}, not one value a row");
+        let element = self.element()?;
+        Ok(flatten(self.blocks(element.bytes)?.map(move |rows| {
+            let json = |value| json(element.kind, value).context(self.unusable("text or numbers"));
+            Ok(self.read(rows, element)?.chunks(element.bytes).map(json).collect())
+        })))
+    }
+}
+
+fn json(kind: TypeChar, value: &[u8]) -> Option<Box<RawValue>> {
+    let integer = |fill: u8| {
+        let mut bytes = [fill; 16];
+        bytes.get_mut(..value.len())?.copy_from_slice(value);
+        to_raw_value(&i128::from_le_bytes(bytes)).ok()
+    };
+    let text = |text: &str| to_raw_value(text.trim_end_matches('\0')).ok();
+    match (kind, value.len()) {
+        (TypeChar::Bool, _) => to_raw_value(&(value != [0])).ok(),
+        (TypeChar::Int, _) if value.last()? & 0x80 != 0 => integer(0xff),
+        (TypeChar::Int | TypeChar::Uint, _) => integer(0),
+        (TypeChar::Float, 8) => to_raw_value(&f64::from_le_bytes(*value.first_chunk()?)).ok(),
+        (TypeChar::Float, bytes @ ..8) => {
+            to_raw_value(&float32_json(decoder(kind, bytes)?(value)[0])).ok()
+        }
+        (TypeChar::ByteStr, _) => text(str::from_utf8(value).ok()?),
+        (TypeChar::UnicodeStr, _) => {
+            let units = value.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+            text(&units.map(char::from_u32).collect::<Option<String>>()?)
+        }
+        _ => None,
+    }
+}
+
+/// A matrix of floats or integers.
+pub struct Npy {
+    array: Array,
     rows: u64,
-    dim: usize,
-    order: Order,
-    value_bytes: usize,
-    big_endian: bool,
+    dim: u64,
+    element: Element,
     decode: Decode,
-    next_row: u64,
-    block: std::vec::IntoIter<Vec<f32>>,
 }
 
 impl Npy {
-    pub fn open(mut file: File) -> Result<Npy> {
-        let header = NpyHeader::from_reader(&mut file);
-        let header = header.context("it is not a .npy file, or is cut off in its header")?;
-        let unusable = || format!("it holds {}, not plain numbers", header.dtype().descr());
-        let DType::Plain(kind) = header.dtype() else { bail!(unusable()) };
-        let value_bytes = kind.size_field() as usize;
-        let decode = decoder(kind.type_char(), value_bytes).with_context(unusable)?;
-        let &[rows, dim] = header.shape() else {
-            bail!("its shape is {:?}, but must be two-dimensional: (rows, dim)", header.shape());
+    pub fn new(array: Array) -> Result<Npy> {
+        let element = array.element()?;
+        let decode = decoder(element.kind, element.bytes);
+        let decode = decode.with_context(|| array.unusable("plain numbers"))?;
+        let &[rows, dim] = array.shape() else {
+            bail!("its shape is {:?}, but must be two-dimensional: (rows, dim)", array.shape());
         };
-        let dim = usize::try_from(dim)?;
-        ensure!(DIMS.contains(&dim), "its rows have {dim} values, but dim must be in {DIMS:?}");
-
-        let data_offset = file.stream_position()?;
-        let held = u128::from(file.metadata()?.len() - data_offset);
-        let row_bytes = (dim * value_bytes) as u128;
-        let needed = u128::from(rows) * row_bytes;
-        let whole = held / row_bytes;
-        ensure!(held >= needed, "it is cut off (truncated): {whole} of its {rows} rows are there");
-        ensure!(held == needed, "it has {} more bytes after its {rows} rows", held - needed);
-        Ok(Npy {
-            file,
-            data_offset,
-            rows,
-            dim,
-            order: header.order(),
-            value_bytes,
-            big_endian: kind.endianness() == Endianness::Big,
-            decode,
-            next_row: 0,
-            block: Default::default(),
-        })
+        let is_allowed = DIMS.contains(&usize::try_from(dim)?);
+        ensure!(is_allowed, "its rows have {dim} values, but dim must be in {DIMS:?}");
+        Ok(Npy { array, rows, dim, element, decode })
     }
 
-    fn read_block(&mut self) -> Result<Vec<Vec<f32>>> {
-        let fitting = BLOCK_BYTES / (self.dim * self.value_bytes);
-        let (first, rows) = (self.next_row, (self.rows - self.next_row).min(fitting as u64));
-        self.next_row += rows;
-        let rows = rows as usize;
-        if self.order == Order::C {
-            let bytes = self.read_values(first * self.dim as u64, rows * self.dim)?;
-            return Ok(bytes.chunks(self.dim * self.value_bytes).map(self.decode).collect());
+    fn row_bytes(&self) -> usize {
+        self.dim as usize * self.element.bytes
+    }
+
+    fn read_block(&self, Range { start, end }: Range<u64>) -> Result<Vec<Vec<f32>>> {
+        if self.array.header.order() == Order::C {
+            let bytes = self.array.read(start * self.dim..end * self.dim, self.element)?;
+            return Ok(bytes.chunks(self.row_bytes()).map(self.decode).collect());
         }
-        let mut block = vec![vec![0.0; self.dim]; rows];
+        let mut block = vec![vec![0.0; self.dim as usize]; (end - start) as usize];
         for column in 0..self.dim {
-            let bytes = self.read_values(column as u64 * self.rows + first, rows)?;
-            block.iter_mut().zip((self.decode)(&bytes)).for_each(|(row, x)| row[column] = x);
+            let top = column * self.rows;
+            let values = (self.decode)(&self.array.read(top + start..top + end, self.element)?);
+            block.iter_mut().zip(values).for_each(|(row, x)| row[column as usize] = x);
         }
         Ok(block)
-    }
-
-    fn read_values(&self, first: u64, count: usize) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; count * self.value_bytes];
-        self.file.read_exact_at(&mut bytes, self.data_offset + first * self.value_bytes as u64)?;
-        if self.big_endian {
-            bytes.chunks_mut(self.value_bytes).for_each(<[u8]>::reverse);
-        }
-        Ok(bytes)
     }
 }
 
 impl Source for Npy {
-    fn rows(&self) -> Option<u64> {
+    fn count(&self) -> Option<u64> {
         Some(self.rows)
     }
 
-    fn next(&mut self, fields: &mut Fields) -> Result<Option<Entry>> {
-        if self.block.len() == 0 && self.next_row < self.rows {
-            self.block = self.read_block()?.into_iter();
-        }
-        self.block.next().map(|vector| fields.entry(vector, Default::default())).transpose()
+    fn entries<'a>(&'a self, _: &'a Fields) -> Result<Stream<'a, Entry>> {
+        let entry = |vector| Ok(Entry { vector, ..Entry::default() });
+        let block = move |rows| Ok(self.read_block(rows)?.into_iter().map(entry).collect());
+        Ok(flatten(self.array.blocks(self.row_bytes())?.map(block)))
     }
 }
 

@@ -17,13 +17,32 @@ fn a_bad_file_is_explained_and_changes_nothing() {
         ("header.npy", whole[..40].into(), &["cut off"]),
         ("twice.npy", whole.repeat(2), &["more bytes"]),
         ("empty.npy", npy::<DIM>(&[]), &["no rows"]),
-        ("table.csv", b"1,2\n".into(), &["--format"]),
-        ("cut.fvecs", [2u32, 1, 1, 2, 1].map(u32::to_le_bytes).concat(), &["row 1", "cut off"]),
-        ("not.parquet", whole.clone(), &["not a Parquet file"]),
+        ("table.dat", b"1,2\n".into(), &["--format"]),
+        ("table.hdf5", b"\x89HDF\r\n".into(), &["HDF5", "np.save"]),
+        ("table.jsonl", b"\x28\xb5\x2f\xfd".into(), &["zstd -d"]),
+        ("cut.jsonl.gz", b"\x1f\x8b\x08\0\0".into(), &["cut off"]),
+        ("ragged.csv", b"id,v0,v1\na,1,2\nb,1\n".into(), &["row 1", "line 3", "2 columns"]),
+        ("quote.csv", b"v0,v1,note\n1,2,\"a\n3,4,b\n".into(), &["line 2", "not closed"]),
+        ("comma.csv", b"v0;v1\n1,5;2\n".into(), &["line 2", "decimal point"]),
+        ("twice.csv", b"v0,v1,a,a\n1,2,3,4\n".into(), &["two columns"]),
+        ("gap.csv", b"v0,v1,v3\n1,2,3\n".into(), &["--vector-field"]),
+        ("ids.csv", b"7,0.5,1\n8,1,0.5\n".into(), &["first column looks like ids"]),
+        ("excel.csv", b"id,v0,v1\n1.23E+11,1,2\n".into(), &["lost digits"]),
+        ("short.csv", b"vector\n[1. ... 2.]\n".into(), &["shortened"]),
+        ("frame.json", br#"{"vector": {"0": [1, 2]}}"#.into(), &["orient"]),
+        ("truth.ivecs", [2u32, 7, 9].map(u32::to_le_bytes).concat(), &["neighbours"]),
+        ("truth.fvecs", [2u32, 7, 9].map(u32::to_le_bytes).concat(), &["integers"]),
+        (
+            "cut.fvecs",
+            [2u32, 1 << 30, 0, 2, 0].map(u32::to_le_bytes).concat(),
+            &["row 1", "cut off"],
+        ),
+        ("not.parquet", b"text".into(), &["not a Parquet file"]),
         ("ragged.jsonl", (line("") + r#"{"vector": [1]}"#).into(), &["row 1", "1 values"]),
         ("cut.jsonl", (line("") + "\n{\"vec").into(), &["row 1", "line 3", "bad JSON"]),
         ("bare.jsonl", b"[1, 2]\n[3, NaN]".into(), &["row 1", "line 2", "vector[1]: NaN"]),
-        ("list.json", format!("[{}]", line("")).into(), &["line 1", "jq -c"]),
+        ("pretty.json", b"{\n\"vector\": [1, 2]\n}".into(), &["line 1", "jq -c"]),
+        ("open.json", format!("[{}", line("")).into(), &["bad JSON"]),
         ("some.jsonl", (line(r#", "id": 1"#) + &line("")).into(), &["row 1", "others don't"]),
         ("again.jsonl", line(r#", "id": "twin""#).repeat(2).into(), &["row 1", "twin"]),
         ("id.jsonl", line(&format!(r#", "id": "{:129}""#, "")).into(), &["row 0", "129 bytes"]),
@@ -45,6 +64,16 @@ fn a_bad_file_is_explained_and_changes_nothing() {
 
     let status = site.cloud().get("/v1/status");
     assert_eq!((&status["regions"], &status["collection"]["dim"]), (&json!([]), &json!(null)));
+}
+
+#[test]
+fn a_file_past_the_row_limit_is_refused_unread() {
+    let site = Site::with_cloud();
+    let rows = cellsync_cloud::ImportPart::MAX_RECORDS as u64 + 1;
+    site.write("long.fvecs", [2u32, 1 << 30, 0].map(u32::to_le_bytes).concat());
+    let file = std::fs::File::options().write(true).open(site.path("long.fvecs")).unwrap();
+    file.set_len(12 * rows).unwrap();
+    site.refuses("import --region north long.fvecs", &["over 16000000 rows", "split it"]);
 }
 
 #[test]

@@ -1,0 +1,140 @@
+//! What a piece of text with no stated type means: a CSV cell, a line of ids, a folder's name.
+
+use anyhow::{Context, Result, bail, ensure};
+use cellsync_server::Vector;
+use serde::de::IgnoredAny;
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+
+use super::fields::LEAVE_OUT;
+
+/// How R, pandas, databases and spreadsheets write a missing number.
+const MISSING: [&str; 7] = ["na", "nan", "n/a", "#n/a", "null", "none", "\\n"];
+
+/// The type of a column: the narrowest that fits all of its cells. One type for each cell would
+/// make the asset `123` a number and `123A` text, and no filter would find both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CellType {
+    /// No cell has had a value yet.
+    #[default]
+    Missing,
+    Number,
+    Boolean,
+    /// Lists or objects.
+    Json,
+    Text,
+}
+
+impl CellType {
+    /// The narrowest type that fits `cell` too.
+    pub fn widened(self, cell: &str) -> CellType {
+        match (self, CellType::of(cell.trim())) {
+            (known, CellType::Missing) | (CellType::Missing, known) => known,
+            (one, other) if one == other => one,
+            _ => CellType::Text,
+        }
+    }
+
+    fn of(cell: &str) -> CellType {
+        let is_any = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(cell));
+        match cell.as_bytes() {
+            [] => CellType::Missing,
+            // JSON has no leading zeros, so the postcode 01234 stays text.
+            [b'0'..=b'9' | b'-', ..] if is_json(cell) => CellType::Number,
+            [b'[' | b'{', ..] if is_json(cell) => CellType::Json,
+            [b'[' | b'{', b'\'', ..] => CellType::Json,
+            _ if is_any(&["true", "false"]) => CellType::Boolean,
+            _ if is_any(&MISSING) => CellType::Missing,
+            _ => CellType::Text,
+        }
+    }
+
+    /// A cell of a column of this type.
+    pub fn json(self, cell: &str) -> Result<Box<RawValue>> {
+        let value = cell.trim();
+        Ok(match self {
+            _ if cell.is_empty() => RawValue::NULL.to_owned(),
+            CellType::Text | CellType::Missing => to_raw_value(cell)?,
+            _ if CellType::of(value) == CellType::Missing => RawValue::NULL.to_owned(),
+            CellType::Boolean => to_raw_value(&value.eq_ignore_ascii_case("true"))?,
+            CellType::Number | CellType::Json => {
+                serde_json::from_str(value).ok().or_else(|| from_python(value)).with_context(
+                    || format!("{value:.40} is not JSON: write it with json.dumps, or {LEAVE_OUT}"),
+                )?
+            }
+        })
+    }
+}
+
+fn is_json(text: &str) -> bool {
+    serde_json::from_str::<IgnoredAny>(text).is_ok()
+}
+
+/// pandas writes a list or a dict as Python prints it. Without escapes, only the quotes differ.
+fn from_python(text: &str) -> Option<Box<RawValue>> {
+    let is_plain = !text.contains(['"', '\\']);
+    is_plain.then(|| RawValue::from_string(text.replace('\'', "\"")).ok())?
+}
+
+/// The digits of a whole number that was written as a float, such as `101.0` or `1.01e+02`. One
+/// that may have lost digits has none: a spreadsheet's `1.23E+11`, or a float from 2^53 on.
+pub fn whole_number(text: &str) -> Option<String> {
+    let value = text.parse::<f64>().ok().filter(|x| x.fract() == 0.0 && x.abs() < 53f64.exp2())?;
+    let mantissa = text.split(['e', 'E']).next()?;
+    let digits = mantissa.bytes().filter(u8::is_ascii_digit).count();
+    ((value.abs() as u64).to_string().len() <= digits).then(|| (value as i64).to_string())
+}
+
+/// Whether a cell looks like an id that was saved as a float. If all of a column's do, they were.
+pub fn is_float_id(cell: &str) -> bool {
+    cell.contains('.') && whole_number(cell.trim()).is_some()
+}
+
+/// An id as its author meant it.
+pub fn id(cell: &str, are_floats: bool) -> Result<String> {
+    let cell = cell.trim();
+    let is_scientific =
+        cell.contains('.') && cell.contains(['+', '-']) && cell.contains(['e', 'E']);
+    if are_floats || is_scientific && cell.parse::<f64>().is_ok() {
+        return whole_number(cell).with_context(|| {
+            format!(
+                "the id {cell:.40} was saved as a float, and is not whole or has lost digits: \
+                 save the ids as text or integers"
+            )
+        });
+    }
+    Ok(cell.to_owned())
+}
+
+/// A float32 by its shortest decimal, since no filter asks for 0.10000000149011612. A large one
+/// is a whole number, and keeps all of its digits.
+pub fn float32_json(value: f32) -> Value {
+    let is_small = value.abs() < 24f32.exp2();
+    value.to_string().parse().ok().filter(|_| is_small).unwrap_or(f64::from(value)).into()
+}
+
+pub fn parse_float(text: &str) -> Result<f32> {
+    text.trim().parse().ok().with_context(|| match text.contains(',') {
+        true => format!("{text:.40?} is not a number: save it with a decimal point, not a comma"),
+        false => format!("{text:.40?} is not a number"),
+    })
+}
+
+/// A vector in one cell, as JSON, NumPy or PostgreSQL writes it.
+pub fn parse_list(text: &str) -> Result<Vec<f32>> {
+    let text = text.trim();
+    if let Some((vector, [])) = Vector::split_from(text.as_bytes()) {
+        return Ok(vector.0);
+    }
+    ensure!(!text.is_empty(), "the vector is missing");
+    if text.contains("...") {
+        bail!("NumPy has shortened the vector with \"...\": save each as a list, with tolist()");
+    }
+    let inside = |(open, close)| text.strip_prefix(open)?.strip_suffix(close);
+    let values = [('[', ']'), ('{', '}'), ('(', ')')].into_iter().find_map(inside).unwrap_or(text);
+    let parsed: Result<_> = match values.contains(',') {
+        true => values.split(',').map(parse_float).collect(),
+        false => values.split_whitespace().map(parse_float).collect(),
+    };
+    parsed.context("the vector must be a list of numbers")
+}

@@ -1,0 +1,74 @@
+//! A folder of Parquet parts, as Spark, DuckDB and pandas write one. A subfolder named
+//! `FIELD=VALUE` gives that field to the rows in it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use percent_encoding::percent_decode_str;
+
+use crate::input::Object;
+use crate::input::cells::CellType;
+
+/// A loop of links ends here.
+const MOST_LEVELS: usize = 16;
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+
+pub struct FolderPart {
+    pub path: PathBuf,
+    /// Its path within the folder.
+    pub name: Arc<str>,
+    pub partition: Object,
+}
+
+/// In the order of their paths, which is how pandas reads them.
+pub fn parts(folder: &Path) -> Result<Vec<FolderPart>> {
+    let mut names = Vec::new();
+    find(folder, Path::new(""), &mut names)?;
+    ensure!(!names.is_empty(), "it is a folder with no Parquet file in it");
+    names.sort_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
+    let mut types = BTreeMap::<_, CellType>::new();
+    for (field, value) in names.iter().flat_map(|name| partition(name)) {
+        let kind = types.entry(field).or_default();
+        *kind = kind.widened(&value);
+    }
+    let part = |name: &PathBuf| {
+        let typed =
+            |(field, value): (String, String)| Ok((field.clone(), types[&field].json(&value)?));
+        let partition = partition(name).map(typed).collect::<Result<_>>()?;
+        Ok(FolderPart { path: folder.join(name), name: name.to_string_lossy().into(), partition })
+    };
+    names.iter().map(part).collect()
+}
+
+fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
+    ensure!(within.iter().count() <= MOST_LEVELS, "its folders nest over {MOST_LEVELS} deep");
+    for entry in fs::read_dir(folder.join(within))? {
+        let entry = entry?;
+        let name = within.join(entry.file_name());
+        match &entry.file_name().to_string_lossy()[..] {
+            "_delta_log" | ".hoodie" => bail!(
+                "it is a Delta Lake or Hudi table, whose files hold deleted rows too: read it \
+                 with its own library, and save it as plain Parquet"
+            ),
+            "_temporary" => bail!("the job that writes it has not finished: it has _temporary"),
+            // Marks of success, checksums and descriptions.
+            other if other.starts_with(['.', '_']) && !other.contains('=') => {}
+            other if other.ends_with(".md") => {}
+            _ if entry.path().is_dir() => find(folder, &name, found)?,
+            _ => found.push(name),
+        }
+    }
+    Ok(())
+}
+
+/// The fields that a part's folders name. A null is an empty value.
+fn partition(name: &Path) -> impl Iterator<Item = (String, String)> {
+    let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    name.parent().into_iter().flatten().filter_map(move |folder| {
+        let (field, value) = folder.to_str()?.split_once('=')?;
+        Some((decode(field), decode(if value == NULL_PARTITION { "" } else { value })))
+    })
+}

@@ -1,0 +1,262 @@
+//! Parquet, by way of Arrow: one file, or a folder of parts.
+
+mod folder;
+mod pandas;
+mod values;
+
+use std::fs::File;
+use std::iter;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow_array::RecordBatch;
+use arrow_schema::{DataType, Field, FieldRef, Schema, TimeUnit};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::{LogicalType, Type as PhysicalType};
+use parquet::schema::types::Type;
+use rayon::prelude::*;
+use serde_json::value::to_raw_value;
+
+use super::fields::{LEAVE_OUT, check_distinct};
+use super::parallel::{flatten, map_ahead};
+use super::{Entry, Fields, Object, Origin, Source, Stream};
+use folder::FolderPart;
+use pandas::Index;
+
+const BATCH_ROWS: usize = 1024;
+
+pub struct Parquet {
+    parts: Vec<Part>,
+    rows: u64,
+    /// Whether a data frame's index gives the ids.
+    takes_index: bool,
+}
+
+enum Part {
+    Alone(File),
+    /// Opened in its turn, since a folder may have thousands.
+    InFolder(FolderPart),
+}
+
+impl Part {
+    fn open(&self, fields: &Fields) -> Result<Table> {
+        match self {
+            Part::Alone(file) => Table::open(file.try_clone()?, Object::new(), fields),
+            Part::InFolder(FolderPart { path, partition, .. }) => {
+                Table::open(File::open(path)?, partition.clone(), fields)
+            }
+        }
+    }
+
+    fn origin(&self) -> Option<Origin> {
+        match self {
+            Part::Alone(_) => None,
+            Part::InFolder(part) => Some(Origin::Part(part.name.clone())),
+        }
+    }
+
+    /// Adds its name to an error.
+    fn named<T>(&self, outcome: Result<T>) -> Result<T> {
+        match self.origin() {
+            Some(origin) => outcome.context(origin),
+            None => outcome,
+        }
+    }
+}
+
+impl Parquet {
+    pub fn open(file: File, fields: &Fields) -> Result<Parquet> {
+        Parquet::new(vec![Part::Alone(file)], fields)
+    }
+
+    pub fn open_folder(path: &Path, fields: &Fields) -> Result<Parquet> {
+        Parquet::new(folder::parts(path)?.into_iter().map(Part::InFolder).collect(), fields)
+    }
+
+    fn new(parts: Vec<Part>, fields: &Fields) -> Result<Parquet> {
+        let (mut rows, mut takes_index) = (0u64, false);
+        for part in &parts {
+            let table = part.named(part.open(fields))?;
+            takes_index |= table.index.as_ref().is_some_and(|index| !index.is_row_numbers(rows));
+            rows = rows.saturating_add(table.rows);
+        }
+        Ok(Parquet { parts, rows, takes_index })
+    }
+
+    fn read<'a>(&self, part: &'a Part, fields: &Fields) -> Result<Stream<'a, Entry>> {
+        let mut table = part.open(fields)?;
+        table.index.take_if(|_| !self.takes_index);
+        let bytes_of = |(_, batch): &(u64, RecordBatch)| batch.get_array_memory_size();
+        let blocks = map_ahead(table.batches()?, bytes_of, move |(first, batch)| {
+            let vectors = values::vectors(&batch[&table.vector[..]])?.into_par_iter().enumerate();
+            let entry = |(row, vector): (_, Result<_>)| {
+                let entry = table.entry(&batch, first, row)?;
+                Ok(Entry { vector: vector?, origin: part.origin(), ..entry })
+            };
+            Ok(vectors.map(entry).collect())
+        });
+        Ok(flatten(blocks))
+    }
+}
+
+impl Source for Parquet {
+    fn count(&self) -> Option<u64> {
+        Some(self.rows)
+    }
+
+    fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>> {
+        Ok(Box::new(self.parts.iter().flat_map(move |part| {
+            let entries = self.read(part, fields).unwrap_or_else(|e| Box::new(iter::once(Err(e))));
+            entries.map(|entry| entry.or_else(|error| part.named(Err(error))))
+        })))
+    }
+}
+
+/// One open file, and what its columns are for.
+struct Table {
+    file: File,
+    metadata: ArrowReaderMetadata,
+    rows: u64,
+    vector: String,
+    /// The columns that are fields.
+    columns: Vec<FieldRef>,
+    /// Fields that its folders' names give to every row.
+    partition: Object,
+    /// A field that pandas saved as a range.
+    range: Option<(String, pandas::Range)>,
+    /// The index, if it could give the ids.
+    index: Option<Index>,
+}
+
+impl Table {
+    fn open(file: File, mut partition: Object, fields: &Fields) -> Result<Table> {
+        let metadata = unless_panic(|| load_metadata(&file))?;
+        let (schema, footer) = (metadata.schema().clone(), metadata.metadata());
+        let rows = footer.file_metadata().num_rows();
+        let in_groups: i128 = footer.row_groups().iter().map(|g| i128::from(g.num_rows())).sum();
+        ensure!(in_groups == rows.into(), "it is damaged: it claims {rows} rows and {in_groups}");
+        let rows = rows.try_into()?;
+
+        let names = || schema.fields().iter().map(|field| &field.name()[..]);
+        check_distinct(names())?;
+        let vector = fields.vector(names())?.to_owned();
+        let index = Index::of(&schema, rows)?;
+        let all_names = names().chain(partition.keys().map(String::as_str));
+        let takes_index = fields.takes_index(all_names.chain(index.as_ref().and_then(Index::name)));
+        let range = index.as_ref().map(|index| index.as_field(fields, takes_index)).transpose()?;
+        // A named index that gives the ids stays in the payload too, unless there is a whole one.
+        let left_out = index.as_ref().filter(|_| takes_index && names().any(|n| n == "payload"));
+        let wants = |name: &str| {
+            fields.is_id(name) || fields.wants(name) && Some(name) != left_out.and_then(Index::name)
+        };
+        let is_field = |field: &&FieldRef| {
+            let is_leftover = pandas::is_unnamed_index(field, takes_index);
+            *field.name() != vector
+                && wants(field.name())
+                && (!is_leftover || fields.is_id(field.name()))
+        };
+        let columns: Vec<_> = schema.fields().iter().filter(is_field).cloned().collect();
+        for column in metadata.parquet_schema().root_schema().get_fields() {
+            if has_variant(column) && columns.iter().any(|read| read.name() == column.name()) {
+                bail!(
+                    "the column {:?} is a VARIANT: cast it to JSON, or {LEAVE_OUT}",
+                    column.name()
+                );
+            }
+        }
+        partition.retain(|name, _| wants(name));
+        let range = range.flatten().filter(|(name, _)| wants(name));
+        let index = index.filter(|_| takes_index);
+        Ok(Table { file, metadata, rows, vector, columns, partition, range, index })
+    }
+
+    /// Each with the number of its first row.
+    fn batches(&self) -> Result<Stream<'static, (u64, RecordBatch)>> {
+        let index = self.index.as_ref().and_then(Index::column);
+        let names = self.columns.iter().map(|column| &column.name()[..]);
+        let names = names.chain([&self.vector[..]]).chain(index);
+        let roots = names.map(|name| self.metadata.schema().index_of(name));
+        let roots = roots.collect::<Result<Vec<_>, _>>()?;
+        let (file, metadata) = (self.file.try_clone()?, self.metadata.clone());
+        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
+        let projection = ProjectionMask::roots(builder.parquet_schema(), roots);
+        let builder = builder.with_projection(projection).with_batch_size(BATCH_ROWS);
+        let mut reader = unless_panic(|| Ok(builder.build()?))?;
+        let (mut read, rows) = (0, self.rows);
+        let mut next = move || {
+            let batch = unless_panic(|| reader.next().transpose().context("it is damaged"))?;
+            let first = read;
+            read += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
+            let is_right = if batch.is_some() { read <= rows } else { read == rows };
+            ensure!(is_right, "it is damaged: it should have {rows} rows, but {read} were read");
+            Ok(batch.map(|batch| (first, batch)))
+        };
+        Ok(Box::new(iter::from_fn(move || next().transpose())))
+    }
+
+    /// All of a row but its vector. The batch starts at the file's row `first`.
+    fn entry(&self, batch: &RecordBatch, first: u64, row: usize) -> Result<Entry> {
+        let value = |name: &str| {
+            let (position, field) =
+                batch.schema_ref().column_with_name(name).context("is unread")?;
+            let json = values::json(field, batch.column(position), row);
+            json.with_context(|| format!("the column {name:?}"))
+        };
+        let label = |range: &pandas::Range| to_raw_value(&range.label(first + row as u64));
+        let mut fields = self.partition.clone();
+        for column in &self.columns {
+            fields.insert(column.name().clone(), value(column.name())?);
+        }
+        if let Some((name, range)) = &self.range {
+            fields.entry(name.clone()).or_insert(label(range)?);
+        }
+        let index = match &self.index {
+            Some(Index::Column(name)) => Some(value(name)?),
+            Some(Index::Range(range)) => Some(label(range)?),
+            Some(Index::Lost(_)) | None => None,
+        };
+        Ok(Entry { fields, index, ..Entry::default() })
+    }
+}
+
+fn load_metadata(file: &File) -> Result<ArrowReaderMetadata> {
+    let metadata = ArrowReaderMetadata::load(file, ArrowReaderOptions::new());
+    let metadata = metadata.context("it is not a Parquet file, or is cut off")?;
+    let leaves = metadata.parquet_schema().columns();
+    if leaves.iter().all(|leaf| leaf.physical_type() != PhysicalType::INT96) {
+        return Ok(metadata);
+    }
+    // Spark's timestamps. Read as nanoseconds, those outside 1677 to 2262 would wrap around.
+    let schema = metadata.schema();
+    let fields: Vec<_> = schema.fields().iter().map(in_microseconds).collect();
+    let schema = Schema::new_with_metadata(fields, schema.metadata().clone());
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
+    Ok(ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?)
+}
+
+fn in_microseconds(field: &FieldRef) -> FieldRef {
+    let data_type = match field.data_type() {
+        DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),
+        DataType::List(item) => DataType::List(in_microseconds(item)),
+        DataType::Map(entry, is_sorted) => DataType::Map(in_microseconds(entry), *is_sorted),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(in_microseconds).collect()),
+        other => other.clone(),
+    };
+    Arc::new(Field::clone(field).with_data_type(data_type))
+}
+
+/// Arrow would give a variant's encoded bytes as if they were its value.
+fn has_variant(column: &Type) -> bool {
+    matches!(column.get_basic_info().logical_type_ref(), Some(LogicalType::Variant { .. }))
+        || column.is_group() && column.get_fields().iter().any(|inner| has_variant(inner))
+}
+
+/// The library panics on some damaged files.
+fn unless_panic<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(read)).ok().context("it is damaged")?
+}

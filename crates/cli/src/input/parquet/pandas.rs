@@ -1,0 +1,94 @@
+//! A data frame's index, which pandas describes in a file's metadata.
+
+use anyhow::{Context, Result, bail};
+use arrow_schema::{Field, Schema};
+use serde::Deserialize;
+
+use crate::input::fields::{Fields, UNNAMED_INDEX};
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub enum Index {
+    Column(String),
+    /// Evenly spaced integers have no column.
+    Range(Range),
+    /// The name of a range that describes other rows than the file's: the frame was cut up later.
+    #[serde(skip)]
+    Lost(String),
+}
+
+#[derive(Clone, Deserialize)]
+pub struct Range {
+    name: Option<String>,
+    start: i64,
+    stop: i64,
+    step: i64,
+}
+
+impl Range {
+    pub fn label(&self, row: u64) -> i128 {
+        i128::from(self.start) + i128::from(row) * i128::from(self.step)
+    }
+
+    fn has_length(&self, rows: u64) -> bool {
+        let is_inside =
+            |row| (i128::from(self.stop) - self.label(row)).signum() == self.step.signum().into();
+        !is_inside(rows) && rows.checked_sub(1).is_none_or(is_inside)
+    }
+}
+
+impl Index {
+    /// A file's index, unless it has none or one of several levels.
+    pub fn of(schema: &Schema, rows: u64) -> Result<Option<Index>> {
+        #[derive(Deserialize)]
+        struct Frame {
+            index_columns: Vec<Index>,
+        }
+        let Some(json) = schema.metadata().get("pandas") else { return Ok(None) };
+        let Frame { mut index_columns } =
+            serde_json::from_str(json).context("its pandas metadata can't be read")?;
+        Ok(match index_columns.pop().filter(|_| index_columns.is_empty()) {
+            Some(Index::Range(range)) if !range.has_length(rows) => range.name.map(Index::Lost),
+            Some(Index::Column(name)) if schema.index_of(&name).is_err() => None,
+            index => index,
+        })
+    }
+
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Index::Column(name) | Index::Lost(name) => Some(name),
+            Index::Range(range) => range.name.as_deref(),
+        }
+    }
+
+    pub fn column(&self) -> Option<&str> {
+        self.name().filter(|_| matches!(self, Index::Column(_)))
+    }
+
+    /// Whether it only counts the rows: from 0, or on from the parts before its own.
+    pub fn is_row_numbers(&self, rows_before: u64) -> bool {
+        matches!(self, Index::Range(Range { name: None, start, step: 1, .. })
+            if *start == 0 || u64::try_from(*start) == Ok(rows_before))
+    }
+
+    /// A range that stands in for a column, with that column's name.
+    pub fn as_field(&self, fields: &Fields, gives_ids: bool) -> Result<Option<(String, Range)>> {
+        Ok(match self {
+            Index::Lost(name) if gives_ids || fields.may_be_id(name) => bail!(
+                "pandas saved the index {name:?} as one range for the whole frame, so this part's \
+                 ids are lost: save it again with to_parquet(..., index=True)"
+            ),
+            Index::Range(range) => {
+                let unnamed = fields.is_id(UNNAMED_INDEX).then(|| UNNAMED_INDEX.to_owned());
+                range.name.clone().or(unnamed).map(|name| (name, range.clone()))
+            }
+            Index::Column(_) | Index::Lost(_) => None,
+        })
+    }
+}
+
+/// Whether a column is an index with no name that adds nothing to a payload: it gives the ids, or
+/// its numbers are what a selection left of the row numbers.
+pub fn is_unnamed_index(column: &Field, gives_ids: bool) -> bool {
+    column.name() == UNNAMED_INDEX && (gives_ids || column.data_type().is_integer())
+}

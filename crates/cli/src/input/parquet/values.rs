@@ -1,0 +1,149 @@
+//! Arrow's values as vectors and as JSON.
+//!
+//! Arrow's own JSON writer would turn bytes into hexadecimal, a UUID among them, and give each
+//! unit and zone of time another form.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Float16Type, Float32Type, Float64Type, Int64Type};
+use arrow_array::{Array, ArrayRef, downcast_dictionary_array};
+use arrow_cast::cast;
+use arrow_cast::display::{ArrayFormatter, FormatOptions};
+use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
+use serde_json::value::{RawValue, to_raw_value};
+use uuid::Uuid;
+
+use crate::input::cells::{float32_json, parse_list};
+use crate::input::fields::LEAVE_OUT;
+
+/// A column's vectors: lists of any kind of number, or such lists as text.
+pub fn vectors(column: &ArrayRef) -> Result<Vec<Result<Vec<f32>>>> {
+    const MISSING: &str = "the vector is null or empty, or has a null in it";
+    if column.data_type().is_string() {
+        let texts = cast(column, &DataType::LargeUtf8)?;
+        let texts = texts.as_string::<i64>().iter();
+        return Ok(texts.map(|text| parse_list(text.context(MISSING)?)).collect());
+    }
+    if !item_of(column.data_type()).is_some_and(|item| item.data_type().is_numeric()) {
+        let held = column.data_type().to_string();
+        bail!("the vector's column holds {held:.100}: save it as lists of numbers");
+    }
+    let floats = DataType::LargeList(Arc::new(Field::new_list_field(DataType::Float32, true)));
+    let vector = |list: Option<ArrayRef>| {
+        let list = list.filter(|list| !list.is_empty() && list.null_count() == 0);
+        Ok(list.context(MISSING)?.as_primitive::<Float32Type>().values().to_vec())
+    };
+    Ok(cast(column, &floats)?.as_list::<i64>().iter().map(vector).collect())
+}
+
+/// What any kind of list holds.
+fn item_of(data_type: &DataType) -> Option<&FieldRef> {
+    use DataType::*;
+    match data_type {
+        List(item) | LargeList(item) | FixedSizeList(item, _) => Some(item),
+        ListView(item) | LargeListView(item) => Some(item),
+        _ => None,
+    }
+}
+
+/// One value of an array that `field` describes.
+pub fn json(field: &Field, array: &dyn Array, row: usize) -> Result<Box<RawValue>> {
+    use DataType::*;
+    if array.is_null(row) {
+        return Ok(RawValue::NULL.to_owned());
+    }
+    let extension = field.extension_type_name().unwrap_or_default();
+    ensure!(extension != "pandas.period", "it holds periods: save them as text, or {LEAVE_OUT}");
+    let list = |item: &Field, items: ArrayRef| {
+        let items = (0..items.len()).map(|at| json(item, &items, at));
+        anyhow::Ok(to_raw_value(&items.collect::<Result<Vec<_>>>()?)?)
+    };
+    let bytes = |bytes: &[u8]| {
+        let text = str::from_utf8(bytes).ok();
+        let text = text.with_context(|| format!("it is not text: {LEAVE_OUT}"))?;
+        anyhow::Ok(to_raw_value(text)?)
+    };
+    Ok(match array.data_type() {
+        Null => RawValue::NULL.to_owned(),
+        Float16 => {
+            to_raw_value(&float32_json(array.as_primitive::<Float16Type>().value(row).into()))?
+        }
+        Float32 => to_raw_value(&float32_json(array.as_primitive::<Float32Type>().value(row)))?,
+        Float64 => to_raw_value(&array.as_primitive::<Float64Type>().value(row))?,
+        // A decimal keeps all of its digits.
+        other if other.is_numeric() || *other == Boolean => {
+            RawValue::from_string(text(array, row)?)?
+        }
+        other if other.is_string() && extension == "arrow.json" => {
+            serde_json::from_str(&text(array, row)?)?
+        }
+        Utf8 | LargeUtf8 | Utf8View | Date32 | Time32(_) | Time64(_) => {
+            to_raw_value(&text(array, row)?)?
+        }
+        Date64 => json(field, &cast(&array.slice(row, 1), &Date32)?, 0)?,
+        Timestamp(unit, _) => {
+            // Arrow keeps instants in UTC, and one with no zone is taken to be so too.
+            let ticks = cast(&array.slice(row, 1), &Int64)?;
+            to_raw_value(&(text(&cast(&ticks, &Timestamp(*unit, None))?, 0)? + "Z"))?
+        }
+        Duration(unit) => {
+            let ticks = cast(&array.slice(row, 1), &Int64)?.as_primitive::<Int64Type>().value(0);
+            to_raw_value(&(ticks as f64 / per_second(*unit)))?
+        }
+        FixedSizeBinary(_) if extension == "arrow.uuid" => {
+            let uuid = Uuid::from_slice(array.as_fixed_size_binary().value(row));
+            to_raw_value(&uuid.ok().context("a UUID has 16 bytes")?.to_string())?
+        }
+        FixedSizeBinary(_) => bytes(array.as_fixed_size_binary().value(row))?,
+        Binary => bytes(array.as_binary::<i32>().value(row))?,
+        LargeBinary => bytes(array.as_binary::<i64>().value(row))?,
+        BinaryView => bytes(array.as_binary_view().value(row))?,
+        List(item) => list(item, array.as_list::<i32>().value(row))?,
+        LargeList(item) => list(item, array.as_list::<i64>().value(row))?,
+        ListView(item) => list(item, array.as_list_view::<i32>().value(row))?,
+        LargeListView(item) => list(item, array.as_list_view::<i64>().value(row))?,
+        FixedSizeList(item, _) => list(item, array.as_fixed_size_list().value(row))?,
+        Struct(fields) => {
+            let columns = fields.iter().zip(array.as_struct().columns());
+            object(
+                columns
+                    .map(|(field, column)| Ok((field.name().clone(), json(field, column, row)?))),
+            )?
+        }
+        Map(..) => {
+            let entries = array.as_map().value(row);
+            let part = |which: usize, at| json(&entries.fields()[which], entries.column(which), at);
+            object((0..entries.len()).map(|at| {
+                let key = part(0, at)?;
+                let name = serde_json::from_str(key.get()).unwrap_or_else(|_| key.get().to_owned());
+                Ok((name, part(1, at)?))
+            }))?
+        }
+        Dictionary(..) => downcast_dictionary_array! {
+            array => json(field, array.values(), array.key(row).context("its key is null")?)?,
+            _ => unreachable!("it is a dictionary"),
+        },
+        other => bail!("it holds {other}, which JSON lacks: save it as text, or {LEAVE_OUT}"),
+    })
+}
+
+fn object(entries: impl Iterator<Item = Result<(String, Box<RawValue>)>>) -> Result<Box<RawValue>> {
+    Ok(to_raw_value(&entries.collect::<Result<BTreeMap<_, _>>>()?)?)
+}
+
+/// A value as Arrow prints it, which for dates and times is as RFC 3339 has them.
+fn text(array: &dyn Array, row: usize) -> Result<String> {
+    Ok(ArrayFormatter::try_new(array, &FormatOptions::new())?.value(row).try_to_string()?)
+}
+
+fn per_second(unit: TimeUnit) -> f64 {
+    match unit {
+        TimeUnit::Second => 1.0,
+        TimeUnit::Millisecond => 1e3,
+        TimeUnit::Microsecond => 1e6,
+        TimeUnit::Nanosecond => 1e9,
+    }
+}

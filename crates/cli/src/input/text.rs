@@ -1,0 +1,104 @@
+//! Text files, which may be gzipped, in UTF-8 or whatever their byte order mark says.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::iter;
+use std::path::Path;
+
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use csv::{ReaderBuilder, StringRecord};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+use super::format::{open_regular, unpacking};
+use super::{Origin, Stream};
+
+const MAX_LINE_BYTES: u64 = 4 << 20;
+const BUFFER_BYTES: usize = 1 << 20;
+/// Put after a CSV file's last line. A quote that is never closed swallows it, and the parser
+/// gives no other sign of one.
+const END_MARK: &str = "\0end of file\0";
+
+/// Only one reading of it may be under way.
+pub struct Text(File);
+
+impl Text {
+    pub fn open(path: &Path) -> Result<Text> {
+        Ok(Text(open_regular(path)?))
+    }
+
+    pub fn new(file: File) -> Text {
+        Text(file)
+    }
+
+    /// Its bytes from the start, as UTF-8.
+    pub fn read(&self) -> Result<impl BufRead + Send + use<>> {
+        let bytes = unpacking(self.0.try_clone()?)?;
+        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes);
+        Ok(BufReader::with_capacity(BUFFER_BYTES, text))
+    }
+
+    /// The lines that aren't blank, trimmed.
+    pub(super) fn lines(&self) -> Result<Stream<'static, (Origin, String)>> {
+        let (mut reader, mut line, mut number) = (self.read()?, String::new(), 0);
+        let mut next = move || {
+            loop {
+                line.clear();
+                number += 1;
+                let read = reader.by_ref().take(MAX_LINE_BYTES).read_line(&mut line);
+                let length = read.context(Origin::Line(number))? as u64;
+                ensure!(
+                    length < MAX_LINE_BYTES,
+                    "line {number} is over {MAX_LINE_BYTES} bytes: each row needs a line of its own"
+                );
+                if length == 0 {
+                    return Ok(None);
+                }
+                if !line.trim().is_empty() {
+                    return Ok(Some((Origin::Line(number), line.trim().to_owned())));
+                }
+            }
+        };
+        Ok(Box::new(iter::from_fn(move || next().transpose())))
+    }
+
+    /// Its rows as CSV, but for those whose cells are all blank.
+    pub(super) fn records(&self, delimiter: u8) -> Result<Stream<'static, (Origin, StringRecord)>> {
+        let text = self.read()?.chain(&b"\n"[..]).chain(END_MARK.as_bytes()).take(0);
+        let mut builder = ReaderBuilder::new();
+        let mut reader =
+            builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
+        let (mut record, mut number, mut has_ended) = (StringRecord::new(), 1, false);
+        let mut next = move || {
+            while !has_ended {
+                reader.get_mut().set_limit(MAX_LINE_BYTES);
+                let read = reader.read_record(&mut record);
+                // The parser's own count lags by a line where lines end in CRLF or CR.
+                let origin = Origin::Line(number);
+                number +=
+                    1 + record.as_slice().bytes().filter(|&byte| byte == b'\n').count() as u64;
+                match read {
+                    Err(error) if error.is_io_error() => return Err(error).context(origin),
+                    Err(_) => bail!("{origin} is not UTF-8: save the file as UTF-8"),
+                    Ok(_) => has_ended = record.as_slice() == END_MARK,
+                }
+                let is_endless = reader.get_ref().limit() == 0
+                    || record.as_slice().ends_with(END_MARK) && !has_ended;
+                ensure!(
+                    !is_endless,
+                    "{origin} has a quote that is not closed, or is over {MAX_LINE_BYTES} bytes"
+                );
+                if !has_ended && !record.as_slice().trim().is_empty() {
+                    return Ok(Some((origin, record.clone())));
+                }
+            }
+            Ok(None)
+        };
+        Ok(Box::new(iter::from_fn(move || next().transpose())))
+    }
+}
+
+/// An error from a parser that was given one line, and so would call it line 1.
+pub fn within_line(error: impl Display) -> Error {
+    anyhow!(error.to_string().replace(" at line 1 column ", " at column "))
+}

@@ -1,5 +1,7 @@
 //! Times the codec's main calls at 384 dimensions, on one thread, with everything in cache.
 
+#![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
+
 use std::hint::black_box;
 use std::time::Instant;
 

@@ -18,7 +18,13 @@ pub(crate) const MAX_DEPTH: usize = 6;
 
 /// Consecutive ids share a page, so that a change to a clone copies little.
 const PAGE_IDS: AnchorId = 64;
-type Page = [Option<Bytes>; PAGE_IDS as usize];
+
+#[derive(Clone, Debug)]
+struct Page {
+    anchors: [Option<Bytes>; PAGE_IDS as usize],
+    /// What each has added to the digest. Mapped bytes may be damaged by the time they are removed.
+    hashes: [u64; PAGE_IDS as usize],
+}
 
 /// Bytes that are no code or anchor of this space, or that name a missing anchor.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,20 +72,20 @@ impl Anchors {
     /// One anchor's bytes.
     #[inline]
     pub fn get(&self, id: AnchorId) -> Option<&Bytes> {
-        self.pages[self.find_page(id).ok()?].1[(id % PAGE_IDS) as usize].as_ref()
+        self.pages[self.find_page(id).ok()?].1.anchors[(id % PAGE_IDS) as usize].as_ref()
     }
 
     /// All of them, by rising id.
     pub fn iter(&self) -> impl Iterator<Item = (AnchorId, &Bytes)> {
         self.pages.iter().flat_map(|(number, page)| {
-            let slots = (0..PAGE_IDS).zip(page.iter());
+            let slots = (0..PAGE_IDS).zip(&page.anchors);
             slots.filter_map(move |(slot, anchor)| {
                 Some((number * PAGE_IDS + slot, anchor.as_ref()?))
             })
         })
     }
 
-    /// A hash of all ids and contents. It is kept up to date, so it costs nothing.
+    /// A hash of all ids and contents, as they were inserted. It is kept up to date, so it costs nothing.
     pub fn digest(&self) -> u64 {
         self.digest
     }
@@ -132,17 +138,18 @@ impl Anchors {
         let found = self.find_page(id);
         let pages = Arc::make_mut(&mut self.pages);
         let place = found.unwrap_or_else(|place| {
-            pages.insert(place, (id / PAGE_IDS, Arc::new([const { None }; PAGE_IDS as usize])));
+            pages.insert(
+                place,
+                (id / PAGE_IDS, Arc::new(Page { anchors: [const { None }; _], hashes: [0; _] })),
+            );
             place
         });
         let page = Arc::make_mut(&mut pages[place].1);
-        let slot = &mut page[(id % PAGE_IDS) as usize];
-        let hash = |slot: &Option<Bytes>| {
-            slot.as_ref().map_or(0, |bytes| xxh3_64_with_seed(bytes, id.into()))
-        };
-        self.digest = self.digest.wrapping_sub(hash(slot)).wrapping_add(hash(&anchor));
-        *slot = anchor;
-        if page.iter().all(Option::is_none) {
+        let slot = (id % PAGE_IDS) as usize;
+        let hash = anchor.as_ref().map_or(0, |bytes| xxh3_64_with_seed(bytes, id.into()));
+        self.digest = self.digest.wrapping_sub(page.hashes[slot]).wrapping_add(hash);
+        (page.anchors[slot], page.hashes[slot]) = (anchor, hash);
+        if page.anchors.iter().all(Option::is_none) {
             pages.remove(place);
         }
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 pub use disk::{Advice, Disk, File, Lock, is_unreadable};
 pub use memory::{Counters, Fault, MemoryDisk};
-pub use paging::{Paging, fetch, keep, paged_bytes};
+pub use paging::{Paging, fetch, fetch_all, keep, paged_bytes};
 pub use real::system::heap_bytes;
 pub use real::{RealDisk, lower_priority, return_freed_memory, trim_heap};
 
@@ -73,6 +73,7 @@ impl Host {
     }
 
     /// Runs slow or blocking `work` without holding up the async runtime.
+    #[allow(clippy::disallowed_methods, reason = "it starts a thread only if the host has them")]
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         if !self.threads {
             return work();

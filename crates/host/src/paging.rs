@@ -4,9 +4,10 @@
 //! better by asking for it all first. None of this changes what is read, so it needs no simulation.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::real::{advise_memory, system};
+use crate::real::{read_ahead, system};
 
 /// The kernel cuts a request to read ahead down to the device's limit, which lies between these.
 const REQUEST_BYTES: [usize; 2] = [2 << 20, 128 << 10];
@@ -17,10 +18,37 @@ const PATIENCE_ROUNDS: u32 = 8;
 
 /// Starts loading mapped bytes from the disk, and returns at once. It costs a system call.
 pub fn fetch(bytes: &[u8]) {
+    fetch_addresses(addresses_of(bytes));
+}
+
+/// [`fetch`] for many pieces. Those that lie within `gap_bytes` of each other share one request.
+/// Returns how many bytes it has asked for.
+pub fn fetch_all<'a>(pieces: impl IntoIterator<Item = &'a [u8]>, gap_bytes: usize) -> usize {
+    let pieces = pieces.into_iter().filter(|piece| !piece.is_empty());
+    let mut ranges: Vec<_> = pieces.map(addresses_of).collect();
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, merged| {
+        let is_near = next.start.saturating_sub(merged.end) <= gap_bytes;
+        if is_near {
+            merged.end = merged.end.max(next.end);
+        }
+        is_near
+    });
+    ranges.iter().cloned().for_each(fetch_addresses);
+    ranges.iter().map(Range::len).sum()
+}
+
+fn addresses_of(bytes: &[u8]) -> Range<usize> {
+    bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()
+}
+
+fn fetch_addresses(range: Range<usize>) {
     // Long requests are fewer, and the short ones then ask only for what those were denied.
-    let [long, short] = REQUEST_BYTES;
-    let pieces = bytes.chunks(long).chain(bytes.chunks(short).skip(1));
-    pieces.for_each(|piece| _ = advise_memory(piece, libc::MADV_WILLNEED));
+    for (len, skip) in REQUEST_BYTES.into_iter().zip([0, 1]) {
+        for start in range.clone().step_by(len).skip(skip) {
+            read_ahead(start..range.end.min(start.saturating_add(len)));
+        }
+    }
 }
 
 /// Waits for mapped bytes, and has them outlast the pages that are only read. It costs system calls.

@@ -3,6 +3,8 @@
 //! It starts from an index that the `search_bench` example has built, whose ids are row numbers.
 //! Its memory and disk figures come from Linux's `/proc`.
 
+#![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
+
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};

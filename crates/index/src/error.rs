@@ -33,3 +33,7 @@ impl Error {
 pub(crate) fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
+
+pub(crate) fn damaged_since_check() -> Error {
+    Error::Damaged("a table changed on the disk just after it was checked".to_owned())
+}

@@ -64,7 +64,12 @@ impl<'a> Transaction<'a> {
 
     /// Removes the record of `cell` with this key, and says whether there was one.
     pub fn remove(&mut self, cell: Cell, key: Key) -> Result<bool> {
-        self.attempt(|this| this.draft.remove(cell, key, this.store))
+        Ok(self.remove_all([(cell, key)])? > 0)
+    }
+
+    /// [`Transaction::remove`] for many records, which it counts. It reads far less from the disk.
+    pub fn remove_all(&mut self, records: impl IntoIterator<Item = (Cell, Key)>) -> Result<usize> {
+        self.attempt(|this| this.draft.remove_all(Vec::from_iter(records), this.store))
     }
 
     /// Visits every record in [`Member`] order, and moves it to the cell returned, or removes it

@@ -1,5 +1,7 @@
 //! The codec, through its public interface. Every test is seeded.
 
+#![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
+
 mod damage;
 mod encoding;
 mod format;

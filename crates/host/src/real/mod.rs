@@ -1,5 +1,7 @@
 //! The machine that this process runs on.
 
+#![allow(clippy::disallowed_methods, reason = "this is the real machine")]
+
 #[cfg_attr(any(target_os = "linux", target_os = "android"), path = "linux.rs")]
 #[cfg_attr(not(any(target_os = "linux", target_os = "android")), path = "other.rs")]
 pub(crate) mod system;
@@ -10,6 +12,7 @@ mod mapping;
 
 use std::fs;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -176,9 +179,18 @@ fn pages_of(bytes: &[u8]) -> (*mut libc::c_void, usize) {
 
 /// Gives advice that changes no byte, about the pages that `bytes` lie in.
 #[allow(unsafe_code)]
-pub(crate) fn advise_memory(bytes: &[u8], advice: i32) -> io::Result<()> {
+fn advise_memory(bytes: &[u8], advice: i32) -> io::Result<()> {
     let (start, len) = pages_of(bytes);
     // SAFETY: the pages are mapped for as long as `bytes` lives, and keep their content.
     let failed = unsafe { libc::madvise(start, len, advice) } != 0;
     if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// Starts loading whatever files are mapped at these addresses.
+#[allow(unsafe_code)]
+pub(crate) fn read_ahead(addresses: Range<usize>) {
+    let start = addresses.start / page_size() * page_size();
+    let pointer = std::ptr::without_provenance_mut(start);
+    // SAFETY: this advice changes no byte and no mapping, whatever lies at the addresses.
+    unsafe { libc::madvise(pointer, addresses.end - start, libc::MADV_WILLNEED) };
 }

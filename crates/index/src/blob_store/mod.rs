@@ -20,7 +20,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::{Disk, fetch};
+use cellsync_host::{Disk, fetch, fetch_all};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,6 +44,8 @@ const BRIEF_BYTES: usize = 16 << 10;
 const SMALL_COMMIT_BYTES: usize = 128 << 10;
 /// A blob this long is worth a request to read ahead, before it is read whole.
 const FETCH_BYTES: usize = 8 << 10;
+/// Among blobs that are all wanted, reading over a gap this long costs less than another request.
+const FETCH_GAP_BYTES: usize = 128 << 10;
 /// Room for a few removals, however small the index.
 const LEAST_RESERVE_BYTES: u64 = 16 << 10;
 
@@ -226,7 +228,8 @@ impl BlobStore {
 
     /// Starts loading every blob of a kind, so that reading them all waits for the disk once.
     pub fn fetch(&self, kind: u8) {
-        self.segments.fetch(self.locations_of(kind).map(|(_, location)| *location).collect());
+        let blobs: Vec<_> = self.blobs(kind).collect();
+        fetch_all(blobs.iter().map(|(_, blob)| &blob.bytes[..]), FETCH_GAP_BYTES);
     }
 
     /// A blob's mapped bytes, aligned to 64. They are not checked, and may hold flipped bits.

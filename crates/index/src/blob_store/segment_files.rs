@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::{Advice, File, fetch, is_unreadable};
+use cellsync_host::{Advice, File, is_unreadable};
 
 use super::folder::Folder;
 use super::garbage::Usage;
@@ -18,8 +18,6 @@ pub(super) const HUGE_PAGE_BYTES: u64 = 2 << 20;
 const MAGIC: &[u8] = b"cellsync volume\n";
 const LEAST_LIMIT_BYTES: u64 = 256 << 10;
 const MOST_LIMIT_BYTES: u64 = 16 << 20;
-/// Reading over a gap this long costs less than another request to the disk.
-const FETCH_GAP_BYTES: u64 = 128 << 10;
 
 fn file_name(number: u32, stream: Stream) -> String {
     format!("{number:08}.{}", stream.extension())
@@ -202,20 +200,6 @@ impl SegmentFiles {
             let mut bytes = vec![0; location.len as usize];
             file.salvage_at(location.range().start, &mut bytes).map(|()| bytes)
         }))
-    }
-
-    /// Starts loading blobs, with one request for those that lie near each other.
-    pub fn fetch(&self, mut locations: Vec<Location>) {
-        locations.sort_unstable_by_key(|location| (location.segment, location.offset));
-        let are_near = |a: &Location, b: &Location| {
-            a.segment == b.segment && b.range().start <= a.range().end + FETCH_GAP_BYTES
-        };
-        for near in locations.chunk_by(are_near) {
-            let range = near[0].range().start..near[near.len() - 1].range().end;
-            if let Some(Ok(bytes)) = self.file(near[0].segment).map(|file| file.map(range)) {
-                fetch(&bytes);
-            }
-        }
     }
 
     pub fn advise(&self, location: &Location, advice: Advice) {

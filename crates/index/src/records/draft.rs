@@ -7,13 +7,15 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Cell, CellSum, Key, Member, Record};
+use cellsync_host::fetch_all;
 
-use super::keys::{self, Entry};
+use super::keys::Entry;
 use super::page::PageWriter;
 use super::pages::{BLOCK_ROWS, block_rows};
 use super::segments::SEGMENT_ROWS;
-use super::{Records, Row, anchors, is_set};
-use crate::blob_store::{BlobId, BlobStore};
+use super::{FETCH_GAP_BYTES, Records, Row, anchors, is_set};
+use crate::blob_store::{BlobId, BlobStore, kind};
+use crate::error::damaged_since_check;
 use crate::{Error, Result};
 
 /// Limits on what waits on the heap: about 9 MB of keys and 2 MB of anchors.
@@ -21,6 +23,19 @@ const MOST_NEW_KEYS: usize = 1 << 18;
 const MOST_ANCHOR_GROUPS: usize = 256;
 /// The last block is left unused, so that no block's end overflows.
 const MOST_ROWS: Row = Row::MAX - BLOCK_ROWS;
+
+/// How many keys are looked up before any of their rows is removed, and how many of those are
+/// asked of the disk at once.
+const KEYS_PER_BATCH: usize = 1 << 17;
+const KEYS_PER_FETCH: usize = 64;
+
+/// A live row that has one of the keys that were looked up.
+struct Found {
+    /// That of its key among them.
+    position: usize,
+    entry: Entry,
+    cell: Cell,
+}
 
 #[derive(Debug)]
 pub(crate) struct Draft {
@@ -103,15 +118,35 @@ impl Draft {
         if self.new_keys.len() < MOST_NEW_KEYS { Ok(()) } else { self.flush_keys(store) }
     }
 
-    /// Removes the record of `cell` with this key, and says whether there was one.
-    pub fn remove(&mut self, cell: Cell, key: Key, store: &mut BlobStore) -> Result<bool> {
-        let found = self.find(key, store)?.into_iter().find(|&(_, its_cell)| its_cell == cell);
-        Ok(found.inspect(|&(entry, cell)| self.bury(entry, cell)).is_some())
+    /// Removes the record of each cell with each key, and says how many there were.
+    pub fn remove_all(
+        &mut self,
+        mut records: Vec<(Cell, Key)>,
+        store: &mut BlobStore,
+    ) -> Result<usize> {
+        // In key order, the key table is read once, however little of it stays in memory.
+        records.sort_unstable_by_key(|&(_, key)| key);
+        let mut removed = 0;
+        for batch in records.chunks(KEYS_PER_BATCH) {
+            let keys: Vec<_> = batch.iter().map(|&(_, key)| key).collect();
+            let mut is_done = vec![false; batch.len()];
+            for Found { position, entry, cell } in self.find(&keys, store)? {
+                if cell == batch[position].0
+                    && !is_done[position]
+                    && self.records.is_live(entry.row)
+                {
+                    self.bury(entry, cell);
+                    is_done[position] = true;
+                    removed += 1;
+                }
+            }
+        }
+        Ok(removed)
     }
 
     /// Removes every record with this id, whatever its cell.
     pub fn remove_id(&mut self, id: &str, store: &mut BlobStore) -> Result<()> {
-        for (entry, cell) in self.find(Key::of(id), store)? {
+        for Found { entry, cell, .. } in self.find(&[Key::of(id)], store)? {
             // A row that is not in a page yet, or is damaged, is known by its key alone.
             if self.records.with_digest(entry.row).is_none_or(|(record, _)| record.id == id) {
                 self.bury(entry, cell);
@@ -120,30 +155,44 @@ impl Draft {
         Ok(())
     }
 
-    /// The live rows with this key, and their cells.
-    fn find(&mut self, key: Key, store: &mut BlobStore) -> Result<Vec<(Entry, Cell)>> {
-        store.pass(keys::CHUNK_BYTES.min(self.records.count * size_of::<Entry>()));
-        if let Some(found) = self.try_find(key.0) {
+    /// The live rows that have any of these keys, which are in order.
+    fn find(&mut self, keys: &[Key], store: &mut BlobStore) -> Result<Vec<Found>> {
+        if let Some(found) = self.try_find(keys, store) {
             return Ok(found);
         }
         self.audit(store)?;
-        self.try_find(key.0).ok_or_else(still_damaged)
+        self.try_find(keys, store).ok_or_else(damaged_since_check)
     }
 
-    fn try_find(&self, key: u64) -> Option<Vec<(Entry, Cell)>> {
-        let saved = self.records.keys.find(key)?;
-        let new = self.new_keys.range(Entry { key, digest: 0, row: 0 }..);
-        let all = saved.iter().chain(new.take_while(|entry| { entry.key } == key));
-        let live = all.filter(|entry| self.records.is_live(entry.row));
-        live.map(|&entry| Some((entry, self.cell_of(entry.row)?))).collect()
-    }
-
-    fn cell_of(&self, row: Row) -> Option<Cell> {
-        let (cells, index) = match row.checked_sub(self.records.end()) {
-            Some(index) => (&self.new_cells[..], index),
-            None => (self.records.cells.of_block(row / BLOCK_ROWS)?, row % BLOCK_ROWS),
-        };
-        cells.get(index as usize).copied()
+    fn try_find(&self, keys: &[Key], store: &mut BlobStore) -> Option<Vec<Found>> {
+        let mut found = Vec::new();
+        for (position, &Key(key)) in keys.iter().enumerate() {
+            if position.is_multiple_of(KEYS_PER_FETCH) {
+                let ahead = keys[position..].iter().take(KEYS_PER_FETCH);
+                let pieces = ahead.flat_map(|key| self.records.keys.bytes_around(key.0));
+                store.pass(fetch_all(pieces, FETCH_GAP_BYTES));
+            }
+            let saved = self.records.keys.find(key)?;
+            let new = self.new_keys.range(Entry { key, digest: 0, row: 0 }..);
+            let all = saved.iter().chain(new.take_while(|entry| { entry.key } == key));
+            let live = all.filter(|entry| self.records.is_live(entry.row));
+            found.extend(live.map(|&entry| Found { position, entry, cell: 0 }));
+        }
+        found.sort_unstable_by_key(|one| one.entry.row);
+        if found.len() >= KEYS_PER_FETCH {
+            store.fetch(kind::CELLS);
+        }
+        for block in found.chunk_by_mut(|a, b| a.entry.row / BLOCK_ROWS == b.entry.row / BLOCK_ROWS)
+        {
+            let saved = self.records.cells.of_block(block[0].entry.row / BLOCK_ROWS)?;
+            for Found { entry, cell, .. } in block.iter_mut() {
+                *cell = *match entry.row.checked_sub(self.records.end()) {
+                    Some(index) => self.new_cells.get(index as usize)?,
+                    None => saved.get((entry.row % BLOCK_ROWS) as usize)?,
+                };
+            }
+        }
+        Some(found)
     }
 
     fn bury(&mut self, entry: Entry, cell: Cell) {
@@ -166,11 +215,15 @@ impl Draft {
         }
         let before = self.records.clone();
         let blocks: Option<Vec<_>> = before.cells.by_block().into_iter().collect();
-        let blocks = blocks.ok_or_else(still_damaged)?;
+        let blocks = blocks.ok_or_else(damaged_since_check)?;
         let mut moved: Vec<Vec<Cell>> = blocks.iter().map(|cells| cells.to_vec()).collect();
         let mut sums = Vec::new();
-        for entry in before.keys.iter().filter(|entry| before.is_live(entry.row)) {
+        for entry in before.keys.iter_from(0) {
             store.pass(size_of::<Entry>());
+            let entry = entry.ok_or_else(damaged_since_check)?;
+            if !before.is_live(entry.row) {
+                continue;
+            }
             let (block, index) = (entry.row / BLOCK_ROWS, entry.row % BLOCK_ROWS);
             let cell = &mut moved[block as usize][index as usize];
             match place(Member { key: Key(entry.key), digest: entry.digest, cell: *cell }) {
@@ -208,7 +261,7 @@ impl Draft {
         }
         let Records { pages, cells, .. } = &mut self.records;
         let block = pages.end() / BLOCK_ROWS;
-        let mut all_cells = cells.of_block(block).ok_or_else(still_damaged)?.to_vec();
+        let mut all_cells = cells.of_block(block).ok_or_else(damaged_since_check)?.to_vec();
         all_cells.resize(block_rows(block, pages.end()).len(), 0);
         all_cells.append(&mut self.new_cells);
         cells.write(block, &all_cells, store)?;
@@ -232,8 +285,4 @@ impl Draft {
 pub(super) fn count_in(sums: &mut Vec<CellSum>, cell: Cell, digest: u64) {
     sums.resize(sums.len().max(usize::from(cell) + 1), CellSum::default());
     sums[usize::from(cell)].add(digest);
-}
-
-fn still_damaged() -> Error {
-    Error::Damaged("a table changed on the disk just after it was checked".to_owned())
 }

@@ -10,14 +10,17 @@ use std::collections::binary_heap::PeekMut;
 use std::sync::{Arc, OnceLock};
 
 use bytemuck::{Pod, Zeroable};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Row, kind};
 use crate::Result;
 use crate::blob_store::{Blob, BlobId, BlobStore};
+use crate::error::damaged_since_check;
 
 /// About the most entries in a chunk.
 const CHUNK_ENTRIES: usize = 4096;
-pub(super) const CHUNK_BYTES: usize = CHUNK_ENTRIES * size_of::<Entry>();
+/// A look-up checks the entries around its key, this many at a time.
+const SPAN_ENTRIES: usize = 128;
 /// A blob's number is its run's position, then this many bits for its chunk's.
 const CHUNK_NUMBER_BITS: u32 = 24;
 /// Runs shorter than this are always merged.
@@ -34,22 +37,51 @@ pub(super) struct Entry {
 #[derive(Clone, Debug)]
 struct Chunk {
     blob: Blob,
-    /// Opening reads no chunk, so each is checked when it is first needed.
-    is_intact: OnceLock<bool>,
+    /// The hash of each span, or `None` if the chunk was damaged when it was first needed. Mapped
+    /// bytes can go bad at any time, and a wrong row would remove the wrong record.
+    span_hashes: OnceLock<Option<Box<[u64]>>>,
+}
+
+fn span_hashes(entries: &[Entry]) -> impl Iterator<Item = u64> {
+    entries.chunks(SPAN_ENTRIES).map(|span| xxh3_64(bytemuck::cast_slice(span)))
 }
 
 impl Chunk {
     fn new(blob: Blob) -> Chunk {
-        Chunk { blob, is_intact: OnceLock::new() }
+        Chunk { blob, span_hashes: OnceLock::new() }
     }
 
-    fn len(&self) -> usize {
-        self.blob.unchecked().len() / size_of::<Entry>()
+    fn unchecked(&self) -> &[Entry] {
+        bytemuck::try_cast_slice(self.blob.unchecked()).unwrap_or_default()
     }
 
+    /// It reads and checks them all.
     fn entries(&self) -> Option<&[Entry]> {
-        let is_intact = *self.is_intact.get_or_init(|| self.blob.checked().is_some());
-        bytemuck::try_cast_slice(self.blob.unchecked()).ok().filter(|_| is_intact)
+        self.blob.checked().map(|_| self.unchecked())
+    }
+
+    /// The entries with a key, which lies at `fraction` of the chunk's range of keys.
+    fn find(&self, key: u64, fraction: u64) -> Option<&[Entry]> {
+        let hash_spans = || Some(span_hashes(self.entries()?).collect());
+        let (hashes, entries) =
+            (self.span_hashes.get_or_init(hash_spans).as_ref()?, self.unchecked());
+        let first = position(entries, key, fraction);
+        let end = first + entries[first..].iter().take_while(|entry| { entry.key } == key).count();
+        // If the entries on either side are intact too, no other can have the key.
+        let spans =
+            first.saturating_sub(1) / SPAN_ENTRIES..hashes.len().min(end / SPAN_ENTRIES + 1);
+        let found = span_hashes(&entries[spans.start * SPAN_ENTRIES..]).take(spans.len());
+        found.eq(hashes[spans].iter().copied()).then_some(&entries[first..end])
+    }
+
+    /// The bytes that [`Chunk::find`] is likely to read.
+    fn bytes_around(&self, fraction: u64) -> &[u8] {
+        let entries = self.unchecked();
+        let reach = if self.span_hashes.get().is_some() { SPAN_ENTRIES } else { entries.len() };
+        let guess = chunk_of(fraction, entries.len());
+        bytemuck::cast_slice(
+            &entries[guess.saturating_sub(reach)..entries.len().min(guess + reach)],
+        )
     }
 }
 
@@ -85,7 +117,13 @@ fn run_and_chunk(number: u32) -> (usize, usize) {
 
 impl Run {
     fn len(&self) -> usize {
-        self.chunks.iter().map(Chunk::len).sum()
+        self.chunks.iter().map(|chunk| chunk.unchecked().len()).sum()
+    }
+
+    /// A key's chunk, and how far into that chunk's range of keys it lies.
+    fn locate(&self, key: u64) -> Option<(&Chunk, u64)> {
+        let chunk = self.chunks.get(chunk_of(key, self.chunks.len()))?;
+        Some((chunk, key.wrapping_mul(self.chunks.len() as u64)))
     }
 
     /// Reads it all afresh, and reports the bytes as it goes.
@@ -98,7 +136,6 @@ impl Run {
     /// The entries whose keys are `from` or more, and a `None` for each damaged chunk.
     fn iter_from(&self, from: u64) -> impl Iterator<Item = Option<Entry>> {
         self.chunks[chunk_of(from, self.chunks.len())..].iter().flat_map(move |chunk| {
-            chunk.blob.fetch();
             let (entries, is_damaged) = chunk.entries().map_or((&[][..], true), |all| (all, false));
             let rest = &entries[entries.partition_point(|entry| { entry.key } < from)..];
             rest.iter().copied().map(Some).chain(is_damaged.then_some(None))
@@ -185,17 +222,16 @@ impl Keys {
     pub fn find(&self, key: u64) -> Option<Vec<Entry>> {
         let mut found = Vec::new();
         for run in &self.runs {
-            let chunk = run.chunks.get(chunk_of(key, run.chunks.len()));
-            let entries = chunk.and_then(Chunk::entries)?;
-            let first = position(entries, key, key.wrapping_mul(run.chunks.len() as u64));
-            found.extend(entries[first..].iter().take_while(|entry| { entry.key } == key));
+            let (chunk, fraction) = run.locate(key)?;
+            found.extend(chunk.find(key, fraction)?);
         }
         Some(found)
     }
 
-    /// Every entry in order, but for those of damaged chunks.
-    pub fn iter(&self) -> impl Iterator<Item = Entry> {
-        self.iter_from(0).flatten()
+    /// The bytes that [`Keys::find`] is likely to read.
+    pub fn bytes_around(&self, key: u64) -> impl Iterator<Item = &[u8]> {
+        let chunks = self.runs.iter().filter_map(move |run| run.locate(key));
+        chunks.map(|(chunk, fraction)| chunk.bytes_around(fraction))
     }
 
     /// The entries whose keys are `from` or more, in order. A `None` comes before any that damage
@@ -222,10 +258,11 @@ impl Keys {
         }
         let merged = self.runs.split_off(position);
         store.remove_from(kind::KEYS, blob_id(position, 0).number);
-        let entries =
-            merge_two(merge(&merged, 0).flatten(), sorted).filter(|entry| is_live(entry.row));
+        let mut is_whole = true;
+        let old = merge(&merged, 0).inspect(|entry| is_whole &= entry.is_some()).flatten();
+        let entries = merge_two(old, sorted).filter(|entry| is_live(entry.row));
         self.runs.push(Arc::new(Run::write(position, total, entries, store)?));
-        Ok(())
+        if is_whole { Ok(()) } else { Err(damaged_since_check()) }
     }
 
     /// Drops the dead entries from the next `count` chunks after `cursor`, and advances it.

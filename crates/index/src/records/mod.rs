@@ -41,6 +41,9 @@ pub use stored::StoredRecord;
 /// A record's number on this device. It never changes and is never reused.
 pub(crate) type Row = u32;
 
+/// Reading over a gap this long costs less than another request to the disk.
+const FETCH_GAP_BYTES: usize = 16 << 10;
+
 /// What the records keep in each commit's label.
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
@@ -252,13 +255,11 @@ impl Records {
 
     /// The place of every row that a search can return, in order. An unreadable cell shows as 0.
     pub fn members(&self) -> impl Iterator<Item = Member> {
-        let (cells, are_keys_intact) = (self.cells.by_block(), self.keys.is_intact(drop));
-        if cells.contains(&None) || !are_keys_intact {
+        let cells = self.cells.by_block();
+        if cells.contains(&None) {
             self.note_damage();
         }
-        let listed = are_keys_intact.then(|| self.keys.iter()).into_iter().flatten();
-        let scanned = if are_keys_intact { Vec::new() } else { self.entries_from_pages() };
-        listed.filter(|entry| self.is_live(entry.row)).chain(scanned).map(move |entry| {
+        self.live_entries_from(Key(0)).map(move |entry| {
             let block = cells.get((entry.row / BLOCK_ROWS) as usize).copied().flatten();
             let cell = block.and_then(|block| block.get((entry.row % BLOCK_ROWS) as usize));
             Member { key: Key(entry.key), digest: entry.digest, cell: cell.copied().unwrap_or(0) }
@@ -268,6 +269,10 @@ impl Records {
     /// The live rows whose keys are `from` or more, in key order. It reads only as far as it is taken.
     #[allow(dead_code)]
     pub fn rows_by_key(&self, from: Key) -> impl Iterator<Item = (Key, Row)> {
+        self.live_entries_from(from).map(|entry| (Key(entry.key), entry.row))
+    }
+
+    fn live_entries_from(&self, from: Key) -> impl Iterator<Item = Entry> {
         let (mut listed, mut scanned, mut last) = (self.keys.iter_from(from.0), None, None);
         let entries = std::iter::from_fn(move || {
             if scanned.is_none() {
@@ -281,7 +286,7 @@ impl Records {
             }
             scanned.as_mut()?.find(|entry| Some(*entry) > last && entry.key >= from.0)
         });
-        entries.filter(|entry| self.is_live(entry.row)).map(|entry| (Key(entry.key), entry.row))
+        entries.filter(|entry| self.is_live(entry.row))
     }
 
     /// What the key table should hold.

@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
-use crate::model::{Change, DIR, Model, faults, open, random_point, rng, settle, used_disk};
+use crate::model::{Change, DIR, Model, POOL, faults, open, random_point, rng, settle, used_disk};
 
 fn files_named(disk: &MemoryDisk, part: &str) -> Vec<(PathBuf, u64)> {
     disk.files().into_iter().filter(|(path, _)| path.to_string_lossy().contains(part)).collect()
@@ -36,12 +36,17 @@ fn recover(disk: &Arc<MemoryDisk>, mut index: Index, model: &Model) -> usize {
     lost
 }
 
-/// Flips a bit wherever a volume holds `bytes`.
+/// Flips a bit wherever a segment file holds `bytes`.
 fn flip_in(disk: &MemoryDisk, bytes: &[u8]) {
+    flip_after(disk, bytes, 0);
+}
+
+/// Flips the bit that lies `bits` after each place where `bytes` start, in open indexes too.
+fn flip_after(disk: &MemoryDisk, bytes: &[u8], bits: u64) {
     for (path, size) in files_named(disk, "0") {
         let content = disk.open(&path).unwrap().map(0..size).unwrap();
         for (offset, _) in content.windows(bytes.len()).enumerate().filter(|(_, w)| *w == bytes) {
-            disk.flip_bit(&path, offset as u64 * 8).unwrap();
+            disk.flip_mapped_bit(&path, offset as u64 * 8 + bits).unwrap();
         }
     }
 }
@@ -54,10 +59,85 @@ fn a_flipped_bit_anywhere_is_survived_whether_or_not_the_index_is_open() {
         for _ in 0..12 {
             let disk = base.copy(0);
             let early = rng.random_bool(0.5).then(|| open(&disk));
-            disk.flip_bit(&path, rng.random_range(0..size * 8)).unwrap();
+            disk.flip_mapped_bit(&path, rng.random_range(0..size * 8)).unwrap();
             recover(&disk, early.unwrap_or_else(|| open(&disk)), &model);
         }
     }
+}
+
+#[test]
+fn an_unreadable_sector_anywhere_is_survived_and_its_file_is_given_up() {
+    let (base, model) = used_disk(2300);
+    let rng = &mut rng(4);
+    for (path, size) in base.files() {
+        for offset in [0, size - 1, rng.random_range(0..size), rng.random_range(0..size)] {
+            let disk = base.copy(0);
+            let early = rng.random_bool(0.5).then(|| open(&disk));
+            disk.break_sector(&path, offset).unwrap();
+            let lost = recover(&disk, early.unwrap_or_else(|| open(&disk)), &model);
+            assert!(lost == 0 || !path.to_string_lossy().contains("journal"));
+        }
+    }
+}
+
+#[test]
+fn a_sector_that_a_reader_found_unreadable_is_mended_without_a_scrub() {
+    let (base, model) = used_disk(2300);
+    // Readers map all that these hold. Other files also have blobs that only an open reads.
+    for (path, size) in [".records", ".leaves"].map(|kind| files_named(&base, kind).remove(0)) {
+        let disk = base.copy(0);
+        let mut index = open(&disk);
+        disk.break_sector(&path, size - 1).unwrap();
+        settle(&mut index).unwrap();
+        model.within(&index.snapshot()).check(&index.snapshot());
+        assert_eq!(faults(&disk), [""; 0]);
+    }
+}
+
+#[test]
+fn the_anchors_digest_is_true_again_once_a_damaged_anchor_is_replaced() {
+    let (disk, _) = used_disk(2300);
+    let mut index = open(&disk);
+    let whole = index.snapshot().anchors().digest();
+    flip_after(&disk, &POOL.anchors[0].1, 90);
+    scrub(&mut index);
+    assert_ne!(index.snapshot().anchors().digest(), whole);
+    let mut change = index.begin();
+    POOL.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
+    assert_eq!(change.anchors().digest(), whole);
+}
+
+#[test]
+fn a_key_entry_that_goes_bad_after_its_check_removes_no_other_record() {
+    let (base, mut model) = used_disk(2300);
+    let (id, stored) = model.records.pop_first().unwrap();
+    // A bit of the entry's key, of its digest and of its row.
+    for bit in [3, 70, 128] {
+        let disk = base.copy(0);
+        let mut index = open(&disk);
+        let mut change = index.begin();
+        change.regroup(|_| Some(stored.cell)).unwrap();
+        assert!(change.commit(&model.note).unwrap().contains(Key::of(&id)));
+        flip_after(&disk, &Key::of(&id).0.to_le_bytes(), bit);
+        assert!(index.snapshot().contains(Key::of(&id)));
+        let mut change = index.begin();
+        assert!(change.remove(stored.cell, Key::of(&id)).unwrap());
+        model.records.values_mut().for_each(|other| other.cell = stored.cell);
+        model.check(&change.commit(&model.note).unwrap());
+    }
+}
+
+#[test]
+fn a_scrub_ends_in_an_index_that_is_opened_anew_for_each_step() {
+    let (disk, model) = used_disk(2300);
+    let id = model.records.keys().nth(77).unwrap();
+    flip_in(&disk, &Key::of(id).0.to_le_bytes());
+    let steps = (0..1000).position(|_| {
+        disk.restart();
+        open(&disk).scrub(20_000).unwrap()
+    });
+    assert!(steps.unwrap() > 3);
+    assert_eq!(faults(&disk), [""; 0]);
 }
 
 #[test]
@@ -80,13 +160,13 @@ fn writes_never_turn_damage_into_wrong_records() {
 }
 
 #[test]
-fn scribbled_volumes_give_no_panic_and_no_record_that_was_not_stored() {
+fn scribbled_files_give_no_panic_and_no_record_that_was_not_stored() {
     let (base, model) = used_disk(2300);
-    let (rng, volumes) = (&mut rng(3), files_named(&base, "0"));
+    let (rng, files) = (&mut rng(3), files_named(&base, "0"));
     let filter = Filter::try_from(json!({"n": {"gte": 20}, "text": ["", "é"]})).unwrap();
     for round in 0..150 {
         let disk = base.copy(0);
-        for (path, size) in volumes.sample(rng, 2) {
+        for (path, size) in files.sample(rng, 2) {
             for _ in 0..rng.random_range(1..20) {
                 let fill = [0, 0xFF, rng.random()][rng.random_range(0..3usize)];
                 let bytes = vec![fill; rng.random_range(1..600)];
@@ -154,7 +234,7 @@ fn copying_a_damaged_blob_does_not_hide_the_damage() {
     model.apply(&mut index, Change::inserting(3), 1).unwrap();
     assert_eq!(recover(&disk, index, &model), 1);
 
-    // Small commits soon have the key table's volume compacted.
+    // Small commits soon have the key table's file compacted.
     let (disk, mut model) = (MemoryDisk::new(0), Model::default());
     model.apply(&mut open(&disk), Change::inserting(700), 0).unwrap();
     flip_in(&disk, &Key::of(model.records.keys().next().unwrap()).0.to_le_bytes());

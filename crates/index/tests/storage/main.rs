@@ -1,5 +1,7 @@
 //! The index against a plain map, on a disk that crashes, fails, fills up and rots.
 
+#![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
+
 mod crashes;
 mod damage;
 mod filters;

@@ -136,12 +136,12 @@ impl Model {
         let ids: Vec<_> = self.records.keys().cloned().collect();
         let chosen: BTreeSet<_> =
             (0..change.removals.min(ids.len())).filter_map(|_| ids.choose(rng)).collect();
-        for id in if change.removals < ids.len() { chosen } else { ids.iter().collect() } {
-            let cell = self.records.remove(id).unwrap().cell;
-            let removed = transaction.remove(cell, Key::of(id));
-            let check = |was_there| assert!(was_there || self.may_have_lost_records, "no {id}");
-            outcome = outcome.and(removed.map(check));
-        }
+        let chosen = if change.removals < ids.len() { chosen } else { ids.iter().collect() };
+        let removals =
+            chosen.iter().map(|&id| (self.records.remove(id).unwrap().cell, Key::of(id)));
+        let removed = transaction.remove_all(Vec::from_iter(removals));
+        let check = |count| assert!(count == chosen.len() || self.may_have_lost_records);
+        outcome = outcome.and(removed.map(check));
         if change.regroups {
             let moved = |id: &String, stored: &mut Stored| {
                 new_cell(Key::of(id), seed).inspect(|&cell| stored.cell = cell).is_some()

@@ -155,7 +155,11 @@ def time_kind(ours: Engine, rivals: list[Peer], bench: Bench, kind: str) -> list
         tuner = Tuner(peer, bench, kind)
         for goal, target in (("fixed", TARGET_RECALL), ("equal", our_recall)):
             setting = tuner.best(target)
-            point = {"goal": goal, "target": target, "setting": peer.describe(setting)}
+            point: dict[str, Any] = {
+                "goal": goal,
+                "target": target,
+                "setting": peer.describe(setting),
+            }
             runs.append((peer, setting, point))
 
     log(f"{bench.dataset.name}, {kind}: timing")

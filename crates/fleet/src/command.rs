@@ -59,20 +59,20 @@ pub struct DemoArgs {
 /// Runs `cellsync fleet`. It blocks, and must not be called inside an async runtime.
 pub fn fleet(args: FleetArgs) -> Result<()> {
     match &args.other {
-        None => publish(&args.plan.site.json, &args.plan.html, || {
+        None => publish(&args.plan.deployment.json, &args.plan.html, || {
             shift::run(&args.plan).map(Outcome::ShiftChange)
         }),
         Some(Other::Faults(plan)) => {
-            publish(&plan.site.json, &None, || faults::run(plan).map(Outcome::Faults))
+            publish(&plan.deployment.json, &None, || faults::run(plan).map(Outcome::Faults))
         }
         Some(Other::Load(plan)) => {
-            publish(&plan.site.json, &None, || load::run(plan).map(Outcome::Load))
+            publish(&plan.deployment.json, &None, || load::run(plan).map(Outcome::Load))
         }
         Some(Other::Corpus(plan)) => {
-            publish(&plan.site.json, &None, || corpus::run(plan).map(Outcome::Corpus))
+            publish(&plan.deployment.json, &None, || corpus::run(plan).map(Outcome::Corpus))
         }
         Some(Other::Share(plan)) => {
-            publish(&plan.site.json, &None, || share::run(plan).map(Outcome::Share))
+            publish(&plan.deployment.json, &None, || share::run(plan).map(Outcome::Share))
         }
         Some(Other::Report { files, json, html }) => publish(json, html, || {
             let mut outcome = Outcome::read(&files[0])?;

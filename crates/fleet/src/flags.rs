@@ -12,7 +12,7 @@ use crate::data::{Clusters, Files, Shape, Vectors};
 /// Where a run happens.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Where it runs")]
-pub struct Site {
+pub struct Deployment {
     /// Keep stores, tablets and logs in this new folder [default: a temporary one]
     #[arg(long)]
     pub dir: Option<PathBuf>,

@@ -1,4 +1,4 @@
-//! Stand-in tablets on flaky links, and a checker of what they answered.
+//! Tablets on flaky links, and a checker of what they answered.
 //!
 //! Everything here sees cellsync from outside. A workload starts real processes, speaks to them
 //! over their public HTTP API and records a [`history`]; the [checker](check) then holds that
@@ -10,15 +10,15 @@ mod corpus;
 pub mod data;
 mod faults;
 mod flags;
+mod harness;
 pub mod history;
 pub mod link;
 mod load;
 mod outcome;
 mod report;
-mod rig;
 mod share;
 mod shift;
 mod traffic;
 
 pub use command::{DemoArgs, FleetArgs, demo, fleet};
-pub use rig::disk_bytes;
+pub use harness::disk_bytes;

@@ -70,18 +70,18 @@ impl Quality {
     }
 }
 
-/// Where the tablet is.
+/// How the tablet is connected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Place {
+pub enum Network {
     /// On a cable: no limit, no faults, and nothing counted.
-    Depot,
+    Wired,
     /// Out of reach: connections are reset at once.
     Offline,
     /// On the radio, with its [`Quality`].
-    Field,
+    Radio,
 }
 
-/// What a link has been through in the field.
+/// What a link has been through on the radio.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// Bytes carried towards the cloud.
@@ -99,14 +99,14 @@ pub struct Usage {
 /// One tablet's way to every node. It closes when dropped.
 pub struct Link {
     shared: Arc<Shared>,
-    entrances: Vec<SocketAddr>,
+    addresses: Vec<SocketAddr>,
     _tasks: JoinSet<()>,
 }
 
 struct Shared {
     quality: Quality,
-    /// The place, and whether the link is cut. Any change resets every connection.
-    state: watch::Sender<(Place, bool)>,
+    /// The network, and whether the link is cut. Any change resets every connection.
+    state: watch::Sender<(Network, bool)>,
     meter: Mutex<Meter>,
 }
 
@@ -125,7 +125,7 @@ enum Direction {
 }
 
 impl Link {
-    /// Opens one entrance on loopback for each of `nodes`. The tablet starts in the depot.
+    /// Opens one port on loopback for each of `nodes`. The link starts as a wired one.
     pub fn open(
         runtime: &Handle,
         nodes: &[SocketAddr],
@@ -140,27 +140,27 @@ impl Link {
             free_at: [Instant::now(); 2],
             replies: ChaCha8Rng::from_rng(&mut random),
         };
-        let state = watch::Sender::new((Place::Depot, false));
+        let state = watch::Sender::new((Network::Wired, false));
         let shared = Arc::new(Shared { quality, state, meter: Mutex::new(meter) });
-        let (mut tasks, mut entrances) = (JoinSet::new(), Vec::new());
-        tasks.spawn(shared.clone().make_weather(random));
+        let (mut tasks, mut addresses) = (JoinSet::new(), Vec::new());
+        tasks.spawn(shared.clone().cut_at_random(random));
         for &node in nodes {
             let socket = quality.small_socket()?;
             socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-            entrances.push(socket.local_addr()?);
+            addresses.push(socket.local_addr()?);
             tasks.spawn(shared.clone().accept(socket.listen(64)?, node));
         }
-        Ok(Link { shared, entrances, _tasks: tasks })
+        Ok(Link { shared, addresses, _tasks: tasks })
     }
 
     /// The addresses that stand for the nodes, in their order.
-    pub fn entrances(&self) -> &[SocketAddr] {
-        &self.entrances
+    pub fn addresses(&self) -> &[SocketAddr] {
+        &self.addresses
     }
 
-    /// Moves the tablet, which resets its connections.
-    pub fn move_to(&self, place: Place) {
-        self.shared.change(|state| *state = (place, false));
+    /// Changes the network, which resets its connections.
+    pub fn switch_to(&self, network: Network) {
+        self.shared.change(|state| *state = (network, false));
     }
 
     /// The totals so far.
@@ -172,28 +172,28 @@ impl Link {
 }
 
 impl Shared {
-    fn change(&self, change: impl FnOnce(&mut (Place, bool))) {
+    fn change(&self, change: impl FnOnce(&mut (Network, bool))) {
         self.state.send_modify(|state| {
             change(state);
             let mut meter = self.meter.lock();
             let ended = meter.up_since.map_or(Duration::ZERO, |since| since.elapsed());
             meter.usage.up_time += ended;
-            meter.usage.cuts += u64::from(*state == (Place::Field, true));
-            meter.up_since = (*state == (Place::Field, false)).then(Instant::now);
+            meter.usage.cuts += u64::from(*state == (Network::Radio, true));
+            meter.up_since = (*state == (Network::Radio, false)).then(Instant::now);
         });
     }
 
-    /// Cuts and mends the link at random while the tablet is in the field.
-    async fn make_weather(self: Arc<Self>, mut random: ChaCha8Rng) {
+    /// Cuts and mends the link at random while the tablet is on the radio.
+    async fn cut_at_random(self: Arc<Self>, mut random: ChaCha8Rng) {
         let Some(cut_every) = self.quality.cut_every else { return };
         let mut states = self.state.subscribe();
         loop {
-            let (place, cut) = *states.borrow_and_update();
+            let (network, cut) = *states.borrow_and_update();
             let mean = if cut { self.quality.cut_for } else { cut_every };
             tokio::select! {
                 _ = states.changed() => {}
-                () = async { sleep(mean.mul_f64(random.sample(Exp1))).await }, if place == Place::Field => {
-                    self.change(|state| state.1 = !cut && state.0 == Place::Field);
+                () = async { sleep(mean.mul_f64(random.sample(Exp1))).await }, if network == Network::Radio => {
+                    self.change(|state| state.1 = !cut && state.0 == Network::Radio);
                 }
             }
         }
@@ -228,17 +228,17 @@ impl Shared {
         &self,
         tablet: &mut TcpStream,
         node: SocketAddr,
-        state: (Place, bool),
+        state: (Network, bool),
     ) -> io::Result<()> {
         tablet.set_nodelay(true)?;
         match state {
-            (Place::Depot, _) => {
+            (Network::Wired, _) => {
                 let mut node = TcpStream::connect(node).await?;
                 node.set_nodelay(true)?;
                 tokio::io::copy_bidirectional_with_sizes(tablet, &mut node, 1 << 16, 1 << 16)
                     .await?;
             }
-            (Place::Field, false) => {
+            (Network::Radio, false) => {
                 let handshake = 2 * self.quality.delay;
                 sleep(handshake).await;
                 let mut node = self.quality.small_socket()?.connect(node).await?;
@@ -269,7 +269,7 @@ impl Shared {
                 if from.read_buf(&mut packet).await? == 0 {
                     return Ok(());
                 }
-                let sent = self.book(&packet, direction)?;
+                let sent = self.reserve(&packet, direction)?;
                 sleep_until(sent).await;
                 air.send((sent + self.quality.delay, packet)).await.map_err(io::Error::other)?;
             }
@@ -284,8 +284,8 @@ impl Shared {
         tokio::try_join!(transmit, deliver).map(drop)
     }
 
-    /// Books air time for a packet and says when it will have left, or loses the reply it starts.
-    fn book(&self, packet: &[u8], direction: Direction) -> io::Result<Instant> {
+    /// Reserves air time for a packet and says when it will have left, or loses the reply it starts.
+    fn reserve(&self, packet: &[u8], direction: Direction) -> io::Result<Instant> {
         let mut meter = self.meter.lock();
         let starts_reply = direction == Direction::Down && packet.starts_with(b"HTTP/1.");
         if starts_reply && meter.replies.random_bool(self.quality.lost_replies) {

@@ -14,11 +14,11 @@ use indicatif::{DecimalBytes, HumanCount};
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Verdicts, check};
-use crate::flags::{Site, Source, count};
-use crate::link::{Place, Quality};
+use crate::flags::{Deployment, Source, count};
+use crate::harness::{Client, Cloud, Confinement, Harness, TabletProcess};
+use crate::link::{Network, Quality};
 use crate::report::{Latencies, Table, row, verdict_table};
-use crate::rig::{Client, Cloud, Confinement, Rig, StandIn};
-use crate::traffic::{Rows, audit, capture};
+use crate::traffic::{Rows, capture, read_back};
 
 const TICK: Duration = Duration::from_millis(250);
 const TICKS_PER_DELETE: u32 = 8;
@@ -46,7 +46,7 @@ pub struct Plan {
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
     kbps: u32,
     #[command(flatten)]
-    pub site: Site,
+    pub deployment: Deployment,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,38 +66,39 @@ struct Rate {
 
 struct Region {
     office: Client,
-    source: StandIn,
-    follower: StandIn,
+    source: TabletProcess,
+    follower: TabletProcess,
     /// The rows that are yet to be captured, and those yet to be deleted.
     fresh: Rows,
-    doomed: Range<u64>,
+    to_delete: Range<u64>,
 }
 
 /// Tries each rate, and checks every answer.
 pub fn run(plan: &Plan) -> Result<Results> {
-    Rig::run(&plan.site, |rig| drive(plan, rig))
+    Harness::run(&plan.deployment, |harness| drive(plan, harness))
 }
 
-fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
+fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
     let (vectors, _) = plan.source.open(plan.seed)?;
-    let cloud = Cloud::open(rig, 1, vectors.dim())?;
+    let cloud = Cloud::open(harness, 1, vectors.dim())?;
     let (imported, fresh) = (0..plan.vectors, Rows(plan.vectors));
     let office = cloud.create_region("region", true, &vectors, imported.clone())?;
     let recorder = Arc::clone(&office.recorder);
-    let start = |name| -> Result<StandIn> {
+    let start = |name| -> Result<TabletProcess> {
         let link = (Quality { kbps: plan.kbps, ..Quality::FIELD }, plan.seed);
-        let stand_in = StandIn::start(rig, &cloud, &recorder, name, Confinement::default(), link)?;
-        stand_in.tablet.sync().map(|()| stand_in)
+        let process =
+            TabletProcess::start(harness, &cloud, &recorder, name, Confinement::default(), link)?;
+        process.tablet.sync().map(|()| process)
     };
     let (source, follower) = (start("source")?, start("follower")?);
-    follower.link.move_to(Place::Field);
-    let mut region = Region { office, source, follower, fresh, doomed: imported };
+    follower.link.switch_to(Network::Radio);
+    let mut region = Region { office, source, follower, fresh, to_delete: imported };
     let rates = plan.captures_per_day.iter().map(|&rate| {
-        rig.say(format_args!("sharing {} captures a day", HumanCount(rate.into())));
+        harness.log(format_args!("sharing {} captures a day", HumanCount(rate.into())));
         region.share(rate, Duration::from_secs(plan.seconds as u64))
     });
     let rates = rates.collect::<Result<_>>()?;
-    audit(&region.office, [])?;
+    read_back(&region.office, [])?;
     Ok(Results { rates, verdicts: check(&recorder.history.lock(), &*vectors).verdicts })
 }
 
@@ -117,7 +118,7 @@ impl Region {
                 source.client.add(rows.map(|row| capture(&source.name, row)).collect())?;
                 rate.captures = due as u64;
                 if tick % TICKS_PER_DELETE == 0 {
-                    let row = self.doomed.next().context("every record has been deleted")?;
+                    let row = self.to_delete.next().context("every record has been deleted")?;
                     let version = self.office.change(Vec::new(), vec![row.to_string()])?;
                     deletes.push_back((version, row, clock.now()));
                 }

@@ -1,4 +1,4 @@
-//! What the workloads have in common: their records, their pace and their closing audit.
+//! What the workloads have in common: their records, their pace and their closing reads.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
 use crate::flags::Part;
+use crate::harness::{Client, Clock, Cursor};
 use crate::history::{Record, Time};
-use crate::rig::{Client, Clock, Cursor};
 
 /// The size of a record's id and payload together.
 const LABEL_BYTES: usize = 100;
@@ -74,7 +74,7 @@ pub fn arrivals(
 }
 
 /// Which of `regions` each of `tablets` belongs to. Each has one, and the first have far more.
-pub fn uneven_homes(tablets: usize, regions: usize) -> Vec<usize> {
+pub fn uneven_regions(tablets: usize, regions: usize) -> Vec<usize> {
     let mut counts = vec![0; regions];
     let place = |_| {
         let home = (0..regions).min_by_key(|&region| counts[region] * (region + 1))?;
@@ -85,14 +85,14 @@ pub fn uneven_homes(tablets: usize, regions: usize) -> Vec<usize> {
 }
 
 /// Reads a region's state, its whole feed and some of its records, for the checker to judge.
-pub fn audit<'a>(office: &Client, ids: impl IntoIterator<Item = &'a String>) -> Result<()> {
+pub fn read_back<'a>(office: &Client, ids: impl IntoIterator<Item = &'a String>) -> Result<()> {
     let region = &office.recorder.region;
-    office.patiently(|| office.region()).with_context(|| format!("can't read {region}"))?;
+    office.with_retries(|| office.region()).with_context(|| format!("can't read {region}"))?;
     let mut cursor = Cursor::default();
-    let mut next_page = || office.patiently(|| office.feed(&mut cursor));
+    let mut next_page = || office.with_retries(|| office.feed(&mut cursor));
     while !next_page().with_context(|| format!("can't read the feed of {region}"))?.is_empty() {}
     for id in ids {
-        office.patiently(|| office.read(id)).with_context(|| format!("can't read {id}"))?;
+        office.with_retries(|| office.read(id)).with_context(|| format!("can't read {id}"))?;
     }
     Ok(())
 }

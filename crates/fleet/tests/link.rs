@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cellsync_fleet::link::{Link, Place, Quality};
+use cellsync_fleet::link::{Link, Network, Quality};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -18,12 +18,12 @@ const GOOD: Quality = Quality {
     lost_replies: 0.0,
 };
 
-/// A link in the field, and what arrived over each of its connections.
+/// A link on the radio, and what arrived over each of its connections.
 async fn open(quality: Quality) -> (Link, UnboundedReceiver<Vec<u8>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let link =
         Link::open(&Handle::current(), &[listener.local_addr().unwrap()], quality, 1).unwrap();
-    link.move_to(Place::Field);
+    link.switch_to(Network::Radio);
     let (arrivals, arrived) = unbounded_channel();
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
@@ -51,8 +51,8 @@ fn body(bytes: usize) -> Vec<u8> {
 #[tokio::test]
 async fn connections_share_the_rate_and_every_byte_is_counted() {
     let (link, mut arrived) = open(GOOD).await;
-    let (request, entrance) = (body(150_000), link.entrances()[0]);
-    let replies = tokio::try_join!(exchange(entrance, &request), exchange(entrance, &request));
+    let (request, address) = (body(150_000), link.addresses()[0]);
+    let replies = tokio::try_join!(exchange(address, &request), exchange(address, &request));
     assert_eq!(replies.unwrap(), (REPLY.to_vec(), REPLY.to_vec()));
     assert_eq!(arrived.recv().await.unwrap(), request);
     let usage = link.usage();
@@ -64,9 +64,9 @@ async fn connections_share_the_rate_and_every_byte_is_counted() {
 async fn a_cut_loses_the_rest_of_a_body() {
     let cut_every = Some(Duration::from_millis(200));
     let (link, mut arrived) = open(Quality { kbps: 200, cut_every, ..GOOD }).await;
-    let (request, entrance) = (body(1_000_000), link.entrances()[0]);
+    let (request, address) = (body(1_000_000), link.addresses()[0]);
     let part = loop {
-        assert!(exchange(entrance, &request).await.is_err());
+        assert!(exchange(address, &request).await.is_err());
         if let Some(part) = arrived.try_recv().ok().filter(|part| !part.is_empty()) {
             break part;
         }
@@ -78,19 +78,19 @@ async fn a_cut_loses_the_rest_of_a_body() {
 #[tokio::test]
 async fn a_reply_is_lost_after_the_request_has_arrived() {
     let (link, mut arrived) = open(Quality { lost_replies: 1.0, ..GOOD }).await;
-    assert!(exchange(link.entrances()[0], b"request").await.is_err());
+    assert!(exchange(link.addresses()[0], b"request").await.is_err());
     assert_eq!(arrived.recv().await.unwrap(), b"request");
     assert_eq!(link.usage().lost_replies, 1);
 }
 
 #[tokio::test]
-async fn nothing_passes_offline_and_nothing_counts_in_the_depot() {
+async fn nothing_passes_offline_and_nothing_counts_on_a_cable() {
     let (link, mut arrived) = open(GOOD).await;
-    link.move_to(Place::Offline);
+    link.switch_to(Network::Offline);
     let before = link.usage();
-    assert!(exchange(link.entrances()[0], b"offline").await.is_err());
-    link.move_to(Place::Depot);
-    assert_eq!(exchange(link.entrances()[0], b"depot").await.unwrap(), REPLY);
-    assert_eq!(arrived.recv().await.unwrap(), b"depot");
+    assert!(exchange(link.addresses()[0], b"offline").await.is_err());
+    link.switch_to(Network::Wired);
+    assert_eq!(exchange(link.addresses()[0], b"wired").await.unwrap(), REPLY);
+    assert_eq!(arrived.recv().await.unwrap(), b"wired");
     assert_eq!((link.usage().bytes_up, link.usage().up_time), (0, before.up_time));
 }

@@ -9,8 +9,8 @@ use cellsync_codec::Metric;
 use cellsync_fleet::data::{Clusters, FIRST_QUERY, Shape, Vectors};
 
 use crate::PROMISED_RECALL;
-use crate::depot::Depot;
-use crate::exam::Exam;
+use crate::cloud::LocalCloud;
+use crate::queries::QuerySet;
 use crate::tablet::answer;
 
 const TABLETS: u64 = 4;
@@ -20,25 +20,25 @@ const CAPTURES: u64 = 100;
 #[test]
 fn tablets_on_four_epochs_upload_search_and_reach_the_newest_at_once() -> Result<()> {
     let vectors = &Clusters::new(Shape { topics: 30, ..Shape::embeddings(64) }, 1);
-    let depot = Depot::start(vectors.dim(), Metric::Cosine, Tuning::default())?;
+    let cloud = LocalCloud::start(vectors.dim(), Metric::Cosine, Tuning::default())?;
     let (folder, region) = (tempfile::tempdir()?, Vec::from_iter(0..REGION_ROWS));
-    depot.hold_captures(CAPTURES)?;
-    depot.import(vectors, &region)?;
+    cloud.hold_captures(CAPTURES)?;
+    cloud.import(vectors, &region)?;
     let epoch = |device: &Device| anyhow::Ok(device.status()?.epochs.into_values().sum::<u32>());
     let mut devices = Vec::new();
     for number in 0..TABLETS {
         let name = format!("tablet-{number}");
-        let device = Device::open(folder.path().join(&name), depot.enroll(&name)?)?;
+        let device = Device::open(folder.path().join(&name), cloud.enroll(&name)?)?;
         device.sync_with(SyncOptions::default())?;
         devices.push((epoch(&device)?, device));
-        depot.retrain()?;
+        cloud.retrain()?;
     }
     assert!(devices.is_sorted_by(|a, b| a.0 < b.0));
     let newest = devices[devices.len() - 1].0 + 1;
 
     let captures = Vec::from_iter(REGION_ROWS..REGION_ROWS + CAPTURES);
     let queries = Vec::from_iter(FIRST_QUERY..FIRST_QUERY + 200);
-    let exam = Exam::new(vectors, queries.clone(), &[&region[..], &captures].concat());
+    let query_set = QuerySet::new(vectors, queries.clone(), &[&region[..], &captures].concat());
     let work = |device: &Device| -> Result<()> {
         for &row in &captures {
             let (key, vector) = (row.to_string(), vectors.row(row));
@@ -48,7 +48,7 @@ fn tablets_on_four_epochs_upload_search_and_reach_the_newest_at_once() -> Result
         thread::scope(|scope| {
             let sync = scope.spawn(|| device.sync_with(SyncOptions::default()));
             let answers = queries.iter().map(|&query| answer(device, &vectors.row(query)));
-            assert!(exam.recall(&answers.collect::<Result<Vec<_>>>()?) >= PROMISED_RECALL);
+            assert!(query_set.recall(&answers.collect::<Result<Vec<_>>>()?) >= PROMISED_RECALL);
             anyhow::Ok(sync.join().unwrap()?)
         })?;
         let after = device.status()?;

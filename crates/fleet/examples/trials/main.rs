@@ -1,12 +1,12 @@
 //! Trials of the promise of recall, through a real cloud node and real tablets on default settings.
 //! They print what `docs/recall.md` shows, and fail if recall is ever under the promise.
 
-mod depot;
+mod cloud;
+mod drift;
 #[cfg(test)]
 mod epochs;
-mod exam;
+mod queries;
 mod recall;
-mod seasons;
 mod strain;
 mod tablet;
 mod year;

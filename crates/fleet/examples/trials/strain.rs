@@ -14,9 +14,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::PROMISED_RECALL;
-use crate::depot::Depot;
-use crate::exam::{Exam, Times};
-use crate::seasons::DIM;
+use crate::cloud::LocalCloud;
+use crate::drift::DIM;
+use crate::queries::{QuerySet, Times};
 use crate::tablet::{Reading, Tablet};
 
 /// Three days of inserts, and of deletes.
@@ -52,8 +52,8 @@ pub fn run(plan: &Plan) -> Result<()> {
     let queries = &Vec::from_iter((FIRST_QUERY..).take(plan.queries as usize));
     let mut cases = Cases { vectors, queries, least_recall: 1.0 };
 
-    let mut site = Site::build(vectors, &region)?;
-    site.report_traffic(vectors)?;
+    let mut deployment = Deployment::build(vectors, &region)?;
+    deployment.report_traffic(vectors)?;
     println!(
         "\n| Case | Recall | Settled | p99 at once, µs | Fresh, one pass | p99, µs | Fresh p99, µs \
          | Index, MB | Fresh, MB | Written, MB | for each byte added | Peak heap, MB |"
@@ -61,40 +61,40 @@ pub fn run(plan: &Plan) -> Result<()> {
     println!("| --- |{}", " ---: |".repeat(11));
     let views = (FIRST_VIEW + HOT_CAPTURES..).zip(queries.iter().step_by(2));
     let aimed = views.flat_map(|(view, &query)| [view, query]).collect();
-    cases.capture("a hot cell", &mut site, FIRST_VIEW..FIRST_VIEW + HOT_CAPTURES, aimed)?;
+    cases.capture("a hot cell", &mut deployment, FIRST_VIEW..FIRST_VIEW + HOT_CAPTURES, aimed)?;
     let captures = plan.vectors..plan.vectors * 11 / 10;
-    cases.capture("held captures", &mut site, captures, queries.clone())?;
+    cases.capture("held captures", &mut deployment, captures, queries.clone())?;
 
     region.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
-    cases.halve("half deleted at random", site, &region)?;
-    let (site, first) = (Site::build(vectors, &region)?, vectors.row(0));
+    cases.halve("half deleted at random", deployment, &region)?;
+    let (deployment, first) = (Deployment::build(vectors, &region)?, vectors.row(0));
     region.sort_by_cached_key(|&row| (1e6 * exact::cosine(&first, &vectors.row(row))) as i32);
-    cases.halve("half deleted by topic", site, &region)?;
+    cases.halve("half deleted by topic", deployment, &region)?;
     ensure!(cases.least_recall >= PROMISED_RECALL, "recall fell to {}", cases.least_recall);
     Ok(())
 }
 
 /// A cloud whose region has the first `rows`, and a settled tablet with no captures.
-struct Site {
+struct Deployment {
     tablet: Tablet,
-    depot: Depot,
+    cloud: LocalCloud,
     rows: u64,
 }
 
-impl Site {
-    fn build(vectors: &dyn Vectors, region: &[u64]) -> Result<Site> {
-        let depot = Depot::start(vectors.dim(), Metric::Cosine, Tuning::default())?;
+impl Deployment {
+    fn build(vectors: &dyn Vectors, region: &[u64]) -> Result<Deployment> {
+        let cloud = LocalCloud::start(vectors.dim(), Metric::Cosine, Tuning::default())?;
         let rows = region.len() as u64;
-        depot.hold_captures((rows / 10).max(HOT_CAPTURES))?;
-        depot.import(vectors, region)?;
-        Ok(Site { tablet: settled_tablet(&depot, "first")?, depot, rows })
+        cloud.hold_captures((rows / 10).max(HOT_CAPTURES))?;
+        cloud.import(vectors, region)?;
+        Ok(Deployment { tablet: settled_tablet(&cloud, "first")?, cloud, rows })
     }
 
     /// Prints what changes to the region cost the tablet. The region ends as it began.
     fn report_traffic(&mut self, vectors: &dyn Vectors) -> Result<()> {
         println!("| Change | Downloaded, B | Written, MB | Processor, s |");
         println!("| --- | ---: | ---: | ---: |");
-        let Site { tablet, depot, rows } = self;
+        let Deployment { tablet, cloud, rows } = self;
         let changed = Vec::from_iter(*rows..*rows + CHANGES);
         let mut report = |title: &str, change: &dyn Fn() -> Result<()>| {
             change()?;
@@ -105,14 +105,14 @@ impl Site {
             println!("| {title} | {received_bytes} | {written:.1} | {processor_s:.2} |");
             anyhow::Ok(())
         };
-        report(&format!("{CHANGES} inserts"), &|| depot.insert(vectors, &changed))?;
-        report(&format!("{CHANGES} deletes"), &|| depot.delete(&changed))?;
-        report("a retrain", &|| depot.retrain())
+        report(&format!("{CHANGES} inserts"), &|| cloud.insert(vectors, &changed))?;
+        report(&format!("{CHANGES} deletes"), &|| cloud.delete(&changed))?;
+        report("a retrain", &|| cloud.retrain())
     }
 }
 
-fn settled_tablet(depot: &Depot, name: &str) -> Result<Tablet> {
-    let mut tablet = Tablet::start(depot, name, cellsync::Tuning::default().retention)?;
+fn settled_tablet(cloud: &LocalCloud, name: &str) -> Result<Tablet> {
+    let mut tablet = Tablet::start(cloud, name, cellsync::Tuning::default().retention)?;
     tablet.settle()?;
     Ok(tablet)
 }
@@ -129,46 +129,47 @@ impl Cases<'_> {
     fn capture(
         &mut self,
         title: &str,
-        site: &mut Site,
+        deployment: &mut Deployment,
         captures: Range<u64>,
         queries: Vec<u64>,
     ) -> Result<()> {
-        let held = Vec::from_iter((0..site.rows).chain(captures.clone()));
-        let (exam, captures) = (Exam::new(self.vectors, queries, &held), Vec::from_iter(captures));
-        let mut tablet = settled_tablet(&site.depot, &title.replace(' ', "-"))?;
+        let held = Vec::from_iter((0..deployment.rows).chain(captures.clone()));
+        let (query_set, captures) =
+            (QuerySet::new(self.vectors, queries, &held), Vec::from_iter(captures));
+        let mut tablet = settled_tablet(&deployment.cloud, &title.replace(' ', "-"))?;
         tablet.capture(self.vectors, &captures, CAPTURES_PER_ADD)?;
-        self.report(title, &exam, captures.len(), [&mut tablet, &mut site.tablet])
+        self.report(title, &query_set, captures.len(), [&mut tablet, &mut deployment.tablet])
     }
 
     /// Deletes the second half of `region`.
-    fn halve(&mut self, title: &str, mut site: Site, region: &[u64]) -> Result<()> {
+    fn halve(&mut self, title: &str, mut deployment: Deployment, region: &[u64]) -> Result<()> {
         let (left, deleted) = region.split_at(region.len() / 2);
-        let exam = Exam::new(self.vectors, self.queries.into(), left);
-        site.depot.delete(deleted)?;
-        let mut fresh = settled_tablet(&site.depot, "fresh")?;
-        site.tablet.settle()?;
-        site.tablet.sync()?;
-        self.report(title, &exam, 0, [&mut site.tablet, &mut fresh])
+        let query_set = QuerySet::new(self.vectors, self.queries.into(), left);
+        deployment.cloud.delete(deleted)?;
+        let mut fresh = settled_tablet(&deployment.cloud, "fresh")?;
+        deployment.tablet.settle()?;
+        deployment.tablet.sync()?;
+        self.report(title, &query_set, 0, [&mut deployment.tablet, &mut fresh])
     }
 
     /// Prints a row for a tablet that has just changed, and has taken `added` captures.
     fn report(
         &mut self,
         title: &str,
-        exam: &Exam,
+        query_set: &QuerySet,
         added: usize,
         [tablet, fresh]: [&mut Tablet; 2],
     ) -> Result<()> {
-        let at_once = exam.sit(tablet)?;
+        let at_once = query_set.ask(tablet)?;
         let (reading, fresh_reading) = (tablet.settle()?, fresh.settle()?);
         // One pass has a longer tail than the medians of several.
         let fresh_once = fresh.search(self.vectors, self.queries)?;
         let (mut passes, mut fresh_passes) = (Vec::new(), Vec::new());
         for _ in 0..5 {
-            passes.push(exam.sit(tablet)?);
+            passes.push(query_set.ask(tablet)?);
             fresh_passes.push(fresh.search(self.vectors, self.queries)?);
         }
-        let (recall, settled_recall) = (exam.recall(&at_once), exam.recall(&passes[0]));
+        let (recall, settled_recall) = (query_set.recall(&at_once), query_set.recall(&passes[0]));
         let added_bytes = added * self.vectors.dim() * size_of::<f32>();
         let wear = (added_bytes > 0).then(|| reading.written_bytes as f64 / added_bytes as f64);
         println!(

@@ -18,15 +18,15 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 use crate::TOP;
-use crate::depot::Depot;
+use crate::cloud::LocalCloud;
 
 const CORES: usize = 4;
 /// Few enough that they add nothing to speak of to the tablet's heap.
-const QUERIES_PER_ORDER: usize = 100;
+const QUERIES_PER_REQUEST: usize = 100;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
-enum Order {
+enum Request {
     Open { dir: PathBuf, cloud: Vec<String>, token: Option<String>, retention: Duration },
     Add(Vec<(String, Vec<f32>)>),
     Sync,
@@ -64,7 +64,7 @@ pub struct Tablet {
 
 impl Tablet {
     /// Enrolls one, and downloads the region.
-    pub fn start(depot: &Depot, name: &str, retention: Duration) -> Result<Tablet> {
+    pub fn start(cloud: &LocalCloud, name: &str, retention: Duration) -> Result<Tablet> {
         let folder = tempfile::Builder::new().prefix("cellsync-tablet-").tempdir()?;
         let mut command = Command::new(std::env::current_exe()?);
         let mut process =
@@ -72,8 +72,8 @@ impl Tablet {
         let answers = BufReader::new(process.stdout.take().context("it has no output")?);
         let mut tablet = Tablet { process, answers, folder };
         let (dir, Options { cloud, token, .. }) =
-            (tablet.folder.path().into(), depot.enroll(name)?);
-        tablet.ask::<()>(&Order::Open { dir, cloud, token, retention })?;
+            (tablet.folder.path().into(), cloud.enroll(name)?);
+        tablet.ask::<()>(&Request::Open { dir, cloud, token, retention })?;
         tablet.sync()?;
         Ok(tablet)
     }
@@ -82,30 +82,30 @@ impl Tablet {
     pub fn capture(&mut self, vectors: &dyn Vectors, rows: &[u64], per_add: usize) -> Result<()> {
         let capture = |&row: &u64| (row.to_string(), vectors.row(row));
         let mut adds = rows.chunks(per_add);
-        adds.try_for_each(|rows| self.ask(&Order::Add(rows.iter().map(capture).collect())))
+        adds.try_for_each(|rows| self.ask(&Request::Add(rows.iter().map(capture).collect())))
     }
 
     pub fn sync(&mut self) -> Result<()> {
-        self.ask(&Order::Sync)
+        self.ask(&Request::Sync)
     }
 
     pub fn search(&mut self, vectors: &dyn Vectors, queries: &[u64]) -> Result<Vec<Answer>> {
         let mut answers = Vec::new();
-        for queries in queries.chunks(QUERIES_PER_ORDER) {
-            let order = Order::Search(queries.iter().map(|&row| vectors.row(row)).collect());
-            answers.extend(self.ask::<Vec<Answer>>(&order)?);
+        for queries in queries.chunks(QUERIES_PER_REQUEST) {
+            let request = Request::Search(queries.iter().map(|&row| vectors.row(row)).collect());
+            answers.extend(self.ask::<Vec<Answer>>(&request)?);
         }
         Ok(answers)
     }
 
     /// Waits for the end of its upkeep.
     pub fn settle(&mut self) -> Result<Reading> {
-        self.ask(&Order::Settle)
+        self.ask(&Request::Settle)
     }
 
-    fn ask<T: DeserializeOwned>(&mut self, order: &Order) -> Result<T> {
-        let orders = self.process.stdin.as_mut().context("it has no input")?;
-        writeln!(orders, "{}", serde_json::to_string(order)?)?;
+    fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T> {
+        let requests = self.process.stdin.as_mut().context("it has no input")?;
+        writeln!(requests, "{}", serde_json::to_string(request)?)?;
         let mut answer = String::new();
         self.answers.read_line(&mut answer)?;
         serde_json::from_str(&answer).context("the tablet has failed")
@@ -121,10 +121,11 @@ impl Drop for Tablet {
 
 static PEAK_HEAP_BYTES: AtomicU64 = AtomicU64::new(0);
 
-/// Follows orders until there are no more.
+/// Follows requests until there are no more.
 pub fn serve() -> Result<()> {
-    let mut orders = std::io::stdin().lines().map(|line| anyhow::Ok(serde_json::from_str(&line?)?));
-    let Some(Order::Open { dir, cloud, token, retention }) = orders.next().transpose()? else {
+    let mut requests =
+        std::io::stdin().lines().map(|line| anyhow::Ok(serde_json::from_str(&line?)?));
+    let Some(Request::Open { dir, cloud, token, retention }) = requests.next().transpose()? else {
         bail!("a tablet must be opened first");
     };
     let mut options = Options { cloud, token, auto_sync: false, ..Options::default() };
@@ -140,21 +141,21 @@ pub fn serve() -> Result<()> {
     let mut last = read(&device, &dir)?;
     reply(())?;
 
-    for order in orders {
-        match order? {
-            Order::Open { .. } => bail!("the tablet is open already"),
-            Order::Add(captures) => {
+    for request in requests {
+        match request? {
+            Request::Open { .. } => bail!("the tablet is open already"),
+            Request::Add(captures) => {
                 let captures = captures
                     .iter()
                     .map(|(key, vector)| Capture { key: Some(key), ..Capture::new(vector) });
                 reply(device.add(&Vec::from_iter(captures)).map(drop)?)?;
             }
-            Order::Sync => reply(device.sync_with(SyncOptions::default()).map(drop)?)?,
-            Order::Search(queries) => {
+            Request::Sync => reply(device.sync_with(SyncOptions::default()).map(drop)?)?,
+            Request::Search(queries) => {
                 let answers = queries.iter().map(|query| answer(&device, query));
                 reply(answers.collect::<Result<Vec<_>>>()?)?;
             }
-            Order::Settle => {
+            Request::Settle => {
                 settle(&device)?;
                 let now = read(&device, &dir)?;
                 let before = std::mem::replace(&mut last, now);

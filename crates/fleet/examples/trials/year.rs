@@ -16,9 +16,9 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
 use crate::PROMISED_RECALL;
-use crate::depot::Depot;
-use crate::exam::{Exam, Times};
-use crate::seasons::{DIM, Kind, Seasons, rows};
+use crate::cloud::LocalCloud;
+use crate::drift::{DIM, DriftingVectors, Kind, rows};
+use crate::queries::{QuerySet, Times};
 use crate::tablet::{Reading, Tablet};
 
 const CAPTURES_PER_ADD: usize = 50;
@@ -95,19 +95,24 @@ struct Line {
 }
 
 impl Line {
-    fn measure(tablet: &mut Tablet, seasons: &Seasons, exam: &Exam, week: u64) -> Result<Line> {
-        let recall = exam.recall(&exam.sit(tablet)?);
+    fn measure(
+        tablet: &mut Tablet,
+        vectors: &DriftingVectors,
+        query_set: &QuerySet,
+        week: u64,
+    ) -> Result<Line> {
+        let recall = query_set.recall(&query_set.ask(tablet)?);
         let reading = tablet.settle()?;
-        let (idle_since, settled) = (Instant::now(), exam.sit(tablet)?);
+        let (idle_since, settled) = (Instant::now(), query_set.ask(tablet)?);
         let queries = Vec::from_iter(rows(Kind::Query, 0, 0..FIRST_TOPIC_QUERIES));
-        let passes: Result<Vec<_>> = (0..3).map(|_| tablet.search(seasons, &queries)).collect();
+        let passes: Result<Vec<_>> = (0..3).map(|_| tablet.search(vectors, &queries)).collect();
         thread::sleep(TRIM_DELAY.saturating_sub(idle_since.elapsed()));
         let reading = Reading { heap_bytes: tablet.settle()?.heap_bytes, ..reading };
         Ok(Line {
             week,
             fresh: false,
             recall,
-            settled_recall: exam.recall(&settled),
+            settled_recall: query_set.recall(&settled),
             times: Times::of(&[settled]),
             first_topics: Times::of(&passes?),
             reading,
@@ -124,13 +129,13 @@ impl Line {
 }
 
 pub fn run(plan: &Plan) -> Result<()> {
-    let seasons = &Seasons::new(plan.vectors);
+    let vectors = &DriftingVectors::new(plan.vectors);
     let (mut region, mut kept) = (Vec::from_iter(rows(Kind::Record, 0, 0..plan.vectors)), vec![]);
-    let depot = &Depot::start(DIM, Metric::Cosine, plan.cloud_tuning())?;
-    depot.hold_captures(plan.keep_captures)?;
-    depot.import(seasons, &region)?;
+    let cloud = &LocalCloud::start(DIM, Metric::Cosine, plan.cloud_tuning())?;
+    cloud.hold_captures(plan.keep_captures)?;
+    cloud.import(vectors, &region)?;
     let retention = plan.shorten(cellsync::Tuning::default().retention);
-    let mut tablet = Tablet::start(depot, "aging", retention)?;
+    let mut tablet = Tablet::start(cloud, "aging", retention)?;
     let (mut random, mut recalls) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
     thread::scope(|scope| {
         let mut fresh_builds = Vec::new();
@@ -147,35 +152,35 @@ pub fn run(plan: &Plan) -> Result<()> {
 
             let (queries, held) =
                 (rows(Kind::Query, week, 0..plan.queries).collect(), [&region[..], &kept].concat());
-            let exam = scope.spawn(move || Ok(Exam::new(seasons, queries, &held)));
+            let query_set = scope.spawn(move || Ok(QuerySet::new(vectors, queries, &held)));
             for day in 0..7 {
                 let today =
                     |rows: &[u64]| rows[rows.len() * day / 7..rows.len() * (day + 1) / 7].to_vec();
                 let (inserts, deletes) = (today(&inserts), today(&deletes));
                 let office = scope
-                    .spawn(move || depot.insert(seasons, &inserts).and(depot.delete(&deletes)));
-                tablet.capture(seasons, &today(&captures), CAPTURES_PER_ADD)?;
+                    .spawn(move || cloud.insert(vectors, &inserts).and(cloud.delete(&deletes)));
+                tablet.capture(vectors, &today(&captures), CAPTURES_PER_ADD)?;
                 join(office)?;
                 tablet.sync()?;
             }
 
             // The tablet hears nothing of the retrain until its next sync.
-            let retrain = scope.spawn(|| depot.retrain());
-            let exam = join(exam)?;
-            let line = Line::measure(&mut tablet, seasons, &exam, week)?;
+            let retrain = scope.spawn(|| cloud.retrain());
+            let query_set = join(query_set)?;
+            let line = Line::measure(&mut tablet, vectors, &query_set, week)?;
             ensure!(line.reading.count == (region.len() + kept.len()) as u64, "the count is wrong");
             join(retrain)?;
             tablet.settle()?;
             tablet.sync()?;
-            let (retrain, store_bytes) = (Some(tablet.settle()?), Some(disk_bytes(&depot.store())));
+            let (retrain, store_bytes) = (Some(tablet.settle()?), Some(disk_bytes(&cloud.store())));
             recalls.push(Line { retrain, store_bytes, ..line }.print()?);
 
             if week > 0 && week % plan.fresh_every == 0 {
-                let mut tablet = Tablet::start(depot, &format!("fresh-{week}"), retention)?;
+                let mut tablet = Tablet::start(cloud, &format!("fresh-{week}"), retention)?;
                 let kept = kept.clone();
                 fresh_builds.push(scope.spawn(move || {
-                    tablet.capture(seasons, &kept, CAPTURES_PER_LOAD)?;
-                    Line { fresh: true, ..Line::measure(&mut tablet, seasons, &exam, week)? }
+                    tablet.capture(vectors, &kept, CAPTURES_PER_LOAD)?;
+                    Line { fresh: true, ..Line::measure(&mut tablet, vectors, &query_set, week)? }
                         .print()
                 }));
             }

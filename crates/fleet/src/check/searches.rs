@@ -22,16 +22,16 @@ const SCORE_ERROR: f32 = 0.02;
 type Stored<'a> = (&'a Write, &'a [Write]);
 
 pub fn check(model: &Model, vectors: &dyn Vectors) -> Findings {
-    let judge = Judge::new(model, vectors);
-    let judged: Vec<(Verdicts, Vec<Option<f64>>)> = (model.history.events.par_chunks(256))
+    let checker = SearchChecker::new(model, vectors);
+    let checked: Vec<(Verdicts, Vec<Option<f64>>)> = (model.history.events.par_chunks(256))
         .map(|events| {
             let mut verdicts = Verdicts::default();
-            let recalls = events.iter().map(|event| judge.event(event, &mut verdicts)).collect();
+            let recalls = events.iter().map(|event| checker.event(event, &mut verdicts)).collect();
             (verdicts, recalls)
         })
         .collect();
     let mut findings = Findings { verdicts: Verdicts::default(), recalls: Vec::new() };
-    for (verdicts, recalls) in judged {
+    for (verdicts, recalls) in checked {
         findings.verdicts.merge(verdicts);
         findings.recalls.extend(recalls);
     }
@@ -56,23 +56,23 @@ fn check_recall(model: &Model, findings: &mut Findings) {
 }
 
 /// All that can be in the true answer to one query, at any version.
-struct Contenders<'a> {
+struct Candidates<'a> {
     /// The best scores among the records that were imported and never touched.
     untouched: Vec<f32>,
     /// The other writes that score as well as those.
     changing: Vec<(f32, Stored<'a>)>,
 }
 
-struct Judge<'a> {
+struct SearchChecker<'a> {
     model: &'a Model<'a>,
     vectors: &'a dyn Vectors,
-    contenders: HashMap<u64, Contenders<'a>>,
+    candidates: HashMap<u64, Candidates<'a>>,
     by_row: HashMap<u64, Vec<Stored<'a>>>,
     outages: Vec<&'a Event>,
 }
 
-impl<'a> Judge<'a> {
-    fn new(model: &'a Model, vectors: &'a dyn Vectors) -> Judge<'a> {
+impl<'a> SearchChecker<'a> {
+    fn new(model: &'a Model, vectors: &'a dyn Vectors) -> SearchChecker<'a> {
         let events = &model.history.events;
         let mut by_row = HashMap::<u64, Vec<Stored>>::new();
         for writes in model.writes.values() {
@@ -96,15 +96,15 @@ impl<'a> Judge<'a> {
         let floors = best.iter().map(|best| best.get(most_k - 1).map_or(f32::MIN, |last| last.0));
         let changing: Vec<u64> = by_row.keys().copied().collect();
         let rivals = nearest(vectors, &queries, &Vec::from_iter(floors), &changing, usize::MAX);
-        let contenders = best.into_iter().zip(rivals).map(|(best, rivals)| Contenders {
+        let candidates = best.into_iter().zip(rivals).map(|(best, rivals)| Candidates {
             untouched: best.iter().map(|neighbour| neighbour.0).collect(),
             changing: (rivals.iter())
                 .flat_map(|&(score, i)| by_row[&changing[i]].iter().map(move |&s| (score, s)))
                 .collect(),
         });
-        let contenders = queries.iter().copied().zip(contenders).collect();
+        let candidates = queries.iter().copied().zip(candidates).collect();
         let outages = events.iter().filter(|event| matches!(event.call, Call::Outage)).collect();
-        Judge { model, vectors, contenders, by_row, outages }
+        SearchChecker { model, vectors, candidates, by_row, outages }
     }
 
     /// Checks one event if it is a search, and gives its recall if that is promised.
@@ -137,9 +137,9 @@ impl<'a> Judge<'a> {
         let tidy = sorted && wanted && distinct == found.hits.len() && distinct <= *k;
         verdicts.expect(Promise::RightHits, tidy, || at(format!("hits {:?}", found.hits)));
 
-        match self.contenders.get(query) {
-            Some(contenders) if found.complete && filter.is_empty() => {
-                let truth = self.truth(view, contenders, &hits, *k);
+        match self.candidates.get(query) {
+            Some(candidates) if found.complete && filter.is_empty() => {
+                let truth = self.truth(view, candidates, &hits, *k);
                 verdicts.expect(Promise::RightHits, found.hits.len() >= truth.len(), || {
                     at(format!("{} hits, though {} exist", found.hits.len(), truth.len()))
                 });
@@ -201,15 +201,15 @@ impl<'a> Judge<'a> {
     fn truth(
         &self,
         view: View,
-        contenders: &Contenders,
+        candidates: &Candidates,
         hits: &[(f32, Option<&Write>)],
         k: usize,
     ) -> Vec<f32> {
-        let held = contenders.changing.iter().filter(|(_, (write, writes))| {
+        let held = candidates.changing.iter().filter(|(_, (write, writes))| {
             returned(hits, write) || self.model.holds(view, write, writes) == Known::Yes
         });
-        let mut scores: Vec<f32> = held.take(k).map(|contender| contender.0).collect();
-        scores.extend(&contenders.untouched);
+        let mut scores: Vec<f32> = held.take(k).map(|candidate| candidate.0).collect();
+        scores.extend(&candidates.untouched);
         scores.sort_by(|a, b| b.total_cmp(a));
         scores.truncate(k);
         scores

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::results::Work;
-use crate::rig::{Clock, Cloud};
+use crate::harness::{Clock, Cloud};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 

@@ -14,10 +14,10 @@ use rand_distr::Zipf;
 
 use crate::check::check;
 use crate::data::Vectors;
-use crate::flags::{Site, Source, count};
+use crate::flags::{Deployment, Source, count};
+use crate::harness::{Client, Cloud, Harness, for_each};
 use crate::history::Time;
-use crate::rig::{Client, Cloud, Rig, for_each};
-use crate::traffic::{Rows, arrivals, audit, insert, random};
+use crate::traffic::{Rows, arrivals, insert, random, read_back};
 pub use results::Results;
 use results::{Size, Work};
 
@@ -47,12 +47,12 @@ pub struct Plan {
     #[arg(long, default_value_t = 1, value_parser = count())]
     nodes: usize,
     #[command(flatten)]
-    pub site: Site,
+    pub deployment: Deployment,
 }
 
 struct Corpus<'a> {
     plan: &'a Plan,
-    rig: &'a Rig,
+    harness: &'a Harness,
     cloud: Cloud<'a>,
     vectors: Arc<dyn Vectors>,
     rows: Rows,
@@ -62,14 +62,14 @@ struct Corpus<'a> {
 /// Grows a corpus, and checks what it holds in the end.
 pub fn run(plan: &Plan) -> Result<Results> {
     ensure!(plan.regions.is_sorted_by(|a, b| a < b), "--regions must rise");
-    Rig::run(&plan.site, |rig| drive(plan, rig))
+    Harness::run(&plan.deployment, |harness| drive(plan, harness))
 }
 
-fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
+fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
     let (vectors, _) = plan.source.open(plan.seed)?;
-    let cloud = Cloud::open(rig, plan.nodes, vectors.dim())?;
+    let cloud = Cloud::open(harness, plan.nodes, vectors.dim())?;
     let mut results = Results { nodes: cloud.addresses.len(), ..Results::default() };
-    let mut corpus = Corpus { plan, rig, cloud, vectors, rows: Rows(0), offices: Vec::new() };
+    let mut corpus = Corpus { plan, harness, cloud, vectors, rows: Rows(0), offices: Vec::new() };
     for &regions in &plan.regions {
         let size = Mutex::new(Size { vectors: regions as u64 * plan.vectors, ..Size::default() });
         let import = corpus.grow_to(regions, &size)?;
@@ -81,9 +81,9 @@ fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
         let retrain = corpus.measure("retrain", || corpus.cloud.retrain())?;
         results.sizes.push(Size { works: vec![import, rest, churn, retrain], ..size.into_inner() });
     }
-    rig.say("checking each region");
+    harness.log("checking each region");
     for office in &corpus.offices {
-        audit(office, [])?;
+        read_back(office, [])?;
         results.verdicts.merge(check(&office.recorder.history.lock(), &*corpus.vectors).verdicts);
     }
     Ok(results)
@@ -93,7 +93,7 @@ impl Corpus<'_> {
     /// Imports as many regions at once as there are nodes.
     fn grow_to(&mut self, regions: usize, size: &Mutex<Size>) -> Result<Work> {
         let new = (self.offices.len()..regions).map(|i| (i, self.rows.take(self.plan.vectors)));
-        let (new, clock, mut offices) = (Vec::from_iter(new), self.rig.clock, Vec::new());
+        let (new, clock, mut offices) = (Vec::from_iter(new), self.harness.clock, Vec::new());
         let import = |_, (index, rows): &(usize, Range<u64>)| {
             let (began, name) = (clock.now(), format!("region-{index}"));
             let office = self.cloud.create_region(&name, false, &self.vectors, rows.clone())?;
@@ -109,7 +109,7 @@ impl Corpus<'_> {
 
     /// Inserts and deletes single records, and waits until each can be synced.
     fn churn(&mut self, size: &Mutex<Size>) -> Result<Work> {
-        let (plan, clock) = (self.plan, self.rig.clock);
+        let (plan, clock) = (self.plan, self.harness.clock);
         let (rows, end) = (self.rows.take(Rows::PLENTY), Duration::from_secs(plan.churn_s as u64));
         let end = clock.now() + end;
         let dues =
@@ -137,9 +137,9 @@ impl Corpus<'_> {
     }
 
     fn measure(&self, name: &str, work: impl FnOnce() -> Result<()>) -> Result<Work> {
-        self.rig.say(name);
-        let work = meter::measure(self.rig.clock, &self.cloud, name, work)?;
-        self.rig.say(work.row().join("  "));
+        self.harness.log(name);
+        let work = meter::measure(self.harness.clock, &self.cloud, name, work)?;
+        self.harness.log(work.row().join("  "));
         Ok(work)
     }
 }

@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
 use crate::data::FIRST_QUERY;
+use crate::harness::{Client, Clock, Cursor, Tablet};
 use crate::history::{Record, Time};
-use crate::rig::{Client, Clock, Cursor, Tablet};
 use crate::traffic::{capture, insert, random, record};
 
 const QUERIES: u64 = 500;
@@ -51,7 +51,7 @@ impl Pace {
 }
 
 /// What the clients of one region share.
-pub struct Crew {
+pub struct RegionClients {
     pub office: Client,
     imported: Range<u64>,
     /// The next unused row. It numbers revisions too.
@@ -64,10 +64,10 @@ pub struct Crew {
     unseen: Mutex<HashMap<String, Record>>,
 }
 
-impl Crew {
-    pub fn new(office: Client, imported: Range<u64>, spare: Range<u64>) -> Crew {
+impl RegionClients {
+    pub fn new(office: Client, imported: Range<u64>, spare: Range<u64>) -> RegionClients {
         let (touched, targets, unseen) = Default::default();
-        Crew { office, imported, next_row: spare.start.into(), touched, targets, unseen }
+        RegionClients { office, imported, next_row: spare.start.into(), touched, targets, unseen }
     }
 
     /// About `count` of the touched records, from all through the test.
@@ -79,22 +79,22 @@ impl Crew {
     /// Inserts, overwrites, promotes and deletes, a few at a time.
     pub fn write(&self, node: &Client, pace: &mut Pace) -> Result<()> {
         while pace.wait_ms(150) {
-            let (mut upsert, mut doomed) = (Vec::<Record>::new(), Vec::<Record>::new());
+            let (mut upsert, mut to_delete) = (Vec::<Record>::new(), Vec::<Record>::new());
             for _ in 0..pace.random.random_range(1..=6) {
                 let row = self.new_row();
                 let old = self.pick_target(pace);
-                if upsert.iter().chain(&doomed).any(|record| record.id == old.id) {
+                if upsert.iter().chain(&to_delete).any(|record| record.id == old.id) {
                     continue;
                 }
                 match pace.random.random_range(0..10) {
                     0..4 => upsert.push(insert(row, 0)),
                     4 => upsert.push(record(old.id, row, row)),
                     5 => upsert.push(record(old.id, old.row, row)),
-                    _ => doomed.push(old),
+                    _ => to_delete.push(old),
                 }
             }
-            self.touched.lock().extend(upsert.iter().chain(&doomed).cloned());
-            let ids = doomed.into_iter().map(|record| record.id).collect();
+            self.touched.lock().extend(upsert.iter().chain(&to_delete).cloned());
+            let ids = to_delete.into_iter().map(|record| record.id).collect();
             if node.change(upsert.clone(), ids).is_ok() {
                 self.targets.lock().extend(upsert);
             }

@@ -15,12 +15,14 @@ use parking_lot::Mutex;
 
 use crate::check::check;
 use crate::data::{Clusters, Shape, Vectors};
-use crate::flags::{Mode, Site, count};
+use crate::flags::{Deployment, Mode, count};
+use crate::harness::{
+    Client, Cloud, Confinement, Harness, Tablet, TabletProcess, for_each, resolve,
+};
 use crate::history::Call;
-use crate::link::{Place, Quality};
-use crate::rig::{Client, Cloud, Confinement, Rig, StandIn, Tablet, for_each, resolve};
-use crate::traffic::{Rows, audit, uneven_homes};
-use clients::{Crew, Pace};
+use crate::link::{Network, Quality};
+use crate::traffic::{Rows, read_back, uneven_regions};
+use clients::{Pace, RegionClients};
 pub use results::Results;
 
 /// Quick enough to keep up with the writers, and far less reliable than a real link.
@@ -34,7 +36,7 @@ const LINK: Quality = Quality {
 /// A writer gives up on its node after this, so that some writes have unknown outcomes.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many of a region's ids are read back at the end, besides those of writes that failed.
-const AUDITED: usize = 400;
+const READ_BACK: usize = 400;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Plan {
@@ -73,33 +75,33 @@ pub struct Plan {
     #[arg(long, value_enum, default_value_t = Mode::Mixed)]
     mode: Mode,
     #[command(flatten)]
-    pub site: Site,
+    pub deployment: Deployment,
 }
 
 /// Everything that a fault test has running.
 struct Fleet<'a> {
     plan: &'a Plan,
-    rig: &'a Rig,
+    harness: &'a Harness,
     cloud: Cloud<'a>,
-    regions: Vec<Crew>,
+    regions: Vec<RegionClients>,
     /// Each with the index of its region.
-    stand_ins: Vec<(usize, StandIn)>,
+    processes: Vec<(usize, TabletProcess)>,
     remote: Vec<Tablet>,
 }
 
 /// Runs a fault test and checks it.
 pub fn run(plan: &Plan) -> Result<Results> {
     ensure!(plan.regions <= plan.tablets, "there must be a tablet for each region");
-    let rig = Rig::new(&plan.site)?;
-    let cloud = Cloud::open(&rig, plan.nodes, plan.dim.into())?;
-    let (regions, stand_ins, remote) = Default::default();
-    let mut fleet = Fleet { plan, rig: &rig, cloud, regions, stand_ins, remote };
-    let outcome = fleet.set_up().and_then(|()| fleet.suffer());
+    let harness = Harness::new(&plan.deployment)?;
+    let cloud = Cloud::open(&harness, plan.nodes, plan.dim.into())?;
+    let (regions, processes, remote) = Default::default();
+    let mut fleet = Fleet { plan, harness: &harness, cloud, regions, processes, remote };
+    let outcome = fleet.set_up().and_then(|()| fleet.run_faults());
     let outcome = outcome.and_then(|results| fleet.heal().map(|()| results));
-    rig.shut_down()?;
+    harness.shut_down()?;
     let mut results = outcome?;
 
-    rig.say("checking every answer");
+    harness.log("checking every answer");
     for region in &fleet.regions {
         let recorder = &region.office.recorder;
         let history = recorder.history.lock();
@@ -111,7 +113,7 @@ pub fn run(plan: &Plan) -> Result<Results> {
 
 impl Fleet<'_> {
     fn set_up(&mut self) -> Result<()> {
-        let (plan, rig) = (self.plan, self.rig);
+        let (plan, harness) = (self.plan, self.harness);
         let shape = Shape { topics: 100, axes: 12, ..Shape::embeddings(plan.dim.into()) };
         let vectors: Arc<dyn Vectors> = Arc::new(Clusters::new(shape, plan.seed));
         let mut rows = Rows(0);
@@ -119,7 +121,7 @@ impl Fleet<'_> {
             let (name, imported) = (format!("region-{index}"), rows.take(plan.vectors as u64));
             let shares = plan.mode.shares(index);
             let office = self.cloud.create_region(&name, shares, &vectors, imported.clone())?;
-            self.regions.push(Crew::new(office, imported, rows.take(Rows::PLENTY)));
+            self.regions.push(RegionClients::new(office, imported, rows.take(Rows::PLENTY)));
         }
         for spec in &plan.remote_tablet {
             let (name, url) = spec.split_once('=').context("--remote-tablet takes NAME=URL")?;
@@ -131,26 +133,34 @@ impl Fleet<'_> {
             self.remote.push(tablet);
         }
         // These start empty, so their first downloads meet the faults too.
-        self.stand_ins = for_each(&uneven_homes(plan.tablets, plan.regions), 4, |index, &home| {
-            let (recorder, name) = (&self.regions[home].office.recorder, format!("tablet-{index}"));
-            let link = (LINK, plan.seed << 20 | index as u64);
-            let stand_in =
-                StandIn::start(rig, &self.cloud, recorder, &name, Confinement::default(), link)?;
-            stand_in.link.move_to(Place::Field);
-            Ok((home, stand_in))
-        })?;
+        self.processes =
+            for_each(&uneven_regions(plan.tablets, plan.regions), 4, |index, &home| {
+                let (recorder, name) =
+                    (&self.regions[home].office.recorder, format!("tablet-{index}"));
+                let link = (LINK, plan.seed << 20 | index as u64);
+                let process = TabletProcess::start(
+                    harness,
+                    &self.cloud,
+                    recorder,
+                    &name,
+                    Confinement::default(),
+                    link,
+                )?;
+                process.link.switch_to(Network::Radio);
+                Ok((home, process))
+            })?;
         Ok(())
     }
 
-    fn tablets(&self) -> impl Iterator<Item = (&Crew, &Tablet)> {
-        let own = self.stand_ins.iter().map(|(home, stand_in)| (*home, &stand_in.tablet));
+    fn tablets(&self) -> impl Iterator<Item = (&RegionClients, &Tablet)> {
+        let own = self.processes.iter().map(|(home, process)| (*home, &process.tablet));
         let all = own.chain(self.remote.iter().map(|tablet| (0, tablet)));
         all.map(|(home, tablet)| (&self.regions[home], tablet))
     }
 
     /// Runs every client and the faults side by side, until the time is up.
-    fn suffer(&self) -> Result<Results> {
-        let (results, retrains) = (Mutex::new(Results::new(self.rig.clock)), AtomicU64::new(0));
+    fn run_faults(&self) -> Result<Results> {
+        let (results, retrains) = (Mutex::new(Results::new(self.harness.clock)), AtomicU64::new(0));
         type Job<'a> = Box<dyn Fn(&mut Pace) -> Result<()> + Sync + 'a>;
         let mut jobs: Vec<Job> = Vec::new();
         for region in &self.regions {
@@ -177,12 +187,12 @@ impl Fleet<'_> {
             }
             Ok(())
         }));
-        jobs.push(Box::new(|pace| nemesis::strike(self, pace, &results)));
+        jobs.push(Box::new(|pace| nemesis::inject(self, pace, &results)));
 
-        self.rig.say(format_args!("{} s of load and faults", self.plan.seconds));
-        let end = self.rig.clock.now() + Duration::from_secs(self.plan.seconds.into());
+        self.harness.log(format_args!("{} s of load and faults", self.plan.seconds));
+        let end = self.harness.clock.now() + Duration::from_secs(self.plan.seconds.into());
         for_each(&jobs, usize::MAX, |index, job| {
-            job(&mut Pace::new(self.rig.clock, end, self.plan.seed, index as u64))
+            job(&mut Pace::new(self.harness.clock, end, self.plan.seed, index as u64))
         })?;
         drop(jobs);
         Ok(results.into_inner().ended(end, retrains.into_inner()))
@@ -190,32 +200,32 @@ impl Fleet<'_> {
 
     /// With the faults over, every tablet must come into step, and the cloud must have everything.
     fn heal(&self) -> Result<()> {
-        self.rig.say("healing, then reading everything back");
-        self.stand_ins.iter().for_each(|(_, stand_in)| stand_in.link.move_to(Place::Depot));
+        self.harness.log("healing, then reading everything back");
+        self.processes.iter().for_each(|(_, process)| process.link.switch_to(Network::Wired));
         let tablets = Vec::from_iter(self.tablets());
         // The first round uploads each tablet's writes, and the second brings it the others'.
         for _ in 0..2 {
             for_each(&tablets, 8, |_, (_, tablet)| tablet.sync())?;
-            for Crew { office, .. } in &self.regions {
-                office.patiently(|| office.region()).context("can't read a region")?;
+            for RegionClients { office, .. } in &self.regions {
+                office.with_retries(|| office.region()).context("can't read a region")?;
             }
         }
         for_each(&tablets, 8, |_, (region, tablet)| {
             region
-                .sample(AUDITED)
+                .sample(READ_BACK)
                 .iter()
                 .for_each(|record| clients::probe(&tablet.client, record.row));
             Ok(())
         })?;
         for_each(&self.regions, 8, |_, region| {
             let mut ids =
-                Vec::from_iter(region.sample(AUDITED).into_iter().map(|record| record.id));
+                Vec::from_iter(region.sample(READ_BACK).into_iter().map(|record| record.id));
             for event in &region.office.recorder.history.lock().events {
                 if let Call::Change { upsert, answer: Err(_), .. } = &event.call {
                     ids.extend(upsert.iter().map(|record| record.id.clone()));
                 }
             }
-            audit(&region.office, &BTreeSet::from_iter(ids))
+            read_back(&region.office, &BTreeSet::from_iter(ids))
         })
         .map(drop)
     }

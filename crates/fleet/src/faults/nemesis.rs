@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::clients::Pace;
 use super::{Fleet, Results};
-use crate::link::Place;
-use crate::rig::{Node, StandIn};
+use crate::harness::{Node, TabletProcess};
+use crate::link::Network;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -59,51 +59,51 @@ impl Fault {
     }
 }
 
-/// Deals the faults like cards, so that even a short test meets each kind.
-pub fn strike(fleet: &Fleet, pace: &mut Pace, results: &Mutex<Results>) -> Result<()> {
-    let (rig, nodes) = (fleet.rig, &fleet.cloud.nodes);
-    let mut deck = Vec::new();
+/// Goes through the faults in shuffled rounds, so that even a short test meets each kind.
+pub fn inject(fleet: &Fleet, pace: &mut Pace, results: &Mutex<Results>) -> Result<()> {
+    let (harness, nodes) = (fleet.harness, &fleet.cloud.nodes);
+    let mut round = Vec::new();
     while pace.wait(Duration::from_secs(fleet.plan.fault_every_s.into())) {
-        if deck.is_empty() {
-            deck.extend(Fault::OF_TABLETS);
-            deck.extend(Fault::OF_NODES.into_iter().filter(|_| !nodes.is_empty()));
-            deck.shuffle(&mut pace.random);
+        if round.is_empty() {
+            round.extend(Fault::OF_TABLETS);
+            round.extend(Fault::OF_NODES.into_iter().filter(|_| !nodes.is_empty()));
+            round.shuffle(&mut pace.random);
         }
-        let fault = deck.pop().expect("it was just dealt");
+        let fault = round.pop().expect("it was just filled");
         // Some outlast the time in which the other nodes must take over.
         let mean = Duration::from_secs(fleet.plan.fault_every_s.into());
         let lasts = mean.mul_f64(pace.random.random_range(0.0..2.0_f64).powi(2));
-        rig.say(fault.description());
-        let began = rig.clock.now();
+        harness.log(fault.description());
+        let began = harness.clock.now();
         if Fault::OF_TABLETS.contains(&fault) {
-            let (_, victim) = fleet.stand_ins.choose(&mut pace.random).expect("there is a tablet");
-            strike_tablet(victim, fault, lasts)?;
+            let (_, victim) = fleet.processes.choose(&mut pace.random).expect("there is a tablet");
+            inject_tablet(victim, fault, lasts)?;
         } else if fault == Fault::KillAllNodes {
             nodes.iter().for_each(|node| node.server.kill());
             nodes.iter().try_for_each(|node| node.server.start())?;
         } else {
-            strike_node(nodes.choose(&mut pace.random).expect("there is a node"), fault, lasts)?;
+            inject_node(nodes.choose(&mut pace.random).expect("there is a node"), fault, lasts)?;
         }
-        results.lock().struck(fault, began..rig.clock.now());
-        rig.check_alive()?;
+        results.lock().record_fault(fault, began..harness.clock.now());
+        harness.check_alive()?;
     }
     Ok(())
 }
 
-fn strike_tablet(victim: &StandIn, fault: Fault, lasts: Duration) -> Result<()> {
+fn inject_tablet(victim: &TabletProcess, fault: Fault, lasts: Duration) -> Result<()> {
     match fault {
         Fault::PauseTablet => victim.server.pause(lasts),
         Fault::TakeOffline => {
-            victim.link.move_to(Place::Offline);
+            victim.link.switch_to(Network::Offline);
             std::thread::sleep(lasts);
-            victim.link.move_to(Place::Field);
+            victim.link.switch_to(Network::Radio);
             Ok(())
         }
         _ => victim.crash().map(drop),
     }
 }
 
-fn strike_node(victim: &Node, fault: Fault, lasts: Duration) -> Result<()> {
+fn inject_node(victim: &Node, fault: Fault, lasts: Duration) -> Result<()> {
     if fault == Fault::PauseNode {
         return victim.server.pause(lasts);
     }

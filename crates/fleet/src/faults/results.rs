@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::nemesis::Fault;
 use crate::check::Verdicts;
+use crate::harness::Clock;
 use crate::history::{Call, History, Party, Time};
 use crate::report::{Table, row, verdict_table};
-use crate::rig::Clock;
 
 /// Writes that paused for longer than this are listed.
 const STALL: Duration = Duration::from_secs(1);
@@ -37,7 +37,7 @@ impl Results {
         Results { began, load: clock.now()..clock.now(), ..Results::default() }
     }
 
-    pub(super) fn struck(&mut self, fault: Fault, during: Range<Time>) {
+    pub(super) fn record_fault(&mut self, fault: Fault, during: Range<Time>) {
         self.faults.push((fault, during));
     }
 

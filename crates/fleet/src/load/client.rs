@@ -21,8 +21,8 @@ use tokio::time::{Instant, interval, sleep, sleep_until};
 
 use super::Results;
 use super::route::{Network, Route, Setback};
+use crate::harness::Recorder;
 use crate::history::{Call, Party, Record, Status, Time};
-use crate::rig::Recorder;
 use crate::traffic::capture;
 
 // These are a tablet's own habits.
@@ -77,7 +77,7 @@ impl LightClient {
         Ok(())
     }
 
-    /// Times how long its region takes to confirm a write. A tablet can't, as it waits patiently
+    /// Times how long its region takes to confirm a write. A tablet can't, as it waits with_retries
     /// on a node that has gone silent. This offers a new capture to each node in turn, with all
     /// that are unconfirmed, and waits for no answer before the next.
     pub async fn stand_sentry(self, delay: Duration, mut random: ChaCha8Rng) -> Result<()> {

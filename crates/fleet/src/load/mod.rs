@@ -16,9 +16,9 @@ use rand::RngExt;
 use tokio::task::JoinSet;
 
 use crate::check::{Promise, check};
-use crate::flags::{Mode, Part, Site, Source, count};
-use crate::rig::{Cloud, Rig, for_each};
-use crate::traffic::{Rows, audit, random, uneven_homes};
+use crate::flags::{Deployment, Mode, Part, Source, count};
+use crate::harness::{Cloud, Harness, for_each};
+use crate::traffic::{Rows, random, read_back, uneven_regions};
 use client::{Conditions, LightClient};
 pub use results::Results;
 use route::Network;
@@ -62,17 +62,17 @@ pub struct Plan {
     #[command(flatten)]
     part: Part,
     #[command(flatten)]
-    pub site: Site,
+    pub deployment: Deployment,
 }
 
 /// Runs the load and checks it.
 pub fn run(plan: &Plan) -> Result<Results> {
-    Rig::run(&plan.site, |rig| drive(plan, rig))
+    Harness::run(&plan.deployment, |harness| drive(plan, harness))
 }
 
-fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
+fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
     let (vectors, _) = plan.source.open(plan.seed)?;
-    let cloud = Cloud::open(rig, plan.nodes, vectors.dim())?;
+    let cloud = Cloud::open(harness, plan.nodes, vectors.dim())?;
     let mut rows = Rows::of_part(plan.part);
     let imports = Vec::from_iter((0..plan.regions).map(|_| rows.take(plan.vectors.into())));
     let offices = for_each(&imports, THREADS, |index, imported| {
@@ -80,26 +80,26 @@ fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
         cloud.create_region(&name, plan.mode.shares(index), &vectors, imported.clone())
     })?;
 
-    rig.say(format_args!("enrolling {} clients", plan.clients));
+    harness.log(format_args!("enrolling {} clients", plan.clients));
     // The last ones are the regions' sentries.
     let homes =
-        [uneven_homes(plan.clients, plan.regions), Vec::from_iter(0..plan.regions)].concat();
+        [uneven_regions(plan.clients, plan.regions), Vec::from_iter(0..plan.regions)].concat();
     let devices = Vec::from_iter(homes.iter().enumerate().map(|(index, &home)| {
-        let name = format!("{}{}", plan.site.prefix, plan.part.name("client", index));
+        let name = format!("{}{}", plan.deployment.prefix, plan.part.name("client", index));
         (name, offices[home].recorder.region.clone())
     }));
     let tokens = cloud.enroll(&devices)?;
 
-    cloud.meet("start", plan.part)?;
+    cloud.barrier("start", plan.part)?;
     let news = format_args!("uploading {} captures each, at {} kbps", plan.captures, plan.kbps);
-    let bar = rig.begin(news, (plan.clients * plan.captures) as u64);
+    let bar = harness.begin(news, (plan.clients * plan.captures) as u64);
     let conditions = Arc::new(Conditions {
         network: Network {
             http: reqwest::Client::builder().no_proxy().build()?,
             urls: cloud.urls.clone(),
             bytes_per_second: plan.kbps as f64 * 125.0,
         },
-        began: rig.clock.now(),
+        began: harness.clock.now(),
         limit: Duration::from_secs(plan.limit_s.into()),
         drained: AtomicBool::new(false),
         results: Mutex::new(Results::new(plan.clients, plan.regions, cloud.urls.len())),
@@ -114,13 +114,15 @@ fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
         let (stream, delay) = (StreamId(random.random()), RAMP.mul_f64(random.random()));
         let client = LightClient { conditions, recorder, party, name, token, rows, stream };
         match drains {
-            true => clients.spawn_on(client.drain(delay, random), rig.runtime.handle()),
-            false => sentries.spawn_on(client.stand_sentry(delay, random), rig.runtime.handle()),
+            true => clients.spawn_on(client.drain(delay, random), harness.runtime.handle()),
+            false => {
+                sentries.spawn_on(client.stand_sentry(delay, random), harness.runtime.handle())
+            }
         };
     }
-    let mut outcomes = rig.runtime.block_on(clients.join_all());
+    let mut outcomes = harness.runtime.block_on(clients.join_all());
     conditions.drained.store(true, Relaxed);
-    outcomes.extend(rig.runtime.block_on(sentries.join_all()));
+    outcomes.extend(harness.runtime.block_on(sentries.join_all()));
     conditions.bar.finish_and_clear();
     let mut results = std::mem::take(&mut *conditions.results.lock());
     for outcome in outcomes {
@@ -130,10 +132,10 @@ fn drive(plan: &Plan, rig: &Rig) -> Result<Results> {
     }
 
     // Reading back is heavy, and would disturb the parts that are still uploading.
-    cloud.meet("uploaded", plan.part)?;
-    let bar = rig.begin("looking for every capture in the feeds", plan.regions as u64);
+    cloud.barrier("uploaded", plan.part)?;
+    let bar = harness.begin("looking for every capture in the feeds", plan.regions as u64);
     let verdicts = for_each(&offices, THREADS, |_, office| {
-        audit(office, [])?;
+        read_back(office, [])?;
         let mut history = office.recorder.history.lock();
         let mut verdicts = check(&history, &*vectors).verdicts;
         // Light clients make up their own side of the history, so only the feed is put to a test.

@@ -11,8 +11,8 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::check::Verdicts;
+use crate::harness::Footprint;
 use crate::link::{Quality, Usage};
-use crate::rig::Footprint;
 pub use latency::{Latencies, Searches};
 pub use summary::{Table, row, verdict_table, wait_table};
 

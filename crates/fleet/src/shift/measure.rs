@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Shift;
-use super::field::{Journey, Observed};
+use super::reconnect::{Observed, Progress};
 use crate::check::{Promise, check};
 use crate::history::{Call, Event, Party};
 use crate::report::{Report, Setting, TabletReport};
@@ -25,12 +25,15 @@ pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
             events.entry(event.party).or_default().push((event, recall));
         }
         let members = shift.members.iter().zip(&observed.tablets);
-        for (member, journey) in members.filter(|(member, _)| member.region == index) {
-            let tablet = &member.stand_in.tablet;
-            measure(&mut report, &events[&tablet.client.party], journey, observed);
-            let converged = journey.caught_up.and(journey.drained).is_some();
+        for (member, progress) in members.filter(|(member, _)| member.region == index) {
+            let tablet = &member.process.tablet;
+            measure(&mut report, &events[&tablet.client.party], progress, observed);
+            let converged = progress.caught_up.and(progress.drained).is_some();
             report.verdicts.expect(Promise::Convergence, converged, || {
-                format!("{} was given up on; its last error: {:?}", tablet.name, journey.last_error)
+                format!(
+                    "{} was given up on; its last error: {:?}",
+                    tablet.name, progress.last_error
+                )
             });
             report.tablets.push(TabletReport {
                 name: tablet.name.clone(),
@@ -38,12 +41,12 @@ pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
                 shares: history.shares,
                 vectors: shift.plan.vectors,
                 memory_cap_mb: member.capped.then_some(shift.plan.memory_mb),
-                caught_up: journey.caught_up.map(|milestone| milestone.usage),
-                drained: journey.drained.map(|milestone| milestone.usage),
-                usage: journey.usage,
-                reopened_in: journey.reopened_in,
-                footprint: journey.footprint,
-                disk_bytes: journey.disk_bytes,
+                caught_up: progress.caught_up.map(|milestone| milestone.usage),
+                drained: progress.drained.map(|milestone| milestone.usage),
+                usage: progress.usage,
+                reopened_in: progress.reopened_in,
+                footprint: progress.footprint,
+                disk_bytes: progress.disk_bytes,
             });
         }
     }
@@ -54,10 +57,10 @@ pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
 fn measure(
     report: &mut Report,
     events: &[(&Event, Option<f64>)],
-    journey: &Journey,
+    progress: &Progress,
     observed: &Observed,
 ) {
-    let shift = observed.reconnected..journey.ended;
+    let shift = observed.reconnected..progress.ended;
     let outage = events.iter().find(|(event, _)| matches!(event.call, Call::Outage));
     // While its process is down a tablet has no latency, and the time to reopen is reported apart.
     let was_down = |from, to| outage.is_some_and(|(down, _)| from <= down.ended && down.sent <= to);
@@ -71,7 +74,7 @@ fn measure(
                 } else if shift.contains(due) && !was_down(*due, event.ended) {
                     report.shift.add(found.took, wait, recall);
                     report.slice_at(*due - shift.start).searches.add(found.took);
-                    if journey.caught_up.is_none_or(|milestone| *due < milestone.at) {
+                    if progress.caught_up.is_none_or(|milestone| *due < milestone.at) {
                         report.catching_up.add(found.took, wait, recall);
                     }
                 }

@@ -1,9 +1,9 @@
 //! The shift change: tablets that were offline across a retrain reconnect together, while their
 //! technicians go on searching and adding.
 
-mod field;
 mod measure;
 pub mod plan;
+mod reconnect;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,10 +13,12 @@ use anyhow::{Context, Result};
 use rand::seq::index::sample;
 
 use crate::data::Vectors;
-use crate::link::Place;
+use crate::harness::{
+    Client, Cloud, Confinement, Harness, MemoryCap, TabletProcess, allowed_cores, for_each,
+};
+use crate::link::Network;
 use crate::report::{Report, Setting};
-use crate::rig::{Client, Cloud, Confinement, MemoryCap, Rig, StandIn, allowed_cores, for_each};
-use crate::traffic::{Rows, audit, capture, insert, random, uneven_homes};
+use crate::traffic::{Rows, capture, insert, random, read_back, uneven_regions};
 use plan::Plan;
 
 /// The searches go round this many held-out queries, or as many as the files have.
@@ -25,11 +27,11 @@ const CAPTURES_PER_ADD: usize = 50;
 /// Each of the back office's writes inserts this many records, and deletes as many.
 const CHANGES_PER_WRITE: usize = 5;
 /// How many of a region's inserts, and of its deletes, are read back at the end.
-const AUDITED: usize = 100;
+const READ_BACK: usize = 100;
 
 struct Shift<'a> {
     plan: &'a Plan,
-    rig: &'a Rig,
+    harness: &'a Harness,
     cloud: Cloud<'a>,
     queries: u64,
     regions: Vec<Region>,
@@ -46,7 +48,7 @@ struct Region {
 }
 
 struct Member {
-    stand_in: StandIn,
+    process: TabletProcess,
     region: usize,
     /// The rows that it captures offline.
     captures: Range<u64>,
@@ -59,14 +61,14 @@ struct Member {
 pub fn run(plan: &Plan) -> Result<Report> {
     plan.check()?;
     let (vectors, queries) = plan.source.open(plan.seed)?;
-    let rig = Rig::new(&plan.site)?;
-    let cloud = Cloud::open(&rig, plan.nodes, vectors.dim())?;
+    let harness = Harness::new(&plan.deployment)?;
+    let cloud = Cloud::open(&harness, plan.nodes, vectors.dim())?;
     let (queries, regions, members) = (queries.min(QUERIES), Vec::new(), Vec::new());
-    let mut shift = Shift { plan, rig: &rig, cloud, queries, regions, members };
-    let observed = shift.live_through(&vectors);
-    rig.shut_down()?;
+    let mut shift = Shift { plan, harness: &harness, cloud, queries, regions, members };
+    let observed = shift.run_phases(&vectors);
+    harness.shut_down()?;
     let observed = observed?;
-    rig.say("checking every answer, and recall against exact search");
+    harness.log("checking every answer, and recall against exact search");
     let setting = Setting {
         data: plan.source.data.as_ref().map_or("generated", |_| "real").to_owned(),
         dim: vectors.dim(),
@@ -80,58 +82,59 @@ pub fn run(plan: &Plan) -> Result<Report> {
 }
 
 impl Shift<'_> {
-    fn live_through(&mut self, vectors: &Arc<dyn Vectors>) -> Result<field::Observed> {
+    fn run_phases(&mut self, vectors: &Arc<dyn Vectors>) -> Result<reconnect::Observed> {
         self.set_up(vectors)?;
         self.go_offline()?;
         self.stay_away()?;
-        let observed = field::observe(self)?;
-        self.rig.say("syncing once more, and reading the cloud's feed");
+        let observed = reconnect::observe(self)?;
+        self.harness.log("syncing once more, and reading the cloud's feed");
         self.each_tablet(|_, member| {
-            member.stand_in.link.move_to(Place::Depot);
-            member.stand_in.tablet.sync()
+            member.process.link.switch_to(Network::Wired);
+            member.process.tablet.sync()
         })?;
         self.each_region(|region| {
-            let inserted = region.inserted.clone().take(AUDITED).map(|row| insert(row, 0).id);
-            let deleted = region.deleted.iter().take(AUDITED).map(|(id, _)| id.clone());
-            audit(&region.office, &Vec::from_iter(inserted.chain(deleted)))
+            let inserted = region.inserted.clone().take(READ_BACK).map(|row| insert(row, 0).id);
+            let deleted = region.deleted.iter().take(READ_BACK).map(|(id, _)| id.clone());
+            read_back(&region.office, &Vec::from_iter(inserted.chain(deleted)))
         })?;
         Ok(observed)
     }
 
     /// Imports the regions, and gives each tablet its first download.
     fn set_up(&mut self, vectors: &Arc<dyn Vectors>) -> Result<()> {
-        let (plan, rig) = (self.plan, self.rig);
+        let (plan, harness) = (self.plan, self.harness);
         // Rows that are sure to be used come first, so that real files cover them.
         let mut rows = Rows::of_part(plan.part);
         let mut spare = Rows(rows.0 + (1 << 35));
         for index in 0..plan.regions {
             let imported = rows.take(plan.vectors);
             let mut random = random(plan.seed, imported.start);
-            let doomed = sample(&mut random, plan.vectors as usize, plan.changes as usize);
+            let to_delete = sample(&mut random, plan.vectors as usize, plan.changes as usize);
             let deleted =
-                doomed.iter().map(|i| (i.to_string(), imported.start + i as u64)).collect();
+                to_delete.iter().map(|i| (i.to_string(), imported.start + i as u64)).collect();
             let (name, shares) = (plan.part.name("region", index), plan.mode.shares(index));
             let office = self.cloud.create_region(&name, shares, vectors, imported)?;
             let (inserted, spare) = (rows.take(plan.changes.into()), spare.take(Rows::PLENTY));
             self.regions.push(Region { office, inserted, deleted, spare });
         }
 
-        let homes = uneven_homes(plan.tablets, plan.regions).into_iter();
+        let homes = uneven_regions(plan.tablets, plan.regions).into_iter();
         let seats = homes.map(|home| (home, rows.take(plan.captures.into()), spare.take(1 << 16)));
         let seats = Vec::from_iter(seats);
-        let bar = rig.begin("first downloads, on a fast link", plan.tablets as u64);
+        let bar = harness.begin("first downloads, on a fast link", plan.tablets as u64);
         self.members = for_each(&seats, threads(), |index, (region, captures, spare)| {
             let name = plan.part.name("tablet", index);
             let confinement = self.confinement(index, &name)?;
             let capped = confinement.memory.is_some();
             let link = (plan.link(), plan.seed ^ (plan.part.number() << 32) ^ index as u64);
             let recorder = &self.regions[*region].office.recorder;
-            let stand_in = StandIn::start(rig, &self.cloud, recorder, &name, confinement, link)?;
-            stand_in.tablet.sync()?;
-            stand_in.tablet.settle()?;
+            let process =
+                TabletProcess::start(harness, &self.cloud, recorder, &name, confinement, link)?;
+            process.tablet.sync()?;
+            process.tablet.settle()?;
             bar.inc(1);
             let (region, captures, spare) = (*region, captures.clone(), spare.clone());
-            Ok(Member { stand_in, region, captures, spare, capped })
+            Ok(Member { process, region, captures, spare, capped })
         })?;
         Ok(())
     }
@@ -142,20 +145,20 @@ impl Shift<'_> {
         let cap = u64::from(self.plan.memory_mb) * 1_000_000;
         let memory = (cap > 0).then(|| MemoryCap::new(name, cap)).transpose();
         if let (0, Err(error)) = (index, &memory) {
-            self.rig.say(format_args!("running with no memory cap: {error:#}"));
+            self.harness.log(format_args!("running with no memory cap: {error:#}"));
         }
         let cores = cores.take(self.plan.cores).copied().collect();
         Ok(Confinement { cores, memory: memory.ok().flatten() })
     }
 
     fn go_offline(&self) -> Result<()> {
-        let leave = |member: &Member| member.stand_in.link.move_to(Place::Offline);
+        let leave = |member: &Member| member.process.link.switch_to(Network::Offline);
         if self.plan.mixed_epochs {
             self.members.iter().step_by(2).for_each(leave);
             self.retrain("first-retrain")?;
             let stays = |index| index % 2 == 1;
             self.each_tablet(
-                |i, member| if stays(i) { member.stand_in.tablet.sync() } else { Ok(()) },
+                |i, member| if stays(i) { member.process.tablet.sync() } else { Ok(()) },
             )?;
         }
         self.members.iter().for_each(leave);
@@ -166,8 +169,8 @@ impl Shift<'_> {
     fn stay_away(&self) -> Result<()> {
         let Plan { captures, changes, tablets, .. } = *self.plan;
         let news = format_args!("offline: {captures} captures on each tablet");
-        let bar = self.rig.begin(news, u64::from(captures) * tablets as u64);
-        self.each_tablet(|_, Member { stand_in: StandIn { tablet, .. }, captures, .. }| {
+        let bar = self.harness.begin(news, u64::from(captures) * tablets as u64);
+        self.each_tablet(|_, Member { process: TabletProcess { tablet, .. }, captures, .. }| {
             for rows in Vec::from_iter(captures.clone()).chunks(CAPTURES_PER_ADD) {
                 let records = rows.iter().map(|&row| capture(&tablet.name, row)).collect();
                 tablet.client.add(records).with_context(|| format!("{} can't add", tablet.name))?;
@@ -176,21 +179,21 @@ impl Shift<'_> {
             Ok(())
         })?;
         drop(bar);
-        self.rig.say(format_args!("offline: {changes} inserts and deletes in each region"));
+        self.harness.log(format_args!("offline: {changes} inserts and deletes in each region"));
         let half = changes as usize / 2;
         self.each_region(|region| region.change(0..half))?;
         self.retrain("retrain")?;
         self.each_region(|region| region.change(half..changes as usize))?;
-        self.each_tablet(|_, member| member.stand_in.tablet.settle())
+        self.each_tablet(|_, member| member.process.tablet.settle())
     }
 
     fn retrain(&self, occasion: &str) -> Result<()> {
-        self.cloud.meet(&format!("before-{occasion}"), self.plan.part)?;
-        self.rig.say("retraining");
+        self.cloud.barrier(&format!("before-{occasion}"), self.plan.part)?;
+        self.harness.log("retraining");
         if self.plan.part.number() == 1 {
             self.cloud.retrain()?;
         }
-        self.cloud.meet(&format!("after-{occasion}"), self.plan.part)
+        self.cloud.barrier(&format!("after-{occasion}"), self.plan.part)
     }
 
     /// How long a link takes to carry a tablet's captures as bare float32.
@@ -222,7 +225,7 @@ impl Region {
     fn write(&self, rows: &[u64], delete: &[String]) -> Result<()> {
         // An attempt that failed may yet take effect, so the next must be told apart from it.
         let mut revision = 0;
-        let written = self.office.patiently(|| {
+        let written = self.office.with_retries(|| {
             let upsert = rows.iter().map(|&row| insert(row, revision)).collect();
             revision += 1;
             self.office.change(upsert, delete.to_vec())

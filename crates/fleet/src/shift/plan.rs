@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
 
-use crate::flags::{Mode, Part, Site, Source, count, up_to};
+use crate::flags::{Deployment, Mode, Part, Source, count, up_to};
 use crate::link::Quality;
 
 /// A named set of defaults.
@@ -103,7 +103,7 @@ pub struct Plan {
     #[command(flatten)]
     pub part: Part,
     #[command(flatten)]
-    pub site: Site,
+    pub deployment: Deployment,
 }
 
 impl Plan {

@@ -1,8 +1,8 @@
 //! Recall, speed and size on every kind of data.
 
-mod judge;
 mod sets;
 mod trial;
+mod truth;
 
 use std::path::PathBuf;
 

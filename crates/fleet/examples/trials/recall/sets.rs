@@ -50,7 +50,7 @@ pub const SYNTHETIC: &[Recipe] = &[
     ("bursts of 7", |size| size.bursts(7, 0.002)),
     ("bursts of 30", |size| size.bursts(30, 0.01)),
     ("bursts of 5,000", |size| size.bursts(5000, 0.002)),
-    ("bursts of 30, a frame a version", |size| size.bursts(30, 0.002).dealt(30)),
+    ("bursts of 30, a frame a version", |size| size.bursts(30, 0.002).interleaved(30)),
     ("bursts of 30, dot", |size| size.bursts(30, 0.01).under(Metric::Dot)),
     ("exact copies, 4 each", |size| size.bursts(4, 0.0)),
     ("exact copies, 500 each", |size| size.bursts(500, 0.0)),
@@ -159,7 +159,7 @@ impl DataSet {
     }
 
     /// Deals the rows out to `versions` in turn, like cards.
-    fn dealt(self, versions: usize) -> DataSet {
+    fn interleaved(self, versions: usize) -> DataSet {
         let hand = |first| self.vectors.chunks(self.dim).skip(first).step_by(versions).flatten();
         DataSet { vectors: (0..versions).flat_map(hand).copied().collect(), versions, ..self }
     }

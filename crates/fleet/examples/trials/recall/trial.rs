@@ -7,10 +7,10 @@ use cellsync::{Capture, Device, Options, SyncOptions};
 use cellsync_cloud::Tuning;
 use cellsync_fleet::data::Vectors;
 
-use super::judge::Judge;
 use super::sets::DataSet;
-use crate::depot::Depot;
-use crate::exam::Times;
+use super::truth::GroundTruth;
+use crate::cloud::LocalCloud;
+use crate::queries::Times;
 use crate::tablet::{Answer, answer, settle};
 
 /// The most captures in one add.
@@ -38,7 +38,7 @@ pub struct Outcome {
 }
 
 pub fn run(set: &DataSet, route: Route) -> Result<Outcome> {
-    let (folder, judge) = (tempfile::tempdir()?, Judge::new(set)?);
+    let (folder, truth) = (tempfile::tempdir()?, GroundTruth::new(set)?);
     let rows = Vec::from_iter(0..set.rows() as u64);
     let versions = Vec::from_iter(rows.chunks(set.rows().div_ceil(set.versions)));
     let pass = |device: &Device| -> Result<Vec<Answer>> {
@@ -46,13 +46,13 @@ pub fn run(set: &DataSet, route: Route) -> Result<Outcome> {
     };
     let recall = |answers: &[Answer]| {
         let each =
-            answers.iter().enumerate().map(|(query, found)| judge.recall(query, &found.rows));
+            answers.iter().enumerate().map(|(query, found)| truth.recall(query, &found.rows));
         each.sum::<f64>() / answers.len() as f64
     };
-    let (device, _depot) = match route {
+    let (device, _cloud) = match route {
         Route::Sync => {
-            let depot = Depot::start(set.dim, set.metric, Tuning::default())?;
-            (sync(set, &versions, &depot, folder.path())?, Some(depot))
+            let cloud = LocalCloud::start(set.dim, set.metric, Tuning::default())?;
+            (sync(set, &versions, &cloud, folder.path())?, Some(cloud))
         }
         Route::Capture => (capture(set, &versions, folder.path())?, None),
     };
@@ -70,10 +70,10 @@ pub fn run(set: &DataSet, route: Route) -> Result<Outcome> {
     })
 }
 
-fn sync(set: &DataSet, versions: &[&[u64]], depot: &Depot, folder: &Path) -> Result<Device> {
-    let device = Device::open(folder, depot.enroll("tablet")?)?;
+fn sync(set: &DataSet, versions: &[&[u64]], cloud: &LocalCloud, folder: &Path) -> Result<Device> {
+    let device = Device::open(folder, cloud.enroll("tablet")?)?;
     for rows in versions {
-        depot.import(set, rows)?;
+        cloud.import(set, rows)?;
         device.sync_with(SyncOptions::default())?;
     }
     Ok(device)

@@ -94,7 +94,7 @@ impl Client {
 
     pub fn set_sharing(&self, shares: bool) -> Answer<()> {
         let body = encode(&json!({ "captures": if shares { "share" } else { "hold" } }));
-        self.patiently(|| self.send(Method::PUT, &self.region_path(""), &body).map(drop))
+        self.with_retries(|| self.send(Method::PUT, &self.region_path(""), &body).map(drop))
     }
 
     pub fn change(&self, upsert: Vec<Record>, delete: Vec<String>) -> Answer<u64> {
@@ -164,7 +164,8 @@ impl Client {
         }
         let outgoing = records.iter().map(|record| self.outgoing(record)).collect();
         let body = encode(&Body { records: outgoing });
-        let call = || Ok(self.patiently(|| self.ask::<Reply>(Method::POST, "/v1/add", &body))?.ids);
+        let call =
+            || Ok(self.with_retries(|| self.ask::<Reply>(Method::POST, "/v1/add", &body))?.ids);
         self.recorded(call, |answer| Call::Add { records, answer })
     }
 
@@ -209,7 +210,7 @@ impl Client {
     }
 
     /// Repeats a call through overload and outages.
-    pub fn patiently<T>(&self, mut call: impl FnMut() -> Answer<T>) -> Answer<T> {
+    pub fn with_retries<T>(&self, mut call: impl FnMut() -> Answer<T>) -> Answer<T> {
         let deadline = self.recorder.clock.now() + self.patience;
         loop {
             match call() {

@@ -21,15 +21,15 @@ const REQUEST_BYTES: usize = 8 << 20;
 const PARTS_AT_ONCE: usize = 8;
 
 /// A record's id is its row's number.
-pub struct Depot {
+pub struct LocalCloud {
     url: String,
     office: Client,
     runtime: Runtime,
     folder: TempDir,
 }
 
-impl Depot {
-    pub fn start(dim: usize, metric: Metric, tuning: Tuning) -> Result<Depot> {
+impl LocalCloud {
+    pub fn start(dim: usize, metric: Metric, tuning: Tuning) -> Result<LocalCloud> {
         let folder = tempfile::Builder::new().prefix("cellsync-trial-").tempdir()?;
         let store = folder.path().join("store");
         let admin_key: Key =
@@ -53,7 +53,7 @@ impl Depot {
         let collection = CollectionSettings { dim: Some(dim), metric, ..Default::default() };
         runtime.block_on(office.put_collection(&collection))?;
         runtime.block_on(office.put_region(REGION, &RegionSettings::default()))?;
-        Ok(Depot { url, office, runtime, folder })
+        Ok(LocalCloud { url, office, runtime, folder })
     }
 
     /// Has each tablet go on searching up to `keep` of its captures, which join no region.

@@ -15,21 +15,21 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::client::metrics;
-use super::{Client, Confinement, Recorder, Rig, Server, for_each};
+use super::{Client, Confinement, Harness, Recorder, Server, for_each};
 use crate::data::Vectors;
 use crate::flags::Part;
 use crate::history::{History, Party};
 
 /// How long the back office waits for an answer.
 const OFFICE_TIMEOUT: Duration = Duration::from_secs(300);
-const MEETING_LIMIT: Duration = Duration::from_secs(3600);
+const BARRIER_LIMIT: Duration = Duration::from_secs(3600);
 const IMPORT_THREADS: usize = 6;
 /// The rows that one thread imports at a time.
 const IMPORT_ROWS: u64 = 32_768;
 const ENROLMENTS_AT_ONCE: usize = 10_000;
 
 pub struct Cloud<'a> {
-    rig: &'a Rig,
+    harness: &'a Harness,
     /// The nodes that the run started, if any.
     pub nodes: Vec<Node>,
     /// As the nodes name each other.
@@ -46,27 +46,29 @@ pub struct Node {
 }
 
 impl<'a> Cloud<'a> {
-    /// Starts `nodes` nodes, unless the site names running ones, and sets the collection up.
-    pub fn open(rig: &'a Rig, nodes: usize, dim: usize) -> Result<Cloud<'a>> {
-        let (key, nodes, urls): (_, _, Vec<_>) = if rig.site.cloud.is_empty() {
+    /// Starts `nodes` nodes, unless the deployment names running ones, and sets the collection up.
+    pub fn open(harness: &'a Harness, nodes: usize, dim: usize) -> Result<Cloud<'a>> {
+        let (key, nodes, urls): (_, _, Vec<_>) = if harness.deployment.cloud.is_empty() {
             let key = Key::generate(&Host::real());
             let nodes =
-                for_each(&vec![(); nodes], nodes, |index, ()| Node::start(rig, index, &key))?;
+                for_each(&vec![(); nodes], nodes, |index, ()| Node::start(harness, index, &key))?;
             let urls = nodes.iter().map(|node| urls(&[node.server.address])).collect();
             (key, nodes, urls)
         } else {
             let key =
                 std::env::var("CELLSYNC_ADMIN_KEY").context("--cloud needs CELLSYNC_ADMIN_KEY")?;
-            let urls = rig.site.cloud.iter().map(|url| url.trim_end_matches('/').to_owned());
+            let urls =
+                harness.deployment.cloud.iter().map(|url| url.trim_end_matches('/').to_owned());
             (key.parse()?, Vec::new(), urls.collect())
         };
         let addresses = urls.iter().map(|url| resolve(url)).collect::<Result<_>>()?;
         let admin = cellsync_cloud::Client::new(&urls.join(","), key.clone(), None)?;
         let collection = CollectionSettings { dim: Some(dim), ..CollectionSettings::default() };
-        rig.runtime
+        harness
+            .runtime
             .block_on(admin.put_collection(&collection))
             .context("can't set the collection")?;
-        Ok(Cloud { rig, nodes, urls, addresses, admin, key, dim })
+        Ok(Cloud { harness, nodes, urls, addresses, admin, key, dim })
     }
 
     /// Makes a region of the rows `imported`, and gives the client of its back office.
@@ -77,11 +79,11 @@ impl<'a> Cloud<'a> {
         vectors: &Arc<dyn Vectors>,
         imported: Range<u64>,
     ) -> Result<Client> {
-        let region = format!("{}{name}", self.rig.site.prefix);
+        let region = format!("{}{name}", self.harness.deployment.prefix);
         let (tablets, events) = (Vec::new(), Vec::new());
         let history =
             History { region: region.clone(), shares, imported: imported.clone(), tablets, events };
-        let (clock, vectors, history) = (self.rig.clock, vectors.clone(), Mutex::new(history));
+        let (clock, vectors, history) = (self.harness.clock, vectors.clone(), Mutex::new(history));
         let recorder = Arc::new(Recorder { region, clock, vectors, history });
         let office = self.client(&recorder, &self.nodes_for(&recorder.region), OFFICE_TIMEOUT);
         office.set_sharing(shares).with_context(|| format!("can't create {}", recorder.region))?;
@@ -118,7 +120,7 @@ impl<'a> Cloud<'a> {
                 regions: vec![region.clone()],
                 replace: false,
             });
-            let enrolled = self.rig.runtime.block_on(self.admin.enroll(enrolments.collect()));
+            let enrolled = self.harness.runtime.block_on(self.admin.enroll(enrolments.collect()));
             tokens.extend(enrolled.context("can't enrol the tablets")?);
         }
         Ok(tokens)
@@ -126,7 +128,7 @@ impl<'a> Cloud<'a> {
 
     /// Fails unless a new epoch comes of it.
     pub fn retrain(&self) -> Result<()> {
-        match self.rig.runtime.block_on(self.admin.retrain()).context("can't retrain")? {
+        match self.harness.runtime.block_on(self.admin.retrain()).context("can't retrain")? {
             Retrained::Published { .. } => Ok(()),
             other => bail!("the retrain made no new epoch: {other:?}"),
         }
@@ -140,21 +142,24 @@ impl<'a> Cloud<'a> {
 
     /// Waits until every part has called this for `stage`. Each leaves a record in one
     /// small region, so they need no other way to reach each other.
-    pub fn meet(&self, stage: &str, part: Part) -> Result<()> {
+    pub fn barrier(&self, stage: &str, part: Part) -> Result<()> {
         if part.total() == 1 {
             return Ok(());
         }
-        let region = format!("{}meeting", self.rig.site.prefix);
+        let region = format!("{}meeting", self.harness.deployment.prefix);
         let mark = |run| format!("{stage}-{run}");
-        let deadline = self.rig.clock.now() + MEETING_LIMIT;
-        self.rig.runtime.block_on(async {
+        let deadline = self.harness.clock.now() + BARRIER_LIMIT;
+        self.harness.runtime.block_on(async {
             let vector = Vector(vec![1.0; self.dim]);
             let upsert =
                 vec![Record { id: mark(part.number()), vector, payload: Default::default() }];
             self.admin.change(&region, &Changes { upsert, delete: Vec::new() }).await?;
             for other in 1..=part.total() {
                 while !matches!(self.admin.record(&region, &mark(other)).await, Ok(Some(_))) {
-                    ensure!(self.rig.clock.now() < deadline, "part {other} never reached {stage}");
+                    ensure!(
+                        self.harness.clock.now() < deadline,
+                        "part {other} never reached {stage}"
+                    );
                     tokio::time::sleep(Duration::from_millis(500)).await;
                 }
             }
@@ -163,11 +168,11 @@ impl<'a> Cloud<'a> {
     }
 
     fn import(&self, region: &Recorder, rows: Range<u64>) -> Result<()> {
-        let (runtime, name) = (&self.rig.runtime, &region.region);
+        let (runtime, name) = (&self.harness.runtime, &region.region);
         let nodes = urls(&self.nodes_for(name));
         let admin = cellsync_cloud::Client::new(&nodes, self.key.clone(), None)?;
         let count = rows.end - rows.start;
-        let bar = self.rig.begin(format_args!("importing {count} vectors into {name}"), count);
+        let bar = self.harness.begin(format_args!("importing {count} vectors into {name}"), count);
         let starts = Vec::from_iter(rows.clone().step_by(IMPORT_ROWS as usize));
         let parts = for_each(&starts, IMPORT_THREADS, |_, &start| {
             let (mut part, mut staged) = (ImportPart::new(), Vec::new());
@@ -188,11 +193,12 @@ impl<'a> Cloud<'a> {
 }
 
 impl Node {
-    fn start(rig: &Rig, index: usize, key: &Key) -> Result<Node> {
+    fn start(harness: &Harness, index: usize, key: &Key) -> Result<Node> {
         let name = format!("node-{index}");
-        let cache = rig.folder().join(&name);
-        let store = rig.site.store.as_ref().map_or(rig.folder().join("store"), PathBuf::from);
-        let server = rig.server(&name, "cloud", Confinement::default(), |command| {
+        let cache = harness.folder().join(&name);
+        let store =
+            harness.deployment.store.as_ref().map_or(harness.folder().join("store"), PathBuf::from);
+        let server = harness.server(&name, "cloud", Confinement::default(), |command| {
             command.arg("--store").arg(store).arg("--cache").arg(&cache);
             command.env("CELLSYNC_ADMIN_KEY", key.expose());
         })?;

@@ -12,9 +12,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Member, Shift};
 use crate::data::FIRST_QUERY;
+use crate::harness::{Client, Footprint, for_each};
 use crate::history::{RegionState, Time};
-use crate::link::{Place, Usage};
-use crate::rig::{Client, Footprint, for_each};
+use crate::link::{Network, Usage};
 use crate::traffic::{arrivals, capture, insert, random};
 
 const STATUS_EVERY: Duration = Duration::from_millis(200);
@@ -27,12 +27,12 @@ const PROBES_PER_SEARCH: f64 = 0.1;
 pub struct Observed {
     pub idle: Range<Time>,
     pub reconnected: Time,
-    pub tablets: Vec<Journey>,
+    pub tablets: Vec<Progress>,
 }
 
 /// One tablet's way back into step.
 #[derive(Default)]
-pub struct Journey {
+pub struct Progress {
     pub caught_up: Option<Milestone>,
     pub drained: Option<Milestone>,
     /// When it had done both, or was given up on.
@@ -63,7 +63,7 @@ enum Stream {
 }
 
 pub fn observe(shift: &Shift) -> Result<Observed> {
-    let Shift { plan, rig, members, regions, .. } = shift;
+    let Shift { plan, harness, members, regions, .. } = shift;
     let technicians = members.iter().enumerate().map(|(index, member)| Technician {
         shift,
         index,
@@ -74,36 +74,36 @@ pub fn observe(shift: &Shift) -> Result<Observed> {
     });
     let technicians = Vec::from_iter(technicians);
 
-    shift.cloud.meet("idle", plan.part)?;
-    rig.say(format_args!("searching idle tablets for {} s", plan.idle_s));
-    let idle = rig.clock.now()..rig.clock.now() + Duration::from_secs(plan.idle_s.into());
+    shift.cloud.barrier("idle", plan.part)?;
+    harness.log(format_args!("searching idle tablets for {} s", plan.idle_s));
+    let idle = harness.clock.now()..harness.clock.now() + Duration::from_secs(plan.idle_s.into());
     for_each(&technicians, usize::MAX, |_, technician| {
         technician.search(Stream::IdleSearches, |&due| due < idle.end);
         Ok(())
     })?;
 
-    let state = |office: &Client| office.patiently(|| office.region());
+    let state = |office: &Client| office.with_retries(|| office.region());
     let heads: Result<Vec<_>, _> = regions.iter().map(|region| state(&region.office)).collect();
     let heads = heads.context("can't read the regions' versions")?;
-    shift.cloud.meet("reconnect", plan.part)?;
+    shift.cloud.barrier("reconnect", plan.part)?;
     let backlog = u64::from(plan.captures) * members.len() as u64;
-    let bar = rig.begin(format_args!("reconnecting at {} kbps", plan.kbps), backlog);
-    let reconnected = rig.clock.now();
+    let bar = harness.begin(format_args!("reconnecting at {} kbps", plan.kbps), backlog);
+    let reconnected = harness.clock.now();
     let over = AtomicBool::new(false);
     let tablets = std::thread::scope(|scope| {
         scope.spawn(|| keep_changing(shift, &over));
-        let journeys = for_each(&technicians, usize::MAX, |_, technician| {
+        let progress = for_each(&technicians, usize::MAX, |_, technician| {
             technician.reconnect(heads[technician.member.region], &bar)
         });
         over.store(true, Relaxed);
-        journeys
+        progress
     })?;
     Ok(Observed { idle, reconnected, tablets })
 }
 
 /// The back office doesn't stop for a shift change: it inserts a record, and deletes its last.
 fn keep_changing(shift: &Shift, over: &AtomicBool) {
-    let clock = shift.rig.clock;
+    let clock = shift.harness.clock;
     for round in 0.. {
         let due = clock.now() + CHANGE_EVERY;
         while clock.now() < due {
@@ -132,61 +132,62 @@ struct Technician<'a> {
 }
 
 impl Technician<'_> {
-    fn reconnect(&self, head: RegionState, bar: &ProgressBar) -> Result<Journey> {
-        self.member.stand_in.link.move_to(Place::Field);
+    fn reconnect(&self, head: RegionState, bar: &ProgressBar) -> Result<Progress> {
+        self.member.process.link.switch_to(Network::Radio);
         std::thread::scope(|scope| {
             scope.spawn(|| self.search(Stream::Searches, |_| !self.done.load(Relaxed)));
             scope.spawn(|| self.probe());
             let adding = scope.spawn(|| self.add());
-            let journey = self.watch(head, bar);
+            let progress = self.watch(head, bar);
             self.done.store(true, Relaxed);
-            adding.join().expect("adding doesn't panic").and(journey)
+            adding.join().expect("adding doesn't panic").and(progress)
         })
     }
 
     /// Follows the tablet's status until it has caught up and drained, and crashes it if planned.
-    fn watch(&self, head: RegionState, bar: &ProgressBar) -> Result<Journey> {
-        let Shift { plan, rig, .. } = self.shift;
-        let stand_in = &self.member.stand_in;
+    fn watch(&self, head: RegionState, bar: &ProgressBar) -> Result<Progress> {
+        let Shift { plan, harness, .. } = self.shift;
+        let process = &self.member.process;
         let raw_time = self.shift.raw_time();
-        let give_up = rig.clock.now() + 4 * raw_time + Duration::from_secs(300);
+        let give_up = harness.clock.now() + 4 * raw_time + Duration::from_secs(300);
         let crash_after = raw_time.mul_f64(self.random(Stream::Crash).random_range(0.1..0.7));
-        let mut crash_at = (self.index < plan.crashes).then(|| rig.clock.now() + crash_after);
-        let (mut journey, mut backlog) = (Journey::default(), u64::from(plan.captures));
-        let mut used = stand_in.server.footprint().unwrap_or_default();
-        while journey.caught_up.and(journey.drained).is_none() && rig.clock.now() < give_up {
+        let mut crash_at = (self.index < plan.crashes).then(|| harness.clock.now() + crash_after);
+        let (mut progress, mut backlog) = (Progress::default(), u64::from(plan.captures));
+        let mut used = process.server.footprint().unwrap_or_default();
+        while progress.caught_up.and(progress.drained).is_none() && harness.clock.now() < give_up {
             std::thread::sleep(STATUS_EVERY);
-            if crash_at.take_if(|moment| *moment <= rig.clock.now()).is_some() {
-                journey.reopened_in = Some(stand_in.crash()?);
+            if crash_at.take_if(|moment| *moment <= harness.clock.now()).is_some() {
+                progress.reopened_in = Some(process.crash()?);
                 used = Footprint::default();
             }
             // Uploads go in order, so the captures that it held are the first to be confirmed.
             let newer = self.added.load(Relaxed);
-            let status = stand_in.tablet.client.status();
+            let status = process.tablet.client.status();
             let status =
-                status.with_context(|| format!("{} has no status", stand_in.tablet.name))?;
+                status.with_context(|| format!("{} has no status", process.tablet.name))?;
             let left = status.pending.saturating_sub(newer).min(backlog);
             bar.inc(std::mem::replace(&mut backlog, left) - left);
 
-            let now = Milestone { at: rig.clock.now(), usage: stand_in.link.usage() };
+            let now = Milestone { at: harness.clock.now(), usage: process.link.usage() };
             let current = status.version >= Some(head.version) && status.epoch >= Some(head.epoch);
-            journey.caught_up = journey.caught_up.or(current.then_some(now));
-            journey.drained = journey.drained.or((backlog == 0).then_some(now));
-            if let Some(sample) = stand_in.server.footprint() {
-                journey.footprint = Some(journey.footprint.unwrap_or_default().plus(used, sample));
+            progress.caught_up = progress.caught_up.or(current.then_some(now));
+            progress.drained = progress.drained.or((backlog == 0).then_some(now));
+            if let Some(sample) = process.server.footprint() {
+                progress.footprint =
+                    Some(progress.footprint.unwrap_or_default().plus(used, sample));
                 used = sample;
             }
-            (journey.ended, journey.usage, journey.last_error) =
+            (progress.ended, progress.usage, progress.last_error) =
                 (now.at, now.usage, status.last_error);
         }
-        Ok(Journey { disk_bytes: stand_in.disk_bytes(), ..journey })
+        Ok(Progress { disk_bytes: process.disk_bytes(), ..progress })
     }
 
     /// Timed searches for held-out queries.
     fn search(&self, stream: Stream, go_on: impl FnMut(&Time) -> bool) {
         for due in self.arrivals(self.shift.plan.searches_per_s, stream).take_while(go_on) {
             let query = FIRST_QUERY + self.asked.fetch_add(1, Relaxed) % self.shift.queries;
-            self.member.stand_in.tablet.client.search(query, due);
+            self.member.process.tablet.client.search(query, due);
         }
     }
 
@@ -201,26 +202,26 @@ impl Technician<'_> {
             let Some(&row) = rows.choose(&mut random) else {
                 return;
             };
-            self.member.stand_in.tablet.client.search(row, due);
+            self.member.process.tablet.client.search(row, due);
         }
     }
 
     /// Adds captures one at a time, and looks for each at once.
     fn add(&self) -> Result<()> {
-        let tablet = &self.member.stand_in.tablet;
+        let tablet = &self.member.process.tablet;
         let dues = self.until_done(self.shift.plan.adds_per_s, Stream::Adds);
         for (_, row) in dues.zip(self.member.spare.clone()) {
             let added = tablet.client.add(vec![capture(&tablet.name, row)]);
             added.with_context(|| format!("{} can't add", tablet.name))?;
             self.added.fetch_add(1, Relaxed);
-            tablet.client.search(row, self.shift.rig.clock.now());
+            tablet.client.search(row, self.shift.harness.clock.now());
         }
         Ok(())
     }
 
     /// Gives each moment when it has come, and stops soon after the tablet is done.
     fn until_done(&self, per_second: f64, stream: Stream) -> impl Iterator<Item = Time> {
-        let clock = self.shift.rig.clock;
+        let clock = self.shift.harness.clock;
         self.arrivals(per_second, stream).take_while(move |&due| {
             while clock.now() < due && !self.done.load(Relaxed) {
                 clock.sleep_until(due.min(clock.now() + STATUS_EVERY));
@@ -230,7 +231,7 @@ impl Technician<'_> {
     }
 
     fn arrivals(&self, per_second: f64, stream: Stream) -> impl Iterator<Item = Time> + use<> {
-        arrivals(self.shift.rig.clock, per_second, self.random(stream))
+        arrivals(self.shift.harness.clock, per_second, self.random(stream))
     }
 
     fn random(&self, stream: Stream) -> ChaCha8Rng {

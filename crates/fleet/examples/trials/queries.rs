@@ -11,20 +11,20 @@ use crate::TOP;
 use crate::tablet::{Answer, Tablet};
 
 /// Queries under cosine, each with the score of its true tenth.
-pub struct Exam<'a> {
+pub struct QuerySet<'a> {
     vectors: &'a dyn Vectors,
     queries: Vec<u64>,
     tenths: Vec<f32>,
 }
 
-impl<'a> Exam<'a> {
+impl<'a> QuerySet<'a> {
     /// For a tablet that should be searching exactly `held`.
-    pub fn new(vectors: &'a dyn Vectors, queries: Vec<u64>, held: &[u64]) -> Exam<'a> {
+    pub fn new(vectors: &'a dyn Vectors, queries: Vec<u64>, held: &[u64]) -> QuerySet<'a> {
         let nearest = exact::nearest(vectors, &queries, &vec![-1.0; queries.len()], held, TOP);
-        Exam { vectors, queries, tenths: nearest.iter().map(|best| best[TOP - 1].0).collect() }
+        QuerySet { vectors, queries, tenths: nearest.iter().map(|best| best[TOP - 1].0).collect() }
     }
 
-    pub fn sit(&self, tablet: &mut Tablet) -> Result<Vec<Answer>> {
+    pub fn ask(&self, tablet: &mut Tablet) -> Result<Vec<Answer>> {
         tablet.search(self.vectors, &self.queries)
     }
 

@@ -1,4 +1,4 @@
-//! A tablet as its technician sees it, and the process and link that stand in for one.
+//! A tablet as its technician sees it, and the process and link that play one.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use cellsync_server::Key;
 
 use super::cloud::urls;
 use super::confinement::disk_bytes;
-use super::{Client, Cloud, Confinement, Recorder, Rig, Server};
+use super::{Client, Cloud, Confinement, Harness, Recorder, Server};
 use crate::data::FIRST_QUERY;
 use crate::history::Call;
 use crate::link::{Link, Quality};
@@ -49,8 +49,11 @@ impl Tablet {
 
     pub fn sync(&self) -> Result<()> {
         let attempt = || self.client.sync(self.sync_limit);
-        let synced =
-            if self.client.silence_is_outage { self.client.patiently(attempt) } else { attempt() };
+        let synced = if self.client.silence_is_outage {
+            self.client.with_retries(attempt)
+        } else {
+            attempt()
+        };
         synced.map(drop).with_context(|| format!("{} can't sync", self.name))
     }
 
@@ -67,34 +70,34 @@ impl Tablet {
 }
 
 /// A `cellsync device` process behind a link of its own.
-pub struct StandIn {
+pub struct TabletProcess {
     pub tablet: Tablet,
     pub server: Arc<Server>,
     pub link: Link,
     folder: PathBuf,
 }
 
-impl StandIn {
-    /// Enrols a tablet in a region and starts it, in the depot.
+impl TabletProcess {
+    /// Enrols a tablet in a region and starts it, on a wired network.
     pub fn start(
-        rig: &Rig,
+        harness: &Harness,
         cloud: &Cloud,
         region: &Arc<Recorder>,
         name: &str,
         confinement: Confinement,
         (quality, seed): (Quality, u64),
-    ) -> Result<StandIn> {
-        let name = format!("{}{name}", rig.site.prefix);
+    ) -> Result<TabletProcess> {
+        let name = format!("{}{name}", harness.deployment.prefix);
         let token = cloud.enroll(&[(name.clone(), region.region.clone())])?.concat();
-        let link = Link::open(rig.runtime.handle(), &cloud.nodes_for(&name), quality, seed)?;
-        let (folder, key) = (rig.folder().join(&name), Key::generate(&Host::real()));
-        let server = rig.server(&name, "device", confinement, |command| {
-            command.arg("--dir").arg(&folder).args(["--cloud", &urls(link.entrances())]);
+        let link = Link::open(harness.runtime.handle(), &cloud.nodes_for(&name), quality, seed)?;
+        let (folder, key) = (harness.folder().join(&name), Key::generate(&Host::real()));
+        let server = harness.server(&name, "device", confinement, |command| {
+            command.arg("--dir").arg(&folder).args(["--cloud", &urls(link.addresses())]);
             command.env("CELLSYNC_TOKEN", token).env("CELLSYNC_LOCAL_KEY", key.expose());
         })?;
         server.start()?;
         let tablet = Tablet::new(&name, region, server.address, key.expose(), SYNC_LIMIT);
-        Ok(StandIn { tablet, server, link, folder })
+        Ok(TabletProcess { tablet, server, link, folder })
     }
 
     /// Kills the process and starts it again. Gives the time from its start to its first answer.

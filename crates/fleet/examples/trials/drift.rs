@@ -21,22 +21,22 @@ pub fn rows(kind: Kind, week: u64, numbers: Range<u64>) -> impl Iterator<Item = 
     numbers.map(move |number| week << 34 | (kind as u64) << 32 | number)
 }
 
-pub struct Seasons {
+pub struct DriftingVectors {
     old: Clusters,
     new: Clusters,
     /// The first rows, end to end. Exact search reads them every week.
     remembered: Vec<f32>,
 }
 
-impl Seasons {
-    pub fn new(rows_to_remember: u64) -> Seasons {
+impl DriftingVectors {
+    pub fn new(rows_to_remember: u64) -> DriftingVectors {
         let topics = |seed| Clusters::new(Shape::embeddings(DIM), seed);
         let old = topics(1);
-        Seasons { remembered: old.rows(0..rows_to_remember), old, new: topics(2) }
+        DriftingVectors { remembered: old.rows(0..rows_to_remember), old, new: topics(2) }
     }
 }
 
-impl Vectors for Seasons {
+impl Vectors for DriftingVectors {
     fn dim(&self) -> usize {
         DIM
     }

@@ -20,13 +20,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::flags::Site;
+use crate::flags::Deployment;
 use crate::history::Time;
 pub use client::{Client, Cursor, Recorder};
 pub use cloud::{Cloud, Node, resolve};
 pub use confinement::{Confinement, Footprint, MemoryCap, allowed_cores, disk_bytes};
 use server::Server;
-pub use tablet::{StandIn, Tablet};
+pub use tablet::{Tablet, TabletProcess};
 
 /// Tells the time since a run began.
 #[derive(Clone, Copy)]
@@ -46,32 +46,32 @@ impl Clock {
 }
 
 /// Owns a run's processes and files, and clears them away however the run ends.
-pub struct Rig {
+pub struct Harness {
     pub clock: Clock,
     pub runtime: Runtime,
-    pub site: Site,
-    belongings: Arc<Belongings>,
+    pub deployment: Deployment,
+    resources: Arc<Resources>,
 }
 
-struct Belongings {
+struct Resources {
     folder: PathBuf,
     temporary: bool,
     servers: Mutex<Vec<Arc<Server>>>,
 }
 
-impl Rig {
-    /// Does `work` on a new rig. A process that ended by itself explains a failure best.
-    pub fn run<T>(site: &Site, work: impl FnOnce(&Rig) -> Result<T>) -> Result<T> {
-        let rig = Rig::new(site)?;
-        let outcome = work(&rig);
-        rig.shut_down().and(outcome)
+impl Harness {
+    /// Does `work` on a new harness. A process that ended by itself explains a failure best.
+    pub fn run<T>(deployment: &Deployment, work: impl FnOnce(&Harness) -> Result<T>) -> Result<T> {
+        let harness = Harness::new(deployment)?;
+        let outcome = work(&harness);
+        harness.shut_down().and(outcome)
     }
 
-    pub fn new(site: &Site) -> Result<Rig> {
+    pub fn new(deployment: &Deployment) -> Result<Harness> {
         // Links and light clients take thousands of sockets. Small runs do without.
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
-        let folder = match &site.dir {
+        let folder = match &deployment.dir {
             Some(dir) => {
                 let listing = fs::create_dir_all(dir).and_then(|()| fs::read_dir(dir));
                 let mut files = listing.with_context(|| format!("can't use {}", dir.display()))?;
@@ -80,34 +80,35 @@ impl Rig {
             }
             None => tempfile::Builder::new().prefix("cellsync-fleet-").tempdir()?.keep(),
         };
-        let temporary = site.dir.is_none();
-        let belongings = Arc::new(Belongings { folder, temporary, servers: Mutex::default() });
+        let temporary = deployment.dir.is_none();
+        let resources = Arc::new(Resources { folder, temporary, servers: Mutex::default() });
         let clock = Clock { origin: Instant::now(), began: SystemTime::now() };
-        let rig = Rig { clock, runtime: Runtime::new()?, site: site.clone(), belongings };
+        let harness =
+            Harness { clock, runtime: Runtime::new()?, deployment: deployment.clone(), resources };
         for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-            let mut signals = rig.runtime.block_on(async { signal(kind) })?;
-            let belongings = rig.belongings.clone();
-            rig.runtime.spawn(async move {
+            let mut signals = harness.runtime.block_on(async { signal(kind) })?;
+            let resources = harness.resources.clone();
+            harness.runtime.spawn(async move {
                 signals.recv().await;
-                belongings.clear();
+                resources.clear();
                 std::process::exit(128 + kind.as_raw_value());
             });
         }
-        Ok(rig)
+        Ok(harness)
     }
 
     pub fn folder(&self) -> &Path {
-        &self.belongings.folder
+        &self.resources.folder
     }
 
     /// Prints a line of progress.
-    pub fn say(&self, news: impl std::fmt::Display) {
+    pub fn log(&self, news: impl std::fmt::Display) {
         eprintln!("{:>7.1} s  {news}", self.clock.now().as_secs_f64());
     }
 
     /// Announces a long step, with a bar if a terminal is watching.
     pub fn begin(&self, news: impl std::fmt::Display, length: u64) -> ProgressBar {
-        self.say(news);
+        self.log(news);
         let style = ProgressStyle::with_template("           {bar:40} {pos}/{len}, {eta} left");
         ProgressBar::new(length).with_style(style.expect("the template is valid"))
     }
@@ -115,13 +116,13 @@ impl Rig {
     /// Ends every process, and fails if one had ended by itself.
     pub fn shut_down(&self) -> Result<()> {
         let alive = self.check_alive();
-        self.belongings.clear();
+        self.resources.clear();
         alive
     }
 
     /// Fails if a process has ended by itself, which explains a failed call better than the call can.
     pub fn check_alive(&self) -> Result<()> {
-        self.belongings.servers.lock().iter().try_for_each(|server| server.check_alive())
+        self.resources.servers.lock().iter().try_for_each(|server| server.check_alive())
     }
 
     /// Prepares this program to run `subcommand` as a server.
@@ -136,12 +137,12 @@ impl Rig {
         configure(command.arg(subcommand));
         let log = self.folder().join(format!("{name}.log"));
         let server = Arc::new(Server::new(command, confinement, log)?);
-        self.belongings.servers.lock().push(server.clone());
+        self.resources.servers.lock().push(server.clone());
         Ok(server)
     }
 }
 
-impl Belongings {
+impl Resources {
     fn clear(&self) {
         self.servers.lock().drain(..).for_each(|server| server.retire());
         if self.temporary {
@@ -150,9 +151,9 @@ impl Belongings {
     }
 }
 
-impl Drop for Rig {
+impl Drop for Harness {
     fn drop(&mut self) {
-        self.belongings.clear();
+        self.resources.clear();
     }
 }
 

@@ -13,13 +13,13 @@ const SHORTLIST: usize = 64;
 const BLOCK_ROWS: usize = 512;
 
 /// Knows each query's true tenth distance.
-pub struct Judge<'a> {
+pub struct GroundTruth<'a> {
     set: &'a DataSet,
     tenths: Vec<f64>,
 }
 
-impl Judge<'_> {
-    pub fn new(set: &DataSet) -> Result<Judge<'_>> {
+impl GroundTruth<'_> {
+    pub fn new(set: &DataSet) -> Result<GroundTruth<'_>> {
         let space = Space::new(set.dim, set.metric, 0)?;
         let project = |vectors: &[f32]| {
             let mut points = vec![0.0; vectors.len() / set.dim * space.width()];
@@ -50,7 +50,7 @@ impl Judge<'_> {
             exact.sort_by(f64::total_cmp);
             exact[TOP.min(exact.len()) - 1]
         });
-        Ok(Judge { set, tenths: tenths.collect() })
+        Ok(GroundTruth { set, tenths: tenths.collect() })
     }
 
     /// The recall of the `rows` found for a query. One that ties with the tenth, as a float32

@@ -22,6 +22,12 @@ pub struct Deployment {
     /// Give the nodes that it starts this store [default: a folder]
     #[arg(long, value_name = "URL", conflicts_with = "cloud")]
     pub store: Option<String>,
+    /// Run this build of cellsync as the nodes and tablets, to compare versions [default: this one]
+    #[arg(long, value_name = "FILE")]
+    pub binary: Option<PathBuf>,
+    /// Run this build as the tablets alone
+    #[arg(long, value_name = "FILE")]
+    pub tablet_binary: Option<PathBuf>,
     /// Start the names of its regions and tablets with this, to keep runs on one cloud apart
     #[arg(long, default_value = "", hide_default_value = true)]
     pub prefix: String,
@@ -33,7 +39,7 @@ pub struct Deployment {
 /// Where a run's vectors come from.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Source {
-    /// Use real vectors, from a folder with base.npy and queries.npy [default: generated ones]
+    /// Use real vectors, from a folder with base.npy, queries.npy and kinds/ [default: generated ones]
     #[arg(long, value_name = "FOLDER", conflicts_with = "dim")]
     pub data: Option<PathBuf>,
     /// Values in a generated vector
@@ -42,17 +48,11 @@ pub struct Source {
 }
 
 impl Source {
-    /// The vectors, and how many held-out queries go with them.
-    pub fn open(&self, seed: u64) -> Result<(Arc<dyn Vectors>, u64)> {
-        let Some(folder) = &self.data else {
-            return Ok((
-                Arc::new(Clusters::new(Shape::embeddings(self.dim.into()), seed)),
-                u64::MAX,
-            ));
-        };
-        let files = Files::open(folder)?;
-        let queries = files.query_rows();
-        Ok((Arc::new(files), queries))
+    pub fn open(&self, seed: u64) -> Result<Arc<dyn Vectors>> {
+        Ok(match &self.data {
+            Some(folder) => Arc::new(Files::open(folder)?),
+            None => Arc::new(Clusters::new(Shape::embeddings(self.dim.into()), seed)),
+        })
     }
 }
 

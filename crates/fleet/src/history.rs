@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
+use crate::data::payloads::payload;
+
 /// A moment, as the time since the run began.
 pub type Time = Duration;
 
@@ -16,12 +18,34 @@ pub struct History {
     pub region: String,
     /// Whether captures join the region. Otherwise it holds them.
     pub shares: bool,
-    /// The rows imported before any event, with ids counting from 0 and no payloads.
-    pub imported: Range<u64>,
+    /// What it held before any event.
+    pub imported: Imported,
     /// The tablets' names.
     pub tablets: Vec<String>,
     /// In any order.
     pub events: Vec<Event>,
+}
+
+/// The records that a region began with. Their ids count from 0.
+#[derive(Clone, Debug)]
+pub struct Imported {
+    /// The rows of their vectors.
+    pub rows: Range<u64>,
+    /// Whether each has its row's [`payload`].
+    pub with_payloads: bool,
+}
+
+impl Imported {
+    /// Records that have payloads.
+    pub fn new(rows: Range<u64>) -> Imported {
+        Imported { rows, with_payloads: true }
+    }
+
+    /// The record of one of its rows.
+    pub fn record(&self, row: u64) -> Record {
+        let payload = if self.with_payloads { payload(row) } else { String::new() };
+        Record { id: (row - self.rows.start).to_string(), row, payload }
+    }
 }
 
 /// One call and its answer.

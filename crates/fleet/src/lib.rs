@@ -1,8 +1,10 @@
 //! Tablets on flaky links, and a checker of what they answered.
 //!
-//! Everything here sees cellsync from outside. A workload starts real processes, speaks to them
+//! A workload sees cellsync from outside. It starts real processes, speaks to them
 //! over their public HTTP API and records a [`history`]; the [checker](check) then holds that
 //! record against each promise.
+
+#![allow(clippy::disallowed_methods, reason = "benchmarks run on real threads and clocks")]
 
 pub mod check;
 mod command;
@@ -19,6 +21,7 @@ mod report;
 mod share;
 mod shift;
 mod traffic;
+pub mod trials;
 
 pub use command::{DemoArgs, FleetArgs, demo, fleet};
 pub use harness::disk_bytes;

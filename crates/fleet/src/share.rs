@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::check::{Verdicts, check};
 use crate::flags::{Deployment, Source, count};
 use crate::harness::{Client, Cloud, Confinement, Harness, TabletProcess};
+use crate::history::Imported;
 use crate::link::{Network, Quality};
 use crate::report::{Latencies, Table, row, verdict_table};
 use crate::traffic::{Rows, capture, read_back};
@@ -79,10 +80,10 @@ pub fn run(plan: &Plan) -> Result<Results> {
 }
 
 fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
-    let (vectors, _) = plan.source.open(plan.seed)?;
+    let vectors = plan.source.open(plan.seed)?;
     let cloud = Cloud::open(harness, 1, vectors.dim())?;
     let (imported, fresh) = (0..plan.vectors, Rows(plan.vectors));
-    let office = cloud.create_region("region", true, &vectors, imported.clone())?;
+    let office = cloud.create_region("region", true, &vectors, Imported::new(imported.clone()))?;
     let recorder = Arc::clone(&office.recorder);
     let start = |name| -> Result<TabletProcess> {
         let link = (Quality { kbps: plan.kbps, ..Quality::FIELD }, plan.seed);

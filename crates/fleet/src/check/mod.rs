@@ -104,7 +104,7 @@ impl Verdicts {
 pub struct Findings {
     /// Each promise's verdict.
     pub verdicts: Verdicts,
-    /// For each event that is a complete answer to a held-out query, its recall.
+    /// For each event that is a complete answer to a query that no record has, its recall.
     pub recalls: Vec<Option<f64>>,
 }
 

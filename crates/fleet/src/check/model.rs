@@ -78,7 +78,7 @@ impl<'a> Model<'a> {
         let mut model = Model {
             history,
             writes: BTreeMap::new(),
-            untouched: history.imported.end - history.imported.start,
+            untouched: history.imported.rows.end - history.imported.rows.start,
             floors: running_max(heads.clone().map(|(event, version)| (event.ended, version))),
             ceilings: running_min(heads.map(|(event, version)| (event.sent, version))),
         };
@@ -101,9 +101,9 @@ impl<'a> Model<'a> {
     /// The record that the import gave an id.
     pub fn imported(&self, id: &str) -> Option<Record> {
         let number = id.parse::<u64>().ok().filter(|number| number.to_string() == id)?;
-        let row = self.history.imported.start.checked_add(number)?;
-        let record = Record { id: id.to_owned(), row, payload: String::new() };
-        self.history.imported.contains(&row).then_some(record)
+        let imported = &self.history.imported;
+        let row = imported.rows.start.checked_add(number)?;
+        imported.rows.contains(&row).then(|| imported.record(row))
     }
 
     /// Whether `write`, one of the `writes` of its id, is the one that a view holds.

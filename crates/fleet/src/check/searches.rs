@@ -7,12 +7,14 @@ use rayon::prelude::*;
 use super::exact::{cosine, nearest};
 use super::model::{Known, Model, View, Write};
 use super::{Findings, Promise, Verdicts, locate};
-use crate::data::{FIRST_QUERY, Vectors};
+use crate::data::{FIRST_QUERY, Kind, Vectors};
 use crate::history::{Call, Event, Failure, Filter, Found, Hit, Party};
 
 const PROMISED_RECALL: f64 = 0.95;
 /// Recall is promised as a mean, so a party with fewer answers than this isn't judged on its own.
 const FEWEST_ANSWERS: usize = 100;
+/// The same for a kind of query. A hard kind's recall varies more from one query to the next.
+const FEWEST_OF_A_KIND: usize = 300;
 /// Scores this close are tied: it is the rounding of a float32 dot product.
 const TIE: f32 = 2e-6;
 /// How far a score that was estimated from a code may be from the true one.
@@ -35,27 +37,37 @@ pub fn check(model: &Model, vectors: &dyn Vectors) -> Findings {
         findings.verdicts.merge(verdicts);
         findings.recalls.extend(recalls);
     }
-    check_recall(model, &mut findings);
+    check_recall(model, vectors, &mut findings);
     findings
 }
 
-fn check_recall(model: &Model, findings: &mut Findings) {
-    let mut groups = BTreeMap::<Option<Party>, Vec<f64>>::new();
+/// Recall must hold over all searches, for each party, and for each kind of query and filter.
+fn check_recall(model: &Model, vectors: &dyn Vectors, findings: &mut Findings) {
+    let (mut groups, kinds) = (BTreeMap::<(String, usize), Vec<f64>>::new(), vectors.kinds());
     for (event, recall) in model.history.events.iter().zip(&findings.recalls) {
-        for group in [None, Some(event.party)] {
-            groups.entry(group).or_default().extend(recall);
-        }
+        let (Call::Search { query, filter, .. }, Some(recall)) = (&event.call, recall) else {
+            continue;
+        };
+        let (kind, _) = Kind::locate(*query).expect("only queries have a recall");
+        let names = [
+            ("all parties".to_owned(), FEWEST_ANSWERS),
+            (format!("{:?}", event.party), FEWEST_ANSWERS),
+            (
+                format!("{} queries with filter {}", kinds[kind].name, text(filter)),
+                FEWEST_OF_A_KIND,
+            ),
+        ];
+        names.into_iter().for_each(|name| groups.entry(name).or_default().push(*recall));
     }
-    for (party, recalls) in groups.iter().filter(|group| group.1.len() >= FEWEST_ANSWERS) {
+    for ((who, _), recalls) in groups.iter().filter(|((_, fewest), all)| all.len() >= *fewest) {
         let mean = recalls.iter().sum::<f64>() / recalls.len() as f64;
         findings.verdicts.expect(Promise::Recall, mean >= PROMISED_RECALL, || {
-            let who = party.map_or("all parties".to_owned(), |party| format!("{party:?}"));
             format!("{}, {who}: {mean:.4} over {} searches", model.history.region, recalls.len())
         });
     }
 }
 
-/// All that can be in the true answer to one query, at any version.
+/// All that can be in the true answer to one query and filter, at any version.
 struct Candidates<'a> {
     /// The best scores among the records that were imported and never touched.
     untouched: Vec<f32>,
@@ -66,7 +78,8 @@ struct Candidates<'a> {
 struct SearchChecker<'a> {
     model: &'a Model<'a>,
     vectors: &'a dyn Vectors,
-    candidates: HashMap<u64, Candidates<'a>>,
+    /// By query, and by the [`text`] of the filter.
+    candidates: HashMap<(u64, String), Candidates<'a>>,
     by_row: HashMap<u64, Vec<Stored<'a>>>,
     outages: Vec<&'a Event>,
 }
@@ -81,30 +94,46 @@ impl<'a> SearchChecker<'a> {
                 rows.for_each(|row| by_row.entry(row).or_default().push((write, writes)));
             }
         }
-        let (mut queries, mut most_k) = (BTreeSet::new(), 1);
+        let (mut asked, mut most_k) = (BTreeMap::<String, (&Filter, BTreeSet<u64>)>::new(), 1);
         for event in events {
-            if let Call::Search { query: query @ FIRST_QUERY.., k, .. } = event.call {
-                queries.insert(query);
-                most_k = most_k.max(k);
+            if let Call::Search { query: query @ FIRST_QUERY.., k, filter, .. } = &event.call {
+                asked.entry(text(filter)).or_insert((filter, BTreeSet::new())).1.insert(*query);
+                most_k = most_k.max(*k);
             }
         }
-        let queries = Vec::from_iter(queries);
+        let outages = events.iter().filter(|event| matches!(event.call, Call::Outage)).collect();
+        let mut checker =
+            SearchChecker { model, vectors, candidates: HashMap::new(), by_row, outages };
+        for (text, (filter, queries)) in asked {
+            let queries = Vec::from_iter(queries);
+            let found = checker.find_candidates(&queries, filter, most_k);
+            checker
+                .candidates
+                .extend(queries.into_iter().map(|query| (query, text.clone())).zip(found));
+        }
+        checker
+    }
 
-        let imported = model.history.imported.clone();
-        let untouched: Vec<u64> = imported.filter(|row| !by_row.contains_key(row)).collect();
-        let best = nearest(vectors, &queries, &vec![f32::MIN; queries.len()], &untouched, most_k);
-        let floors = best.iter().map(|best| best.get(most_k - 1).map_or(f32::MIN, |last| last.0));
-        let changing: Vec<u64> = by_row.keys().copied().collect();
-        let rivals = nearest(vectors, &queries, &Vec::from_iter(floors), &changing, usize::MAX);
+    /// Searches exactly, among all that the region ever held and that passes the filter.
+    fn find_candidates(&self, queries: &[u64], filter: &Filter, k: usize) -> Vec<Candidates<'a>> {
+        let imported = &self.model.history.imported;
+        let untouched = (imported.rows.clone().into_par_iter())
+            .filter(|row| !self.by_row.contains_key(row))
+            .filter(|&row| filter.is_empty() || passes(filter, &imported.record(row).payload));
+        let untouched: Vec<u64> = untouched.collect();
+        let best = nearest(self.vectors, queries, &vec![f32::MIN; queries.len()], &untouched, k);
+
+        let floors = best.iter().map(|best| best.get(k - 1).map_or(f32::MIN, |last| last.0));
+        let (rows, writes): (Vec<u64>, Vec<Stored>) = (self.by_row.iter())
+            .flat_map(|(&row, writes)| writes.iter().map(move |&stored| (row, stored)))
+            .filter(|(_, (write, _))| matches(write, filter))
+            .unzip();
+        let rivals = nearest(self.vectors, queries, &Vec::from_iter(floors), &rows, usize::MAX);
         let candidates = best.into_iter().zip(rivals).map(|(best, rivals)| Candidates {
             untouched: best.iter().map(|neighbour| neighbour.0).collect(),
-            changing: (rivals.iter())
-                .flat_map(|&(score, i)| by_row[&changing[i]].iter().map(move |&s| (score, s)))
-                .collect(),
+            changing: rivals.iter().map(|&(score, i)| (score, writes[i])).collect(),
         });
-        let candidates = queries.iter().copied().zip(candidates).collect();
-        let outages = events.iter().filter(|event| matches!(event.call, Call::Outage)).collect();
-        SearchChecker { model, vectors, candidates, by_row, outages }
+        candidates.collect()
     }
 
     /// Checks one event if it is a search, and gives its recall if that is promised.
@@ -137,8 +166,8 @@ impl<'a> SearchChecker<'a> {
         let tidy = sorted && wanted && distinct == found.hits.len() && distinct <= *k;
         verdicts.expect(Promise::RightHits, tidy, || at(format!("hits {:?}", found.hits)));
 
-        match self.candidates.get(query) {
-            Some(candidates) if found.complete && filter.is_empty() => {
+        match self.candidates.get(&(*query, text(filter))) {
+            Some(candidates) if found.complete => {
                 let truth = self.truth(view, candidates, &hits, *k);
                 verdicts.expect(Promise::RightHits, found.hits.len() >= truth.len(), || {
                     at(format!("{} hits, though {} exist", found.hits.len(), truth.len()))
@@ -148,9 +177,7 @@ impl<'a> SearchChecker<'a> {
             }
             _ => {
                 let targets = self.by_row.get(query).into_iter().flatten();
-                let targets = targets.filter(|(write, _)| {
-                    write.record.iter().any(|record| passes(filter, &record.payload))
-                });
+                let targets = targets.filter(|(write, _)| matches(write, filter));
                 targets.for_each(|&target| self.probe(view, target, *k, found, &hits, verdicts));
                 None
             }
@@ -182,7 +209,9 @@ impl<'a> SearchChecker<'a> {
         let write = writes.iter().find(stored);
         let row = match write {
             Some(write) => write.record.as_ref().map(|record| record.row),
-            None => self.model.imported(&hit.id).filter(|_| hit.payload.is_empty()).map(|r| r.row),
+            None => {
+                self.model.imported(&hit.id).filter(|r| r.payload == hit.payload).map(|r| r.row)
+            }
         };
         verdicts.expect(Promise::RightHits, row.is_some(), || at("was never written"));
         let score = cosine(query, &self.vectors.row(row?));
@@ -235,6 +264,14 @@ impl<'a> SearchChecker<'a> {
             });
         }
     }
+}
+
+fn text(filter: &Filter) -> String {
+    serde_json::to_string(filter).expect("a filter is plain data")
+}
+
+fn matches(write: &Write, filter: &Filter) -> bool {
+    write.record.iter().any(|record| passes(filter, &record.payload))
 }
 
 fn passes(filter: &Filter, payload: &str) -> bool {

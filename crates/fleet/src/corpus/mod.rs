@@ -16,7 +16,7 @@ use crate::check::check;
 use crate::data::Vectors;
 use crate::flags::{Deployment, Source, count};
 use crate::harness::{Client, Cloud, Harness, for_each};
-use crate::history::Time;
+use crate::history::{Imported, Time};
 use crate::traffic::{Rows, arrivals, insert, random, read_back};
 pub use results::Results;
 use results::{Size, Work};
@@ -66,7 +66,7 @@ pub fn run(plan: &Plan) -> Result<Results> {
 }
 
 fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
-    let (vectors, _) = plan.source.open(plan.seed)?;
+    let vectors = plan.source.open(plan.seed)?;
     let cloud = Cloud::open(harness, plan.nodes, vectors.dim())?;
     let mut results = Results { nodes: cloud.addresses.len(), ..Results::default() };
     let mut corpus = Corpus { plan, harness, cloud, vectors, rows: Rows(0), offices: Vec::new() };
@@ -96,7 +96,12 @@ impl Corpus<'_> {
         let (new, clock, mut offices) = (Vec::from_iter(new), self.harness.clock, Vec::new());
         let import = |_, (index, rows): &(usize, Range<u64>)| {
             let (began, name) = (clock.now(), format!("region-{index}"));
-            let office = self.cloud.create_region(&name, false, &self.vectors, rows.clone())?;
+            let office = self.cloud.create_region(
+                &name,
+                false,
+                &self.vectors,
+                Imported::new(rows.clone()),
+            )?;
             size.lock().imports.add(clock.now() - began);
             Ok(office)
         };

@@ -7,10 +7,23 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, StandardNormal, Zipf};
 
-use super::{Vectors, normalize};
+use super::{Kind, Vectors, normalize};
 
 /// How many directions the topics choose their axes from.
 const DIRECTIONS: usize = 1024;
+/// The weight of the topic in a scattered query. Among 2M vectors of [`Shape::embeddings`], this
+/// gives it the cosines of a typed fault note among real text, and spreads its neighbours as far.
+const TOPIC_WEIGHT: f32 = 0.9;
+
+/// Makes one query.
+type MakeQuery = fn(&Clusters, &mut ChaCha8Rng, &mut [f32]);
+
+/// The kinds of query that follow the held-out one.
+const HARD_KINDS: [(&str, MakeQuery); 3] = [
+    ("scattered", Clusters::scattered),
+    ("mean-of-three", Clusters::mean_of_three),
+    ("noisy", Clusters::noisy),
+];
 
 /// What the vectors look like. Lengths are relative to a topic's centre, which has length 1.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -106,13 +119,44 @@ impl Clusters {
     }
 
     fn draw(&self, random: &mut ChaCha8Rng, out: &mut [f32]) {
-        let topic = &self.topics[self.sizes.sample(random) as usize - 1];
+        let topic = self.pick_topic(random);
         out.copy_from_slice(&topic.centre);
         for (&axis, reach) in topic.axes.iter().zip(&self.reach) {
             let offset = reach * random.sample::<f32, _>(StandardNormal);
-            out.iter_mut().zip(&self.directions[axis]).for_each(|(x, along)| *x += offset * along);
+            add_scaled(out, offset, &self.directions[axis]);
         }
         jitter(out, self.shape.noise, random);
+    }
+
+    fn pick_topic(&self, random: &mut ChaCha8Rng) -> &Topic {
+        &self.topics[self.sizes.sample(random) as usize - 1]
+    }
+
+    /// A topic and two of the directions that topics share, as a note has a subject and some stray
+    /// words. Some of its neighbours are outliers of other topics, whose centres are far from it.
+    fn scattered(&self, random: &mut ChaCha8Rng, out: &mut [f32]) {
+        out.fill(0.0);
+        add_scaled(out, TOPIC_WEIGHT, &self.pick_topic(random).centre);
+        (0..2).for_each(|_| {
+            add_scaled(out, 1.0, &self.directions[random.random_range(0..DIRECTIONS)])
+        });
+        normalize(out);
+    }
+
+    fn mean_of_three(&self, random: &mut ChaCha8Rng, out: &mut [f32]) {
+        let mut part = vec![0.0; out.len()];
+        out.fill(0.0);
+        for _ in 0..3 {
+            self.draw(random, &mut part);
+            add_scaled(out, 1.0, &part);
+        }
+        normalize(out);
+    }
+
+    /// A held-out query, plus noise of its own length.
+    fn noisy(&self, random: &mut ChaCha8Rng, out: &mut [f32]) {
+        self.draw(random, out);
+        jitter(out, 1.0, random);
     }
 }
 
@@ -121,8 +165,16 @@ impl Vectors for Clusters {
         self.shape.dim
     }
 
+    fn kinds(&self) -> Vec<Kind> {
+        let names = [Kind::HELD_OUT].into_iter().chain(HARD_KINDS.map(|kind| kind.0));
+        names.enumerate().map(|(number, name)| Kind::new(number, name, u64::MAX)).collect()
+    }
+
     fn fill(&self, row: u64, out: &mut [f32]) {
         let mut own = stream(self.seed, Purpose::Row, row);
+        if let Some((kind @ 1.., _)) = Kind::locate(row) {
+            return HARD_KINDS[kind - 1].1(self, &mut own, out);
+        }
         let mut burst = stream(self.seed, Purpose::Burst, row / self.shape.burst_rows);
         if burst.random_bool(self.shape.burst_share) {
             self.draw(&mut burst, out);
@@ -137,6 +189,10 @@ fn stream(seed: u64, purpose: Purpose, number: u64) -> ChaCha8Rng {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     random.set_stream(number << 2 | purpose as u64);
     random
+}
+
+fn add_scaled(sum: &mut [f32], weight: f32, vector: &[f32]) {
+    sum.iter_mut().zip(vector).for_each(|(sum, x)| *sum += weight * x);
 }
 
 fn unit_vector(dim: usize, random: &mut ChaCha8Rng) -> Vec<f32> {

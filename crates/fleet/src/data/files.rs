@@ -1,7 +1,8 @@
-//! Real embeddings, from a folder with `base.npy` and held-out `queries.npy`.
+//! Real embeddings, from a folder with `base.npy`, held-out `queries.npy` and any other kinds of
+//! query as `kinds/NAME.npy`.
 
-use std::fs::File;
-use std::io::Seek;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -10,37 +11,41 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::clusters::jitter;
-use super::{FIRST_QUERY, Vectors, normalize};
+use super::{Kind, Vectors, normalize};
 
 /// How far a row past the end of the file lies from the row that it is made from.
 const VARIATION: f32 = 0.6;
 
-/// The rows of two files. Past the end of one, its rows come round again, each moved a little.
+/// The rows of those files. Past the end of one, its rows come round again, each moved a little.
 pub struct Files {
     base: Matrix,
-    queries: Matrix,
+    /// By the number of their kind.
+    queries: Vec<(String, Matrix)>,
 }
 
 impl Files {
     /// Opens the files in `folder`, as `tools/embeddings` writes them.
     pub fn open(folder: &Path) -> Result<Files> {
-        let open = |name| {
+        let open = |name: &str| {
             let path = folder.join(name);
             Matrix::open(&path).with_context(|| format!("can't use {}", path.display()))
         };
-        let (base, queries) = (open("base.npy")?, open("queries.npy")?);
-        ensure!(base.dim == queries.dim, "base.npy and queries.npy differ in their dimensions");
+        let (base, mut queries) = (open("base.npy")?, Vec::new());
+        let others = kind_names(&folder.join("kinds")).context("can't list the kinds of query")?;
+        let others = others.into_iter().map(|name| (format!("kinds/{name}.npy"), name));
+        for (file, name) in
+            [("queries.npy".into(), Kind::HELD_OUT.into())].into_iter().chain(others)
+        {
+            let matrix = open(&file)?;
+            ensure!(base.dim == matrix.dim, "base.npy and {file} differ in their dimensions");
+            queries.push((name, matrix));
+        }
         Ok(Files { base, queries })
     }
 
     /// How many stored rows are real.
     pub fn base_rows(&self) -> u64 {
         self.base.rows
-    }
-
-    /// How many queries are real.
-    pub fn query_rows(&self) -> u64 {
-        self.queries.rows
     }
 }
 
@@ -49,9 +54,14 @@ impl Vectors for Files {
         self.base.dim
     }
 
+    fn kinds(&self) -> Vec<Kind> {
+        let kinds = self.queries.iter().enumerate();
+        kinds.map(|(number, (name, matrix))| Kind::new(number, name, matrix.rows)).collect()
+    }
+
     fn fill(&self, row: u64, out: &mut [f32]) {
-        let (matrix, index) = match row.checked_sub(FIRST_QUERY) {
-            Some(index) => (&self.queries, index),
+        let (matrix, index) = match Kind::locate(row) {
+            Some((kind, index)) => (&self.queries[kind].1, index),
             None => (&self.base, row),
         };
         matrix.read(index % matrix.rows, out);
@@ -60,6 +70,23 @@ impl Vectors for Files {
             jitter(out, VARIATION, &mut ChaCha8Rng::seed_from_u64(row));
         }
     }
+}
+
+/// The kinds in a folder that need not exist. `queries.npy` already has the held-out one.
+fn kind_names(folder: &Path) -> Result<Vec<String>> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let mut names = Vec::new();
+    for entry in entries {
+        let file = entry?.file_name();
+        let name = file.to_str().and_then(|file| file.strip_suffix(".npy"));
+        let is_queries = |name: &&str| !name.ends_with(".truth") && *name != Kind::HELD_OUT;
+        names.extend(name.filter(is_queries).map(str::to_owned));
+    }
+    names.sort();
+    Ok(names)
 }
 
 struct Matrix {

@@ -3,6 +3,7 @@
 
 mod clusters;
 mod files;
+pub mod payloads;
 
 use std::ops::Range;
 
@@ -14,6 +15,41 @@ pub use files::Files;
 /// The rows from here on are queries. No workload stores one.
 pub const FIRST_QUERY: u64 = 1 << 48;
 
+/// Each kind of query has this many rows to itself.
+const ROWS_PER_KIND: u64 = 1 << 32;
+
+/// Queries that are alike. Recall is promised for each kind alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Kind {
+    /// What reports call it.
+    pub name: String,
+    /// The row of its first query.
+    pub first_row: u64,
+    /// How many queries it has.
+    pub count: u64,
+}
+
+impl Kind {
+    /// The name of every source's first kind: vectors like the stored ones, which aren't stored.
+    pub const HELD_OUT: &str = "held-out";
+
+    fn new(number: usize, name: &str, count: u64) -> Kind {
+        let first_row = FIRST_QUERY + number as u64 * ROWS_PER_KIND;
+        Kind { name: name.to_owned(), first_row, count: count.min(ROWS_PER_KIND) }
+    }
+
+    /// If the row is a query: the number of its kind, and its place in that kind.
+    pub fn locate(row: u64) -> Option<(usize, u64)> {
+        let offset = row.checked_sub(FIRST_QUERY)?;
+        Some(((offset / ROWS_PER_KIND) as usize, offset % ROWS_PER_KIND))
+    }
+
+    /// The rows of its queries.
+    pub fn rows(&self) -> Range<u64> {
+        self.first_row..self.first_row + self.count
+    }
+}
+
 /// An endless table of vectors. A row always has the same values.
 pub trait Vectors: Send + Sync {
     /// Values in a vector.
@@ -21,6 +57,11 @@ pub trait Vectors: Send + Sync {
 
     /// Writes a row into `out`, which has [`Vectors::dim`] values.
     fn fill(&self, row: u64, out: &mut [f32]);
+
+    /// Its kinds of query, by number.
+    fn kinds(&self) -> Vec<Kind> {
+        vec![Kind::new(0, Kind::HELD_OUT, ROWS_PER_KIND)]
+    }
 
     /// One row.
     fn row(&self, row: u64) -> Vec<f32> {

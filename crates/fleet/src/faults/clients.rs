@@ -14,7 +14,7 @@ use rand_distr::Exp1;
 
 use crate::data::FIRST_QUERY;
 use crate::harness::{Client, Clock, Cursor, Tablet};
-use crate::history::{Record, Time};
+use crate::history::{Filter, Imported, Record, Time};
 use crate::traffic::{capture, insert, random, record};
 
 const QUERIES: u64 = 500;
@@ -53,7 +53,7 @@ impl Pace {
 /// What the clients of one region share.
 pub struct RegionClients {
     pub office: Client,
-    imported: Range<u64>,
+    imported: Imported,
     /// The next unused row. It numbers revisions too.
     next_row: AtomicU64,
     /// Every record that was written or deleted, in about the order of that.
@@ -65,7 +65,7 @@ pub struct RegionClients {
 }
 
 impl RegionClients {
-    pub fn new(office: Client, imported: Range<u64>, spare: Range<u64>) -> RegionClients {
+    pub fn new(office: Client, imported: Imported, spare: Range<u64>) -> RegionClients {
         let (touched, targets, unseen) = Default::default();
         RegionClients { office, imported, next_row: spare.start.into(), touched, targets, unseen }
     }
@@ -159,7 +159,9 @@ impl RegionClients {
             match target {
                 // No other write has the same payload, so as a filter it leaves one record or none.
                 Some(record) if pace.random.random_bool(0.3) => {
-                    let filter = serde_json::from_str(&record.payload).unwrap_or_default();
+                    let mut filter: Filter = serde_json::from_str(&record.payload)?;
+                    // In a filter, an object would be read as a range.
+                    filter.retain(|_, value| !value.is_object());
                     tablet.client.search_among(record.row, filter, pace.clock.now());
                 }
                 Some(record) => probe(&tablet.client, record.row),
@@ -188,8 +190,7 @@ impl RegionClients {
     fn pick_target(&self, pace: &mut Pace) -> Record {
         let recent = pace.recent(&self.targets.lock()).filter(|_| pace.random.random_bool(0.7));
         recent.unwrap_or_else(|| {
-            let row = pace.random.random_range(self.imported.clone());
-            Record { id: (row - self.imported.start).to_string(), row, payload: String::new() }
+            self.imported.record(pace.random.random_range(self.imported.rows.clone()))
         })
     }
 }

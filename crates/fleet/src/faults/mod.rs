@@ -19,7 +19,7 @@ use crate::flags::{Deployment, Mode, count};
 use crate::harness::{
     Client, Cloud, Confinement, Harness, Tablet, TabletProcess, for_each, resolve,
 };
-use crate::history::Call;
+use crate::history::{Call, Imported};
 use crate::link::{Network, Quality};
 use crate::traffic::{Rows, read_back, uneven_regions};
 use clients::{Pace, RegionClients};
@@ -118,7 +118,8 @@ impl Fleet<'_> {
         let vectors: Arc<dyn Vectors> = Arc::new(Clusters::new(shape, plan.seed));
         let mut rows = Rows(0);
         for index in 0..plan.regions {
-            let (name, imported) = (format!("region-{index}"), rows.take(plan.vectors as u64));
+            let (name, imported) =
+                (format!("region-{index}"), Imported::new(rows.take(plan.vectors as u64)));
             let shares = plan.mode.shares(index);
             let office = self.cloud.create_region(&name, shares, &vectors, imported.clone())?;
             self.regions.push(RegionClients::new(office, imported, rows.take(Rows::PLENTY)));

@@ -1,7 +1,6 @@
 //! The cloud of a run: nodes that it starts, or ones that it is given.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +17,7 @@ use super::client::metrics;
 use super::{Client, Confinement, Harness, Recorder, Server, for_each};
 use crate::data::Vectors;
 use crate::flags::Part;
-use crate::history::{History, Party};
+use crate::history::{History, Imported, Party};
 
 /// How long the back office waits for an answer.
 const OFFICE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -71,13 +70,13 @@ impl<'a> Cloud<'a> {
         Ok(Cloud { harness, nodes, urls, addresses, admin, key, dim })
     }
 
-    /// Makes a region of the rows `imported`, and gives the client of its back office.
+    /// Makes a region of the `imported` records, and gives the client of its back office.
     pub fn create_region(
         &self,
         name: &str,
         shares: bool,
         vectors: &Arc<dyn Vectors>,
-        imported: Range<u64>,
+        imported: Imported,
     ) -> Result<Client> {
         let region = format!("{}{name}", self.harness.deployment.prefix);
         let (tablets, events) = (Vec::new(), Vec::new());
@@ -87,8 +86,8 @@ impl<'a> Cloud<'a> {
         let recorder = Arc::new(Recorder { region, clock, vectors, history });
         let office = self.client(&recorder, &self.nodes_for(&recorder.region), OFFICE_TIMEOUT);
         office.set_sharing(shares).with_context(|| format!("can't create {}", recorder.region))?;
-        if !imported.is_empty() {
-            let import = self.import(&recorder, imported);
+        if !imported.rows.is_empty() {
+            let import = self.import(&recorder, &imported);
             import.with_context(|| format!("can't import {}", recorder.region))?;
         }
         Ok(office)
@@ -153,7 +152,7 @@ impl<'a> Cloud<'a> {
             let vector = Vector(vec![1.0; self.dim]);
             let upsert =
                 vec![Record { id: mark(part.number()), vector, payload: Default::default() }];
-            self.admin.change(&region, &Changes { upsert, delete: Vec::new() }).await?;
+            self.admin.change(&region, &Changes::upserts(upsert)).await?;
             for other in 1..=part.total() {
                 while !matches!(self.admin.record(&region, &mark(other)).await, Ok(Some(_))) {
                     ensure!(
@@ -167,7 +166,8 @@ impl<'a> Cloud<'a> {
         })
     }
 
-    fn import(&self, region: &Recorder, rows: Range<u64>) -> Result<()> {
+    fn import(&self, region: &Recorder, imported: &Imported) -> Result<()> {
+        let rows = &imported.rows;
         let (runtime, name) = (&self.harness.runtime, &region.region);
         let nodes = urls(&self.nodes_for(name));
         let admin = cellsync_cloud::Client::new(&nodes, self.key.clone(), None)?;
@@ -178,7 +178,8 @@ impl<'a> Cloud<'a> {
             let (mut part, mut staged) = (ImportPart::new(), Vec::new());
             let end = rows.end.min(start + IMPORT_ROWS);
             for row in start..end {
-                part.push(&(row - rows.start).to_string(), "", &region.vectors.row(row));
+                let record = imported.record(row);
+                part.push(&record.id, &record.payload, &region.vectors.row(row));
                 if part.is_full() || row + 1 == end {
                     let body = std::mem::replace(&mut part, ImportPart::new()).finish();
                     staged.push(runtime.block_on(admin.stage(name, body))?);

@@ -18,7 +18,12 @@ pub struct Confinement {
 impl Confinement {
     pub fn spawn(&self, command: &mut Command) -> Result<Child> {
         // A child inherits the cores of the thread that starts it, so it never sees the others.
-        let spawn = || pin_thread(&self.cores).and_then(|()| Ok(command.spawn()?));
+        let spawn = || {
+            pin_thread(&self.cores)?;
+            command
+                .spawn()
+                .with_context(|| format!("can't run {}", command.get_program().display()))
+        };
         let child = std::thread::scope(|scope| scope.spawn(spawn).join().expect("it can't panic"))?;
         if let Some(cap) = &self.memory {
             fs::write(cap.group.join("cgroup.procs"), child.id().to_string())?;

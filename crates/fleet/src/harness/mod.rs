@@ -125,7 +125,7 @@ impl Harness {
         self.resources.servers.lock().iter().try_for_each(|server| server.check_alive())
     }
 
-    /// Prepares this program to run `subcommand` as a server.
+    /// Prepares cellsync to run `subcommand` as a server.
     fn server(
         &self,
         name: &str,
@@ -133,7 +133,10 @@ impl Harness {
         confinement: Confinement,
         configure: impl FnOnce(&mut Command),
     ) -> Result<Arc<Server>> {
-        let mut command = Command::new(std::env::current_exe()?);
+        let Deployment { binary, tablet_binary, .. } = &self.deployment;
+        let binary = tablet_binary.as_ref().filter(|_| subcommand == "device").or(binary.as_ref());
+        let mut command =
+            Command::new(binary.map_or_else(std::env::current_exe, std::path::absolute)?);
         configure(command.arg(subcommand));
         let log = self.folder().join(format!("{name}.log"));
         let server = Arc::new(Server::new(command, confinement, log)?);

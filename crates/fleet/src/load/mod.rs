@@ -71,13 +71,18 @@ pub fn run(plan: &Plan) -> Result<Results> {
 }
 
 fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
-    let (vectors, _) = plan.source.open(plan.seed)?;
+    let vectors = plan.source.open(plan.seed)?;
     let cloud = Cloud::open(harness, plan.nodes, vectors.dim())?;
     let mut rows = Rows::of_part(plan.part);
     let imports = Vec::from_iter((0..plan.regions).map(|_| rows.take(plan.vectors.into())));
     let offices = for_each(&imports, THREADS, |index, imported| {
         let name = plan.part.name("region", index);
-        cloud.create_region(&name, plan.mode.shares(index), &vectors, imported.clone())
+        cloud.create_region(
+            &name,
+            plan.mode.shares(index),
+            &vectors,
+            crate::history::Imported::new(imported.clone()),
+        )
     })?;
 
     harness.log(format_args!("enrolling {} clients", plan.clients));

@@ -25,6 +25,9 @@ pub struct Report {
     pub catching_up: Searches,
     /// From the reconnection until it had also drained.
     pub shift: Searches,
+    /// The searches of that time by kind of query. Only these include filtered ones.
+    #[serde(default)]
+    pub kinds: Vec<(String, Searches)>,
     pub adds: Latencies,
     pub tablets: Vec<TabletReport>,
     slice: Duration,
@@ -68,13 +71,14 @@ pub struct Slice {
 }
 
 impl Report {
-    pub fn new(setting: Setting, slice: Duration) -> Report {
+    pub fn new(setting: Setting, kinds: impl Iterator<Item = String>, slice: Duration) -> Report {
         Report {
             setting,
             verdicts: Verdicts::default(),
             idle: Searches::default(),
             catching_up: Searches::default(),
             shift: Searches::default(),
+            kinds: kinds.map(|name| (name, Searches::default())).collect(),
             adds: Latencies::default(),
             tablets: Vec::new(),
             slice,
@@ -89,6 +93,12 @@ impl Report {
         self.idle.merge(&other.idle);
         self.catching_up.merge(&other.catching_up);
         self.shift.merge(&other.shift);
+        for (name, theirs) in other.kinds {
+            match self.kinds.iter_mut().find(|ours| ours.0 == name) {
+                Some((_, ours)) => ours.merge(&theirs),
+                None => self.kinds.push((name, theirs)),
+            }
+        }
         self.adds.merge(&other.adds);
         self.tablets.extend(other.tablets);
         self.timeline.resize(self.timeline.len().max(other.timeline.len()), Slice::default());

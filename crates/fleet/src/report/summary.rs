@@ -162,6 +162,10 @@ impl Report {
         rows.extend(phase("idle", &self.idle));
         rows.extend(phase("until caught up", &self.catching_up));
         rows.extend(phase("whole shift change", &self.shift));
+        // A lone kind would only repeat the line above.
+        for (name, kind) in self.kinds.iter().filter(|_| self.kinds.len() > 1) {
+            rows.push(line(&format!("  {name}"), &kind.took, &format!("{:.4}", kind.recall())));
+        }
         rows.push(line("add, over HTTP", &self.adds, ""));
         Table(rows)
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Shift;
+use super::mix::Mix;
 use super::reconnect::{Observed, Progress};
 use crate::check::{Promise, check};
 use crate::history::{Call, Event, Party};
@@ -14,7 +15,8 @@ const SLICES: u32 = 100;
 
 pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
     let slice = (setting.raw_time / SLICES).max(Duration::from_millis(500));
-    let mut report = Report::new(setting, slice);
+    let classes = shift.mix.classes().map(|class| class.name.clone());
+    let mut report = Report::new(setting, classes, slice);
     for (index, region) in shift.regions.iter().enumerate() {
         let recorder = &region.office.recorder;
         let history = recorder.history.lock();
@@ -27,7 +29,7 @@ pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
         let members = shift.members.iter().zip(&observed.tablets);
         for (member, progress) in members.filter(|(member, _)| member.region == index) {
             let tablet = &member.process.tablet;
-            measure(&mut report, &events[&tablet.client.party], progress, observed);
+            measure(&mut report, &shift.mix, &events[&tablet.client.party], progress, observed);
             let converged = progress.caught_up.and(progress.drained).is_some();
             report.verdicts.expect(Promise::Convergence, converged, || {
                 format!(
@@ -56,6 +58,7 @@ pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
 /// Adds one tablet's searches, adds and backlog.
 fn measure(
     report: &mut Report,
+    mix: &Mix,
     events: &[(&Event, Option<f64>)],
     progress: &Progress,
     observed: &Observed,
@@ -67,11 +70,19 @@ fn measure(
     let mut pending = BTreeMap::new();
     for &(event, recall) in events {
         match (&event.call, recall) {
-            (Call::Search { due, answer: Ok(found), .. }, Some(recall)) => {
+            (Call::Search { query, filter, due, answer: Ok(found), .. }, Some(recall)) => {
                 let wait = event.ended.saturating_sub(*due);
+                let in_shift = shift.contains(due) && !was_down(*due, event.ended);
+                if let Some(class) = mix.class_of(*query, filter).filter(|_| in_shift) {
+                    report.kinds[class].1.add(found.took, wait, recall);
+                }
+                // Filtered searches have a target of their own, so they stay out of the totals.
+                if !filter.is_empty() {
+                    continue;
+                }
                 if observed.idle.contains(due) {
                     report.idle.add(found.took, wait, recall);
-                } else if shift.contains(due) && !was_down(*due, event.ended) {
+                } else if in_shift {
                     report.shift.add(found.took, wait, recall);
                     report.slice_at(*due - shift.start).searches.add(found.took);
                     if progress.caught_up.is_none_or(|milestone| *due < milestone.at) {

@@ -2,6 +2,7 @@
 //! technicians go on searching and adding.
 
 mod measure;
+mod mix;
 pub mod plan;
 mod reconnect;
 
@@ -16,13 +17,13 @@ use crate::data::Vectors;
 use crate::harness::{
     Client, Cloud, Confinement, Harness, MemoryCap, TabletProcess, allowed_cores, for_each,
 };
+use crate::history::Imported;
 use crate::link::Network;
 use crate::report::{Report, Setting};
 use crate::traffic::{Rows, capture, insert, random, read_back, uneven_regions};
-use plan::Plan;
+use mix::Mix;
+use plan::{Plan, Preset};
 
-/// The searches go round this many held-out queries, or as many as the files have.
-const QUERIES: u64 = 4_000;
 const CAPTURES_PER_ADD: usize = 50;
 /// Each of the back office's writes inserts this many records, and deletes as many.
 const CHANGES_PER_WRITE: usize = 5;
@@ -33,7 +34,7 @@ struct Shift<'a> {
     plan: &'a Plan,
     harness: &'a Harness,
     cloud: Cloud<'a>,
-    queries: u64,
+    mix: Mix,
     regions: Vec<Region>,
     members: Vec<Member>,
 }
@@ -60,11 +61,12 @@ struct Member {
 /// Runs a shift change and checks it.
 pub fn run(plan: &Plan) -> Result<Report> {
     plan.check()?;
-    let (vectors, queries) = plan.source.open(plan.seed)?;
+    let vectors = plan.source.open(plan.seed)?;
+    let mix = Mix::new(plan, &*vectors)?;
     let harness = Harness::new(&plan.deployment)?;
     let cloud = Cloud::open(&harness, plan.nodes, vectors.dim())?;
-    let (queries, regions, members) = (queries.min(QUERIES), Vec::new(), Vec::new());
-    let mut shift = Shift { plan, harness: &harness, cloud, queries, regions, members };
+    let (regions, members) = (Vec::new(), Vec::new());
+    let mut shift = Shift { plan, harness: &harness, cloud, mix, regions, members };
     let observed = shift.run_phases(&vectors);
     harness.shut_down()?;
     let observed = observed?;
@@ -113,6 +115,7 @@ impl Shift<'_> {
             let deleted =
                 to_delete.iter().map(|i| (i.to_string(), imported.start + i as u64)).collect();
             let (name, shares) = (plan.part.name("region", index), plan.mode.shares(index));
+            let imported = Imported { rows: imported, with_payloads: plan.preset != Preset::Bench };
             let office = self.cloud.create_region(&name, shares, vectors, imported)?;
             let (inserted, spare) = (rows.take(plan.changes.into()), spare.take(Rows::PLENTY));
             self.regions.push(Region { office, inserted, deleted, spare });

@@ -12,9 +12,11 @@ use crate::link::Quality;
 /// A named set of defaults.
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Preset {
-    /// One full tablet at 200 kbps, with cuts and a crash: about 20 minutes
+    /// One full tablet at 200 kbps, with cuts, a crash and every kind of query: about 20 minutes
     Main,
-    /// The same at 2 Mbps with no crash: a few minutes. Its workload never changes
+    /// The same at 2 Mbps, with no crash and more searches a second: for comparing commits
+    Short,
+    /// At 2 Mbps, with held-out queries alone and no imported payloads. Its workload never changes
     Bench,
 }
 
@@ -28,6 +30,13 @@ pub struct Plan {
     pub seed: u64,
     #[command(flatten)]
     pub source: Source,
+    /// Ask only these kinds of query [default: all that the data has]
+    #[arg(long, value_delimiter = ',', value_name = "KIND")]
+    pub kinds: Vec<String>,
+    /// Different queries of each kind, if the data has that many
+    #[arg(long, default_value_t = 1000, default_value_if("preset", "bench", "4000"))]
+    #[arg(value_parser = count())]
+    pub queries: usize,
     /// Also write the results as one self-contained page
     #[arg(long, value_name = "FILE")]
     pub html: Option<PathBuf>,
@@ -65,36 +74,36 @@ pub struct Plan {
     #[arg(long, help_heading = "While offline")]
     pub mixed_epochs: bool,
     /// Seconds of searching to measure an idle tablet by
-    #[arg(long, default_value_t = 60, default_value_if("preset", "bench", "20"))]
+    #[arg(long, default_value_t = 60, default_value_ifs(unless_main("20")))]
     #[arg(help_heading = "While offline")]
     pub idle_s: u32,
 
     /// Each link's rate, each way
-    #[arg(long, default_value_t = 200, default_value_if("preset", "bench", "2000"))]
+    #[arg(long, default_value_t = 200, default_value_ifs(unless_main("2000")))]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000_000), help_heading = "The shift change")]
     pub kbps: u32,
     /// Each link's delay, each way
-    #[arg(long, default_value_t = 100, default_value_if("preset", "bench", "20"))]
+    #[arg(long, default_value_t = 100, default_value_ifs(unless_main("20")))]
     #[arg(help_heading = "The shift change")]
     pub delay_ms: u32,
     /// Mean seconds between a link's cuts; 0 for none
-    #[arg(long, default_value_t = 60.0, default_value_if("preset", "bench", "20"))]
+    #[arg(long, default_value_t = 60.0, default_value_ifs(unless_main("20")))]
     #[arg(value_parser = up_to::<1_000_000>, help_heading = "The shift change")]
     pub cut_every_s: f64,
     /// Mean seconds that a cut lasts
-    #[arg(long, default_value_t = 3.0, default_value_if("preset", "bench", "1"))]
+    #[arg(long, default_value_t = 3.0, default_value_ifs(unless_main("1")))]
     #[arg(value_parser = up_to::<3600>, help_heading = "The shift change")]
     pub cut_for_s: f64,
     /// The share of replies that a link loses
     #[arg(long, default_value_t = 0.02, value_parser = up_to::<1>, help_heading = "The shift change")]
     pub lost_replies: f64,
     /// Tablets that crash once and restart
-    #[arg(long, default_value_t = 1, default_value_if("preset", "bench", "0"))]
+    #[arg(long, default_value_t = 1, default_value_ifs(unless_main("0")))]
     #[arg(help_heading = "The shift change")]
     pub crashes: usize,
     /// Timed searches on each tablet
-    #[arg(long, default_value_t = 50.0, value_parser = up_to::<10_000>)]
-    #[arg(help_heading = "The shift change")]
+    #[arg(long, default_value_t = 50.0, default_value_if("preset", "short", "150"))]
+    #[arg(value_parser = up_to::<10_000>, help_heading = "The shift change")]
     pub searches_per_s: f64,
     /// New captures on each tablet
     #[arg(long, default_value_t = 1.0, value_parser = up_to::<1000>, help_heading = "The shift change")]
@@ -104,6 +113,11 @@ pub struct Plan {
     pub part: Part,
     #[command(flatten)]
     pub deployment: Deployment,
+}
+
+/// A flag's default under both of the quicker presets.
+fn unless_main(value: &'static str) -> [(&'static str, &'static str, &'static str); 2] {
+    ["short", "bench"].map(|preset| ("preset", preset, value))
 }
 
 impl Plan {

@@ -11,7 +11,6 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Member, Shift};
-use crate::data::FIRST_QUERY;
 use crate::harness::{Client, Footprint, for_each};
 use crate::history::{RegionState, Time};
 use crate::link::{Network, Usage};
@@ -68,7 +67,7 @@ pub fn observe(shift: &Shift) -> Result<Observed> {
         shift,
         index,
         member,
-        asked: AtomicU64::new(index as u64 * shift.queries / members.len() as u64),
+        asked: AtomicU64::new(index as u64 * shift.mix.period() / members.len() as u64),
         added: AtomicU64::new(0),
         done: AtomicBool::new(false),
     });
@@ -183,11 +182,11 @@ impl Technician<'_> {
         Ok(Progress { disk_bytes: process.disk_bytes(), ..progress })
     }
 
-    /// Timed searches for held-out queries.
+    /// Timed searches for the queries of the mix.
     fn search(&self, stream: Stream, go_on: impl FnMut(&Time) -> bool) {
         for due in self.arrivals(self.shift.plan.searches_per_s, stream).take_while(go_on) {
-            let query = FIRST_QUERY + self.asked.fetch_add(1, Relaxed) % self.shift.queries;
-            self.member.process.tablet.client.search(query, due);
+            let (query, filter) = self.shift.mix.search(self.asked.fetch_add(1, Relaxed));
+            self.member.process.tablet.client.search_among(query, filter, due);
         }
     }
 

@@ -6,7 +6,7 @@ mod script;
 use std::time::Duration;
 
 use cellsync_fleet::check::Promise::*;
-use cellsync_fleet::data::FIRST_QUERY;
+use cellsync_fleet::data::{FIRST_QUERY, Vectors};
 use cellsync_fleet::history::{Call, Failure, Filter, Hit, Party, Record};
 use script::{A, B, IMPORTED, Script, imported, lost, record, status};
 
@@ -211,6 +211,33 @@ fn recall_is_the_mean_against_exact_search() {
     dropping_the_best_of(0).is_honest();
     dropping_the_best_of(49).is_honest();
     dropping_the_best_of(51).breaks(Recall);
+}
+
+#[test]
+fn easy_queries_do_not_make_up_for_a_kind_that_misses() {
+    let (mut script, records) = (holding(), Vec::from_iter((0..IMPORTED).map(imported)));
+    let kinds = script.vectors.kinds();
+    for (kind, missed) in [(&kinds[0], 0), (&kinds[2], 0), (&kinds[1], 1)] {
+        script.is_honest();
+        for query in kind.rows().take(300) {
+            let hits = script.rank(query, &Vec::from_iter(&records));
+            script.answer(A, 1, query, hits[missed..missed + 10].to_vec());
+        }
+    }
+    script.breaks(Recall);
+}
+
+#[test]
+fn a_filtered_query_must_find_the_records_that_match() {
+    let pole = capture();
+    let filtered = |found: &[&Record]| {
+        let mut script = holding();
+        let hits = script.rank(FIRST_QUERY, found);
+        script.add(A, &pole).answer(A, 1, FIRST_QUERY, hits).among_row(pole.row);
+        script
+    };
+    filtered(&[&pole]).is_honest();
+    filtered(&[]).breaks(RightHits);
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::time::Duration;
 use cellsync_fleet::check::{Promise, Verdicts, check};
 use cellsync_fleet::data::{Clusters, Shape, Vectors};
 use cellsync_fleet::history::{
-    Answer, Call, Event, Failure, Filter, Found, History, Hit, Party, Record, RegionState, Status,
-    Stored, fingerprint,
+    Answer, Call, Event, Failure, Filter, Found, History, Hit, Imported, Party, Record,
+    RegionState, Status, Stored, fingerprint,
 };
 
 pub const A: Party = Party::Tablet(0);
@@ -16,7 +16,7 @@ pub const IMPORTED: u64 = 50;
 /// A region at version 1 with two tablets, `a` and `b`.
 pub struct Script {
     pub history: History,
-    vectors: Clusters,
+    pub vectors: Clusters,
 }
 
 pub fn record(id: &str, row: u64) -> Record {
@@ -39,7 +39,13 @@ pub fn status(version: u64, count: u64, pending: u64) -> Answer<Status> {
 impl Script {
     pub fn new(shares: bool) -> Script {
         let (region, tablets) = ("north".into(), vec!["a".into(), "b".into()]);
-        let history = History { region, shares, imported: 0..IMPORTED, tablets, events: vec![] };
+        let history = History {
+            region,
+            shares,
+            imported: Imported { rows: 0..IMPORTED, with_payloads: false },
+            tablets,
+            events: vec![],
+        };
         let mut script = Script { history, vectors: Clusters::new(Shape::blobs(32, 500, 1.0), 7) };
         script.region(1, IMPORTED);
         script

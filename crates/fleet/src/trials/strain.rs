@@ -4,20 +4,20 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
+use crate::check::exact;
+use crate::data::{Clusters, FIRST_QUERY, Files, Shape, Vectors};
 use anyhow::{Result, ensure};
 use cellsync_cloud::Tuning;
 use cellsync_codec::Metric;
-use cellsync_fleet::check::exact;
-use cellsync_fleet::data::{Clusters, FIRST_QUERY, Files, Shape, Vectors};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::PROMISED_RECALL;
-use crate::cloud::LocalCloud;
-use crate::drift::DIM;
-use crate::queries::{QuerySet, Times};
-use crate::tablet::{Reading, Tablet};
+use crate::trials::PROMISED_RECALL;
+use crate::trials::cloud::LocalCloud;
+use crate::trials::drift::DIM;
+use crate::trials::queries::{QuerySet, Times};
+use crate::trials::tablet::{Reading, Tablet};
 
 /// Three days of inserts, and of deletes.
 const CHANGES: u64 = 3_600;
@@ -52,8 +52,8 @@ pub fn run(plan: &Plan) -> Result<()> {
     let queries = &Vec::from_iter((FIRST_QUERY..).take(plan.queries as usize));
     let mut cases = Cases { vectors, queries, least_recall: 1.0 };
 
-    let mut deployment = Deployment::build(vectors, &region)?;
-    deployment.report_traffic(vectors)?;
+    let mut setup = Setup::build(vectors, &region)?;
+    setup.report_traffic(vectors)?;
     println!(
         "\n| Case | Recall | Settled | p99 at once, µs | Fresh, one pass | p99, µs | Fresh p99, µs \
          | Index, MB | Fresh, MB | Written, MB | for each byte added | Peak heap, MB |"
@@ -61,40 +61,40 @@ pub fn run(plan: &Plan) -> Result<()> {
     println!("| --- |{}", " ---: |".repeat(11));
     let views = (FIRST_VIEW + HOT_CAPTURES..).zip(queries.iter().step_by(2));
     let aimed = views.flat_map(|(view, &query)| [view, query]).collect();
-    cases.capture("a hot cell", &mut deployment, FIRST_VIEW..FIRST_VIEW + HOT_CAPTURES, aimed)?;
+    cases.capture("a hot cell", &mut setup, FIRST_VIEW..FIRST_VIEW + HOT_CAPTURES, aimed)?;
     let captures = plan.vectors..plan.vectors * 11 / 10;
-    cases.capture("held captures", &mut deployment, captures, queries.clone())?;
+    cases.capture("held captures", &mut setup, captures, queries.clone())?;
 
     region.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
-    cases.halve("half deleted at random", deployment, &region)?;
-    let (deployment, first) = (Deployment::build(vectors, &region)?, vectors.row(0));
+    cases.halve("half deleted at random", setup, &region)?;
+    let (setup, first) = (Setup::build(vectors, &region)?, vectors.row(0));
     region.sort_by_cached_key(|&row| (1e6 * exact::cosine(&first, &vectors.row(row))) as i32);
-    cases.halve("half deleted by topic", deployment, &region)?;
+    cases.halve("half deleted by topic", setup, &region)?;
     ensure!(cases.least_recall >= PROMISED_RECALL, "recall fell to {}", cases.least_recall);
     Ok(())
 }
 
 /// A cloud whose region has the first `rows`, and a settled tablet with no captures.
-struct Deployment {
+struct Setup {
     tablet: Tablet,
     cloud: LocalCloud,
     rows: u64,
 }
 
-impl Deployment {
-    fn build(vectors: &dyn Vectors, region: &[u64]) -> Result<Deployment> {
+impl Setup {
+    fn build(vectors: &dyn Vectors, region: &[u64]) -> Result<Setup> {
         let cloud = LocalCloud::start(vectors.dim(), Metric::Cosine, Tuning::default())?;
         let rows = region.len() as u64;
         cloud.hold_captures((rows / 10).max(HOT_CAPTURES))?;
         cloud.import(vectors, region)?;
-        Ok(Deployment { tablet: settled_tablet(&cloud, "first")?, cloud, rows })
+        Ok(Setup { tablet: settled_tablet(&cloud, "first")?, cloud, rows })
     }
 
     /// Prints what changes to the region cost the tablet. The region ends as it began.
     fn report_traffic(&mut self, vectors: &dyn Vectors) -> Result<()> {
         println!("| Change | Downloaded, B | Written, MB | Processor, s |");
         println!("| --- | ---: | ---: | ---: |");
-        let Deployment { tablet, cloud, rows } = self;
+        let Setup { tablet, cloud, rows } = self;
         let changed = Vec::from_iter(*rows..*rows + CHANGES);
         let mut report = |title: &str, change: &dyn Fn() -> Result<()>| {
             change()?;
@@ -129,27 +129,27 @@ impl Cases<'_> {
     fn capture(
         &mut self,
         title: &str,
-        deployment: &mut Deployment,
+        setup: &mut Setup,
         captures: Range<u64>,
         queries: Vec<u64>,
     ) -> Result<()> {
-        let held = Vec::from_iter((0..deployment.rows).chain(captures.clone()));
+        let held = Vec::from_iter((0..setup.rows).chain(captures.clone()));
         let (query_set, captures) =
             (QuerySet::new(self.vectors, queries, &held), Vec::from_iter(captures));
-        let mut tablet = settled_tablet(&deployment.cloud, &title.replace(' ', "-"))?;
+        let mut tablet = settled_tablet(&setup.cloud, &title.replace(' ', "-"))?;
         tablet.capture(self.vectors, &captures, CAPTURES_PER_ADD)?;
-        self.report(title, &query_set, captures.len(), [&mut tablet, &mut deployment.tablet])
+        self.report(title, &query_set, captures.len(), [&mut tablet, &mut setup.tablet])
     }
 
     /// Deletes the second half of `region`.
-    fn halve(&mut self, title: &str, mut deployment: Deployment, region: &[u64]) -> Result<()> {
+    fn halve(&mut self, title: &str, mut setup: Setup, region: &[u64]) -> Result<()> {
         let (left, deleted) = region.split_at(region.len() / 2);
         let query_set = QuerySet::new(self.vectors, self.queries.into(), left);
-        deployment.cloud.delete(deleted)?;
-        let mut fresh = settled_tablet(&deployment.cloud, "fresh")?;
-        deployment.tablet.settle()?;
-        deployment.tablet.sync()?;
-        self.report(title, &query_set, 0, [&mut deployment.tablet, &mut fresh])
+        setup.cloud.delete(deleted)?;
+        let mut fresh = settled_tablet(&setup.cloud, "fresh")?;
+        setup.tablet.settle()?;
+        setup.tablet.sync()?;
+        self.report(title, &query_set, 0, [&mut setup.tablet, &mut fresh])
     }
 
     /// Prints a row for a tablet that has just changed, and has taken `added` captures.

@@ -2,16 +2,16 @@
 
 use std::path::Path;
 
+use crate::data::Vectors;
 use anyhow::{Result, ensure};
 use cellsync::{Capture, Device, Options, SyncOptions};
 use cellsync_cloud::Tuning;
-use cellsync_fleet::data::Vectors;
 
 use super::sets::DataSet;
 use super::truth::GroundTruth;
-use crate::cloud::LocalCloud;
-use crate::queries::Times;
-use crate::tablet::{Answer, answer, settle};
+use crate::trials::cloud::LocalCloud;
+use crate::trials::queries::Times;
+use crate::trials::tablet::{Answer, answer, settle};
 
 /// The most captures in one add.
 const ADD_ROWS: usize = 500;
@@ -25,12 +25,24 @@ pub enum Route {
     Capture,
 }
 
-pub struct Outcome {
+/// How one kind of query fared.
+pub struct Searches {
     /// Straight after the last record has arrived.
     pub first_recall: f64,
     /// Once maintenance has finished.
     pub settled_recall: f64,
     pub times: Times,
+}
+
+impl Searches {
+    pub fn least_recall(&self) -> f64 {
+        self.first_recall.min(self.settled_recall)
+    }
+}
+
+pub struct Outcome {
+    /// In the order of the set's kinds.
+    pub kinds: Vec<Searches>,
     /// Over the link.
     pub sent_bytes: u64,
     /// In the tablet's index folder.
@@ -41,12 +53,14 @@ pub fn run(set: &DataSet, route: Route) -> Result<Outcome> {
     let (folder, truth) = (tempfile::tempdir()?, GroundTruth::new(set)?);
     let rows = Vec::from_iter(0..set.rows() as u64);
     let versions = Vec::from_iter(rows.chunks(set.rows().div_ceil(set.versions)));
-    let pass = |device: &Device| -> Result<Vec<Answer>> {
-        set.queries.chunks(set.dim).map(|query| answer(device, query)).collect()
+    let queries = Vec::from_iter(set.queries.chunks(set.dim).enumerate());
+    let kinds = Vec::from_iter(queries.chunks(queries.len() / set.kinds.len()));
+    let pass = |device: &Device, kind: &[(usize, &[f32])]| -> Result<Vec<Answer>> {
+        kind.iter().map(|(_, query)| answer(device, query)).collect()
     };
-    let recall = |answers: &[Answer]| {
+    let recall = |kind: &[(usize, &[f32])], answers: &[Answer]| {
         let each =
-            answers.iter().enumerate().map(|(query, found)| truth.recall(query, &found.rows));
+            kind.iter().zip(answers).map(|(query, found)| truth.recall(query.0, &found.rows));
         each.sum::<f64>() / answers.len() as f64
     };
     let (device, _cloud) = match route {
@@ -56,17 +70,20 @@ pub fn run(set: &DataSet, route: Route) -> Result<Outcome> {
         }
         Route::Capture => (capture(set, &versions, folder.path())?, None),
     };
-    let first_recall = recall(&pass(&device)?);
+    let first = kinds.iter().map(|kind| pass(&device, kind)).collect::<Result<Vec<_>>>()?;
     settle(&device)?;
-    let passes = [pass(&device)?, pass(&device)?, pass(&device)?];
+    let kinds = kinds.iter().zip(first).map(|(kind, first)| {
+        let passes = [pass(&device, kind)?, pass(&device, kind)?, pass(&device, kind)?];
+        let [first_recall, settled_recall] = [&first, &passes[0]].map(|pass| recall(kind, pass));
+        Ok(Searches { first_recall, settled_recall, times: Times::of(&passes) })
+    });
+    let kinds = kinds.collect::<Result<_>>()?;
     let status = device.status()?;
     ensure!(status.count == set.rows() as u64, "the tablet has {} records", status.count);
     Ok(Outcome {
-        first_recall,
-        settled_recall: recall(&passes[0]),
-        times: Times::of(&passes),
+        kinds,
         sent_bytes: status.received_bytes,
-        disk_bytes: cellsync_fleet::disk_bytes(&folder.path().join("index")),
+        disk_bytes: crate::disk_bytes(&folder.path().join("index")),
     })
 }
 

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::LogNormal;
 
-use cellsync_fleet::data::{Clusters, Files, Shape, Vectors};
+use crate::data::{Clusters, Files, Kind, Shape, Vectors};
 
 const DIM: usize = 384;
 const SEED: u64 = 4;
@@ -21,8 +21,10 @@ pub struct DataSet {
     pub dim: usize,
     /// The stored vectors, end to end, in the order that they arrive.
     pub vectors: Vec<f32>,
-    /// The queries, end to end.
+    /// The queries, end to end, one kind after another.
     pub queries: Vec<f32>,
+    /// The kinds' names. Each has the same number of queries.
+    pub kinds: Vec<String>,
     /// How many versions the vectors arrive in, as equal runs.
     pub versions: usize,
 }
@@ -41,7 +43,10 @@ pub type Recipe = (&'static str, fn(Size) -> DataSet);
 
 /// Every set that needs no download.
 pub const SYNTHETIC: &[Recipe] = &[
-    ("topics", |size| size.of(Shape::embeddings(DIM))),
+    ("topics", |size| size.with_every_kind(&Clusters::new(Shape::embeddings(DIM), SEED))),
+    ("hard clusters", |size| size.of(Shape::blobs(DIM, size.rows.div_ceil(200) as usize, 1.3))),
+    ("modality gap", |size| size.of(Shape::embeddings(DIM)).across_a_gap()),
+    ("topics of under ten records", Size::rare_topics),
     ("100 loose clusters", |size| size.of(Shape::blobs(DIM, 100, 0.7))),
     ("100 tight clusters", |size| size.of(Shape::blobs(DIM, 100, 0.1))),
     ("4,000 tight clusters", |size| size.of(Shape::blobs(DIM, 4000, 0.1))),
@@ -73,9 +78,29 @@ impl Size {
     /// Up to this much of the real embeddings in `folder`.
     pub fn of_files(self, folder: &Path) -> Result<DataSet> {
         let files = Files::open(folder)?;
-        let (rows, queries) =
-            (self.rows.min(files.base_rows()), self.queries.min(files.query_rows()));
-        Ok(Size { rows, queries }.take(&files))
+        Ok(Size { rows: self.rows.min(files.base_rows()), ..self }.with_every_kind(&files))
+    }
+
+    fn with_every_kind(self, source: &dyn Vectors) -> DataSet {
+        let kinds = source.kinds();
+        let count = kinds.iter().map(|kind| kind.count).fold(self.queries, u64::min);
+        let queries = kinds.iter().map(|kind| source.rows(kind.first_row..kind.first_row + count));
+        DataSet {
+            queries: queries.flatten().collect(),
+            kinds: kinds.into_iter().map(|kind| kind.name).collect(),
+            ..self.take(source)
+        }
+    }
+
+    /// One row in a hundred is of a topic with about four, and every query is about such a topic.
+    fn rare_topics(self) -> DataSet {
+        let rare = self.rows.div_ceil(100);
+        let shape =
+            Shape { topics: rare.div_ceil(4) as usize, skew: 0.0, ..Shape::embeddings(DIM) };
+        let mut set = Size { rows: rare, ..self }.take(&Clusters::new(shape, !SEED));
+        set.vectors
+            .extend(Size { rows: self.rows - rare, ..self }.of(Shape::embeddings(DIM)).vectors);
+        set
     }
 
     fn of(self, shape: Shape) -> DataSet {
@@ -84,7 +109,8 @@ impl Size {
 
     fn take(self, source: &dyn Vectors) -> DataSet {
         let (vectors, queries) = (source.rows(0..self.rows), source.queries(self.queries));
-        DataSet { metric: Metric::Cosine, dim: source.dim(), vectors, queries, versions: 1 }
+        let kinds = vec![Kind::HELD_OUT.to_owned()];
+        DataSet { metric: Metric::Cosine, dim: source.dim(), vectors, queries, kinds, versions: 1 }
     }
 
     /// Half of the queries are one more frame of a stored burst, and the others are of no burst.
@@ -115,6 +141,10 @@ impl Size {
     }
 }
 
+fn random_directions(dim: usize) -> Clusters {
+    Clusters::new(Shape::blobs(dim, 1, 1000.0), !SEED)
+}
+
 impl Vectors for DataSet {
     fn dim(&self) -> usize {
         self.dim
@@ -132,9 +162,29 @@ impl DataSet {
     }
 
     /// Swaps the queries for random directions.
-    pub fn with_far_queries(self) -> DataSet {
-        let source = Clusters::new(Shape::blobs(self.dim, 1, 1000.0), !SEED);
-        DataSet { queries: source.queries((self.queries.len() / self.dim) as u64), ..self }
+    fn with_far_queries(self) -> DataSet {
+        let count = (self.queries.len() / self.dim) as u64;
+        let queries = random_directions(self.dim).queries(count);
+        DataSet { queries, kinds: vec!["random".to_owned()], ..self }
+    }
+
+    /// Makes the queries like text that searches photos. Each modality lies in a narrow cone of its
+    /// own, and a query has noise and weighs the coordinates differently.
+    fn across_a_gap(mut self) -> DataSet {
+        let directions = random_directions(self.dim);
+        let [stored_cone, query_cone, weights] = [0, 1, 2].map(|row| directions.row(row));
+        let scale = (self.dim as f32).sqrt();
+        for vector in self.vectors.chunks_mut(self.dim) {
+            vector.iter_mut().zip(&stored_cone).for_each(|(value, axis)| *value += axis);
+        }
+        for (query, number) in self.queries.chunks_mut(self.dim).zip(3..) {
+            let noise = directions.row(number);
+            for (i, value) in query.iter_mut().enumerate() {
+                let weight = (0.5 * scale * weights[i]).exp();
+                *value = *value * weight + noise[i] + 1.5 * query_cone[i];
+            }
+        }
+        self
     }
 
     fn under(self, metric: Metric) -> DataSet {
@@ -158,9 +208,9 @@ impl DataSet {
         self
     }
 
-    /// Deals the rows out to `versions` in turn, like cards.
+    /// Gives the rows to `versions` in turn.
     fn interleaved(self, versions: usize) -> DataSet {
-        let hand = |first| self.vectors.chunks(self.dim).skip(first).step_by(versions).flatten();
-        DataSet { vectors: (0..versions).flat_map(hand).copied().collect(), versions, ..self }
+        let version = |first| self.vectors.chunks(self.dim).skip(first).step_by(versions).flatten();
+        DataSet { vectors: (0..versions).flat_map(version).copied().collect(), versions, ..self }
     }
 }

@@ -7,19 +7,19 @@
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
+use crate::disk_bytes;
 use anyhow::{Result, ensure};
 use cellsync_cloud::Tuning;
 use cellsync_codec::Metric;
-use cellsync_fleet::disk_bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use crate::PROMISED_RECALL;
-use crate::cloud::LocalCloud;
-use crate::drift::{DIM, DriftingVectors, Kind, rows};
-use crate::queries::{QuerySet, Times};
-use crate::tablet::{Reading, Tablet};
+use crate::trials::PROMISED_RECALL;
+use crate::trials::cloud::LocalCloud;
+use crate::trials::drift::{DIM, DriftingVectors, Role, rows};
+use crate::trials::queries::{QuerySet, Times};
+use crate::trials::tablet::{Reading, Tablet};
 
 const CAPTURES_PER_ADD: usize = 50;
 /// A fresh build takes its captures in bulk.
@@ -104,7 +104,7 @@ impl Line {
         let recall = query_set.recall(&query_set.ask(tablet)?);
         let reading = tablet.settle()?;
         let (idle_since, settled) = (Instant::now(), query_set.ask(tablet)?);
-        let queries = Vec::from_iter(rows(Kind::Query, 0, 0..FIRST_TOPIC_QUERIES));
+        let queries = Vec::from_iter(rows(Role::Query, 0, 0..FIRST_TOPIC_QUERIES));
         let passes: Result<Vec<_>> = (0..3).map(|_| tablet.search(vectors, &queries)).collect();
         thread::sleep(TRIM_DELAY.saturating_sub(idle_since.elapsed()));
         let reading = Reading { heap_bytes: tablet.settle()?.heap_bytes, ..reading };
@@ -130,7 +130,7 @@ impl Line {
 
 pub fn run(plan: &Plan) -> Result<()> {
     let vectors = &DriftingVectors::new(plan.vectors);
-    let (mut region, mut kept) = (Vec::from_iter(rows(Kind::Record, 0, 0..plan.vectors)), vec![]);
+    let (mut region, mut kept) = (Vec::from_iter(rows(Role::Record, 0, 0..plan.vectors)), vec![]);
     let cloud = &LocalCloud::start(DIM, Metric::Cosine, plan.cloud_tuning())?;
     cloud.hold_captures(plan.keep_captures)?;
     cloud.import(vectors, &region)?;
@@ -142,8 +142,8 @@ pub fn run(plan: &Plan) -> Result<()> {
         for week in 0..=plan.weeks {
             let started = Instant::now();
             let count = |in_a_week| 0..if week > 0 { in_a_week } else { 0 };
-            let inserts = Vec::from_iter(rows(Kind::Record, week, count(plan.churn)));
-            let captures = Vec::from_iter(rows(Kind::Capture, week, count(7 * plan.captures)));
+            let inserts = Vec::from_iter(rows(Role::Record, week, count(plan.churn)));
+            let captures = Vec::from_iter(rows(Role::Capture, week, count(7 * plan.captures)));
             let take = |_| region.swap_remove(random.random_range(0..region.len()));
             let deletes = Vec::from_iter((0..inserts.len()).map(take));
             region.extend(&inserts);
@@ -151,7 +151,7 @@ pub fn run(plan: &Plan) -> Result<()> {
             kept.drain(..kept.len().saturating_sub(plan.keep_captures as usize));
 
             let (queries, held) =
-                (rows(Kind::Query, week, 0..plan.queries).collect(), [&region[..], &kept].concat());
+                (rows(Role::Query, week, 0..plan.queries).collect(), [&region[..], &kept].concat());
             let query_set = scope.spawn(move || Ok(QuerySet::new(vectors, queries, &held)));
             for day in 0..7 {
                 let today =

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cellsync_fleet::data::{Clusters, Shape, Vectors};
+use crate::data::{Clusters, Shape, Vectors};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const DIM: usize = 384;
@@ -10,15 +10,15 @@ pub const DIM: usize = 384;
 const WEEKS_TO_TURN: u64 = 52;
 
 #[derive(Clone, Copy)]
-pub enum Kind {
+pub enum Role {
     Record,
     Capture,
     Query,
 }
 
-/// The rows of one kind that a week brings. A row's number is also its record's id or key.
-pub fn rows(kind: Kind, week: u64, numbers: Range<u64>) -> impl Iterator<Item = u64> {
-    numbers.map(move |number| week << 34 | (kind as u64) << 32 | number)
+/// The rows of one role that a week brings. A row's number is also its record's id or key.
+pub fn rows(role: Role, week: u64, numbers: Range<u64>) -> impl Iterator<Item = u64> {
+    numbers.map(move |number| week << 34 | (role as u64) << 32 | number)
 }
 
 pub struct DriftingVectors {

@@ -2,16 +2,16 @@
 
 use std::thread;
 
+use crate::data::{Clusters, FIRST_QUERY, Shape, Vectors};
 use anyhow::Result;
 use cellsync::{Capture, Device, SyncOptions};
 use cellsync_cloud::Tuning;
 use cellsync_codec::Metric;
-use cellsync_fleet::data::{Clusters, FIRST_QUERY, Shape, Vectors};
 
-use crate::PROMISED_RECALL;
-use crate::cloud::LocalCloud;
-use crate::queries::QuerySet;
-use crate::tablet::answer;
+use crate::trials::PROMISED_RECALL;
+use crate::trials::cloud::LocalCloud;
+use crate::trials::queries::QuerySet;
+use crate::trials::tablet::answer;
 
 const TABLETS: u64 = 4;
 const REGION_ROWS: u64 = 10_000;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use crate::data::Vectors;
 use anyhow::{Context, Result, bail};
 use cellsync::Options;
 use cellsync_cloud::api::{
@@ -9,7 +10,6 @@ use cellsync_cloud::api::{
 };
 use cellsync_cloud::{Client, Config, ImportPart, Tls, Tuning};
 use cellsync_codec::Metric;
-use cellsync_fleet::data::Vectors;
 use cellsync_server::{Key, MAX_RECORDS, Vector};
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -32,8 +32,7 @@ impl LocalCloud {
     pub fn start(dim: usize, metric: Metric, tuning: Tuning) -> Result<LocalCloud> {
         let folder = tempfile::Builder::new().prefix("cellsync-trial-").tempdir()?;
         let store = folder.path().join("store");
-        let admin_key: Key =
-            format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?).parse()?;
+        let admin_key = Key::generate(&cellsync_host::Host::real());
         let config = Config {
             store: store.to_str().context("the folder's name is not text")?.into(),
             instance_credentials: false,
@@ -97,15 +96,14 @@ impl LocalCloud {
             vector: Vector(vectors.row(row)),
             payload: Default::default(),
         };
-        rows.chunks(request_rows(vectors)).try_for_each(|rows| {
-            self.change(&Changes { upsert: rows.iter().map(record).collect(), delete: Vec::new() })
-        })
+        rows.chunks(request_rows(vectors))
+            .try_for_each(|rows| self.change(&Changes::upserts(rows.iter().map(record).collect())))
     }
 
     pub fn delete(&self, rows: &[u64]) -> Result<()> {
         rows.chunks(MAX_RECORDS).try_for_each(|rows| {
             let delete = rows.iter().map(u64::to_string).collect();
-            self.change(&Changes { upsert: Vec::new(), delete })
+            self.change(&Changes::deletes(delete))
         })
     }
 

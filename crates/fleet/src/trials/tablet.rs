@@ -7,18 +7,18 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use crate::data::Vectors;
+use crate::disk_bytes;
 use anyhow::{Context, Result, bail};
 use cellsync::{Capture, Device, Options, SyncOptions};
-use cellsync_fleet::data::Vectors;
-use cellsync_fleet::disk_bytes;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use crate::TOP;
-use crate::cloud::LocalCloud;
+use crate::trials::TOP;
+use crate::trials::cloud::LocalCloud;
 
 const CORES: usize = 4;
 /// Few enough that they add nothing to speak of to the tablet's heap.

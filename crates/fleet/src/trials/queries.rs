@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use crate::check::exact;
+use crate::data::Vectors;
 use anyhow::Result;
-use cellsync_fleet::check::exact;
-use cellsync_fleet::data::Vectors;
 use serde::Serialize;
 
-use crate::TOP;
-use crate::tablet::{Answer, Tablet};
+use crate::trials::TOP;
+use crate::trials::tablet::{Answer, Tablet};
 
 /// Queries under cosine, each with the score of its true tenth.
 pub struct QuerySet<'a> {

@@ -5,7 +5,7 @@ use cellsync_codec::{Metric, Space};
 use rayon::prelude::*;
 
 use super::sets::DataSet;
-use crate::TOP;
+use crate::trials::TOP;
 
 /// Rows that a pass in single precision keeps for each query.
 const SHORTLIST: usize = 64;

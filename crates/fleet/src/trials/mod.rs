@@ -1,5 +1,5 @@
 //! Trials of the promise of recall, through a real cloud node and real tablets on default settings.
-//! They print what `docs/recall.md` shows, and fail if recall is ever under the promise.
+//! `docs/recall.md` describes them. They fail if recall is ever under the promise.
 
 mod cloud;
 mod drift;
@@ -20,8 +20,14 @@ const PROMISED_RECALL: f64 = 0.95;
 
 /// Trials of the promise of recall. Their folders go under TMPDIR, where a full tablet's need 12 GB
 #[derive(Parser)]
-enum Trial {
-    /// Every kind of data
+pub struct Trial {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Every kind of data and of query
     Recall(recall::Plan),
     /// A hot cell, many captures and mass deletes on a full tablet
     Strain(strain::Plan),
@@ -31,11 +37,14 @@ enum Trial {
     Tablet,
 }
 
-fn main() -> Result<()> {
-    match Trial::parse() {
-        Trial::Recall(plan) => recall::run(&plan),
-        Trial::Strain(plan) => strain::run(&plan),
-        Trial::Year(plan) => year::run(&plan),
-        Trial::Tablet => tablet::serve(),
+impl Trial {
+    /// Runs it. A trial starts its tablets by running this same program with `tablet`.
+    pub fn run(self) -> Result<()> {
+        match self.command {
+            Command::Recall(plan) => recall::run(&plan),
+            Command::Strain(plan) => strain::run(&plan),
+            Command::Year(plan) => year::run(&plan),
+            Command::Tablet => tablet::serve(),
+        }
     }
 }

@@ -10,8 +10,8 @@ use rayon::ThreadPool;
 use tokio::sync::Notify;
 
 use crate::Tuning;
-use crate::room::Room;
-use crate::view::Board;
+use crate::reserve::DiskReserve;
+use crate::view::ViewHandle;
 
 #[derive(Debug)]
 pub struct Context {
@@ -23,8 +23,8 @@ pub struct Context {
     pub device: String,
     /// Whether this is a plain embedded index, with no cloud.
     pub is_plain: bool,
-    pub board: Board,
-    pub room: Room,
+    pub view: ViewHandle,
+    pub reserve: DiskReserve,
     /// Where heavy computation runs, if not on the caller's thread.
     pub pool: Option<ThreadPool>,
     /// Set by each such computation, which may leave the allocator with much free memory.

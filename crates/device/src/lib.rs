@@ -13,13 +13,13 @@
 //! ```
 //!
 //! Start with [`Device`]. It is a thin driver around an [`Engine`], which has no threads and can be
-//! run by a simulator. Inside, each region has a *log* of the device's own writes, a *book* of what
+//! run by a simulator. Inside, each region has a *log* of the device's own writes, a *table* of what
 //! has become of them, and two indexes. Searches read one immutable *view* of them all.
 
 mod answers;
-mod book;
 mod context;
 mod device;
+mod double_write;
 mod engine;
 mod error;
 mod files;
@@ -28,10 +28,10 @@ mod log;
 mod options;
 mod region;
 mod requests;
-mod room;
+mod reserve;
 mod sealed;
 mod sync;
-mod twins;
+mod table;
 mod view;
 
 pub use answers::{Found, Hit, Progress, Record, Refused, Status};

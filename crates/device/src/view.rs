@@ -15,7 +15,7 @@ const MAX_REPLACED_VIEWS: usize = 256;
 
 /// A capture that isn't in the index yet.
 #[derive(Debug)]
-pub struct Fresh {
+pub struct Unindexed {
     pub number: u64,
     pub original: Original,
 }
@@ -29,7 +29,7 @@ pub struct RegionView {
     /// The device's own captures, apart from the newest.
     pub captures: Snapshot,
     /// The newest.
-    pub tail: Vec<Arc<Fresh>>,
+    pub memtable: Vec<Arc<Unindexed>>,
     /// The version and epoch that the device can vouch for.
     pub version: Option<(u64, u32)>,
     pub complete: bool,
@@ -41,7 +41,7 @@ impl RegionView {
     }
 
     pub fn count(&self) -> u64 {
-        (self.snapshots().map(Snapshot::count).sum::<usize>() + self.tail.len()) as u64
+        (self.snapshots().map(Snapshot::count).sum::<usize>() + self.memtable.len()) as u64
     }
 
     pub fn is_complete(&self) -> bool {
@@ -49,7 +49,7 @@ impl RegionView {
     }
 
     pub fn get(&self, id: &str) -> Option<Record> {
-        let fresh = self.tail.iter().map(|fresh| &fresh.original).find(|fresh| fresh.id == id);
+        let fresh = self.memtable.iter().map(|fresh| &fresh.original).find(|fresh| fresh.id == id);
         let payload = match fresh {
             Some(fresh) => &fresh.payload,
             None => &self.snapshots().find_map(|snapshot| snapshot.get(id))?.payload,
@@ -139,7 +139,7 @@ impl View {
         }));
         for region in regions {
             for Original { id, payload, point: fresh } in
-                region.tail.iter().map(|fresh| &fresh.original)
+                region.memtable.iter().map(|fresh| &fresh.original)
             {
                 let distance = space.distance(&point, fresh);
                 let is_near = best.get(k - 1).is_none_or(|worst| distance < worst.distance);
@@ -164,12 +164,12 @@ impl View {
 /// Holds the current view, and the replaced ones until no search reads them. So the cost of
 /// unmapping their files never falls on a search.
 #[derive(Debug, Default)]
-pub struct Board {
+pub struct ViewHandle {
     current: ArcSwap<View>,
     replaced: Mutex<Vec<Arc<View>>>,
 }
 
-impl Board {
+impl ViewHandle {
     /// It takes no lock.
     pub fn load(&self) -> Guard<Arc<View>> {
         self.current.load()

@@ -19,10 +19,10 @@ use tokio::time::Instant;
 pub(crate) use status::Activity;
 
 use crate::context::Context;
+use crate::double_write::DoubleWriteFile;
 use crate::identity::Identity;
 use crate::region::Region;
 use crate::sync::Cloud;
-use crate::twins::Twins;
 use crate::{Found, Record, Result, Search};
 
 /// All of a [`crate::Device`] but its threads, for a simulator or an app with its own runtime.
@@ -38,7 +38,7 @@ pub(crate) struct Inner {
     pub regions: ArcSwap<Regions>,
     /// None without a token or a URL.
     pub cloud: Option<Cloud>,
-    identity: Mutex<(Twins, Identity)>,
+    identity: Mutex<(DoubleWriteFile, Identity)>,
     /// What is going wrong now, by activity and region.
     troubles: Mutex<BTreeMap<(Activity, Arc<str>), String>>,
     /// How many of the stored parts this pass has checked.
@@ -73,16 +73,16 @@ impl Engine {
     /// See [`crate::Device::search_with`].
     pub fn search(&self, search: Search<'_>) -> Result<Found> {
         let (started, context) = (Instant::now(), &self.0.context);
-        let found = context.board.load().search(&context.space, &context.device, search)?;
+        let found = context.view.load().search(&context.space, &context.device, search)?;
         Ok(Found { took_us: started.elapsed().as_micros() as u64, ..found })
     }
 
     /// See [`crate::Device::get`].
     pub fn get(&self, id: &str) -> Result<Option<Record>> {
-        let view = self.0.context.board.load();
+        let view = self.0.context.view.load();
         for region in &self.0.regions.load().all {
             if let Some(record) = view.region(&region.name).and_then(|region| region.get(id)) {
-                let number = region.state().book.capture(Key::of(id)).map(|slot| slot.number);
+                let number = region.state().table.capture(Key::of(id)).map(|slot| slot.number);
                 let original = number.map(|number| region.read_one(number)).transpose()?.flatten();
                 return Ok(Some(Record {
                     vector: original.map(|original| original.vector),
@@ -96,10 +96,10 @@ impl Engine {
     /// Takes the cloud's word on which regions are the device's.
     pub(crate) fn assign(&self, names: &[String]) -> Result<()> {
         let Inner { context, regions, identity, .. } = &*self.0;
-        let (twins, identity) = &mut *identity.lock();
+        let (file, identity) = &mut *identity.lock();
         let mut assigned = identity.clone();
         assigned.regions = names.to_vec();
-        context.room.insist(|| twins.save(&assigned))?;
+        context.reserve.insist(|| file.save(&assigned))?;
         *identity = assigned;
         let mut all = regions.load().all.clone();
         let joined = names.iter().try_for_each(|name| {
@@ -110,7 +110,7 @@ impl Engine {
         });
         // Opening shows a region to searches, and nothing would ever finish or leave it.
         let is_kept = |name: &str| regions.load().all.iter().any(|region| &*region.name == name);
-        joined.inspect_err(|_| context.board.retain(is_kept))?;
+        joined.inspect_err(|_| context.view.retain(is_kept))?;
         let rank = |region: &Arc<Region>| names.iter().position(|name| **name == *region.name);
         all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
         all[names.len()..].iter().for_each(|former| self.report(Activity::Download, former, None));

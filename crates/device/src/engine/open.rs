@@ -13,12 +13,12 @@ use rayon::ThreadPool;
 
 use super::{Inner, Regions};
 use crate::context::{Context, Folder};
+use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::identity::Identity;
 use crate::region::{self, Region};
-use crate::room::Room;
+use crate::reserve::DiskReserve;
 use crate::sync::Cloud;
-use crate::twins::Twins;
 use crate::{Engine, Error, Options, Result, Transport};
 
 const IDENTITY: &str = "identity";
@@ -73,14 +73,14 @@ impl Engine {
             host.disk.create_dir_all(dir)?;
         }
         let (_lock, folder) = (lock(&host, dir)?, Folder(dir.to_owned()));
-        let (mut twins, stored) = Twins::open(host.disk.clone(), dir, IDENTITY)?;
+        let (mut file, stored) = DoubleWriteFile::open(host.disk.clone(), dir, IDENTITY)?;
         let (space, identity) = resolve(stored.clone())?;
-        let room = Room::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
-        if stored.as_ref() != Some(&identity) || !twins.agree() {
-            match room.insist(|| twins.save(&identity)) {
+        let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
+        if stored.as_ref() != Some(&identity) || !file.agree() {
+            match reserve.insist(|| file.save(&identity)) {
                 // A second copy or a new token's regions can wait for room, and searches can't.
                 // But the copy that was read may be all that a failed open left, and never synced.
-                Err(Error::DiskFull) if stored.is_some() => twins.secure()?,
+                Err(Error::DiskFull) if stored.is_some() => file.secure()?,
                 outcome => outcome?,
             }
         }
@@ -96,8 +96,8 @@ impl Engine {
             space,
             device: identity.device.clone(),
             is_plain: identity.is_plain(),
-            board: Default::default(),
-            room,
+            view: Default::default(),
+            reserve,
             pool,
             has_computed: Default::default(),
             upkeep_is_due: Default::default(),
@@ -112,7 +112,7 @@ impl Engine {
             context,
             regions: ArcSwap::from_pointee(Regions { all, assigned }),
             cloud,
-            identity: Mutex::new((twins, identity)),
+            identity: Mutex::new((file, identity)),
             troubles: Mutex::default(),
             scrubbed_parts: Mutex::new(0),
             _lock,
@@ -126,8 +126,8 @@ impl Engine {
         let foreign = || Error::Invalid(format!("{} is not a device's folder", dir.display()));
         if_found(host.disk.list(dir))?.ok_or_else(foreign)?;
         let (_lock, folder) = (lock(host, dir)?, Folder(dir.to_owned()));
-        let (twins, stored) = Twins::open::<Identity>(host.disk.clone(), dir, IDENTITY)?;
-        let mut faults = Vec::from_iter(twins.damage());
+        let (file, stored) = DoubleWriteFile::open::<Identity>(host.disk.clone(), dir, IDENTITY)?;
+        let mut faults = Vec::from_iter(file.damage());
         let Some(identity) = stored else {
             return if faults.is_empty() { Err(foreign()) } else { Ok(faults) };
         };

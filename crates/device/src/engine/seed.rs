@@ -27,7 +27,7 @@ impl Engine {
         let version = Some(bundle.step().target.version);
         let held = region.standing()?.manifest.map(|manifest| manifest.version);
         // The replica may have been lost since a newer bundle, whose deletes were acknowledged.
-        let seeded = region.state().book.ledger().seeded;
+        let seeded = region.state().table.ledger().seeded;
         if held >= version || seeded > version {
             return Ok(());
         }
@@ -49,12 +49,12 @@ impl Engine {
     /// not know, and then only one of their ids in the bundle can show it.
     fn needs_receipts(&self, region: &Region, bundle: &Bundle) -> Result<bool> {
         let state = region.state();
-        let (has_writes, ledger) = (state.book.expects_receipts(), state.book.ledger());
+        let (has_writes, ledger) = (state.table.expects_receipts(), state.table.ledger());
         let has_uploaded = ledger.offered || ledger.confirmed > 0;
         drop(state);
         let is_written = |id: &str| {
             split_capture_id(id).is_some_and(|(owner, _)| owner == self.0.context.device)
-                && region.state().book.newest(Key::of(id)).is_some()
+                && region.state().table.newest(Key::of(id)).is_some()
         };
         Ok(has_writes && (has_uploaded || bundle.has_id(is_written)?))
     }
@@ -76,7 +76,7 @@ impl Engine {
         let step = bundle.step();
         let mut download = region.begin(step.clone())?;
         loop {
-            self.0.context.room.admit(0)?;
+            self.0.context.reserve.admit(0)?;
             let part = match download.next(bundle).await {
                 Ok(part) => part,
                 Err(error) => return Ok(Err(error)),

@@ -19,12 +19,12 @@ impl Engine {
         let Inner { context, regions, cloud, .. } = &*self.0;
         let (mut refused, mut damage, regions) = (Vec::new(), Vec::new(), regions.load());
         for region in &regions.all {
-            let book = &region.state().book;
-            let refusals = book.refusals();
+            let table = &region.state().table;
+            let refusals = table.refusals();
             refused.extend(
                 refusals.map(|(_, id, reason)| Refused { id: id.into(), reason: reason.into() }),
             );
-            damage.extend(book.ledger().damage.iter().map(|(_, damage)| damage.clone()));
+            damage.extend(table.ledger().damage.iter().map(|(_, damage)| damage.clone()));
         }
         let last_error = self
             .trouble()
@@ -32,7 +32,7 @@ impl Engine {
             .or_else(|| damage.last().cloned());
         let (pending, busy) = (self.pending(), regions.all.iter().any(|region| region.is_busy()));
         let (sent_bytes, received_bytes) = cloud.as_ref().map_or((0, 0), Cloud::traffic);
-        let view = context.board.load();
+        let view = context.view.load();
         let epochs = view.regions.iter().filter_map(|r| Some((r.name.to_string(), r.version?.1)));
         Status {
             versions: (*view.versions).clone(),
@@ -55,7 +55,7 @@ impl Engine {
     pub(crate) fn pending(&self) -> u64 {
         let regions = self.0.regions.load();
         let synced = regions.all.iter().filter(|_| !self.0.context.is_plain);
-        synced.map(|region| region.state().book.pending()).sum()
+        synced.map(|region| region.state().table.pending()).sum()
     }
 
     /// The most telling of what is going wrong now.

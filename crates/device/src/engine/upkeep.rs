@@ -26,13 +26,14 @@ impl Engine {
             self.report(Activity::Upkeep, region, step.as_ref().err().map(ToString::to_string));
             outcome = outcome.and(step);
         }
-        context.board.free_replaced();
+        context.view.free_replaced();
         let log_bytes = regions.all.iter().map(|region| region.state().log_bytes()).max();
-        outcome
-            .and(context.room.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0))))?;
-        let (twins, identity) = &mut *identity.lock();
-        if !twins.agree() && !context.room.is_short() {
-            twins.save(identity)?;
+        outcome.and(
+            context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0))),
+        )?;
+        let (file, identity) = &mut *identity.lock();
+        if !file.agree() && !context.reserve.is_short() {
+            file.save(identity)?;
         }
         Ok(regions.all.iter().any(|region| region.is_busy()))
     }
@@ -49,9 +50,9 @@ impl Engine {
             return Ok(false);
         }
         *part = 0;
-        let (twins, identity) = &mut *identity.lock();
+        let (file, identity) = &mut *identity.lock();
         identity.scrubbed_ms = context.host.clock.unix_ms();
-        context.room.insist(|| twins.save(identity))?;
+        context.reserve.insist(|| file.save(identity))?;
         Ok(true)
     }
 

@@ -6,8 +6,8 @@ use std::collections::hash_map::Entry;
 use cellsync_codec::Key;
 use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
 
-use crate::book::Fate;
 use crate::region::{Holding, Region, Write};
+use crate::table::WriteState;
 use crate::{Capture, Engine, Error, Result};
 
 /// The most that one add's vectors and payloads may take. It keeps a segment under 32 GiB.
@@ -72,22 +72,26 @@ impl Engine {
     pub fn delete(&self, ids: &[impl AsRef<str>]) -> Result<()> {
         let checked = ids.iter().enumerate().map(|(index, id)| self.delete_of(index, id.as_ref()));
         let batch = self.distinct(checked.collect::<Result<_>>()?)?;
-        let (regions, view) = (self.0.regions.load_full(), self.0.context.board.load());
+        let (regions, view) = (self.0.regions.load_full(), self.0.context.view.load());
         let id = |delete: &Write<'_>| ids[delete.index].as_ref();
         let may_have = |region: &Region, delete: &Write<'_>| {
-            region.state().book.newest(delete.hash).is_some_and(|slot| slot.fate != Fate::Delete)
+            region
+                .state()
+                .table
+                .newest(delete.hash)
+                .is_some_and(|slot| slot.state != WriteState::Delete)
                 || view.region(&region.name).is_some_and(|view| view.get(id(delete)).is_some())
         };
         let mut plan = vec![(&regions.all[0], batch.clone())];
         for region in &regions.all[1..] {
             // An id that no region knows may be of a capture that was sent here long ago.
-            let has_forgotten = region.state().book.has_forgotten_some();
+            let has_forgotten = region.state().table.has_forgotten_some();
             let mut deletes = batch.clone();
             deletes.retain(|delete| {
                 may_have(region, delete)
                     || (has_forgotten && !regions.all.iter().any(|other| may_have(other, delete)))
             });
-            if let Some(delete) = deletes.first().filter(|_| region.state().book.last() == 0) {
+            if let Some(delete) = deletes.first().filter(|_| region.state().table.last() == 0) {
                 return Err(Error::Invalid(format!(
                     "record {}: {:?} is in region {}, which this device doesn't write to",
                     delete.index,
@@ -98,7 +102,7 @@ impl Engine {
             plan.push((region, deletes));
         }
         for (region, deletes) in plan {
-            self.0.context.room.insist(|| region.write(&deletes))?;
+            self.0.context.reserve.insist(|| region.write(&deletes))?;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use cellsync_replica::{Download, Part, Replica};
 
 use super::open::remove_replica;
 use super::{Records, Region, State};
-use crate::book::{Book, Hiding, Staged};
+use crate::table::{Hiding, Staged, WriteTable};
 use crate::{Error, Result};
 
 /// The most steps of upkeep that a poll waits for while damage is dropped.
@@ -40,8 +40,8 @@ impl Records {
     }
 
     /// Shows the records that were hidden only by captures that have `ended`.
-    pub(super) fn uncover(&mut self, book: &Book, ended: &[Key]) {
-        let freed = ended.iter().filter(|&&key| !book.overrides(key) && self.hidden.remove(&key));
+    pub(super) fn uncover(&mut self, table: &WriteTable, ended: &[Key]) {
+        let freed = ended.iter().filter(|&&key| !table.overrides(key) && self.hidden.remove(&key));
         if freed.count() > 0 {
             self.view.snapshot = self.whole.without(self.hidden.iter().copied());
         }
@@ -62,7 +62,7 @@ impl Region {
     /// Gives the region a replica, if it has none.
     pub fn join(&self) -> Result<()> {
         let mut replica = self.replica.lock();
-        if replica.is_none() || self.state().book.ledger().has_left {
+        if replica.is_none() || self.state().table.ledger().has_left {
             // Leaving may have failed part of the way.
             *replica = None;
             remove_replica(&self.context, &self.name)?;
@@ -78,8 +78,8 @@ impl Region {
     pub fn leave(&self) -> Result<()> {
         let mut replica = self.replica.lock();
         let mut state = self.state();
-        state.book.evict(u64::MAX, 0);
-        state.book.edit_ledger().has_left = true;
+        state.table.evict(u64::MAX, 0);
+        state.table.edit_ledger().has_left = true;
         state.records = None;
         self.publish(&mut state);
         drop(state);
@@ -90,8 +90,8 @@ impl Region {
 
     /// Whether [`Region::leave`] would change anything.
     pub fn has_remains(&self) -> bool {
-        let State { book, records, .. } = &*self.state();
-        records.is_some() || book.evictable(u64::MAX) > 0
+        let State { table, records, .. } = &*self.state();
+        records.is_some() || table.evictable(u64::MAX) > 0
     }
 
     /// Where the region stands, once any damage that a search has met is dropped.
@@ -105,14 +105,14 @@ impl Region {
                 view = replica.view();
             }
         }
-        let book = &self.state().book;
+        let table = &self.state().table;
         Ok(Standing {
             is_damaged: view.manifest.is_some() && !view.complete,
             manifest: view.manifest,
-            receipts_through: book.ledger().receipts_through,
+            receipts_through: table.ledger().receipts_through,
             confirmed: (
-                book.ledger().confirmed,
-                book.last_confirmed().and_then(|slot| book.name(slot)),
+                table.ledger().confirmed,
+                table.last_confirmed().and_then(|slot| table.name(slot)),
             ),
             pending: replica.pending().cloned(),
         })
@@ -139,21 +139,21 @@ impl Region {
         let from = replica.view().manifest.map(|manifest| manifest.held());
         let retires = part.is_last() && has_receipts;
         let since = {
-            // A pack brings a covered capture's id only with its end, unless a twin has added it.
-            let book = &self.state().book;
+            // A pack brings a covered capture's id only with its end, unless another copy of the device has added it.
+            let table = &self.state().table;
             let has_gone_back =
-                from.is_none_or(|from| from.version < book.ledger().receipts_through);
+                from.is_none_or(|from| from.version < table.ledger().receipts_through);
             let is_plain_pack = step.route != Route::Compare
                 && !step.restored
                 && !has_gone_back
-                && !book.has_twin(part.receipts());
-            if is_plain_pack { book.ledger().covered } else { 0 }
+                && !table.shows_other_copy(part.receipts());
+            if is_plain_pack { table.ledger().covered } else { 0 }
         };
         if retires {
             let receipts = part.receipts().to_vec();
             let staged =
                 Staged { from, through: step.target.version, receipts, restart: step.restored };
-            self.state().book.edit_ledger().staged = Some(staged);
+            self.state().table.edit_ledger().staged = Some(staged);
             self.save_ledger()?;
         }
         let outcome = self.context.compute(|| replica.install(part));
@@ -171,7 +171,7 @@ impl Region {
     /// Says which bundle's version needs no receipts, before it is installed.
     pub fn vouch_for(&self, seeded: Option<u64>) -> Result<()> {
         let mut state = self.state();
-        state.book.edit_ledger().seeded = seeded;
+        state.table.edit_ledger().seeded = seeded;
         self.publish(&mut state);
         drop(state);
         self.save_ledger()
@@ -181,12 +181,13 @@ impl Region {
     /// writes up to `confirmed` that are still live are held.
     pub fn settle(&self, version: u64, confirmed: u64, keep_captures: u64) {
         let state = &mut *self.state();
-        let (live, is_behind) = (state.book.live(), state.book.ledger().receipts_through < version);
+        let (live, is_behind) =
+            (state.table.live(), state.table.ledger().receipts_through < version);
         if is_behind {
-            state.book.edit_ledger().receipts_through = version;
+            state.table.edit_ledger().receipts_through = version;
         }
-        state.book.evict(confirmed, keep_captures);
-        if is_behind || state.book.live() != live {
+        state.table.evict(confirmed, keep_captures);
+        if is_behind || state.table.live() != live {
             self.publish(state);
         }
     }
@@ -195,10 +196,10 @@ impl Region {
     /// every capture, which would read the replica's whole key table.
     pub(super) fn show_replica(&self, replica: &Replica) {
         let mut state = self.state();
-        if state.book.ledger().has_left {
-            state.book.edit_ledger().has_left = false;
+        if state.table.ledger().has_left {
+            state.table.edit_ledger().has_left = false;
         }
-        let (ledger, manifest) = (state.book.ledger(), replica.view().manifest);
+        let (ledger, manifest) = (state.table.ledger(), replica.view().manifest);
         let (since, keys) = match (&ledger.hiding, manifest) {
             (Some(hiding), Some(manifest)) if hiding.content == manifest.content => {
                 (ledger.written(), hiding.keys.clone())
@@ -215,9 +216,11 @@ impl Region {
         let view = replica.view();
         let may_overlap = view.snapshot.may_have_ids_of(&self.context.device);
         let state = self.state();
-        let (book, last) = (&state.book, state.book.last());
-        keys.extend(book.after(if may_overlap { since } else { last }).iter().map(|slot| slot.key));
-        keys.extend(book.refusals().map(|(slot, ..)| slot.key));
+        let (table, last) = (&state.table, state.table.last());
+        keys.extend(
+            table.after(if may_overlap { since } else { last }).iter().map(|slot| slot.key),
+        );
+        keys.extend(table.refusals().map(|(slot, ..)| slot.key));
         keys.extend(state.records.iter().flat_map(|records| &records.hidden));
         drop(state);
         // The lookups are the slow part, so adds go on meanwhile. In order, they read less.
@@ -226,12 +229,12 @@ impl Region {
 
         let state = &mut *self.state();
         if retires {
-            let revived = state.book.apply_staged();
-            let folded = state.captures.folded;
+            let revived = state.table.apply_staged();
+            let flushed = state.captures.flushed;
             state.captures.is_behind |= !revived.is_empty();
-            state.captures.missing.extend(revived.into_iter().filter(|&number| number <= folded));
+            state.captures.missing.extend(revived.into_iter().filter(|&number| number <= flushed));
         }
-        keys.extend(state.book.after(last).iter().map(|slot| slot.key));
+        keys.extend(state.table.after(last).iter().map(|slot| slot.key));
         let manifest = view.manifest.as_ref().or(replica.pending().map(|step| &step.target));
         let version = manifest.map_or(0, |manifest| manifest.version);
         let mut records = Records {
@@ -242,7 +245,7 @@ impl Region {
             is_busy: replica.is_busy(),
         };
         records
-            .hide(&self.context.device, keys.into_iter().filter(|&key| state.book.overrides(key)));
+            .hide(&self.context.device, keys.into_iter().filter(|&key| state.table.overrides(key)));
         state.records = Some(records);
         self.publish(state);
     }
@@ -270,7 +273,8 @@ impl Region {
         replica: &mut Replica,
         change: impl Fn(&mut Replica) -> cellsync_replica::Result<T> + Sync,
     ) -> Result<T> {
-        let outcome = self.context.room.insist(|| Ok(self.context.compute(|| change(replica))?));
+        let outcome =
+            self.context.reserve.insist(|| Ok(self.context.compute(|| change(replica))?));
         let (mut view, is_busy) = (replica.view(), replica.is_busy());
         let state = &mut *self.state();
         if let Some(records) = &mut state.records {

@@ -4,7 +4,7 @@
 //! Each has its own lock, which is held through disk work. They meet in [`State`], whose lock never
 //! is, so an add waits for neither a download nor upkeep. Take `state` last.
 
-mod fold;
+mod flush;
 mod install;
 mod open;
 mod trim;
@@ -22,11 +22,11 @@ pub use install::Standing;
 pub use open::verify;
 pub use write::{Holding, Write};
 
-use crate::book::{Book, Ledger, Skip};
 use crate::context::Context;
+use crate::double_write::DoubleWriteFile;
 use crate::log::{Log, Original, Segment};
-use crate::twins::Twins;
-use crate::view::{Fresh, RegionView};
+use crate::table::{Ledger, Skip, WriteTable};
+use crate::view::{RegionView, Unindexed};
 use crate::{Error, Result};
 
 #[derive(Debug)]
@@ -39,7 +39,7 @@ pub struct Region {
     writes: Mutex<write::Writes>,
     synced: Condvar,
     chores: Mutex<trim::Chores>,
-    ledger: Mutex<Twins>,
+    ledger: Mutex<DoubleWriteFile>,
     index: Mutex<Index>,
     replica: Mutex<Option<Replica>>,
     state: Mutex<State>,
@@ -48,7 +48,7 @@ pub struct Region {
 /// All that a [`RegionView`] is made from.
 #[derive(Debug)]
 pub struct State {
-    pub book: Book,
+    pub table: WriteTable,
     /// How many records the latest download leads to.
     pub target_count: Option<u64>,
     segments: Vec<Segment>,
@@ -64,14 +64,14 @@ struct Captures {
     /// The index, without `stale`.
     snapshot: Snapshot,
     /// The index has taken in the writes up to this one.
-    folded: u64,
-    /// The live captures above `folded`, except those of a large add that has yet to return.
-    tail: Vec<Arc<Fresh>>,
+    flushed: u64,
+    /// The live captures above `flushed`, except those of a large add that has yet to return.
+    memtable: Vec<Arc<Unindexed>>,
     /// Keys to remove from the index.
     stale: Vec<Key>,
-    /// Live captures up to `folded` that the index lacks.
+    /// Live captures up to `flushed` that the index lacks.
     missing: Vec<u64>,
-    /// Whether captures that should be searchable by now are waiting for a fold.
+    /// Whether captures that should be searchable by now are waiting for a flush.
     is_behind: bool,
     is_busy: bool,
 }
@@ -91,14 +91,14 @@ struct Records {
 }
 
 impl State {
-    /// Stops searching the captures that the book says have ended.
+    /// Stops searching the captures that the table says have ended.
     fn drop_ended(&mut self) {
-        let State { book, captures, records, .. } = self;
-        let ended = book.take_ended();
+        let State { table, captures, records, .. } = self;
+        let ended = table.take_ended();
         if !ended.is_empty() {
-            captures.tail.retain(|fresh| book.is_live(fresh.number));
+            captures.memtable.retain(|fresh| table.is_live(fresh.number));
             captures.snapshot = captures.snapshot.without(ended.iter().copied());
-            records.iter_mut().for_each(|records| records.uncover(book, &ended));
+            records.iter_mut().for_each(|records| records.uncover(table, &ended));
             captures.stale.extend(ended);
         }
     }
@@ -117,9 +117,9 @@ impl Region {
     /// Shows `state` to searches.
     fn publish(&self, state: &mut State) {
         state.drop_ended();
-        let State { book, captures, records, .. } = state;
+        let State { table, captures, records, .. } = state;
         let view = records.as_ref().map(|records| &records.view);
-        let Ledger { receipts_through: through, seeded, .. } = *book.ledger();
+        let Ledger { receipts_through: through, seeded, .. } = *table.ledger();
         let manifest = view.and_then(|view| view.manifest.as_ref());
         // With too few receipts, captures that the version has deleted are still searched. With too
         // many, captures that it lacks have retired.
@@ -127,30 +127,30 @@ impl Region {
         let is_whole = view.is_none_or(|view| view.complete && manifest.is_some());
         // A replica that has gone back on its own holds records whose deletes were acknowledged.
         let current = records.as_ref().filter(|records| records.version >= through);
-        self.context.board.publish(RegionView {
+        self.context.view.publish(RegionView {
             name: self.name.clone(),
             records: current.map(|records| records.view.snapshot.clone()),
             captures: captures.snapshot.clone(),
-            tail: captures.tail.clone(),
+            memtable: captures.memtable.clone(),
             version: manifest.map(|manifest| (manifest.version, manifest.epoch)),
             complete: is_whole && captures.missing.is_empty() && !captures.is_behind,
         });
-        if self.fold_is_due(state) {
+        if self.flush_is_due(state) {
             self.context.upkeep_is_due.notify_one();
         }
     }
 
     /// Makes the ledger durable, if it has changed.
     pub fn save_ledger(&self) -> Result<()> {
-        let mut twins = self.ledger.lock();
+        let mut file = self.ledger.lock();
         let mut state = self.state();
-        if twins.agree() && !state.book.is_unsaved() {
+        if file.agree() && !state.table.is_unsaved() {
             return Ok(());
         }
-        state.book.edit_ledger().hiding = state.records.as_ref().and_then(Records::hiding);
-        let ledger = state.book.ledger_to_save();
+        state.table.edit_ledger().hiding = state.records.as_ref().and_then(Records::hiding);
+        let ledger = state.table.ledger_to_save();
         drop(state);
-        self.context.room.insist(|| twins.save(&ledger))
+        self.context.reserve.insist(|| file.save(&ledger))
     }
 
     /// For work that a full disk must not stop. Upkeep tries again.
@@ -166,7 +166,7 @@ impl Region {
     pub fn read(&self, numbers: &[u64]) -> Result<Vec<Option<Original>>> {
         let _files = self.files.read();
         let state = self.state();
-        let locate = |&number| Some((*state.segment_of(number)?, state.book.slot(number)?.place));
+        let locate = |&number| Some((*state.segment_of(number)?, state.table.slot(number)?.place));
         let places: Vec<_> = numbers.iter().map(locate).collect();
         drop(state);
 
@@ -194,12 +194,12 @@ impl Region {
     }
 
     fn note_damaged(&self, number: u64) {
-        let book = &mut self.state().book;
-        if !matches!(book.ledger().skipped.get(&number), Some(Skip::Damaged)) {
-            let is_confirmed = number <= book.ledger().confirmed && !self.context.is_plain;
+        let table = &mut self.state().table;
+        if !matches!(table.ledger().skipped.get(&number), Some(Skip::Damaged)) {
+            let is_confirmed = number <= table.ledger().confirmed && !self.context.is_plain;
             let outlook = if is_confirmed { "the cloud has it" } else { "it had no other copy" };
-            book.edit_ledger().skipped.insert(number, Skip::Damaged);
-            book.report_damage(format!(
+            table.edit_ledger().skipped.insert(number, Skip::Damaged);
+            table.report_damage(format!(
                 "write {number} in the capture log of region {} is damaged; {outlook}",
                 self.name
             ));
@@ -209,7 +209,7 @@ impl Region {
     /// Whether [`Region::maintain`] has work left.
     pub fn is_busy(&self) -> bool {
         let state = self.state();
-        self.fold_is_due(&state)
+        self.flush_is_due(&state)
             || state.captures.is_busy
             || state.records.as_ref().is_some_and(|records| records.is_busy)
             || self.log_has_chores(&state)
@@ -219,10 +219,10 @@ impl Region {
     pub fn maintain(&self) -> Result<()> {
         let log_bytes = self.state().log_bytes();
         let has_tidied = self.tend_index();
-        // On a full disk the index's own upkeep goes first, since it makes the room for a fold.
-        let is_making_room = matches!(has_tidied, Ok(true)) && self.context.room.is_short();
-        let folded = if is_making_room { Ok(()) } else { self.tend_captures() };
-        match [has_tidied.map(drop), folded, self.tend_log(), self.tend_replica()]
+        // On a full disk the index's own upkeep goes first, since it makes the room for a flush.
+        let is_making_room = matches!(has_tidied, Ok(true)) && self.context.reserve.is_short();
+        let flushed = if is_making_room { Ok(()) } else { self.tend_captures() };
+        match [has_tidied.map(drop), flushed, self.tend_log(), self.tend_replica()]
             .into_iter()
             .collect()
         {

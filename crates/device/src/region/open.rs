@@ -9,17 +9,17 @@ use cellsync_protocol::{Manifest, StreamId};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex};
 
-use super::{Captures, Region, State, fold, trim::Chores, write::Writes};
+use super::{Captures, Region, State, flush, trim::Chores, write::Writes};
 use crate::Result;
-use crate::book::{Book, Ledger};
 use crate::context::{Context, Folder, REPLICA};
+use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::log::{Appender, Contents, Known, Log, Stream};
-use crate::twins::Twins;
+use crate::table::{Ledger, WriteTable};
 
 /// Reads a log and its ledger, changing nothing. Damage is described in the contents.
-fn load(log: &Log, thorough: bool) -> Result<(Book, Contents, Twins)> {
-    let (twins, stored) = Twins::open::<Ledger>(log.disk.clone(), &log.dir, "ledger")?;
+fn load(log: &Log, thorough: bool) -> Result<(WriteTable, Contents, DoubleWriteFile)> {
+    let (file, stored) = DoubleWriteFile::open::<Ledger>(log.disk.clone(), &log.dir, "ledger")?;
     let durable = stored.as_ref().map_or(0, Ledger::written);
     let is_forgotten = |number| stored.as_ref().is_some_and(|ledger| ledger.has_forgotten(number));
     let known = Known { durable, is_forgotten: &is_forgotten };
@@ -35,14 +35,14 @@ fn load(log: &Log, thorough: bool) -> Result<(Book, Contents, Twins)> {
             ledger
         }
     };
-    let (book, missing) = Book::new(slots, &contents, ledger);
+    let (table, missing) = WriteTable::new(slots, &contents, ledger);
     if missing > 0 {
         let region = &log.region;
         contents
             .damage
             .push(format!("the capture log of region {region} has lost {missing} writes"));
     }
-    Ok((book, contents, twins))
+    Ok((table, contents, file))
 }
 
 fn log_of(host: &Host, folder: &Folder, device: &str, region: &str) -> Log {
@@ -79,9 +79,8 @@ pub fn verify(
     device: &str,
     region: &str,
 ) -> Result<Vec<String>> {
-    let (_, Contents { mut damage, .. }, twins) =
-        load(&log_of(host, folder, device, region), true)?;
-    damage.extend(twins.damage());
+    let (_, Contents { mut damage, .. }, file) = load(&log_of(host, folder, device, region), true)?;
+    damage.extend(file.damage());
     for name in index_names(host, folder, region)? {
         let (disk, dir) = (host.disk.clone(), folder.indexes(region).join(&name));
         let faults = match &*name {
@@ -93,23 +92,23 @@ pub fn verify(
     Ok(damage)
 }
 
-/// Brings the book's receipts level with the manifest that the replica turns out to hold.
-fn recover_receipts(book: &mut Book, held: Option<Manifest>) {
+/// Brings the table's receipts level with the manifest that the replica turns out to hold.
+fn recover_receipts(table: &mut WriteTable, held: Option<Manifest>) {
     let version = held.as_ref().map(|manifest| manifest.version);
-    if let Some(staged) = &book.ledger().staged {
+    if let Some(staged) = &table.ledger().staged {
         if held.map(|manifest| manifest.held()) == staged.from && version < Some(staged.through) {
-            book.edit_ledger().staged = None;
+            table.edit_ledger().staged = None;
         }
-        if !book.apply_staged().is_empty() {
-            book.edit_ledger().hiding = None;
+        if !table.apply_staged().is_empty() {
+            table.edit_ledger().hiding = None;
         }
     }
-    if let Some(version) = version.filter(|&version| version > book.ledger().receipts_through)
-        && !book.expects_receipts()
+    if let Some(version) = version.filter(|&version| version > table.ledger().receipts_through)
+        && !table.expects_receipts()
     {
-        book.edit_ledger().receipts_through = version;
+        table.edit_ledger().receipts_through = version;
     }
-    book.take_ended();
+    table.take_ended();
 }
 
 impl Region {
@@ -118,30 +117,30 @@ impl Region {
         let Context { host, folder, space, .. } = &*context;
         let log = log_of(host, folder, &context.device, name);
         host.disk.create_dir_all(&log.dir)?;
-        let (mut book, contents, twins) = load(&log, false)?;
+        let (mut table, contents, file) = load(&log, false)?;
         if contents.segments.is_empty() {
             secure_folders(host, folder)?;
         }
-        let stream = Stream { id: StreamId(host.random()), base: book.last() };
-        let appender = Appender::new(stream, context.room.insist(|| log.secure(&contents))?);
-        contents.damage.into_iter().for_each(|damage| book.report_damage(damage));
+        let stream = Stream { id: StreamId(host.random()), base: table.last() };
+        let appender = Appender::new(stream, context.reserve.insist(|| log.secure(&contents))?);
+        contents.damage.into_iter().for_each(|damage| table.report_damage(damage));
 
-        if book.ledger().has_left {
+        if table.ledger().has_left {
             remove_replica(&context, name)?;
         }
         let has_replica = index_names(host, folder, name)?.iter().any(|name| name == REPLICA);
         let open_replica =
             || Ok(Replica::open(host.disk.clone(), &folder.replica(name), space.clone())?);
         let replica = (has_replica || (is_assigned && !context.is_plain))
-            .then(|| context.room.insist(|| context.compute(open_replica)))
+            .then(|| context.reserve.insist(|| context.compute(open_replica)))
             .transpose()?;
-        recover_receipts(&mut book, replica.as_ref().and_then(|replica| replica.view().manifest));
+        recover_receipts(&mut table, replica.as_ref().and_then(|replica| replica.view().manifest));
 
-        let (index, folded) = fold::open_index(&context, name, &book)?;
+        let (index, flushed) = flush::open_index(&context, name, &table)?;
         let captures = Captures {
             snapshot: index.snapshot(),
-            folded,
-            tail: Vec::new(),
+            flushed,
+            memtable: Vec::new(),
             stale: Vec::new(),
             missing: Vec::new(),
             is_behind: false,
@@ -149,7 +148,7 @@ impl Region {
         };
         let (segments, to_compact) = (contents.segments, Default::default());
         let state =
-            State { book, target_count: None, segments, to_compact, captures, records: None };
+            State { table, target_count: None, segments, to_compact, captures, records: None };
         let region = Region {
             name: log.region.clone(),
             log,
@@ -157,7 +156,7 @@ impl Region {
             writes: Mutex::new(Writes::new(appender)),
             synced: Condvar::new(),
             chores: Mutex::new(Chores::new()),
-            ledger: Mutex::new(twins),
+            ledger: Mutex::new(file),
             index: Mutex::new(index),
             replica: Mutex::new(replica),
             state: Mutex::new(state),

@@ -7,8 +7,8 @@ use tokio::time::Instant;
 
 use super::{Region, State};
 use crate::Result;
-use crate::book::Slot;
 use crate::log::Segment;
+use crate::table::Slot;
 
 /// What the log's upkeep remembers between steps.
 #[derive(Debug)]
@@ -41,7 +41,7 @@ impl State {
     /// The serials of the segments that compaction would halve, or shrink at all if `is_short`.
     fn wasteful_segments(&self, is_short: bool) -> VecDeque<u32> {
         let is_wasteful = |&(position, segment): &(usize, &Segment)| {
-            let slots = self.book.within(self.span(position));
+            let slots = self.table.within(self.span(position));
             let kept: u64 = slots.iter().map(|slot| slot.place.bytes()).sum();
             let is_closed = position + 1 < self.segments.len();
             (is_short && kept < segment.size) || (is_closed && kept <= segment.size / 2)
@@ -80,7 +80,7 @@ impl Region {
         if let Some(serial) = serial {
             // Compacting an index may make the room that this lacks.
             let retry = |_: &_| self.state().to_compact.push_back(serial);
-            self.context.room.insist(|| self.compact(serial)).inspect_err(retry)?;
+            self.context.reserve.insist(|| self.compact(serial)).inspect_err(retry)?;
         }
         self.summarize()
     }
@@ -88,7 +88,7 @@ impl Region {
     /// Leaves the files so that the next open is quick and knows all that this one did.
     pub fn wind_up(&self) -> Result<()> {
         let _chores = self.chores.lock();
-        self.state().book.limit_lag(0);
+        self.state().table.limit_lag(0);
         self.save_ledger()?;
         self.summarize()
     }
@@ -96,22 +96,22 @@ impl Region {
     fn expire(&self, chores: &mut Chores) {
         let context = &self.context;
         let running = std::mem::replace(&mut chores.ticked, Instant::now()).elapsed();
-        let (calendar_ms, is_short) = (context.host.clock.unix_ms(), context.room.is_short());
+        let (calendar_ms, is_short) = (context.host.clock.unix_ms(), context.reserve.is_short());
         let state = &mut *self.state();
-        let has_aged = state.book.tick(calendar_ms, running, context.tuning.retention);
+        let has_aged = state.table.tick(calendar_ms, running, context.tuning.retention);
         if context.is_plain {
-            state.book.expire_all();
+            state.table.expire_all();
         }
-        // Each pass reads the whole book, so it waits until it is likely to free a fair share.
+        // Each pass reads the whole table, so it waits until it is likely to free a fair share.
         let worthwhile = if is_short {
             0
         } else {
             (state.log_bytes() / 8).max(context.tuning.segment_bytes / 2)
         };
-        let pressure = is_short.then(|| (state.book.last(), state.book.ledger().confirmed));
+        let pressure = is_short.then(|| (state.table.last(), state.table.ledger().confirmed));
         let is_pressed = std::mem::replace(&mut chores.pressure, pressure) != pressure;
-        if has_aged || is_pressed || state.book.loose_bytes() > worthwhile {
-            state.book.forget(is_short);
+        if has_aged || is_pressed || state.table.loose_bytes() > worthwhile {
+            state.table.forget(is_short);
             state.to_compact = state.wasteful_segments(is_short);
         }
     }
@@ -124,9 +124,9 @@ impl Region {
             let state = self.state();
             let Some(position) = state.unsummarized() else { return Ok(()) };
             let (segment, slots) =
-                (state.segments[position], state.book.within(state.span(position)));
+                (state.segments[position], state.table.within(state.span(position)));
             let mut streams: Vec<_> =
-                slots.iter().filter_map(|slot| state.book.stream_of(slot)).collect();
+                slots.iter().filter_map(|slot| state.table.stream_of(slot)).collect();
             streams.dedup();
             let lines = slots.iter().map(Slot::line).collect();
             drop(state);
@@ -147,7 +147,7 @@ impl Region {
         };
         let (segment, span) = (state.segments[position], state.span(position));
         let places: Vec<_> =
-            state.book.within(span.clone()).iter().map(|slot| slot.place).collect();
+            state.table.within(span.clone()).iter().map(|slot| slot.place).collect();
         drop(state);
         if places.is_empty() {
             self.log.remove(&segment)?;
@@ -159,7 +159,7 @@ impl Region {
         self.state().segments[position].has_summary = false;
         self.log.adopt_draft(&segment)?;
         let mut state = self.state();
-        state.book.relocate(span, &places);
+        state.table.relocate(span, &places);
         state.segments[position].size = places.iter().map(|place| place.bytes()).sum();
         Ok(())
     }
@@ -168,7 +168,7 @@ impl Region {
     pub fn scrub_log(&self, bytes: u64) -> Result<bool> {
         let mut chores = self.chores.lock();
         let state = self.state();
-        let slots = state.book.after(chores.scrubbed);
+        let slots = state.table.after(chores.scrubbed);
         let count =
             slots.first().map_or(0, |first| (bytes / first.place.bytes().max(1024)) as usize + 1);
         let numbers: Vec<_> = slots.iter().take(count).map(|slot| slot.number).collect();

@@ -10,9 +10,9 @@ use cellsync_protocol::capture_id;
 use parking_lot::MutexGuard;
 
 use super::Region;
-use crate::book::Fate;
 use crate::log::{Appender, Change, Line};
-use crate::view::Fresh;
+use crate::table::WriteState;
+use crate::view::Unindexed;
 use crate::{Error, Result};
 
 /// A code lies closer than this to its vector, as a share of that vector's squared length.
@@ -72,7 +72,7 @@ pub(super) struct Writes {
 #[derive(Debug)]
 struct Call {
     lines: Vec<Line>,
-    /// Its adds, unless they are too many for the tail.
+    /// Its adds, unless they are too many for the memtable.
     originals: Vec<Original>,
     outcome: Arc<OnceLock<std::result::Result<(), Arc<io::Error>>>>,
 }
@@ -113,7 +113,7 @@ impl Region {
             adds.clone().map(|add| size_of_val(add.vector) + add.payload.len()).sum();
         if bytes > 0 {
             // Half as much again, for the log's framing and the index.
-            self.context.room.admit((bytes + bytes / 2) as u64)?;
+            self.context.reserve.admit((bytes + bytes / 2) as u64)?;
         }
         let fresh = adds.filter(|_| batch.len() <= tuning.max_tail_records);
         let originals = fresh
@@ -155,18 +155,18 @@ impl Region {
 
     /// Whether the device holds a capture with this key.
     fn has_capture(&self, key: Key) -> bool {
-        self.state().book.capture(key).is_some()
+        self.state().table.capture(key).is_some()
     }
 
     /// Compares an add with the capture that has its key.
     pub fn holding(&self, add: &Write<'_>) -> Result<Holding> {
         let state = self.state();
-        let ledger = state.book.ledger();
+        let ledger = state.table.ledger();
         let (confirmed, forgot_shared) = (ledger.confirmed, ledger.forgot_shared);
-        let (slot, has_replica) = (state.book.newest(add.hash).copied(), state.records.is_some());
+        let (slot, has_replica) = (state.table.newest(add.hash).copied(), state.records.is_some());
         drop(state);
         let only_code_is_left = match slot {
-            Some(slot) if slot.is_live() || (slot.fate == Fate::Shared && has_replica) => {
+            Some(slot) if slot.is_live() || (slot.state == WriteState::Shared && has_replica) => {
                 match self.read_one(slot.number)? {
                     Some(held) if add.repeats(&held.payload, &held.vector) => {
                         return Ok(Holding::Same);
@@ -183,7 +183,7 @@ impl Region {
 
     fn holding_by_code(&self, add: &Write<'_>) -> Result<Holding> {
         let Original { id, point, .. } = self.project(add.key, add.payload, add.vector)?;
-        let view = self.context.board.load();
+        let view = self.context.view.load();
         let mut snapshots =
             view.region(&self.name).into_iter().flat_map(|region| region.snapshots());
         let Some((record, anchors)) = snapshots.find_map(|s| Some((s.get(&id)?, s.anchors())))
@@ -233,10 +233,10 @@ impl Region {
     fn take_in(&self, appender: &Appender, calls: &mut [Call]) {
         let state = &mut *self.state();
         for Call { lines, originals, .. } in calls {
-            lines.iter().for_each(|&line| state.book.push(appender.stream(), line));
+            lines.iter().for_each(|&line| state.table.push(appender.stream(), line));
             let adds = lines.iter().filter(|line| !line.is_delete).zip(originals.drain(..));
-            let fresh = adds.map(|(line, original)| Fresh { number: line.number, original });
-            state.captures.tail.extend(fresh.map(Arc::new));
+            let fresh = adds.map(|(line, original)| Unindexed { number: line.number, original });
+            state.captures.memtable.extend(fresh.map(Arc::new));
             if let Some(records) = &mut state.records {
                 records.hide(&self.context.device, lines.iter().map(|line| line.key));
             }
@@ -249,7 +249,7 @@ impl Region {
             .as_ref()
             .is_some_and(|r| r.view.snapshot.may_have_ids_of(&self.context.device))
         {
-            state.book.limit_lag(MAX_LOOKUPS_AT_OPEN);
+            state.table.limit_lag(MAX_LOOKUPS_AT_OPEN);
         }
         self.publish(state);
         self.context.upload_is_due.notify_one();
@@ -261,7 +261,7 @@ impl Region {
         let mut state = self.state();
         state.segments.push(segment);
         // Only the ledger can tell that a segment has gone missing.
-        state.book.limit_lag(0);
+        state.table.limit_lag(0);
         self.context.upkeep_is_due.notify_one();
         Ok(())
     }

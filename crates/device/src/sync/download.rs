@@ -85,7 +85,7 @@ impl Engine {
             let through = standing.receipts_through;
             if !step.restored {
                 let lacks_some =
-                    through < step.target.version && region.state().book.expects_receipts();
+                    through < step.target.version && region.state().table.expects_receipts();
                 step.receipts_after = lacks_some.then_some(through);
             }
             self.take_step(turn, region, step, None, &source).await?;
@@ -160,7 +160,7 @@ impl Engine {
         let (context, status) = (&self.0.context, self.status());
         let health = Health {
             pending: status.pending,
-            free_bytes: context.room.free_bytes()?,
+            free_bytes: context.reserve.free_bytes()?,
             build: env!("CARGO_PKG_VERSION").into(),
             last_error: status
                 .last_error
@@ -196,7 +196,7 @@ impl Engine {
             Some(download) => download,
             None => {
                 let bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
-                self.0.context.room.admit(bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE))?;
+                self.0.context.reserve.admit(bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE))?;
                 let step = step.clone();
                 self.offload_in(turn, region, |_, region| region.begin(step)).await?
             }
@@ -230,7 +230,7 @@ impl Engine {
     /// Lets go of the regions that the device has left, once its new ones are complete.
     async fn leave_former_regions(&self, turn: &mut Option<Turn>) -> Result<()> {
         let (regions, versions) =
-            (self.0.regions.load_full(), self.0.context.board.load().versions.clone());
+            (self.0.regions.load_full(), self.0.context.view.load().versions.clone());
         if regions.assigned().iter().all(|region| versions.contains_key(&*region.name)) {
             for region in regions.former().iter().filter(|region| region.has_remains()) {
                 held(turn).work.remove(&region.name);

@@ -141,7 +141,7 @@ impl Engine {
     pub(crate) fn doubt_former_regions(&self) {
         let Some(cloud) = &self.0.cloud else { return };
         for region in self.0.regions.load().former() {
-            if region.state().book.last_confirmed().is_some() {
+            if region.state().table.last_confirmed().is_some() {
                 cloud.doubted.lock().insert(region.name.clone());
                 self.0.context.upload_is_due.notify_one();
             }

@@ -36,7 +36,7 @@ impl Source for Remote<'_> {
         // The replica's own errors must reach it as they are.
         let mut refusal = None;
         let read = self.link.download(request, |bytes| {
-            self.context.room.admit(bytes.len() as u64)?;
+            self.context.reserve.admit(bytes.len() as u64)?;
             sink(bytes).map_err(|error| {
                 refusal = Some(error);
                 Failure::Gone

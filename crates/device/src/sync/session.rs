@@ -39,11 +39,14 @@ impl Engine {
         let unreachable = || Error::Invalid("a sync needs a token and a cloud's URL".into());
         let cloud = self.0.cloud.as_ref().ok_or_else(unreachable)?;
         let regions = self.0.regions.load_full();
-        let goals =
-            regions.all.iter().map(|region| (region.clone(), region.state().book.last())).collect();
+        let goals = regions
+            .all
+            .iter()
+            .map(|region| (region.clone(), region.state().table.last()))
+            .collect();
         let session =
             Session { engine: self, cloud, options: &options, start: cloud.traffic(), goals };
-        let versions = || self.0.context.board.load().versions.clone();
+        let versions = || self.0.context.view.load().versions.clone();
         let versions_before = versions();
         let outcome = tokio::select! {
             biased;
@@ -91,8 +94,9 @@ impl Session<'_> {
             }
         }
         for (region, last) in &self.goals {
-            let book = &region.state().book;
-            if let Some((_, id, reason)) = book.refusals().find(|(slot, ..)| slot.number <= *last) {
+            let table = &region.state().table;
+            if let Some((_, id, reason)) = table.refusals().find(|(slot, ..)| slot.number <= *last)
+            {
                 return Err(Error::Refused { id: id.into(), reason: reason.into() });
             }
         }
@@ -160,7 +164,7 @@ impl Session<'_> {
     }
 
     fn has_reached(&self, region: &Region, heads: &BTreeMap<Arc<str>, u64>) -> bool {
-        let view = self.engine.0.context.board.load();
+        let view = self.engine.0.context.view.load();
         let view = view.region(&region.name).filter(|view| view.is_complete());
         let version = view.and_then(|view| view.version).map(|(version, _)| version);
         heads.get(&region.name).is_some_and(|&head| version >= Some(head))
@@ -202,7 +206,7 @@ impl Session<'_> {
         let (engine, (sent_bytes, received_bytes)) = (self.engine, self.traffic());
         let target_count =
             engine.0.regions.load().assigned().iter().filter_map(|r| r.state().target_count).sum();
-        let (pending, count) = (engine.pending(), engine.0.context.board.load().count());
+        let (pending, count) = (engine.pending(), engine.0.context.view.load().count());
         watcher(Progress { sent_bytes, received_bytes, pending, count, target_count });
     }
 }

@@ -16,10 +16,10 @@ use super::Cloud;
 use super::failure::{Attempt, Failure};
 use super::link::Request;
 use super::pace::Pace;
-use crate::book::Skip;
 use crate::context::Context;
 use crate::engine::Activity;
 use crate::region::Region;
+use crate::table::Skip;
 use crate::{Engine, Error, Result};
 
 /// No more pending writes than this are just the latest captures, and no backlog.
@@ -43,10 +43,11 @@ pub struct Uploads {
 impl Uploads {
     /// The last write to send for now. A new backlog begins once the cloud can be reached.
     fn backlog_end(&mut self, region: &Region, is_reached: bool) -> u64 {
-        let book = &region.state().book;
-        self.backlog.take_if(|(name, end)| *name != region.name || *end <= book.ledger().confirmed);
-        if is_reached && book.pending() > BACKLOG_WRITES {
-            self.backlog.get_or_insert((region.name.clone(), book.last()));
+        let table = &region.state().table;
+        self.backlog
+            .take_if(|(name, end)| *name != region.name || *end <= table.ledger().confirmed);
+        if is_reached && table.pending() > BACKLOG_WRITES {
+            self.backlog.get_or_insert((region.name.clone(), table.last()));
         }
         self.backlog.as_ref().map_or(u64::MAX, |(_, end)| *end)
     }
@@ -98,7 +99,7 @@ impl Engine {
     /// Whether a region has writes up to `last` to send, or a reason to check the cloud's marks.
     pub(super) fn has_uploads(&self, cloud: &Cloud, region: &Region, last: u64) -> bool {
         cloud.doubted.lock().contains(&region.name)
-            || region.state().book.unsent().next().is_some_and(|slot| slot.number <= last)
+            || region.state().table.unsent().next().is_some_and(|slot| slot.number <= last)
     }
 
     /// Sees one request through: for the marks if they aren't known, or else with the next writes.
@@ -184,7 +185,7 @@ impl Engine {
             }
             // A cloud that has gone back to before the device had this region can't be asked.
             Err(Failure::Lasting(Error::Unauthorized(_)))
-                if is_doubted && region.state().book.unsent().next().is_none() =>
+                if is_doubted && region.state().table.unsent().next().is_none() =>
             {
                 cloud.doubted.lock().remove(&region.name);
                 Ok(())
@@ -212,8 +213,8 @@ impl Engine {
         UploadReply { marks, refused, .. }: UploadReply,
     ) -> Attempt<()> {
         let (is_known, now_confirmed) = {
-            let book = &mut region.state().book;
-            (book.take_marks(&head.streams, &marks, confirmed), book.ledger().confirmed)
+            let table = &mut region.state().table;
+            (table.take_marks(&head.streams, &marks, confirmed), table.ledger().confirmed)
         };
         if uploads.cut.take().is_some_and(|cut| cut == (region.name.clone(), now_confirmed)) {
             // Nothing of it arrived: perhaps a proxy passes on only whole bodies.
@@ -256,15 +257,15 @@ fn prepare(
     last: u64,
     bytes: Option<usize>,
 ) -> Result<(Cargo, Vec<u8>)> {
-    let offers = bytes.is_some() && !region.state().book.ledger().offered;
+    let offers = bytes.is_some() && !region.state().table.ledger().offered;
     if offers {
-        region.state().book.edit_ledger().offered = true;
+        region.state().table.edit_ledger().offered = true;
         // It matters only to seeding, and a disk that stays full or broken must not stop uploads.
         _ = region.save_ledger().or_else(|_| region.save_ledger());
     }
     let state = region.state();
-    let (streams, confirmed) = (state.book.streams_to_ask(), state.book.ledger().confirmed);
-    let last_confirmed = state.book.last_confirmed().and_then(|slot| state.book.name(slot));
+    let (streams, confirmed) = (state.table.streams_to_ask(), state.table.ledger().confirmed);
+    let last_confirmed = state.table.last_confirmed().and_then(|slot| state.table.name(slot));
     let (mut sent, mut after) =
         behind.map_or((confirmed, last_confirmed), |(n, name)| (n, Some(name)));
     drop(state);
@@ -276,8 +277,8 @@ fn prepare(
         let numbers = next_frame(context, &region, sent, &head.streams);
         let originals: Vec<_> = region.read(&numbers)?.into_iter().map_while(|read| read).collect();
         let first = numbers.first().and_then(|&number| {
-            let book = &region.state().book;
-            book.name(book.slot(number)?)
+            let table = &region.state().table;
+            table.name(table.slot(number)?)
         });
         let Some(first) = first else { break };
         if originals.is_empty() {
@@ -302,7 +303,7 @@ fn prepare(
         end = after.map(|name| (sent, name));
     }
     // Once a later write is logged, only the ledger tells that a damaged one wasn't.
-    let steps_over = region.state().book.ledger().skipped.range(confirmed + 1..).next().is_some();
+    let steps_over = region.state().table.ledger().skipped.range(confirmed + 1..).next().is_some();
     if steps_over {
         region.save_ledger_if_room()?;
     }
@@ -311,12 +312,12 @@ fn prepare(
 
 /// The numbers of the next consecutive writes after `sent`, if they are of one of `streams`.
 fn next_frame(context: &Context, region: &Region, sent: u64, streams: &[StreamId]) -> Vec<u64> {
-    let book = &region.state().book;
-    let mut slots = book.sendable_after(sent).peekable();
+    let table = &region.state().table;
+    let mut slots = table.sendable_after(sent).peekable();
     let Some(&first) = slots.peek() else { return Vec::new() };
-    let stream = book.stream_of(first).filter(|stream| streams.contains(&stream.id));
+    let stream = table.stream_of(first).filter(|stream| streams.contains(&stream.id));
     let run = slots.zip(first.number..).take_while(|(slot, number)| {
-        slot.number == *number && stream.is_some() && book.stream_of(slot) == stream
+        slot.number == *number && stream.is_some() && table.stream_of(slot) == stream
     });
     run.map(|(_, number)| number)
         .take(context.tuning.frame_writes.clamp(1, MAX_FRAME_WRITES))
@@ -329,13 +330,13 @@ fn step_over(
     region: &Region,
     Refusal { position, reason }: Refusal,
 ) -> Result<()> {
-    let Some(number) = region.state().book.named(position).map(|slot| slot.number) else {
+    let Some(number) = region.state().table.named(position).map(|slot| slot.number) else {
         return Ok(());
     };
     let Some(write) = region.read_one(number)? else { return Ok(()) };
     let id = capture_id(&context.device, &write.key);
-    region.state().book.edit_ledger().skipped.insert(number, Skip::Refused { id, reason });
+    region.state().table.edit_ledger().skipped.insert(number, Skip::Refused { id, reason });
     region
         .save_ledger()
-        .inspect_err(|_| _ = region.state().book.edit_ledger().skipped.remove(&number))
+        .inspect_err(|_| _ = region.state().table.edit_ledger().skipped.remove(&number))
 }

@@ -21,7 +21,7 @@ use crate::log::{Contents, Line, Place, Stream};
 
 /// Where a write stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
+pub enum WriteState {
     /// An add that is searched as a local capture.
     Live,
     /// An add that is now a record of the region.
@@ -42,29 +42,34 @@ pub struct Slot {
     pub number: u64,
     pub key: Key,
     pub place: Place,
-    pub fate: Fate,
+    pub state: WriteState,
 }
 
 impl Slot {
     pub fn is_live(&self) -> bool {
-        self.fate == Fate::Live
+        self.state == WriteState::Live
     }
 
     pub fn line(&self) -> Line {
-        let Slot { number, key, place, fate } = *self;
-        Line { number, key, place, is_delete: fate == Fate::Delete }
+        let Slot { number, key, place, state } = *self;
+        Line { number, key, place, is_delete: state == WriteState::Delete }
     }
 }
 
 impl From<Line> for Slot {
     fn from(Line { number, key, place, is_delete }: Line) -> Slot {
-        Slot { number, key, place, fate: if is_delete { Fate::Delete } else { Fate::Live } }
+        Slot {
+            number,
+            key,
+            place,
+            state: if is_delete { WriteState::Delete } else { WriteState::Live },
+        }
     }
 }
 
 /// The writes that are still kept.
 #[derive(Debug, Default)]
-pub struct Book {
+pub struct WriteTable {
     /// By rising number.
     slots: Vec<Slot>,
     /// The position in `slots` of each key's newest write.
@@ -78,30 +83,38 @@ pub struct Book {
     saved: u64,
     /// The count and sum of the live captures' keys.
     live: CellSum,
-    /// The keys of captures that have stopped being live, until [`Book::take_ended`].
+    /// The keys of captures that have stopped being live, until [`WriteTable::take_ended`].
     ended: Vec<Key>,
-    /// Bytes of the log that may have become free since [`Book::forget`].
+    /// Bytes of the log that may have become free since [`WriteTable::forget`].
     loose_bytes: u64,
     ledger_changed: bool,
-    fates_changed: bool,
+    states_changed: bool,
 }
 
-impl Book {
+impl WriteTable {
     /// Puts a log's writes and its ledger together. It also returns how many writes that the ledger
     /// knows are missing from the log.
-    pub fn new(slots: Vec<Slot>, contents: &Contents, ledger: Ledger) -> (Book, u64) {
+    pub fn new(slots: Vec<Slot>, contents: &Contents, ledger: Ledger) -> (WriteTable, u64) {
         let begun = contents.segments.last().map_or(0, |segment| segment.first.saturating_sub(1));
         let last = ledger.written().max(begun).max(slots.last().map_or(0, |slot| slot.number));
         let (streams, saved) = (contents.streams.clone(), ledger.written());
-        let mut book =
-            Book { slots, streams, ledger, last, saved, fates_changed: true, ..Book::default() };
-        let missing = book.restore_fates();
-        book.slots.shrink_to_fit();
-        book.index_keys();
-        book.ended.clear();
-        let is_loose = |slot: &&Slot| slot.fate != Fate::Live;
-        book.loose_bytes = book.slots.iter().filter(is_loose).map(|slot| slot.place.bytes()).sum();
-        (book, missing)
+        let mut table = WriteTable {
+            slots,
+            streams,
+            ledger,
+            last,
+            saved,
+            states_changed: true,
+            ..WriteTable::default()
+        };
+        let missing = table.restore_states();
+        table.slots.shrink_to_fit();
+        table.index_keys();
+        table.ended.clear();
+        let is_loose = |slot: &&Slot| slot.state != WriteState::Live;
+        table.loose_bytes =
+            table.slots.iter().filter(is_loose).map(|slot| slot.place.bytes()).sum();
+        (table, missing)
     }
 
     fn index_keys(&mut self) {
@@ -116,8 +129,8 @@ impl Book {
         let key_at = |position: &u32| slots[*position as usize].key;
         let entry = self.newest.entry(key.0, |at| key_at(at) == key, |at| key_at(at).0);
         let before = std::mem::replace(entry.or_insert(position as u32).get_mut(), position as u32);
-        if before as usize != position && self.slots[before as usize].fate != Fate::Delete {
-            self.set_fate(before as usize, Fate::Deleted);
+        if before as usize != position && self.slots[before as usize].state != WriteState::Delete {
+            self.set_state(before as usize, WriteState::Deleted);
         }
     }
 
@@ -138,21 +151,21 @@ impl Book {
         self.make_newest(self.slots.len() - 1);
     }
 
-    fn set_fate(&mut self, position: usize, fate: Fate) {
+    fn set_state(&mut self, position: usize, state: WriteState) {
         let slot = &mut self.slots[position];
-        if slot.fate == fate {
+        if slot.state == state {
             return;
         }
-        if slot.fate == Fate::Live {
+        if slot.state == WriteState::Live {
             self.live.remove(slot.key.0);
             self.ended.push(slot.key);
-        } else if fate == Fate::Live {
+        } else if state == WriteState::Live {
             self.live.add(slot.key.0);
         }
         self.loose_bytes += slot.place.bytes();
-        slot.fate = fate;
-        self.fates_changed = true;
-        self.ledger_changed |= fate != Fate::Deleted;
+        slot.state = state;
+        self.states_changed = true;
+        self.ledger_changed |= state != WriteState::Deleted;
     }
 
     /// The keys of the captures that have stopped being live since the last call.
@@ -207,7 +220,10 @@ impl Book {
 
     /// The numbers of the live captures above `number`.
     pub fn live_after(&self, number: u64) -> impl Iterator<Item = u64> {
-        self.after(number).iter().filter(|slot| slot.fate == Fate::Live).map(|slot| slot.number)
+        self.after(number)
+            .iter()
+            .filter(|slot| slot.state == WriteState::Live)
+            .map(|slot| slot.number)
     }
 
     fn position(&self, number: u64) -> Option<usize> {
@@ -234,7 +250,7 @@ impl Book {
 
     /// The capture that the device holds under a key, as its own or as a record of the region.
     pub fn capture(&self, key: Key) -> Option<&Slot> {
-        self.newest(key).filter(|slot| matches!(slot.fate, Fate::Live | Fate::Shared))
+        self.newest(key).filter(|slot| matches!(slot.state, WriteState::Live | WriteState::Shared))
     }
 
     /// Whether any write is no longer kept.
@@ -244,13 +260,13 @@ impl Book {
 
     /// Whether a local write takes precedence over the region's record with this key.
     pub fn overrides(&self, key: Key) -> bool {
-        self.newest(key).is_some_and(|slot| match slot.fate {
-            Fate::Live => true,
-            Fate::Delete => slot.number > self.ledger.covered || self.is_refused(slot),
+        self.newest(key).is_some_and(|slot| match slot.state {
+            WriteState::Live => true,
+            WriteState::Delete => slot.number > self.ledger.covered || self.is_refused(slot),
             // A capture that was lost or let go may have come after a delete, which must still hold.
-            Fate::Evicted => {
+            WriteState::Evicted => {
                 let uncovered = self.after(self.ledger.covered);
-                uncovered.iter().any(|write| write.key == key && write.fate == Fate::Delete)
+                uncovered.iter().any(|write| write.key == key && write.state == WriteState::Delete)
             }
             _ => false,
         })

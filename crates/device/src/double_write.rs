@@ -15,7 +15,7 @@ use crate::{Result, files, sealed};
 const COPIES: usize = 4;
 
 #[derive(Debug)]
-pub struct Twins {
+pub struct DoubleWriteFile {
     disk: Arc<dyn Disk>,
     dir: PathBuf,
     /// The file that is less to be trusted comes first, and is overwritten first.
@@ -26,20 +26,20 @@ pub struct Twins {
     names_are_durable: bool,
 }
 
-impl Twins {
+impl DoubleWriteFile {
     /// Reads the newest intact copy, if there is one.
     pub fn open<T: DeserializeOwned>(
         disk: Arc<dyn Disk>,
         dir: &Path,
         name: &str,
-    ) -> Result<(Twins, Option<T>)> {
-        let mut paths = ["a", "b"].map(|twin| dir.join(format!("{name}.{twin}")));
+    ) -> Result<(DoubleWriteFile, Option<T>)> {
+        let mut paths = ["a", "b"].map(|half| dir.join(format!("{name}.{half}")));
         let (mut copies, mut found) = (Vec::new(), 0);
-        for (twin, path) in paths.iter().enumerate() {
+        for (half, path) in paths.iter().enumerate() {
             let Some(bytes) = files::read(&*disk, path)? else { continue };
             for start in [0, bytes.len() / 2] {
                 let copy = sealed::unseal::<(u64, T)>(&bytes[start..], 0)?;
-                copies.extend(copy.map(|((serial, value), _)| (serial, twin, value)));
+                copies.extend(copy.map(|((serial, value), _)| (serial, half, value)));
                 found += 1;
             }
         }
@@ -50,9 +50,16 @@ impl Twins {
             paths.reverse();
         }
         let (dir, agree) = (dir.to_owned(), copies.len() == COPIES);
-        let twins =
-            Twins { disk, dir, paths, serial, agree, was_damaged, names_are_durable: false };
-        Ok((twins, copies.pop().map(|copy| copy.2)))
+        let file = DoubleWriteFile {
+            disk,
+            dir,
+            paths,
+            serial,
+            agree,
+            was_damaged,
+            names_are_durable: false,
+        };
+        Ok((file, copies.pop().map(|copy| copy.2)))
     }
 
     /// Whether all copies hold the same value. If not, it may not be durable.

@@ -1,4 +1,4 @@
-//! The part of a book that the log doesn't hold.
+//! The part of a table that the log doesn't hold.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use cellsync_protocol::{Digest, Held, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::expiry::Ages;
-use super::{Book, Fate};
+use super::{WriteState, WriteTable};
 
 /// The most descriptions of damage that are kept.
 const MAX_DAMAGE_REPORTS: usize = 16;
@@ -37,8 +37,8 @@ pub struct Ledger {
     pub hiding: Option<Hiding>,
     /// Descriptions of damage, each with the age at which it was found.
     pub damage: Vec<(u64, String)>,
-    /// Runs of equal fates from write 1 on. `None` is for writes that are no longer kept.
-    fates: Vec<(u64, Option<Fate>)>,
+    /// Runs of equal states from write 1 on. `None` is for writes that are no longer kept.
+    states: Vec<(u64, Option<WriteState>)>,
     pub(super) ages: Ages,
 }
 
@@ -72,30 +72,30 @@ pub struct Staged {
 impl Ledger {
     /// The last write that was durable when this was saved.
     pub fn written(&self) -> u64 {
-        self.fates.iter().map(|(count, _)| count).sum()
+        self.states.iter().map(|(count, _)| count).sum()
     }
 
     /// Whether a write was no longer kept when this was saved.
     pub fn has_forgotten(&self, number: u64) -> bool {
         let mut end = 0;
-        let run = self.fates.iter().find(|(count, _)| {
+        let run = self.states.iter().find(|(count, _)| {
             end += count;
             number <= end
         });
-        run.is_some_and(|(_, fate)| fate.is_none())
+        run.is_some_and(|(_, state)| state.is_none())
     }
 
-    fn push_fates(&mut self, count: u64, fate: Option<Fate>) {
-        match self.fates.last_mut() {
-            Some((run, last)) if *last == fate => *run += count,
-            _ if count > 0 => self.fates.push((count, fate)),
+    fn push_states(&mut self, count: u64, state: Option<WriteState>) {
+        match self.states.last_mut() {
+            Some((run, last)) if *last == state => *run += count,
+            _ if count > 0 => self.states.push((count, state)),
             _ => {}
         }
     }
 }
 
-impl Book {
-    /// Whether the ledger has changed since [`Book::ledger_to_save`], in a way that the log doesn't show.
+impl WriteTable {
+    /// Whether the ledger has changed since [`WriteTable::ledger_to_save`], in a way that the log doesn't show.
     pub fn is_unsaved(&self) -> bool {
         self.ledger_changed
     }
@@ -113,41 +113,42 @@ impl Book {
 
     /// The ledger as of now.
     pub fn ledger_to_save(&mut self) -> Ledger {
-        if std::mem::take(&mut self.fates_changed) {
-            self.ledger.fates.clear();
+        if std::mem::take(&mut self.states_changed) {
+            self.ledger.states.clear();
         }
         let mut written = self.ledger.written();
         for slot in &self.slots[self.position_after(written)..] {
-            self.ledger.push_fates(slot.number - written - 1, None);
+            self.ledger.push_states(slot.number - written - 1, None);
             // The log tells deletes apart, and leaving them to it makes longer runs.
-            self.ledger.push_fates(
+            self.ledger.push_states(
                 1,
-                Some(if slot.fate == Fate::Delete { Fate::Live } else { slot.fate }),
+                Some(if slot.state == WriteState::Delete { WriteState::Live } else { slot.state }),
             );
             written = slot.number;
         }
-        self.ledger.push_fates(self.last - written, None);
+        self.ledger.push_states(self.last - written, None);
         (self.ledger_changed, self.saved) = (false, self.last);
         self.ledger.clone()
     }
 
-    /// Gives freshly loaded slots their fates, and counts the writes that should have had one.
-    pub(super) fn restore_fates(&mut self) -> u64 {
-        let mut runs = self.ledger.fates.iter();
-        let (mut end, mut fate) = (0, None);
-        let mut missing: u64 = runs.clone().filter_map(|&(count, fate)| fate.map(|_| count)).sum();
+    /// Gives freshly loaded slots their states, and counts the writes that should have had one.
+    pub(super) fn restore_states(&mut self) -> u64 {
+        let mut runs = self.ledger.states.iter();
+        let (mut end, mut state) = (0, None);
+        let mut missing: u64 =
+            runs.clone().filter_map(|&(count, state)| state.map(|_| count)).sum();
         self.slots.retain_mut(|slot| {
             while slot.number > end {
                 let Some(&(count, next)) = runs.next() else { return true };
-                (end, fate) = (end + count, next);
+                (end, state) = (end + count, next);
             }
-            if let Some(fate) = fate {
+            if let Some(state) = state {
                 missing -= 1;
-                if slot.fate != Fate::Delete {
-                    slot.fate = fate;
+                if slot.state != WriteState::Delete {
+                    slot.state = state;
                 }
             }
-            fate.is_some()
+            state.is_some()
         });
         missing
     }

@@ -2,9 +2,9 @@
 
 use cellsync_protocol::{Position, Receipt};
 
-use super::{Book, Fate};
+use super::{WriteState, WriteTable};
 
-impl Book {
+impl WriteTable {
     /// Whether the cloud may have anything to say about these writes.
     pub fn expects_receipts(&self) -> bool {
         !self.slots.is_empty()
@@ -18,9 +18,9 @@ impl Book {
         if staged.restart {
             (self.ledger.covered, self.ledger.receipts_through) = (0, 0);
             revived.extend((0..self.slots.len()).filter(|&position| {
-                matches!(self.slots[position].fate, Fate::Shared | Fate::Touched)
+                matches!(self.slots[position].state, WriteState::Shared | WriteState::Touched)
             }));
-            revived.iter().for_each(|&position| self.set_fate(position, Fate::Live));
+            revived.iter().for_each(|&position| self.set_state(position, WriteState::Live));
         }
         for receipt in staged.receipts {
             match receipt {
@@ -28,16 +28,16 @@ impl Book {
                 Receipt::Touched(key) => {
                     let Some(position) = self.newest_position(key) else { continue };
                     let slot = &self.slots[position];
-                    let is_add = slot.fate != Fate::Delete;
+                    let is_add = slot.state != WriteState::Delete;
                     if is_add && slot.number <= self.ledger.covered && !self.is_refused(slot) {
-                        self.set_fate(position, Fate::Touched);
+                        self.set_state(position, WriteState::Touched);
                     }
                 }
             }
         }
         self.ledger.receipts_through = self.ledger.receipts_through.max(staged.through);
         let slots = revived.into_iter().map(|position| &self.slots[position]);
-        slots.filter(|slot| slot.fate == Fate::Live).map(|slot| slot.number).collect()
+        slots.filter(|slot| slot.state == WriteState::Live).map(|slot| slot.number).collect()
     }
 
     fn cover(&mut self, upto: Position, shared: bool) {
@@ -47,8 +47,10 @@ impl Book {
             let start = self.ledger.covered.max(self.streams[stream].base);
             for position in self.positions(start + 1..end + 1) {
                 let slot = &self.slots[position];
-                if matches!(slot.fate, Fate::Live | Fate::Evicted) && !self.is_refused(slot) {
-                    self.set_fate(position, Fate::Shared);
+                if matches!(slot.state, WriteState::Live | WriteState::Evicted)
+                    && !self.is_refused(slot)
+                {
+                    self.set_state(position, WriteState::Shared);
                 }
             }
         }
@@ -59,7 +61,7 @@ impl Book {
 
     /// Whether these receipts show that another copy of this device has added to the region: writes
     /// that this one lacks, or ones that are logged out of turn.
-    pub fn has_twin(&self, receipts: &[Receipt]) -> bool {
+    pub fn shows_other_copy(&self, receipts: &[Receipt]) -> bool {
         receipts.iter().any(|receipt| match *receipt {
             Receipt::Logged { upto, shared: true } => {
                 let stream = self.streams.iter().rposition(|s| s.id == upto.stream);
@@ -91,8 +93,8 @@ impl Book {
                 break;
             }
             let slot = &self.slots[position];
-            if slot.fate == Fate::Live && self.is_sendable(slot) {
-                self.set_fate(position, Fate::Evicted);
+            if slot.state == WriteState::Live && self.is_sendable(slot) {
+                self.set_state(position, WriteState::Evicted);
                 excess -= 1;
             }
         }
@@ -100,9 +102,10 @@ impl Book {
 
     /// Stops searching a capture that can be neither read nor found in the index.
     pub fn lose(&mut self, number: u64) {
-        if let Some(position) = self.position(number).filter(|&p| self.slots[p].fate == Fate::Live)
+        if let Some(position) =
+            self.position(number).filter(|&p| self.slots[p].state == WriteState::Live)
         {
-            self.set_fate(position, Fate::Evicted);
+            self.set_state(position, WriteState::Evicted);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Keeping the index of captures equal to the book's live captures.
+//! Keeping the index of captures equal to the table's live captures.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,24 +10,24 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{Region, State};
-use crate::book::Book;
 use crate::context::Context;
-use crate::view::Fresh;
+use crate::table::WriteTable;
+use crate::view::Unindexed;
 use crate::{Result, log, sealed};
 
-/// The vectors encoded at a time, which bounds a fold's memory.
+/// The vectors encoded at a time, which bounds a flush's memory.
 const CHUNK_BYTES: usize = 3 << 20;
 /// A plain index takes this many times as much, since fewer chunks rewrite fewer leaves.
 const PLAIN_CHUNK_FACTOR: usize = 16;
 /// The fewest vectors that are worth another thread.
 const THREAD_POINTS: usize = 256;
-/// The most that is put in the tail by an open, or when the index can't take it.
-const MAX_TAIL_BYTES: usize = 32 << 20;
+/// The most that is put in the memtable by an open, or when the index can't take it.
+const MAX_MEMTABLE_BYTES: usize = 32 << 20;
 
 /// What each commit of the index says about itself.
 #[derive(Default, Serialize, Deserialize)]
 struct Note {
-    folded: u64,
+    flushed: u64,
     /// That write's stream. It tells this log from another copy's that has the same numbers.
     stream: Option<StreamId>,
     /// The keys that it should hold.
@@ -35,11 +35,11 @@ struct Note {
 }
 
 impl Note {
-    fn at(book: &Book, folded: u64) -> Note {
+    fn at(table: &WriteTable, flushed: u64) -> Note {
         Note {
-            folded,
-            stream: book.slot(folded).and_then(|slot| book.name(slot)).map(|n| n.stream),
-            keys: book.live_upto(folded),
+            flushed,
+            stream: table.slot(flushed).and_then(|slot| table.name(slot)).map(|n| n.stream),
+            keys: table.live_upto(flushed),
         }
     }
 
@@ -49,14 +49,14 @@ impl Note {
 }
 
 /// Opens the index and says how far it has got. One that isn't of this log starts again empty.
-pub fn open_index(context: &Context, region: &str, book: &Book) -> Result<(Index, u64)> {
+pub fn open_index(context: &Context, region: &str, table: &WriteTable) -> Result<(Index, u64)> {
     let (disk, dir) = (&context.host.disk, context.folder.captures_index(region));
     let open = || Ok(Index::open(disk.clone(), &dir, context.space.clone())?);
-    let index = context.room.insist(|| context.compute(open))?;
+    let index = context.reserve.insist(|| context.compute(open))?;
     let note = Note::of(&index.snapshot())?;
-    let stream = Note::at(book, note.folded).stream;
-    if note.folded <= book.last() && (stream.is_none() || stream == note.stream) {
-        return Ok((index, note.folded));
+    let stream = Note::at(table, note.flushed).stream;
+    if note.flushed <= table.last() && (stream.is_none() || stream == note.stream) {
+        return Ok((index, note.flushed));
     }
     drop(index);
     disk.remove_dir_all(&dir)?;
@@ -67,10 +67,10 @@ impl State {
     /// Shows the index's latest commit.
     fn show_index(&mut self, index: &Index) {
         self.drop_ended();
-        let State { book, captures, .. } = self;
+        let State { table, captures, .. } = self;
         captures.snapshot = index.snapshot().without(captures.stale.iter().copied());
         captures.is_busy = index.is_busy();
-        let expected = book.live_upto(captures.folded).count as usize;
+        let expected = table.live_upto(captures.flushed).count as usize;
         if captures.snapshot.count() + captures.missing.len() != expected {
             self.compare_index(index.snapshot());
         }
@@ -79,13 +79,14 @@ impl State {
     /// Shows an index that has just been opened. Usually only later writes have made any of it
     /// stale, and then its note adds up without a look at its keys.
     fn recover_index(&mut self, whole: Snapshot) -> Result<()> {
-        let State { book, captures, .. } = self;
+        let State { table, captures, .. } = self;
         let mut keys = Note::of(&whole)?.keys;
         let is_whole = whole.count() == keys.count as usize;
-        let later: BTreeSet<_> = book.after(captures.folded).iter().map(|slot| slot.key).collect();
+        let later: BTreeSet<_> =
+            table.after(captures.flushed).iter().map(|slot| slot.key).collect();
         captures.stale = later.into_iter().filter(|&key| whole.contains(key)).collect();
         captures.stale.iter().for_each(|key| keys.remove(key.0));
-        if is_whole && keys == book.live_upto(captures.folded) {
+        if is_whole && keys == table.live_upto(captures.flushed) {
             captures.snapshot = whole.without(captures.stale.iter().copied());
         } else {
             self.compare_index(whole);
@@ -95,12 +96,12 @@ impl State {
 
     /// Works out what the index lacks, and what it has too much.
     fn compare_index(&mut self, whole: Snapshot) {
-        let State { book, captures, .. } = self;
-        let slots = book.within(0..captures.folded + 1);
+        let State { table, captures, .. } = self;
+        let slots = table.within(0..captures.flushed + 1);
         let mut is_indexed = vec![false; slots.len()];
         captures.stale.clear();
         for key in whole.members().map(|member| member.key) {
-            match book.newest_position(key) {
+            match table.newest_position(key) {
                 Some(at) if slots.get(at).is_some_and(|slot| slot.is_live()) => {
                     is_indexed[at] = true
                 }
@@ -113,18 +114,18 @@ impl State {
         captures.snapshot = whole.without(captures.stale.iter().copied());
     }
 
-    /// Whether some live captures are neither in the index nor in the tail.
+    /// Whether some live captures are neither in the index nor in the memtable.
     fn has_backlog(&self) -> bool {
         let captures = &self.captures;
         !captures.missing.is_empty()
-            || self.book.live_after(captures.folded).nth(captures.tail.len()).is_some()
+            || self.table.live_after(captures.flushed).nth(captures.memtable.len()).is_some()
     }
 }
 
 impl Region {
-    pub(super) fn fold_is_due(&self, state: &State) -> bool {
+    pub(super) fn flush_is_due(&self, state: &State) -> bool {
         let captures = &state.captures;
-        captures.tail.len().max(captures.stale.len()) >= self.context.tuning.tail_records.max(1)
+        captures.memtable.len().max(captures.stale.len()) >= self.context.tuning.tail_records.max(1)
             || captures.is_behind
             || !captures.missing.is_empty()
     }
@@ -138,45 +139,46 @@ impl Region {
         let mut index = self.index.lock();
         let mut state = self.state();
         state.recover_index(index.snapshot())?;
-        let State { book, captures, .. } = &*state;
-        let fits_tail = captures.missing.is_empty()
-            && book.live_after(captures.folded).count() <= MAX_TAIL_BYTES / self.point_bytes();
+        let State { table, captures, .. } = &*state;
+        let fits_memtable = captures.missing.is_empty()
+            && table.live_after(captures.flushed).count()
+                <= MAX_MEMTABLE_BYTES / self.point_bytes();
         drop(state);
         let failed =
             |error: &_| tracing::warn!(%error, "the index of captures can't be rebuilt yet");
         // Searching the newest beats not opening, and answers say that they are incomplete.
-        if fits_tail || self.fold(&mut index).inspect_err(failed).is_err() {
-            self.fill_tail()?;
+        if fits_memtable || self.flush(&mut index).inspect_err(failed).is_err() {
+            self.fill_memtable()?;
         }
         Ok(())
     }
 
-    /// Puts the newest captures that the index lacks in the tail. The caller holds the index.
-    fn fill_tail(&self) -> Result<()> {
+    /// Puts the newest captures that the index lacks in the memtable. The caller holds the index.
+    fn fill_memtable(&self) -> Result<()> {
         let state = self.state();
-        let State { book, captures, .. } = &*state;
+        let State { table, captures, .. } = &*state;
         let mut waiting: Vec<_> =
-            captures.missing.iter().copied().chain(book.live_after(captures.folded)).collect();
-        waiting.drain(..waiting.len().saturating_sub(MAX_TAIL_BYTES / self.point_bytes()));
-        let in_tail: BTreeSet<_> = captures.tail.iter().map(|fresh| fresh.number).collect();
-        waiting.retain(|number| !in_tail.contains(number));
+            captures.missing.iter().copied().chain(table.live_after(captures.flushed)).collect();
+        waiting.drain(..waiting.len().saturating_sub(MAX_MEMTABLE_BYTES / self.point_bytes()));
+        let in_memtable: BTreeSet<_> = captures.memtable.iter().map(|fresh| fresh.number).collect();
+        waiting.retain(|number| !in_memtable.contains(number));
         drop(state);
 
         let originals = self.originals(&waiting)?;
         let state = &mut *self.state();
         // A delete may have come while they were being read.
-        let live = originals.into_iter().filter(|fresh| state.book.is_live(fresh.number));
-        state.captures.tail.extend(live.map(Arc::new));
-        state.captures.tail.sort_by_key(|fresh| fresh.number);
+        let live = originals.into_iter().filter(|fresh| state.table.is_live(fresh.number));
+        state.captures.memtable.extend(live.map(Arc::new));
+        state.captures.memtable.sort_by_key(|fresh| fresh.number);
         state.captures.is_behind = state.has_backlog();
         self.publish(state);
         Ok(())
     }
 
-    /// Returns once every durable add is searchable, and the tail is within its limit.
+    /// Returns once every durable add is searchable, and the memtable is within its limit.
     pub fn settle_adds(&self) -> Result<()> {
         let limit = self.context.tuning.max_tail_records;
-        let is_due = |state: &State| state.captures.tail.len() > limit || state.has_backlog();
+        let is_due = |state: &State| state.captures.memtable.len() > limit || state.has_backlog();
         if !is_due(&self.state()) {
             return Ok(());
         }
@@ -185,22 +187,25 @@ impl Region {
             return Ok(());
         }
         // A plain index that is being filled has no searches to spare, so it gets every core.
-        let folded =
-            if self.context.is_plain { self.fold_here(&mut index) } else { self.fold(&mut index) };
-        // The adds are saved already, and a long tail only slows searches down.
-        folded.or_else(|error| {
-            self.fill_tail()?;
+        let flushed = if self.context.is_plain {
+            self.flush_here(&mut index)
+        } else {
+            self.flush(&mut index)
+        };
+        // The adds are saved already, and a long memtable only slows searches down.
+        flushed.or_else(|error| {
+            self.fill_memtable()?;
             if self.state().has_backlog() { Err(error) } else { Ok(()) }
         })
     }
 
     pub(super) fn tend_captures(&self) -> Result<()> {
         let Some(mut index) = self.index.try_lock() else { return Ok(()) };
-        let is_short = self.context.room.is_short();
+        let is_short = self.context.reserve.is_short();
         let state = self.state();
-        let is_due = self.fold_is_due(&state) || (is_short && !state.captures.stale.is_empty());
+        let is_due = self.flush_is_due(&state) || (is_short && !state.captures.stale.is_empty());
         drop(state);
-        if is_due { self.fold(&mut index) } else { Ok(()) }
+        if is_due { self.flush(&mut index) } else { Ok(()) }
     }
 
     /// Takes a step of the index's own upkeep, and says whether there was one.
@@ -224,29 +229,29 @@ impl Region {
         index: &mut Index,
         change: impl Fn(&mut Index) -> cellsync_index::Result<T> + Sync,
     ) -> Result<T> {
-        let outcome = self.context.room.insist(|| Ok(self.context.compute(|| change(index))?));
+        let outcome = self.context.reserve.insist(|| Ok(self.context.compute(|| change(index))?));
         let state = &mut *self.state();
         state.show_index(index);
         self.publish(state);
         outcome
     }
 
-    fn fold(&self, index: &mut Index) -> Result<()> {
-        self.context.compute(|| self.fold_here(index))
+    fn flush(&self, index: &mut Index) -> Result<()> {
+        self.context.compute(|| self.flush_here(index))
     }
 
-    /// Brings the index up to date with the book, in one commit.
-    fn fold_here(&self, index: &mut Index) -> Result<()> {
+    /// Brings the index up to date with the table, in one commit.
+    fn flush_here(&self, index: &mut Index) -> Result<()> {
         let mut state = self.state();
         state.drop_ended();
-        let State { book, captures, .. } = &*state;
-        let (old_note, note) = (Note::at(book, captures.folded), Note::at(book, book.last()));
+        let State { table, captures, .. } = &*state;
+        let (old_note, note) = (Note::at(table, captures.flushed), Note::at(table, table.last()));
         let (stale, missing) = (captures.stale.clone(), captures.missing.len());
         let mut numbers: Vec<_> =
-            captures.missing.iter().copied().filter(|&n| book.is_live(n)).collect();
+            captures.missing.iter().copied().filter(|&n| table.is_live(n)).collect();
         numbers.sort_unstable();
         numbers.dedup();
-        numbers.extend(book.live_after(captures.folded));
+        numbers.extend(table.live_after(captures.flushed));
         drop(state);
 
         let outcome = self.commit(index, &stale, &numbers, &note);
@@ -259,8 +264,8 @@ impl Region {
             captures.stale.drain(..stale.len());
         }
         if outcome.is_ok() {
-            captures.folded = note.folded;
-            captures.tail.retain(|fresh| fresh.number > note.folded);
+            captures.flushed = note.flushed;
+            captures.memtable.retain(|fresh| fresh.number > note.flushed);
             captures.missing.drain(..missing);
         }
         state.show_index(index);
@@ -279,14 +284,14 @@ impl Region {
         for chunk in numbers.chunks((factor * CHUNK_BYTES / self.point_bytes()).max(1)) {
             let originals: Vec<_> =
                 self.originals(chunk)?.into_iter().map(|fresh| fresh.original).collect();
-            change.upsert_originals(&originals, &|id| self.point_of(id, note.folded))?;
+            change.upsert_originals(&originals, &|id| self.point_of(id, note.flushed))?;
         }
         change.commit(&sealed::seal(note))?;
         Ok(())
     }
 
     /// Reads and projects captures. One that can't be read stops being live.
-    fn originals(&self, numbers: &[u64]) -> Result<Vec<Fresh>> {
+    fn originals(&self, numbers: &[u64]) -> Result<Vec<Unindexed>> {
         let project = |read: Option<log::Original>| {
             read.and_then(|read| self.project(&read.key, &read.payload, &read.vector).ok())
         };
@@ -295,18 +300,18 @@ impl Region {
         let mut originals = Vec::with_capacity(numbers.len());
         for (&number, original) in numbers.iter().zip(projected.collect::<Vec<_>>()) {
             match original {
-                Some(original) => originals.push(Fresh { number, original }),
-                None => self.state().book.lose(number),
+                Some(original) => originals.push(Unindexed { number, original }),
+                None => self.state().table.lose(number),
             }
         }
         Ok(originals)
     }
 
     /// The point of a capture that is in the index.
-    fn point_of(&self, id: &str, folded: u64) -> Option<Vec<f32>> {
+    fn point_of(&self, id: &str, flushed: u64) -> Option<Vec<f32>> {
         let (_, key) = split_capture_id(id)?;
-        let slot = self.state().book.newest(Key::of(id)).copied();
-        let slot = slot.filter(|slot| slot.is_live() && slot.number <= folded)?;
+        let slot = self.state().table.newest(Key::of(id)).copied();
+        let slot = slot.filter(|slot| slot.is_live() && slot.number <= flushed)?;
         let read = self.read_one(slot.number).ok()??;
         self.project(key, "", &read.vector).ok().map(|Original { point, .. }| point)
     }

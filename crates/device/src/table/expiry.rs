@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Book, Fate, Slot};
+use super::{Slot, WriteState, WriteTable};
 
 /// A jump of the calendar counts for at most this share of the retention, which is padded by as
 /// much. So a clock that is set wrongly doesn't expire anything early.
@@ -14,7 +14,7 @@ const STAMPS: u32 = 32;
 /// How long the status lists damage.
 const DAMAGE_LISTED: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// A clock of the book's own, and when writes were confirmed by it.
+/// A clock of the table's own, and when writes were confirmed by it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Ages {
     pub now_ms: u64,
@@ -33,7 +33,7 @@ impl Ages {
     }
 }
 
-impl Book {
+impl WriteTable {
     /// Lets time pass: `running` for certain, and by the calendar also while the tablet was asleep
     /// or off. Returns whether more writes have outlived the retention.
     pub fn tick(&mut self, calendar_ms: u64, running: Duration, retention: Duration) -> bool {
@@ -63,7 +63,7 @@ impl Book {
         (ledger.confirmed, ledger.covered, ledger.ages.expired) = (self.last, self.last, self.last);
     }
 
-    /// Bytes of the log that [`Book::forget`] might free.
+    /// Bytes of the log that [`WriteTable::forget`] might free.
     pub fn loose_bytes(&self) -> u64 {
         self.loose_bytes
     }
@@ -73,11 +73,13 @@ impl Book {
     /// hide a record, also in a region that was left and may come back from an old bundle.
     pub fn forget(&mut self, short_of_space: bool) {
         let ledger = &self.ledger;
-        let is_spent = |slot: &Slot| match slot.fate {
-            Fate::Live => false,
-            Fate::Deleted | Fate::Touched if short_of_space => slot.number <= ledger.confirmed,
-            Fate::Delete if slot.number > ledger.covered => false,
-            Fate::Delete if self.is_refused(slot) && self.overrides(slot.key) => false,
+        let is_spent = |slot: &Slot| match slot.state {
+            WriteState::Live => false,
+            WriteState::Deleted | WriteState::Touched if short_of_space => {
+                slot.number <= ledger.confirmed
+            }
+            WriteState::Delete if slot.number > ledger.covered => false,
+            WriteState::Delete if self.is_refused(slot) && self.overrides(slot.key) => false,
             _ => slot.number <= ledger.ages.expired,
         };
         let spent: Vec<bool> = self.slots.iter().map(is_spent).collect();
@@ -89,7 +91,7 @@ impl Book {
         self.slots.retain(|slot| {
             let is_spent = spent.next() == Some(true);
             if is_spent {
-                ledger.forgot_shared |= slot.fate == Fate::Shared;
+                ledger.forgot_shared |= slot.state == WriteState::Shared;
                 ledger.skipped.remove(&slot.number);
             }
             !is_spent
@@ -99,6 +101,6 @@ impl Book {
             !self.within(self.streams[*i].base + 1..self.number_in(*i, u64::MAX) + 1).is_empty()
         };
         self.streams = (0..self.streams.len()).filter(is_used).map(|i| self.streams[i]).collect();
-        (self.fates_changed, self.ledger_changed) = (true, true);
+        (self.states_changed, self.ledger_changed) = (true, true);
     }
 }

@@ -2,9 +2,9 @@
 
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, Position, StreamId};
 
-use super::{Book, Skip, Slot};
+use super::{Skip, Slot, WriteTable};
 
-impl Book {
+impl WriteTable {
     pub(super) fn is_sendable(&self, slot: &Slot) -> bool {
         !self.ledger.skipped.contains_key(&slot.number)
     }

@@ -16,7 +16,7 @@ const STEP_BYTES: u64 = 1 << 20;
 
 /// A file of zeros that is given up when the disk is full.
 #[derive(Debug)]
-pub struct Room {
+pub struct DiskReserve {
     disk: Arc<dyn Disk>,
     dir: PathBuf,
     /// Free space that adds and downloads leave alone, beside the reserve.
@@ -27,14 +27,14 @@ pub struct Room {
     changing: Mutex<()>,
 }
 
-impl Room {
-    pub fn open(disk: Arc<dyn Disk>, dir: &Path, margin: u64) -> Result<Room> {
+impl DiskReserve {
+    pub fn open(disk: Arc<dyn Disk>, dir: &Path, margin: u64) -> Result<DiskReserve> {
         let (wanted, held, changing) = (margin.into(), 0.into(), Mutex::new(()));
-        let room = Room { disk, dir: dir.to_owned(), margin, wanted, held, changing };
-        if let Some(file) = if_found(room.disk.open(&room.path()))? {
-            room.held.store(file.size()?, Relaxed);
+        let reserve = DiskReserve { disk, dir: dir.to_owned(), margin, wanted, held, changing };
+        if let Some(file) = if_found(reserve.disk.open(&reserve.path()))? {
+            reserve.held.store(file.size()?, Relaxed);
         }
-        Ok(room)
+        Ok(reserve)
     }
 
     fn path(&self) -> PathBuf {

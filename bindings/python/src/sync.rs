@@ -1,5 +1,7 @@
 //! A sync that Python can watch, cancel and interrupt.
 
+#![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
+
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;

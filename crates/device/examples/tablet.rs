@@ -1,5 +1,7 @@
 //! Times the device library alone, on generated vectors. Cross-build it, and run it on a tablet.
 
+#![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
+
 use std::error::Error;
 use std::fs::File;
 use std::io::Write;

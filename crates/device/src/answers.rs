@@ -75,6 +75,12 @@ pub struct Status {
     pub damage: Vec<String>,
     /// The share of the true top ten that searches find, as the device last measured it.
     pub estimated_recall: Option<f32>,
+    /// When every region was last seen to be in step, in milliseconds since 1970 by the device's clock.
+    pub last_sync_ms: Option<u64>,
+    /// Whether the cloud refused the token when it last answered.
+    pub revoked: bool,
+    /// Whether the device has erased its records on the cloud's order.
+    pub wiped: bool,
     /// Bytes of request bodies since the device was opened.
     pub sent_bytes: u64,
     /// Bytes of reply bodies since the device was opened.
@@ -88,21 +94,6 @@ pub struct Refused {
     pub id: String,
     /// The cloud's reason.
     pub reason: String,
-}
-
-/// How far a sync has got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    /// Bytes of request bodies since the sync began.
-    pub sent_bytes: u64,
-    /// Bytes of reply bodies since the sync began.
-    pub received_bytes: u64,
-    /// Local writes that the cloud has yet to confirm.
-    pub pending: u64,
-    /// How many records a search covers.
-    pub count: u64,
-    /// How many records the regions will have after the downloads under way.
-    pub target_count: u64,
 }
 
 /// Keeps a payload as text in Rust, and embeds it as it is in JSON.

@@ -1,5 +1,10 @@
 //! An [`Engine`] on the real machine, with the threads that drive it.
 
+#![allow(
+    clippy::disallowed_methods,
+    reason = "this is the driver that gives an engine its threads"
+)]
+
 use std::error::Error as _;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
@@ -19,10 +24,9 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::engine::Activity;
 use crate::{
     Capture, Engine, Error, Found, HttpTransport, Options, Record, Result, Search, Status,
-    SyncOptions,
+    SyncOptions, Watcher,
 };
 
 /// Background computation gets half of a tablet's cores, or all for a plain index, within these bounds.
@@ -74,10 +78,10 @@ impl Device {
         if let Some(path) = &options.seed {
             // An app may name a bundle at every open, long after the stick has gone.
             let is_empty = engine.status().count == 0;
-            match seed(&engine, path) {
+            match seed(&engine, path, options.seed_watcher.as_ref()) {
                 Err(error) if !is_empty => {
-                    let region = &engine.0.regions.load().all[0];
-                    engine.report(Activity::Download, region, Some(error.to_string()));
+                    tracing::warn!("{error}");
+                    *engine.core.seed_error.lock() = Some(error.to_string());
                 }
                 outcome => outcome?,
             }
@@ -99,6 +103,8 @@ impl Device {
         let driver = thread::Builder::new().name("cellsync-sync".into()).spawn(move || {
             lower_priority();
             runtime.block_on(closed);
+            // Dropping it would wait for every blocking call, and a DNS look-up can take a minute.
+            runtime.shutdown_background();
         })?;
         Ok(Device {
             collection: engine.collection().clone(),
@@ -182,10 +188,13 @@ impl Device {
         let Some(engine) = self.engine.swap(None) else { return };
         self.closing.cancel();
         _ = driver.take().map(JoinHandle::join);
-        while Arc::strong_count(&engine) > 1 {
+        // Calls under way hold the engine, and blocking work holds its core.
+        let core = engine.core.clone();
+        drop(engine);
+        while Arc::strong_count(&core) > 1 {
             thread::sleep(Duration::from_millis(1));
         }
-        if let Err(error) = engine.flush() {
+        if let Err(error) = core.flush() {
             tracing::warn!(%error, "the next open will have more to work out");
         }
     }
@@ -214,13 +223,13 @@ async fn supervise(engine: Engine, run: fn(&Engine) -> BoxFuture<'_, ()>) {
 async fn trim_heap_forever(engine: &Engine) {
     loop {
         tokio::time::sleep(TRIM_INTERVAL).await;
-        if engine.0.context.has_computed.swap(false, Relaxed) {
+        if engine.core.context.has_computed.swap(false, Relaxed) {
             engine.offload(|_| cellsync_host::trim_heap()).await;
         }
     }
 }
 
-fn seed(engine: &Engine, path: &Path) -> Result<()> {
+fn seed(engine: &Engine, path: &Path, watcher: Option<&Watcher>) -> Result<()> {
     let unusable = |error: &dyn std::error::Error| {
         Error::Invalid(format!("the bundle {} is unusable: {error}", path.display()))
     };
@@ -234,7 +243,7 @@ fn seed(engine: &Engine, path: &Path) -> Result<()> {
         return Ok(());
     }
     let size = bytes.len() as u64;
-    block_on(engine.seed(&Bundle::open(bytes).map_err(unsound)?))?;
+    block_on(engine.seed_watched(&Bundle::open(bytes).map_err(unsound)?, watcher))?;
     drop(file);
     // Now that nothing maps it, its pages can make way for the index's.
     RealDisk::open_read_only(path)?.advise(0..size, Advice::Passed);

@@ -65,10 +65,7 @@ pub enum Error {
     #[error("the cloud refused this device's token: {0}")]
     Unauthorized(String),
     /// The cloud's history no longer includes what this device holds.
-    #[error(
-        "the cloud has lost history of region {0}; the device keeps what it has, and follows the \
-         cloud again after an operator runs `cellsync restore`"
-    )]
+    #[error("{}", cellsync_sync::Error::Forked(.0.clone()))]
     Forked(String),
     /// The cloud will never take a write that a sync was waiting for.
     #[error("the cloud refused {id:?}, which stays on the device: {reason}")]
@@ -145,6 +142,26 @@ impl Error {
 impl From<crate::Refused> for Error {
     fn from(crate::Refused { id, reason }: crate::Refused) -> Error {
         Error::Refused { id, reason }
+    }
+}
+
+impl From<cellsync_sync::Error> for Error {
+    fn from(error: cellsync_sync::Error) -> Error {
+        use cellsync_sync::Error as Sync;
+        match error {
+            Sync::Invalid(cause) => Error::Invalid(cause),
+            Sync::Unauthorized(cause) => Error::Unauthorized(cause),
+            Sync::Forked(region) => Error::Forked(region),
+            Sync::Timeout { cause } => Error::Timeout { cause },
+            Sync::Budget => Error::Budget,
+            Sync::Cancelled => Error::Cancelled,
+            Sync::Local(error) => match error.downcast::<cellsync_index::Error>() {
+                Ok(error) => (*error).into(),
+                Err(error) => {
+                    error.downcast().map_or_else(|e| Error::Io(io::Error::other(e)), |e| *e)
+                }
+            },
+        }
     }
 }
 

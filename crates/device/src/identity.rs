@@ -16,7 +16,7 @@ pub struct Identity {
     /// It writes to the first.
     pub regions: Vec<String>,
     /// A hash of the last token. A plain embedded index has none.
-    token: Option<Digest>,
+    pub token: Option<Digest>,
     /// When all stored bytes were last checked, by the calendar.
     pub scrubbed_ms: u64,
 }

@@ -13,8 +13,8 @@
 //! ```
 //!
 //! Start with [`Device`]. It is a thin driver around an [`Engine`], which has no threads and can be
-//! run by a simulator. Inside, each region has a *log* of the device's own writes, a *table* of what
-//! has become of them, and two indexes. Searches read one immutable *view* of them all.
+//! run by a simulator. Inside, each region has a *log* of the device's own writes, a *write table* of
+//! what has become of them, and two indexes. Searches read one immutable *view* of them all.
 
 mod answers;
 mod context;
@@ -29,21 +29,23 @@ mod options;
 mod region;
 mod requests;
 mod reserve;
+mod saved_state;
 mod sealed;
-mod sync;
 mod table;
 mod view;
 
-pub use answers::{Found, Hit, Progress, Record, Refused, Status};
+pub use answers::{Found, Hit, Record, Refused, Status};
 pub use cellsync_codec::Metric;
+pub use cellsync_host::Host;
 pub use cellsync_index::{Filter, MAX_K};
 pub use cellsync_protocol::Collection;
+pub use cellsync_replica::Bundle;
+pub use cellsync_sync::{Body, HttpTransport, Progress, SyncOptions, Transport, Watcher};
 pub use device::Device;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind, Result};
 pub use options::{Options, Tuning};
-pub use requests::{Capture, Scope, Search, SyncOptions, Watcher};
-pub use sync::transport::{Body, HttpTransport, Transport};
+pub use requests::{Capture, Scope, Search};
 pub use tokio_util::sync::CancellationToken;
 
 /// Compiles the guide's examples.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use cellsync_codec::Metric;
+use cellsync_sync::{FRAME_WRITES, Settings, Watcher};
 
 /// What to open. Give a `token` for a device that syncs, or a `dim` for a plain embedded index.
 /// A folder that has been opened before needs neither to add and search.
@@ -28,6 +29,8 @@ pub struct Options {
     pub allow_http: bool,
     /// A file from `cellsync bundle`, installed unless the device is already as far.
     pub seed: Option<PathBuf>,
+    /// Is told the counts as `seed` is installed, which may take a minute.
+    pub seed_watcher: Option<Watcher>,
     /// Sizes and times that apps rarely change.
     pub tuning: Tuning,
 }
@@ -56,6 +59,7 @@ impl Default for Options {
             ca_certificate: None,
             allow_http: false,
             seed: None,
+            seed_watcher: None,
             tuning: Tuning::default(),
         }
     }
@@ -82,7 +86,7 @@ pub struct Tuning {
     pub retention: Duration,
     /// Adds and downloads stop this far short of a full disk, plus room for compaction.
     pub reserve_bytes: u64,
-    /// The mean time between polls when there is nothing to do.
+    /// The mean time between polls, if the cloud holds none or the region never stops changing.
     pub poll_interval: Duration,
     /// A request that makes next to no progress for this long has failed.
     pub stall_timeout: Duration,
@@ -95,15 +99,16 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         const DAY: Duration = Duration::from_secs(24 * 3600);
+        let Settings { poll_interval, stall_timeout, .. } = Settings::default();
         Tuning {
             tail_records: 32,
             max_tail_records: 256,
             segment_bytes: 4 << 20,
             retention: 7 * DAY,
             reserve_bytes: 512 << 10,
-            poll_interval: Duration::from_secs(5),
-            stall_timeout: Duration::from_secs(10),
-            frame_writes: 8,
+            poll_interval,
+            stall_timeout,
+            frame_writes: FRAME_WRITES,
             scrub_interval: DAY,
         }
     }

@@ -1,13 +1,6 @@
 //! What an app asks of a device.
 
-use std::fmt;
-use std::sync::Arc;
-use std::time::Duration;
-
 use cellsync_index::Filter;
-use tokio_util::sync::CancellationToken;
-
-use crate::Progress;
 
 /// A vector to add.
 #[derive(Clone, Copy, Debug)]
@@ -77,36 +70,4 @@ pub enum Scope<'a> {
     Region(&'a str),
     /// The ids under the device's own name.
     Captures,
-}
-
-/// Is told how a sync is going. It must return quickly.
-pub type Watcher = Arc<dyn Fn(Progress) + Send + Sync>;
-
-/// When a sync should give up, and who watches it. Whatever it has done by then is kept.
-#[derive(Clone, Default)]
-pub struct SyncOptions {
-    /// The time allowed.
-    pub timeout: Option<Duration>,
-    /// The bytes allowed, sent and received together.
-    pub max_bytes: Option<u64>,
-    /// Cancel a clone of this to stop the sync.
-    pub cancel: CancellationToken,
-    /// Called a few times a second while bytes move, and at the end.
-    pub watcher: Option<Watcher>,
-}
-
-impl SyncOptions {
-    /// A sync that gives up after `timeout`.
-    pub fn within(timeout: Duration) -> SyncOptions {
-        SyncOptions { timeout: Some(timeout), ..SyncOptions::default() }
-    }
-}
-
-impl fmt::Debug for SyncOptions {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("SyncOptions")
-            .field("timeout", &self.timeout)
-            .field("max_bytes", &self.max_bytes)
-            .finish_non_exhaustive()
-    }
 }

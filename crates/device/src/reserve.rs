@@ -61,13 +61,31 @@ impl DiskReserve {
     pub fn insist<T>(&self, mut work: impl FnMut() -> Result<T>) -> Result<T> {
         match work() {
             Err(Error::DiskFull) => {
-                let _turn = self.changing.lock();
-                if_found(self.disk.remove_file(&self.path()))?;
-                self.held.store(0, Relaxed);
+                self.release_for(u64::MAX)?;
                 work()
             }
             outcome => outcome,
         }
+    }
+
+    /// Whether `bytes` would fit in half of the space that there is with the reserve given up. The
+    /// rest is for the device's own deletes.
+    pub fn could_hold(&self, bytes: u64) -> Result<bool> {
+        Ok(bytes <= self.free_bytes()?.saturating_add(self.held.load(Relaxed)) / 2)
+    }
+
+    /// Gives up as much of the reserve as it takes to have `bytes` free.
+    pub fn release_for(&self, bytes: u64) -> Result<()> {
+        let _turn = self.changing.lock();
+        let held = self.held.load(Relaxed);
+        let kept = held.saturating_sub(bytes.saturating_sub(self.free_bytes()?));
+        if kept == 0 {
+            if_found(self.disk.remove_file(&self.path()))?;
+        } else if kept < held {
+            self.disk.open(&self.path())?.set_size(kept)?;
+        }
+        self.held.store(kept, Relaxed);
+        Ok(())
     }
 
     /// Grows the reserve a step towards holding a compacted segment of `segment_bytes`.

@@ -157,6 +157,7 @@ async fn off_thread<T: Send + 'static>(
     work: impl FnOnce(&Device) -> Result<T, ApiError> + Send + 'static,
 ) -> Answer<T> {
     let device = local.device.clone();
+    #[allow(clippy::disallowed_methods, reason = "it serves a real device, never a simulated one")]
     tokio::task::spawn_blocking(move || work(&device)).await.map_err(ApiError::internal)?.map(Json)
 }
 

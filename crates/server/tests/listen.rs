@@ -1,5 +1,7 @@
 //! Serving on a real socket.
 
+#![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
+
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::{Arc, Barrier};

@@ -1,86 +1,104 @@
 //! A device with no threads of its own.
 
+mod core;
 mod open;
 mod seed;
 mod status;
 mod upkeep;
+mod wipe;
 mod writes;
 
-use std::collections::BTreeMap;
+use std::future::pending;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use cellsync_codec::Key;
-use cellsync_host::Lock;
-use cellsync_protocol::Collection;
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use cellsync_protocol::{Collection, Token};
+use cellsync_sync::{Settings, Syncer};
+use rayon::ThreadPool;
+use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use status::Activity;
+pub(crate) use self::core::Core;
+use crate::{
+    Bundle, Capture, Error, Found, Host, Options, Record, Result, Search, Status, SyncOptions,
+    Transport, Watcher,
+};
 
-use crate::context::Context;
-use crate::double_write::DoubleWriteFile;
-use crate::identity::Identity;
-use crate::region::Region;
-use crate::sync::Cloud;
-use crate::{Found, Record, Result, Search};
+/// Idle upkeep wakes this many times in each poll interval.
+const WAKES_PER_POLL: u32 = 5;
 
 /// All of a [`crate::Device`] but its threads, for a simulator or an app with its own runtime.
 ///
 /// Its plain calls block on the disk. Its futures need a tokio runtime, and may be dropped at any
 /// await. Clones share one device, and dropping the last is as safe as a crash.
 #[derive(Clone, Debug)]
-pub struct Engine(pub(crate) Arc<Inner>);
-
-#[derive(Debug)]
-pub(crate) struct Inner {
-    pub context: Arc<Context>,
-    pub regions: ArcSwap<Regions>,
+pub struct Engine {
     /// None without a token or a URL.
-    pub cloud: Option<Cloud>,
-    identity: Mutex<(DoubleWriteFile, Identity)>,
-    /// What is going wrong now, by activity and region.
-    troubles: Mutex<BTreeMap<(Activity, Arc<str>), String>>,
-    /// How many of the stored parts this pass has checked.
-    scrubbed_parts: Mutex<usize>,
-    _lock: Lock,
-}
-
-#[derive(Debug)]
-pub(crate) struct Regions {
-    /// The assigned ones come first, and the device writes to the very first.
-    pub all: Vec<Arc<Region>>,
-    assigned: usize,
-}
-
-impl Regions {
-    pub fn assigned(&self) -> &[Arc<Region>] {
-        &self.all[..self.assigned]
-    }
-
-    /// Those that the device once had.
-    pub fn former(&self) -> &[Arc<Region>] {
-        &self.all[self.assigned..]
-    }
+    syncer: Option<Arc<Syncer<Core>>>,
+    pub(crate) core: Arc<Core>,
 }
 
 impl Engine {
+    /// Opens a device's folder, or creates it. It leaves `auto_sync`, `ca_certificate` and `seed`
+    /// to whoever drives it.
+    pub fn open(
+        host: Host,
+        transport: Arc<dyn Transport>,
+        dir: &Path,
+        options: &Options,
+    ) -> Result<Engine> {
+        Engine::open_with(host, transport, dir, options, None)
+    }
+
+    pub(crate) fn open_with(
+        host: Host,
+        transport: Arc<dyn Transport>,
+        dir: &Path,
+        options: &Options,
+        pool: Option<ThreadPool>,
+    ) -> Result<Engine> {
+        let token = options.token.as_deref().map(str::parse::<Token>).transpose();
+        let token = token.map_err(|error| Error::Invalid(error.to_string()))?;
+        let mut settings = Settings {
+            urls: options.cloud.clone(),
+            allow_http: options.allow_http,
+            poll_interval: options.tuning.poll_interval,
+            stall_timeout: options.tuning.stall_timeout,
+            ..Settings::default()
+        };
+        let has_cloud = !settings.checked_urls()?.is_empty();
+        if has_cloud && token.is_none() {
+            return Err(Error::Invalid("a cloud's URL needs a token".into()));
+        }
+        let core = Arc::new(open::open(host.clone(), dir, token.as_ref(), options, pool)?);
+        settings.folder_id = core.saved.lock().folder_id;
+        let syncer = |token| Syncer::new(host, core.clone(), transport, &token, &settings);
+        let syncer = token.filter(|_| has_cloud).map(syncer).transpose()?.map(Arc::new);
+        Ok(Engine { syncer, core })
+    }
+
+    /// See [`crate::Device::verify`].
+    pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
+        open::verify(host, dir)
+    }
+
     /// The settings of the vectors that it holds.
     pub fn collection(&self) -> &Collection {
-        &self.0.context.collection
+        &self.core.context.collection
     }
 
     /// See [`crate::Device::search_with`].
     pub fn search(&self, search: Search<'_>) -> Result<Found> {
-        let (started, context) = (Instant::now(), &self.0.context);
+        let (started, context) = (Instant::now(), &self.core.context);
         let found = context.view.load().search(&context.space, &context.device, search)?;
         Ok(Found { took_us: started.elapsed().as_micros() as u64, ..found })
     }
 
     /// See [`crate::Device::get`].
     pub fn get(&self, id: &str) -> Result<Option<Record>> {
-        let view = self.0.context.view.load();
-        for region in &self.0.regions.load().all {
+        let view = self.core.context.view.load();
+        for region in &self.core.regions.load().all {
             if let Some(record) = view.region(&region.name).and_then(|region| region.get(id)) {
                 let number = region.state().table.capture(Key::of(id)).map(|slot| slot.number);
                 let original = number.map(|number| region.read_one(number)).transpose()?.flatten();
@@ -93,37 +111,119 @@ impl Engine {
         Ok(None)
     }
 
-    /// Takes the cloud's word on which regions are the device's.
-    pub(crate) fn assign(&self, names: &[String]) -> Result<()> {
-        let Inner { context, regions, identity, .. } = &*self.0;
-        let (file, identity) = &mut *identity.lock();
-        let mut assigned = identity.clone();
-        assigned.regions = names.to_vec();
-        context.reserve.insist(|| file.save(&assigned))?;
-        *identity = assigned;
-        let mut all = regions.load().all.clone();
-        let joined = names.iter().try_for_each(|name| {
-            match all.iter().find(|region| *region.name == **name) {
-                Some(region) => region.join(),
-                None => Region::open(context.clone(), name, true).map(|new| all.push(new.into())),
+    /// See [`crate::Device::add`].
+    pub fn add(&self, captures: &[Capture<'_>]) -> Result<Vec<String>> {
+        writes::add(&self.core, captures)
+    }
+
+    /// See [`crate::Device::delete`].
+    pub fn delete(&self, ids: &[impl AsRef<str>]) -> Result<()> {
+        writes::delete(&self.core, ids)
+    }
+
+    /// How the device stands.
+    pub fn status(&self) -> Status {
+        let status = status::status(&self.core);
+        let Some(syncer) = &self.syncer else { return status };
+        let (traffic, last_error) = (syncer.traffic(), syncer.trouble().or(status.last_error));
+        Status { last_error, sent_bytes: traffic.sent, received_bytes: traffic.received, ..status }
+    }
+
+    /// Installs a bundle's version of a region, unless the device is already as far, or has been
+    /// wiped. Call it before any sync. After a crash it goes on from where it stopped.
+    pub async fn seed(&self, bundle: &Bundle) -> Result<()> {
+        self.seed_watched(bundle, None).await
+    }
+
+    /// [`Engine::seed`], telling `watcher` the counts after each part.
+    pub async fn seed_watched(&self, bundle: &Bundle, watcher: Option<&Watcher>) -> Result<()> {
+        seed::seed(&self.core, bundle, watcher).await
+    }
+
+    /// See [`crate::Device::sync_with`].
+    pub async fn sync(&self, options: SyncOptions) -> Result<Status> {
+        if self.core.context.is_plain {
+            return Ok(self.status());
+        }
+        let unreachable = || Error::Invalid("a sync needs a token and a cloud's URL".into());
+        let syncer = self.syncer.as_ref().ok_or_else(unreachable)?;
+        let regions = self.core.regions.load_full();
+        let goals: Vec<_> = regions.all.iter().map(|region| region.state().table.last()).collect();
+        let outcome = syncer.sync(&options).await;
+        // What these would say can be asked of the cloud again.
+        _ = self
+            .offload(|core| {
+                core.regions.load().all.iter().try_for_each(|region| region.save_ledger())?;
+                core.saved.save_if_due()
+            })
+            .await;
+        outcome?;
+        for (region, last) in regions.all.iter().zip(goals) {
+            let table = &region.state().table;
+            if let Some((_, id, reason)) = table.refusals().find(|(slot, ..)| slot.number <= last) {
+                return Err(Error::Refused { id: id.into(), reason: reason.into() });
             }
-        });
-        // Opening shows a region to searches, and nothing would ever finish or leave it.
-        let is_kept = |name: &str| regions.load().all.iter().any(|region| &*region.name == name);
-        joined.inspect_err(|_| context.view.retain(is_kept))?;
-        let rank = |region: &Arc<Region>| names.iter().position(|name| **name == *region.name);
-        all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
-        all[names.len()..].iter().for_each(|former| self.report(Activity::Download, former, None));
-        regions.store(Arc::new(Regions { all, assigned: names.len() }));
-        Ok(())
+        }
+        Ok(self.status())
+    }
+
+    /// Uploads writes as they are made. Without a cloud it waits for ever.
+    pub async fn upload_forever(&self) {
+        let Some(syncer) = &self.syncer else { return pending().await };
+        syncer.upload_forever().await;
+    }
+
+    /// Polls each region, and downloads what is new. Without a cloud it waits for ever.
+    pub async fn download_forever(&self) {
+        let Some(syncer) = &self.syncer else { return pending().await };
+        syncer.download_forever().await;
+    }
+
+    /// One short step of upkeep. Returns whether there is more.
+    pub fn maintain(&self) -> Result<bool> {
+        let outcome = upkeep::maintain(&self.core);
+        self.ask_for_repair();
+        outcome
+    }
+
+    /// Checks about `bytes` more of the stored data. Upkeep and the next sync repair what it finds.
+    /// Returns true at the end of each full pass.
+    pub fn scrub(&self, bytes: u64) -> Result<bool> {
+        upkeep::scrub(&self.core, bytes)
+    }
+
+    /// Runs upkeep whenever there is some, and scrubs when there is none.
+    pub async fn maintain_forever(&self) {
+        let context = &self.core.context;
+        let idle = context.tuning.poll_interval / WAKES_PER_POLL;
+        loop {
+            let outcome = self.offload(upkeep::maintain_or_scrub).await;
+            self.ask_for_repair();
+            match outcome {
+                // The pause lets adds and installs take the locks.
+                Ok(true) => sleep(Duration::from_millis(1)).await,
+                Ok(false) => _ = timeout(idle, context.upkeep_is_due.notified()).await,
+                Err(_) => sleep(idle).await,
+            }
+        }
+    }
+
+    /// Damage must not wait for the end of a held poll.
+    fn ask_for_repair(&self) {
+        self.syncer.iter().for_each(|syncer| syncer.recheck_versions());
+    }
+
+    /// Saves what a crash may lose harmlessly, such as which writes are confirmed.
+    pub fn flush(&self) -> Result<()> {
+        self.core.flush()
     }
 
     /// Runs blocking work off the async runtime. It finishes even if the future is dropped.
     pub(crate) async fn offload<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Engine) -> T + Send + 'static,
+        work: impl FnOnce(&Core) -> T + Send + 'static,
     ) -> T {
-        let engine = self.clone();
-        self.0.context.host.offload(move || work(&engine)).await
+        let core = self.core.clone();
+        self.core.context.host.offload(move || work(&core)).await
     }
 }

@@ -8,18 +8,19 @@ use arc_swap::ArcSwap;
 use cellsync_codec::Space;
 use cellsync_host::{Host, Lock};
 use cellsync_protocol::{Collection, Token, check_name};
+use cellsync_sync::Regions;
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
-use super::{Inner, Regions};
+use super::{Core, wipe};
 use crate::context::{Context, Folder};
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::identity::Identity;
 use crate::region::{self, Region};
 use crate::reserve::DiskReserve;
-use crate::sync::Cloud;
-use crate::{Engine, Error, Options, Result, Transport};
+use crate::saved_state::{Access, StateFile};
+use crate::{Error, Options, Result};
 
 const IDENTITY: &str = "identity";
 
@@ -40,101 +41,93 @@ fn logged_regions(host: &Host, folder: &Folder) -> Result<Vec<String>> {
     Ok(names.into_iter().filter(|name| check_name(name).is_ok()).collect())
 }
 
-impl Engine {
-    /// Opens a device's folder, or creates it. It leaves `auto_sync`, `ca_certificate` and `seed`
-    /// to whoever drives it.
-    pub fn open(
-        host: Host,
-        transport: Arc<dyn Transport>,
-        dir: &Path,
-        options: &Options,
-    ) -> Result<Engine> {
-        Engine::open_with(host, transport, dir, options, None)
+/// Opens a device's folder, or creates it.
+pub fn open(
+    host: Host,
+    dir: &Path,
+    token: Option<&Token>,
+    options: &Options,
+    pool: Option<ThreadPool>,
+) -> Result<Core> {
+    let resolve = |stored| {
+        let identity = Identity::resolve(stored, token, options, host.clock.unix_ms())?;
+        Ok::<_, Error>((space_of(&identity.collection)?, identity))
+    };
+    if if_found(host.disk.list(dir))?.is_none() {
+        // Bad options leave no folder behind.
+        resolve(None)?;
+        host.disk.create_dir_all(dir)?;
+    }
+    let (_lock, folder) = (lock(&host, dir)?, Folder(dir.to_owned()));
+    let (mut file, stored) = DoubleWriteFile::open(host.disk.clone(), dir, IDENTITY)?;
+    let (space, identity) = resolve(stored.clone())?;
+    let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
+    if stored.as_ref() != Some(&identity) || !file.agree() {
+        match reserve.insist(|| file.save(&identity)) {
+            // A second copy or a new token's regions can wait for room, and searches can't.
+            // But the copy that was read may be all that a failed open left, and never synced.
+            Err(Error::DiskFull) if stored.is_some() => file.secure()?,
+            outcome => outcome?,
+        }
     }
 
-    pub(crate) fn open_with(
-        host: Host,
-        transport: Arc<dyn Transport>,
-        dir: &Path,
-        options: &Options,
-        pool: Option<ThreadPool>,
-    ) -> Result<Engine> {
-        let token = options.token.as_deref().map(str::parse::<Token>).transpose();
-        let token = token.map_err(|error| Error::Invalid(error.to_string()))?;
-        let cloud = Cloud::new(&host, transport, token.as_ref(), options)?;
-        let resolve = |stored| {
-            let identity =
-                Identity::resolve(stored, token.as_ref(), options, host.clock.unix_ms())?;
-            Ok::<_, Error>((space_of(&identity.collection)?, identity))
-        };
-        if if_found(host.disk.list(dir))?.is_none() {
-            // Bad options leave no folder behind.
-            resolve(None)?;
-            host.disk.create_dir_all(dir)?;
-        }
-        let (_lock, folder) = (lock(&host, dir)?, Folder(dir.to_owned()));
-        let (mut file, stored) = DoubleWriteFile::open(host.disk.clone(), dir, IDENTITY)?;
-        let (space, identity) = resolve(stored.clone())?;
-        let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
-        if stored.as_ref() != Some(&identity) || !file.agree() {
-            match reserve.insist(|| file.save(&identity)) {
-                // A second copy or a new token's regions can wait for room, and searches can't.
-                // But the copy that was read may be all that a failed open left, and never synced.
-                Err(Error::DiskFull) if stored.is_some() => file.secure()?,
-                outcome => outcome?,
-            }
-        }
-
-        let mut names = logged_regions(&host, &folder)?;
-        names.retain(|name| !identity.regions.contains(name));
-        names.splice(0..0, identity.regions.iter().cloned());
-        let context = Arc::new(Context {
-            host,
-            folder,
-            tuning: options.tuning.clone(),
-            collection: identity.collection.clone(),
-            space,
-            device: identity.device.clone(),
-            is_plain: identity.is_plain(),
-            view: Default::default(),
-            reserve,
-            pool,
-            has_computed: Default::default(),
-            upkeep_is_due: Default::default(),
-            upload_is_due: Default::default(),
-        });
-        let assigned = identity.regions.len();
-        let open = |(i, name): (usize, &String)| {
-            Region::open(context.clone(), name, i < assigned).map(Arc::new)
-        };
-        let all = names.iter().enumerate().map(open).collect::<Result<_>>()?;
-        let engine = Engine(Arc::new(Inner {
-            context,
-            regions: ArcSwap::from_pointee(Regions { all, assigned }),
-            cloud,
-            identity: Mutex::new((file, identity)),
-            troubles: Mutex::default(),
-            scrubbed_parts: Mutex::new(0),
-            _lock,
-        }));
-        engine.doubt_former_regions();
-        Ok(engine)
+    let saved = StateFile::open(&host, dir)?;
+    let has_new_token = stored.is_some_and(|stored| stored.token != identity.token);
+    let mut names = logged_regions(&host, &folder)?;
+    names.retain(|name| !identity.regions.contains(name));
+    names.splice(0..0, identity.regions.iter().cloned());
+    let context = Arc::new(Context {
+        host,
+        folder,
+        tuning: options.tuning.clone(),
+        collection: identity.collection.clone(),
+        space,
+        device: identity.device.clone(),
+        is_plain: identity.is_plain(),
+        view: Default::default(),
+        reserve,
+        pool,
+        has_computed: Default::default(),
+        upkeep_is_due: Default::default(),
+        upload_is_due: Default::default(),
+    });
+    let assigned = identity.regions.len();
+    let open = |(i, name): (usize, &String)| {
+        Region::open(context.clone(), name, i < assigned).map(Arc::new)
+    };
+    let all = names.iter().enumerate().map(open).collect::<Result<_>>()?;
+    let core = Core {
+        context,
+        regions: ArcSwap::from_pointee(Regions::new(all, assigned)),
+        identity: Mutex::new((file, identity)),
+        saved,
+        seed_error: Mutex::default(),
+        upkeep_errors: Mutex::default(),
+        wiping: Mutex::default(),
+        _lock,
+    };
+    match wipe::resume(&core) {
+        // Searches already find nothing that it erases, and upkeep tries again.
+        Err(error) => tracing::warn!(%error, "the wipe can't be finished yet"),
+        Ok(()) if has_new_token => core.saved.lock().access = Access::Granted,
+        Ok(()) => {}
     }
+    Ok(core)
+}
 
-    /// See [`crate::Device::verify`].
-    pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
-        let foreign = || Error::Invalid(format!("{} is not a device's folder", dir.display()));
-        if_found(host.disk.list(dir))?.ok_or_else(foreign)?;
-        let (_lock, folder) = (lock(host, dir)?, Folder(dir.to_owned()));
-        let (file, stored) = DoubleWriteFile::open::<Identity>(host.disk.clone(), dir, IDENTITY)?;
-        let mut faults = Vec::from_iter(file.damage());
-        let Some(identity) = stored else {
-            return if faults.is_empty() { Err(foreign()) } else { Ok(faults) };
-        };
-        let space = space_of(&identity.collection)?;
-        for name in logged_regions(host, &folder)? {
-            faults.extend(region::verify(host, &folder, &space, &identity.device, &name)?);
-        }
-        Ok(faults)
+/// Reads all of a closed folder without changing it, and describes each fault.
+pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
+    let foreign = || Error::Invalid(format!("{} is not a device's folder", dir.display()));
+    if_found(host.disk.list(dir))?.ok_or_else(foreign)?;
+    let (_lock, folder) = (lock(host, dir)?, Folder(dir.to_owned()));
+    let (file, stored) = DoubleWriteFile::open::<Identity>(host.disk.clone(), dir, IDENTITY)?;
+    let mut faults = Vec::from_iter(file.damage());
+    let Some(identity) = stored else {
+        return if faults.is_empty() { Err(foreign()) } else { Ok(faults) };
+    };
+    let space = space_of(&identity.collection)?;
+    for name in logged_regions(host, &folder)? {
+        faults.extend(region::verify(host, &folder, &space, &identity.device, &name)?);
     }
+    Ok(faults)
 }

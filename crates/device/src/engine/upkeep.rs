@@ -2,89 +2,75 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
-
-use super::{Activity, Inner};
-use crate::region::Region;
-use crate::{Engine, Result};
+use super::{Core, wipe};
+use crate::Result;
+use crate::saved_state::ScrubCursor;
 
 /// What an idle step checks. At one step a second, a full tablet takes a few minutes.
 const SCRUB_STEP_BYTES: u64 = 4 << 20;
-/// Idle upkeep wakes this many times in each poll interval.
-const WAKES_PER_POLL: u32 = 5;
-const SCRUBS: [fn(&Region, u64) -> Result<bool>; 3] =
-    [Region::scrub_log, Region::scrub_captures, Region::scrub_replica];
+/// A region's log, its index of captures and its replica.
+const SCRUBBED_PARTS: usize = 3;
 
-impl Engine {
-    /// One short step of upkeep. Returns whether there is more.
-    pub fn maintain(&self) -> Result<bool> {
-        let Inner { context, regions, identity, .. } = &*self.0;
-        let regions = regions.load_full();
-        let mut outcome = Ok(());
-        for region in &regions.all {
-            let step = region.maintain();
-            self.report(Activity::Upkeep, region, step.as_ref().err().map(ToString::to_string));
-            outcome = outcome.and(step);
+/// One short step of upkeep. Returns whether there is more.
+pub fn maintain(core: &Core) -> Result<bool> {
+    let Core { context, regions, identity, .. } = core;
+    let regions = regions.load_full();
+    let mut outcome = wipe::resume(core);
+    for region in &regions.all {
+        let (step, mut errors) = (region.maintain(), core.upkeep_errors.lock());
+        match &step {
+            Err(error) if errors.insert(region.name.clone(), error.to_string()).is_none() => {
+                tracing::warn!(region = &*region.name, "upkeep has failed: {error}");
+            }
+            Err(_) => {}
+            Ok(()) => _ = errors.remove(&region.name),
         }
-        context.view.free_replaced();
-        let log_bytes = regions.all.iter().map(|region| region.state().log_bytes()).max();
-        outcome.and(
-            context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0))),
-        )?;
+        outcome = outcome.and(step);
+    }
+    context.view.free_replaced();
+    let log_bytes = regions.all.iter().map(|region| region.state().log_bytes()).max();
+    outcome
+        .and(context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0))))?;
+    if !context.reserve.is_short() {
+        core.saved.save_if_due()?;
         let (file, identity) = &mut *identity.lock();
-        if !file.agree() && !context.reserve.is_short() {
+        if !file.agree() {
             file.save(identity)?;
         }
-        Ok(regions.all.iter().any(|region| region.is_busy()))
     }
+    Ok(regions.all.iter().any(|region| region.is_busy()))
+}
 
-    /// Checks about `bytes` more of the stored data. Upkeep and the next sync repair what it finds.
-    /// Returns true at the end of each full pass.
-    pub fn scrub(&self, bytes: u64) -> Result<bool> {
-        let Inner { context, regions, scrubbed_parts, identity, .. } = &*self.0;
-        let (regions, mut part) = (regions.load_full(), scrubbed_parts.lock());
-        if SCRUBS[*part % SCRUBS.len()](&regions.all[*part / SCRUBS.len()], bytes)? {
-            *part += 1;
-        }
-        if *part < regions.all.len() * SCRUBS.len() {
-            return Ok(false);
-        }
-        *part = 0;
-        let (file, identity) = &mut *identity.lock();
-        identity.scrubbed_ms = context.host.clock.unix_ms();
-        context.reserve.insist(|| file.save(identity))?;
-        Ok(true)
+/// A step of upkeep, or of the daily check if there is none. Returns whether there is more upkeep.
+pub fn maintain_or_scrub(core: &Core) -> Result<bool> {
+    let is_busy = maintain(core)?;
+    let since_ms = core.context.host.clock.unix_ms().abs_diff(core.identity.lock().1.scrubbed_ms);
+    if !is_busy && Duration::from_millis(since_ms) >= core.context.tuning.scrub_interval {
+        scrub(core, SCRUB_STEP_BYTES)?;
     }
+    Ok(is_busy)
+}
 
-    fn scrub_is_due(&self) -> bool {
-        let Inner { context, identity, .. } = &*self.0;
-        let since_ms = context.host.clock.unix_ms().abs_diff(identity.lock().1.scrubbed_ms);
-        Duration::from_millis(since_ms) >= context.tuning.scrub_interval
-    }
-
-    /// Runs upkeep whenever there is some, and scrubs when there is none.
-    pub async fn maintain_forever(&self) {
-        let context = &self.0.context;
-        let idle = context.tuning.poll_interval / WAKES_PER_POLL;
-        let step = |engine: &Engine| {
-            let is_busy = engine.maintain()?;
-            if !is_busy && engine.scrub_is_due() {
-                engine.scrub(SCRUB_STEP_BYTES)?;
-            }
-            Result::Ok(is_busy)
+/// Checks about `bytes` more of the stored data. Returns true at the end of each full pass. Upkeep
+/// saves its place, so that an app which runs for seconds at a time still gets there.
+pub fn scrub(core: &Core, bytes: u64) -> Result<bool> {
+    let Core { context, regions, saved, identity, .. } = core;
+    let (regions, mut cursor) = (regions.load_full(), saved.lock().scrub);
+    let is_part_done =
+        match (regions.all.get(cursor.parts / SCRUBBED_PARTS), cursor.parts % SCRUBBED_PARTS) {
+            (Some(region), 0) => region.scrub_log(&mut cursor.write, bytes)?,
+            (Some(region), 1) => region.scrub_captures(bytes)?,
+            (Some(region), _) => region.scrub_replica(bytes)?,
+            (None, _) => true,
         };
-        loop {
-            match self.offload(step).await {
-                // The pause lets adds and installs take the locks.
-                Ok(true) => sleep(Duration::from_millis(1)).await,
-                Ok(false) => _ = timeout(idle, context.upkeep_is_due.notified()).await,
-                Err(_) => sleep(idle).await,
-            }
-        }
+    cursor.parts += usize::from(is_part_done);
+    if cursor.parts < regions.all.len() * SCRUBBED_PARTS {
+        saved.lock().scrub = cursor;
+        return Ok(false);
     }
-
-    /// Saves what a crash may lose harmlessly, such as which writes are confirmed.
-    pub fn flush(&self) -> Result<()> {
-        self.0.regions.load().all.iter().try_for_each(|region| region.wind_up())
-    }
+    saved.lock().scrub = ScrubCursor::default();
+    let (file, identity) = &mut *identity.lock();
+    identity.scrubbed_ms = context.host.clock.unix_ms();
+    context.reserve.insist(|| file.save(identity))?;
+    Ok(true)
 }

@@ -6,9 +6,10 @@ use std::collections::hash_map::Entry;
 use cellsync_codec::Key;
 use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
 
-use crate::region::{Holding, Region, Write};
+use super::Core;
+use crate::region::{Content, Holding, Region, Write};
 use crate::table::WriteState;
-use crate::{Capture, Engine, Error, Result};
+use crate::{Capture, Error, Result};
 
 /// The most that one add's vectors and payloads may take. It keeps a segment under 32 GiB.
 const MAX_ADD_BYTES: u64 = 16 << 30;
@@ -17,126 +18,121 @@ const ENTRY_BYTES: usize = 300;
 /// The random bytes in a generated key.
 const KEY_BYTES: usize = 12;
 
-impl Engine {
-    /// See [`crate::Device::add`].
-    pub fn add(&self, captures: &[Capture<'_>]) -> Result<Vec<String>> {
-        let context = &self.0.context;
-        let mut random = vec![0; KEY_BYTES * captures.iter().filter(|c| c.key.is_none()).count()];
-        context.host.entropy.fill(&mut random);
-        let mut keys = random.chunks(KEY_BYTES).map(hex::encode);
-        let id = |capture: &Capture<'_>| match capture.key {
-            Some(key) => capture_id(&context.device, key),
-            None => capture_id(&context.device, &keys.next().unwrap_or_default()),
-        };
-        let ids: Vec<_> = captures.iter().map(id).collect();
+pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
+    let context = &core.context;
+    let mut random = vec![0; KEY_BYTES * captures.iter().filter(|c| c.key.is_none()).count()];
+    context.host.entropy.fill(&mut random);
+    let mut keys = random.chunks(KEY_BYTES).map(hex::encode);
+    let id = |capture: &Capture<'_>| match capture.key {
+        Some(key) => capture_id(&context.device, key),
+        None => capture_id(&context.device, &keys.next().unwrap_or_default()),
+    };
+    let ids: Vec<_> = captures.iter().map(id).collect();
 
-        let (mut batch, mut bytes) = (Vec::with_capacity(captures.len()), 0);
-        for (index, (Capture { vector, payload, .. }, id)) in captures.iter().zip(&ids).enumerate()
-        {
-            if *payload == Some("") {
-                return Err(Error::Invalid(format!(
-                    "record {index}: the payload is empty, not JSON"
-                )));
-            }
-            let payload = payload.unwrap_or_default();
-            (context.collection.dtype.check(&context.space, vector))
-                .and_then(|()| check_payload(payload))
-                .map_err(|cause| Error::Record { index, cause })?;
-            batch.push(Write { payload, vector, ..self.delete_of(index, id)? });
-            bytes += (size_of_val(*vector) + payload.len() + ENTRY_BYTES) as u64;
+    let (mut batch, mut bytes) = (Vec::with_capacity(captures.len()), 0);
+    for (index, (Capture { vector, payload, .. }, id)) in captures.iter().zip(&ids).enumerate() {
+        if *payload == Some("") {
+            return Err(Error::Invalid(format!("record {index}: the payload is empty, not JSON")));
         }
-        if bytes > MAX_ADD_BYTES {
-            return Err(Error::Invalid("an add may take 16 GiB at most: split it".into()));
-        }
-
-        let regions = self.0.regions.load_full();
-        let (first, others) = regions.all.split_first().expect("a device has a region");
-        let mut fresh = Vec::with_capacity(batch.len());
-        'adds: for add in self.distinct(batch)? {
-            // A retry may come after the device has been given another region.
-            for region in others {
-                match region.holding(&add)? {
-                    Holding::Nothing => {}
-                    Holding::Same => continue 'adds,
-                    Holding::Other => return Err(add.conflict(&context.device)),
-                }
-            }
-            fresh.push(add);
-        }
-        first.write(&fresh)?;
-        first.settle_adds()?;
-        Ok(ids)
+        let payload = payload.unwrap_or_default();
+        (context.collection.dtype.check(&context.space, vector))
+            .and_then(|()| check_payload(payload))
+            .map_err(|cause| Error::Record { index, cause })?;
+        batch.push(Write {
+            content: Some(Content { payload, vector }),
+            ..delete_of(core, index, id)?
+        });
+        bytes += (size_of_val(*vector) + payload.len() + ENTRY_BYTES) as u64;
+    }
+    if bytes > MAX_ADD_BYTES {
+        return Err(Error::Invalid("an add may take 16 GiB at most: split it".into()));
     }
 
-    /// See [`crate::Device::delete`].
-    pub fn delete(&self, ids: &[impl AsRef<str>]) -> Result<()> {
-        let checked = ids.iter().enumerate().map(|(index, id)| self.delete_of(index, id.as_ref()));
-        let batch = self.distinct(checked.collect::<Result<_>>()?)?;
-        let (regions, view) = (self.0.regions.load_full(), self.0.context.view.load());
-        let id = |delete: &Write<'_>| ids[delete.index].as_ref();
-        let may_have = |region: &Region, delete: &Write<'_>| {
-            region
-                .state()
-                .table
-                .newest(delete.hash)
-                .is_some_and(|slot| slot.state != WriteState::Delete)
-                || view.region(&region.name).is_some_and(|view| view.get(id(delete)).is_some())
-        };
-        let mut plan = vec![(&regions.all[0], batch.clone())];
-        for region in &regions.all[1..] {
-            // An id that no region knows may be of a capture that was sent here long ago.
-            let has_forgotten = region.state().table.has_forgotten_some();
-            let mut deletes = batch.clone();
-            deletes.retain(|delete| {
-                may_have(region, delete)
-                    || (has_forgotten && !regions.all.iter().any(|other| may_have(other, delete)))
-            });
-            if let Some(delete) = deletes.first().filter(|_| region.state().table.last() == 0) {
-                return Err(Error::Invalid(format!(
-                    "record {}: {:?} is in region {}, which this device doesn't write to",
-                    delete.index,
-                    id(delete),
-                    region.name
-                )));
+    let regions = core.regions.load_full();
+    let (first, others) = regions.all.split_first().expect("a device has a region");
+    let mut fresh = Vec::with_capacity(batch.len());
+    'adds: for add in distinct(core, batch)? {
+        // A retry may come after the device has been given another region.
+        for region in others {
+            match region.holding(&add)? {
+                Holding::Nothing => {}
+                Holding::Same => continue 'adds,
+                Holding::Other => return Err(add.conflict(&context.device)),
             }
-            plan.push((region, deletes));
         }
-        for (region, deletes) in plan {
-            self.0.context.reserve.insist(|| region.write(&deletes))?;
-        }
-        Ok(())
+        fresh.push(add);
     }
+    first.write(&fresh)?;
+    first.settle_adds()?;
+    Ok(ids)
+}
 
-    /// Checks that this device may write `id`.
-    fn delete_of<'a>(&self, index: usize, id: &'a str) -> Result<Write<'a>> {
-        let device = &self.0.context.device;
-        check_id(id).map_err(|cause| Error::Record { index, cause })?;
-        match split_capture_id(id) {
-            Some((owner, "")) if owner == device => {
-                Err(Error::Invalid(format!("record {index}: the key is empty")))
-            }
-            Some((owner, key)) if owner == device => {
-                Ok(Write { index, hash: Key::of(id), key, payload: "", vector: &[] })
-            }
-            _ => Err(Error::ForeignId { id: id.into(), device: device.clone() }),
+pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
+    let checked = ids.iter().enumerate().map(|(index, id)| delete_of(core, index, id.as_ref()));
+    let batch = distinct(core, checked.collect::<Result<_>>()?)?;
+    let (regions, view) = (core.regions.load_full(), core.context.view.load());
+    let id = |delete: &Write<'_>| ids[delete.index].as_ref();
+    let may_have = |region: &Region, delete: &Write<'_>| {
+        region
+            .state()
+            .table
+            .newest(delete.hash)
+            .is_some_and(|slot| slot.state != WriteState::Delete)
+            || view.region(&region.name).is_some_and(|view| view.get(id(delete)).is_some())
+    };
+    let mut plan = vec![(&regions.all[0], batch.clone())];
+    for region in &regions.all[1..] {
+        // An id that no region knows may be of a capture that was sent here long ago.
+        let has_forgotten = region.state().table.has_forgotten_some();
+        let mut deletes = batch.clone();
+        deletes.retain(|delete| {
+            may_have(region, delete)
+                || (has_forgotten && !regions.all.iter().any(|other| may_have(other, delete)))
+        });
+        if let Some(delete) = deletes.first().filter(|_| region.state().table.last() == 0) {
+            return Err(Error::Invalid(format!(
+                "record {}: {:?} is in region {}, which this device doesn't write to",
+                delete.index,
+                id(delete),
+                region.name
+            )));
         }
+        plan.push((region, deletes));
     }
+    for (region, deletes) in plan {
+        core.context.reserve.insist(|| region.write(&deletes))?;
+    }
+    Ok(())
+}
 
-    /// Drops repeats within one call.
-    fn distinct<'a>(&self, batch: Vec<Write<'a>>) -> Result<Vec<Write<'a>>> {
-        let mut first_with = HashMap::with_capacity(batch.len());
-        let mut distinct: Vec<Write<'a>> = Vec::with_capacity(batch.len());
-        for write in batch {
-            match first_with.entry(write.hash) {
-                Entry::Vacant(entry) => {
-                    entry.insert(distinct.len());
-                    distinct.push(write);
-                }
-                Entry::Occupied(first)
-                    if distinct[*first.get()].repeats(write.payload, write.vector) => {}
-                Entry::Occupied(_) => return Err(write.conflict(&self.0.context.device)),
-            }
+/// Checks that this device may write `id`.
+fn delete_of<'a>(core: &Core, index: usize, id: &'a str) -> Result<Write<'a>> {
+    let device = &core.context.device;
+    check_id(id).map_err(|cause| Error::Record { index, cause })?;
+    match split_capture_id(id) {
+        Some((owner, "")) if owner == device => {
+            Err(Error::Invalid(format!("record {index}: the key is empty")))
         }
-        Ok(distinct)
+        Some((owner, key)) if owner == device => {
+            Ok(Write { index, hash: Key::of(id), key, content: None })
+        }
+        _ => Err(Error::ForeignId { id: id.into(), device: device.clone() }),
     }
+}
+
+/// Drops repeats within one call.
+fn distinct<'a>(core: &Core, batch: Vec<Write<'a>>) -> Result<Vec<Write<'a>>> {
+    let mut first_with = HashMap::with_capacity(batch.len());
+    let mut distinct: Vec<Write<'a>> = Vec::with_capacity(batch.len());
+    for write in batch {
+        match first_with.entry(write.hash) {
+            Entry::Vacant(entry) => {
+                entry.insert(distinct.len());
+                distinct.push(write);
+            }
+            Entry::Occupied(first) if distinct[*first.get()].content == write.content => {}
+            Entry::Occupied(_) => return Err(write.conflict(&core.context.device)),
+        }
+    }
+    Ok(distinct)
 }

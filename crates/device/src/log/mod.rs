@@ -29,17 +29,32 @@ const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored as the
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Change<'a> {
     /// The id, less the device's name.
-    pub key: &'a str,
+    key: &'a str,
     /// JSON text, or empty for none.
-    pub payload: &'a str,
+    payload: &'a str,
     /// Little-endian float32 values. A delete has none.
     #[serde(with = "serde_bytes")]
-    pub vector: &'a [u8],
+    vector: &'a [u8],
+}
+
+impl<'a> Change<'a> {
+    pub fn add(key: &'a str, payload: &'a str, vector: &'a [f32]) -> Change<'a> {
+        Change { key, payload, vector: bytemuck::cast_slice(vector) }
+    }
+
+    pub fn delete(key: &'a str) -> Change<'a> {
+        Change { key, payload: "", vector: &[] }
+    }
+
+    fn is_delete(&self) -> bool {
+        self.vector.is_empty()
+    }
 }
 
 /// A [`Change`] that has been read back.
 #[derive(Clone, Debug)]
 pub struct Original {
+    pub is_delete: bool,
     pub key: String,
     pub payload: String,
     pub vector: Vec<f32>,
@@ -147,8 +162,8 @@ impl Log {
     }
 
     fn line(&self, entry: &Entry<'_>, place: Place) -> Line {
-        let Change { key, vector, .. } = entry.change;
-        Line { number: entry.number, key: self.key_of(key), place, is_delete: vector.is_empty() }
+        let (key, is_delete) = (self.key_of(entry.change.key), entry.change.is_delete());
+        Line { number: entry.number, key, place, is_delete }
     }
 
     /// Reads some writes of one segment. A damaged one comes back as `None`.
@@ -156,6 +171,7 @@ impl Log {
         let mut originals = Vec::new();
         self.visit(segment, places, |entry| {
             originals.push(entry.map(|Entry { change, .. }| Original {
+                is_delete: change.is_delete(),
                 key: change.key.to_owned(),
                 payload: change.payload.to_owned(),
                 vector: bytemuck::pod_collect_to_vec(change.vector),

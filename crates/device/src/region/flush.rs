@@ -153,6 +153,17 @@ impl Region {
         Ok(())
     }
 
+    /// Replaces the index by a new one, so that its files keep nothing of captures that have ended.
+    pub(super) fn rebuild_index(&self) -> Result<()> {
+        let Context { host, folder, space, .. } = &*self.context;
+        let (mut index, dir) = (self.index.lock(), folder.captures_index(&self.name));
+        host.disk.remove_dir_all(&dir)?;
+        host.disk.sync_dir(&folder.indexes(&self.name))?;
+        *index = Index::open(host.disk.clone(), &dir, space.clone())?;
+        self.state().show_index(&index);
+        self.flush(&mut index)
+    }
+
     /// Puts the newest captures that the index lacks in the memtable. The caller holds the index.
     fn fill_memtable(&self) -> Result<()> {
         let state = self.state();

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Manifest, Position, Route, Step};
+use cellsync_protocol::{Route, Step};
 use cellsync_replica::{Download, Part, Replica};
+use cellsync_sync::Cursor;
 
 use super::open::remove_replica;
 use super::{Records, Region, State};
@@ -13,18 +14,6 @@ use crate::{Error, Result};
 
 /// The most steps of upkeep that a poll waits for while damage is dropped.
 const MAX_REPAIR_STEPS: usize = 16;
-
-/// Where a region stands, for a poll.
-#[derive(Clone, Debug)]
-pub struct Standing {
-    pub manifest: Option<Manifest>,
-    pub is_damaged: bool,
-    pub receipts_through: u64,
-    /// The last confirmed write's number and name.
-    pub confirmed: (u64, Option<Position>),
-    /// A step that was begun and not finished.
-    pub pending: Option<Step>,
-}
 
 impl Records {
     /// Hides whichever of these keys the replica has.
@@ -95,7 +84,7 @@ impl Region {
     }
 
     /// Where the region stands, once any damage that a search has met is dropped.
-    pub fn standing(&self) -> Result<Standing> {
+    pub fn cursor(&self) -> Result<Cursor> {
         let mut replica = self.replica.lock();
         let replica = opened(&mut replica)?;
         let mut view = replica.view();
@@ -106,19 +95,18 @@ impl Region {
             }
         }
         let table = &self.state().table;
-        Ok(Standing {
+        Ok(Cursor {
+            expects_receipts: table.expects_receipts(),
             is_damaged: view.manifest.is_some() && !view.complete,
             manifest: view.manifest,
             receipts_through: table.ledger().receipts_through,
-            confirmed: (
-                table.ledger().confirmed,
-                table.last_confirmed().and_then(|slot| table.name(slot)),
-            ),
+            confirmed: table.confirmed(),
             pending: replica.pending().cloned(),
         })
     }
 
     pub fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
+        self.state().target_count = Some(step.target.count);
         self.replica.lock().as_mut().ok_or(cellsync_replica::Error::Gone)?.begin(step)
     }
 
@@ -138,15 +126,15 @@ impl Region {
         let replica = opened(&mut replica)?;
         let from = replica.view().manifest.map(|manifest| manifest.held());
         let retires = part.is_last() && has_receipts;
+        let has_other_copy = self.state().table.shows_other_copy(part.receipts());
         let since = {
-            // A pack brings a covered capture's id only with its end, unless another copy of the device has added it.
+            // A pack brings a covered capture's id only with its end, unless another copy of the
+            // device has added it.
             let table = &self.state().table;
             let has_gone_back =
                 from.is_none_or(|from| from.version < table.ledger().receipts_through);
-            let is_plain_pack = step.route != Route::Compare
-                && !step.restored
-                && !has_gone_back
-                && !table.shows_other_copy(part.receipts());
+            let is_plain_pack =
+                step.route != Route::Compare && !step.restored && !has_gone_back && !has_other_copy;
             if is_plain_pack { table.ledger().covered } else { 0 }
         };
         if retires {
@@ -158,6 +146,12 @@ impl Region {
         }
         let outcome = self.context.compute(|| replica.install(part));
         let retires = retires && outcome.is_ok();
+        if (from.is_none() || has_other_copy)
+            && replica.view().snapshot.may_have_ids_of(&self.context.device)
+        {
+            // They may be captures from before the tablet was imaged again.
+            self.state().table.edit_ledger().lacks_shared = true;
+        }
         self.show_records(replica, since, Vec::new(), retires);
         self.context.upkeep_is_due.notify_one();
         if retires && (from.is_none() || step.restored) {

@@ -7,7 +7,9 @@
 mod flush;
 mod install;
 mod open;
+mod sync;
 mod trim;
+mod upload;
 mod write;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -18,9 +20,8 @@ use cellsync_index::{Index, Snapshot};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
-pub use install::Standing;
 pub use open::verify;
-pub use write::{Holding, Write};
+pub use write::{Content, Holding, Write};
 
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
@@ -51,6 +52,8 @@ pub struct State {
     pub table: WriteTable,
     /// How many records the latest download leads to.
     pub target_count: Option<u64>,
+    /// Whether that download is let onto a full disk, in case it brings deletes.
+    uses_reserve: bool,
     segments: Vec<Segment>,
     /// The serials of segments that are waiting for compaction.
     to_compact: VecDeque<u32>,
@@ -195,10 +198,17 @@ impl Region {
 
     fn note_damaged(&self, number: u64) {
         let table = &mut self.state().table;
-        if !matches!(table.ledger().skipped.get(&number), Some(Skip::Damaged)) {
+        if !matches!(
+            table.ledger().skipped.get(&number),
+            Some(Skip::Damaged | Skip::DamagedAfterConfirmation)
+        ) {
             let is_confirmed = number <= table.ledger().confirmed && !self.context.is_plain;
-            let outlook = if is_confirmed { "the cloud has it" } else { "it had no other copy" };
-            table.edit_ledger().skipped.insert(number, Skip::Damaged);
+            let (skip, outlook) =
+                match is_confirmed && !table.ledger().skipped.contains_key(&number) {
+                    true => (Skip::DamagedAfterConfirmation, "the cloud has it"),
+                    false => (Skip::Damaged, "it had no other copy"),
+                };
+            table.edit_ledger().skipped.insert(number, skip);
             table.report_damage(format!(
                 "write {number} in the capture log of region {} is damaged; {outlook}",
                 self.name

@@ -147,8 +147,15 @@ impl Region {
             is_busy: index.is_busy(),
         };
         let (segments, to_compact) = (contents.segments, Default::default());
-        let state =
-            State { table, target_count: None, segments, to_compact, captures, records: None };
+        let state = State {
+            table,
+            target_count: None,
+            uses_reserve: false,
+            segments,
+            to_compact,
+            captures,
+            records: None,
+        };
         let region = Region {
             name: log.region.clone(),
             log,

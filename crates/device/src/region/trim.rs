@@ -14,8 +14,6 @@ use crate::table::Slot;
 #[derive(Debug)]
 pub(super) struct Chores {
     ticked: Instant,
-    /// The last write that this pass has checked.
-    scrubbed: u64,
     /// While the disk is short: the last write and the last confirmed one, as of the last search
     /// for something to free.
     pressure: Option<(u64, u64)>,
@@ -23,7 +21,7 @@ pub(super) struct Chores {
 
 impl Chores {
     pub fn new() -> Chores {
-        Chores { ticked: Instant::now(), scrubbed: 0, pressure: None }
+        Chores { ticked: Instant::now(), pressure: None }
     }
 }
 
@@ -91,6 +89,23 @@ impl Region {
         self.state().table.limit_lag(0);
         self.save_ledger()?;
         self.summarize()
+    }
+
+    /// Takes every confirmed capture off the disk. The region must have been left, so none is live.
+    pub fn erase_confirmed(&self) -> Result<()> {
+        let _chores = self.chores.lock();
+        let mut state = self.state();
+        state.table.expire_confirmed();
+        state.table.forget(true);
+        drop(state);
+        self.save_ledger()?;
+        // The index goes first, which makes room to copy the log's other writes.
+        self.rebuild_index()?;
+        let serials = self.state().wasteful_segments(true);
+        serials
+            .into_iter()
+            .try_for_each(|serial| self.context.reserve.insist(|| self.compact(serial)))?;
+        Ok(self.log.disk.sync_dir(&self.log.dir)?)
     }
 
     fn expire(&self, chores: &mut Chores) {
@@ -164,18 +179,19 @@ impl Region {
         Ok(())
     }
 
-    /// Checks about `bytes` more of the log. Returns true at the end of a pass.
-    pub fn scrub_log(&self, bytes: u64) -> Result<bool> {
-        let mut chores = self.chores.lock();
+    /// Checks about `bytes` more of the log, from the write after `checked`, which it moves on.
+    /// Returns true at the end of a pass.
+    pub fn scrub_log(&self, checked: &mut u64, bytes: u64) -> Result<bool> {
+        let _chores = self.chores.lock();
         let state = self.state();
-        let slots = state.table.after(chores.scrubbed);
+        let slots = state.table.after(*checked);
         let count =
             slots.first().map_or(0, |first| (bytes / first.place.bytes().max(1024)) as usize + 1);
         let numbers: Vec<_> = slots.iter().take(count).map(|slot| slot.number).collect();
         let is_done = count >= slots.len();
         drop(state);
         self.read(&numbers)?;
-        chores.scrubbed = numbers.last().copied().filter(|_| !is_done).unwrap_or(0);
+        *checked = numbers.last().copied().filter(|_| !is_done).unwrap_or(0);
         if is_done {
             self.ledger.lock().distrust();
         }

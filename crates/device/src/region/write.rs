@@ -20,30 +20,43 @@ const CODE_TOLERANCE: f32 = 0.01;
 /// An open looks up each write that the ledger hasn't seen in the replica, with a read of the disk.
 const MAX_LOOKUPS_AT_OPEN: u64 = 64;
 
-/// A checked add, or with no vector a delete.
+/// A checked add or delete.
 #[derive(Clone, Copy, Debug)]
 pub struct Write<'a> {
     /// Its position in the caller's list.
     pub index: usize,
     pub hash: Key,
     pub key: &'a str,
+    /// A delete has none.
+    pub content: Option<Content<'a>>,
+}
+
+/// What an add saves. Two are equal however their payloads' JSON is spelled.
+#[derive(Clone, Copy, Debug)]
+pub struct Content<'a> {
     pub payload: &'a str,
     pub vector: &'a [f32],
 }
 
-impl<'a> Write<'a> {
-    fn change(&self) -> Change<'a> {
-        Change { key: self.key, payload: self.payload, vector: bytemuck::cast_slice(self.vector) }
-    }
-
-    /// Whether it has this content, however the payload's JSON is spelled.
-    pub fn repeats(&self, payload: &str, vector: &[f32]) -> bool {
-        self.has_payload(payload) && self.vector == vector
-    }
-
+impl Content<'_> {
     fn has_payload(&self, payload: &str) -> bool {
         let value = |text| serde_json::from_str::<serde_json::Value>(text).unwrap_or_default();
         self.payload == payload || value(self.payload) == value(payload)
+    }
+}
+
+impl PartialEq for Content<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.vector == other.vector && self.has_payload(other.payload)
+    }
+}
+
+impl<'a> Write<'a> {
+    fn change(&self) -> Change<'a> {
+        match self.content {
+            Some(Content { payload, vector }) => Change::add(self.key, payload, vector),
+            None => Change::delete(self.key),
+        }
     }
 
     /// The error for adding this over other content.
@@ -100,7 +113,7 @@ impl Region {
         {
             self.sync_log(&mut writes);
         }
-        if writes.appender.is_in_doubt() && batch.iter().any(|write| write.vector.is_empty()) {
+        if writes.appender.is_in_doubt() && batch.iter().any(|write| write.content.is_none()) {
             // Even a delete of nothing must make sure that a failed add doesn't turn up later.
             self.start_segment(&mut writes)?;
         }
@@ -108,16 +121,16 @@ impl Region {
         if batch.is_empty() {
             return Ok(());
         }
-        let adds = batch.iter().filter(|write| !write.vector.is_empty());
+        let adds = batch.iter().filter_map(|write| Some((write.key, write.content?)));
         let bytes: usize =
-            adds.clone().map(|add| size_of_val(add.vector) + add.payload.len()).sum();
+            adds.clone().map(|(_, add)| size_of_val(add.vector) + add.payload.len()).sum();
         if bytes > 0 {
             // Half as much again, for the log's framing and the index.
             self.context.reserve.admit((bytes + bytes / 2) as u64)?;
         }
         let fresh = adds.filter(|_| batch.len() <= tuning.max_tail_records);
         let originals = fresh
-            .map(|add| self.project(add.key, add.payload, add.vector))
+            .map(|(key, add)| self.project(key, add.payload, add.vector))
             .collect::<Result<_>>()?;
         if !writes.appender.has_room(tuning.segment_bytes) {
             self.start_segment(&mut writes)?;
@@ -140,7 +153,7 @@ impl Region {
     fn without_repeats<'a>(&self, batch: &[Write<'a>]) -> Result<Vec<Write<'a>>> {
         let mut needed = Vec::with_capacity(batch.len());
         for write in batch {
-            let is_needed = if write.vector.is_empty() {
+            let is_needed = if write.content.is_none() {
                 !self.context.is_plain || self.has_capture(write.hash)
             } else {
                 match self.holding(write)? {
@@ -160,15 +173,19 @@ impl Region {
 
     /// Compares an add with the capture that has its key.
     pub fn holding(&self, add: &Write<'_>) -> Result<Holding> {
+        let Some(content) = add.content else { return Ok(Holding::Nothing) };
         let state = self.state();
-        let ledger = state.table.ledger();
-        let (confirmed, forgot_shared) = (ledger.confirmed, ledger.forgot_shared);
+        let (confirmed, may_lack_originals) =
+            (state.table.ledger().confirmed, state.table.may_lack_originals());
         let (slot, has_replica) = (state.table.newest(add.hash).copied(), state.records.is_some());
         drop(state);
         let only_code_is_left = match slot {
             Some(slot) if slot.is_live() || (slot.state == WriteState::Shared && has_replica) => {
                 match self.read_one(slot.number)? {
-                    Some(held) if add.repeats(&held.payload, &held.vector) => {
+                    Some(held)
+                        if content
+                            == (Content { payload: &held.payload, vector: &held.vector }) =>
+                    {
                         return Ok(Holding::Same);
                     }
                     Some(_) => return Ok(Holding::Other),
@@ -176,20 +193,25 @@ impl Region {
                 }
             }
             Some(_) => false,
-            None => forgot_shared,
+            None => may_lack_originals && has_replica,
         };
-        if only_code_is_left { self.holding_by_code(add) } else { Ok(Holding::Nothing) }
+        if only_code_is_left {
+            self.holding_by_code(add.key, content)
+        } else {
+            Ok(Holding::Nothing)
+        }
     }
 
-    fn holding_by_code(&self, add: &Write<'_>) -> Result<Holding> {
-        let Original { id, point, .. } = self.project(add.key, add.payload, add.vector)?;
-        let view = self.context.view.load();
-        let mut snapshots =
-            view.region(&self.name).into_iter().flat_map(|region| region.snapshots());
+    fn holding_by_code(&self, key: &str, add: Content<'_>) -> Result<Holding> {
+        let (device, view) = (&self.context.device, self.context.view.load());
+        let snapshots = view.region(&self.name).into_iter().flat_map(|region| region.snapshots());
+        let id = capture_id(device, key);
+        let mut snapshots = snapshots.filter(|snapshot| snapshot.may_have_ids_of(device));
         let Some((record, anchors)) = snapshots.find_map(|s| Some((s.get(&id)?, s.anchors())))
         else {
             return Ok(Holding::Nothing);
         };
+        let Original { point, .. } = self.project(key, add.payload, add.vector)?;
         let mut held = vec![0.0; point.len()];
         let is_alike =
             add.has_payload(&record.payload) && anchors.decode(record.code, &mut held).is_ok();

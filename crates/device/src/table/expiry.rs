@@ -63,6 +63,13 @@ impl WriteTable {
         (ledger.confirmed, ledger.covered, ledger.ages.expired) = (self.last, self.last, self.last);
     }
 
+    /// Ends the retention of every confirmed write.
+    pub fn expire_confirmed(&mut self) {
+        let ledger = self.edit_ledger();
+        ledger.ages.expired = ledger.confirmed;
+        ledger.ages.stamps.clear();
+    }
+
     /// Bytes of the log that [`WriteTable::forget`] might free.
     pub fn loose_bytes(&self) -> u64 {
         self.loose_bytes
@@ -91,7 +98,7 @@ impl WriteTable {
         self.slots.retain(|slot| {
             let is_spent = spent.next() == Some(true);
             if is_spent {
-                ledger.forgot_shared |= slot.state == WriteState::Shared;
+                ledger.lacks_shared |= slot.state == WriteState::Shared;
                 ledger.skipped.remove(&slot.number);
             }
             !is_spent

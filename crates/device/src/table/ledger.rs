@@ -29,8 +29,9 @@ pub struct Ledger {
     pub skipped: BTreeMap<u64, Skip>,
     /// Receipts whose version is being installed.
     pub staged: Option<Staged>,
-    /// Whether a record of the region may be a capture whose original has expired.
-    pub forgot_shared: bool,
+    /// Whether a record of the region may be a capture whose original has expired, or was made
+    /// on another copy of the device.
+    pub lacks_shared: bool,
     /// Whether the device has stopped searching the region, whatever is left of its replica.
     pub has_left: bool,
     /// As of [`Ledger::written`].
@@ -53,8 +54,14 @@ pub struct Hiding {
 /// Why a write can't be uploaded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Skip {
-    Refused { id: String, reason: String },
+    Refused {
+        id: String,
+        reason: String,
+    },
+    /// Its only copy is damaged.
     Damaged,
+    /// The cloud had confirmed it before its copy here was damaged.
+    DamagedAfterConfirmation,
 }
 
 /// Saved before a version is installed, so that a crash can't part it from its receipts.

@@ -258,6 +258,12 @@ impl WriteTable {
         (self.slots.len() as u64) < self.last
     }
 
+    /// Whether a record under this device's name, whose key has no write here, may be a capture that
+    /// the region shares. If not, it is one that was promoted before its write was forgotten.
+    pub fn may_lack_originals(&self) -> bool {
+        self.ledger.lacks_shared || !self.has_forgotten_some()
+    }
+
     /// Whether a local write takes precedence over the region's record with this key.
     pub fn overrides(&self, key: Key) -> bool {
         self.newest(key).is_some_and(|slot| match slot.state {

@@ -78,7 +78,8 @@ impl WriteTable {
     pub fn evictable(&self, held: u64) -> usize {
         let held = held.min(self.ledger.confirmed);
         let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
-        let skipped = skipped.filter(|slot| slot.is_live() && slot.number <= held);
+        let skipped =
+            skipped.filter(|slot| slot.is_live() && slot.number <= held && self.is_withheld(slot));
         self.live_upto(held).count as usize - skipped.count()
     }
 
@@ -93,7 +94,7 @@ impl WriteTable {
                 break;
             }
             let slot = &self.slots[position];
-            if slot.state == WriteState::Live && self.is_sendable(slot) {
+            if slot.state == WriteState::Live && !self.is_withheld(slot) {
                 self.set_state(position, WriteState::Evicted);
                 excess -= 1;
             }

@@ -5,8 +5,13 @@ use cellsync_protocol::{MAX_UPLOAD_STREAMS, Position, StreamId};
 use super::{Skip, Slot, WriteTable};
 
 impl WriteTable {
-    pub(super) fn is_sendable(&self, slot: &Slot) -> bool {
+    fn is_sendable(&self, slot: &Slot) -> bool {
         !self.ledger.skipped.contains_key(&slot.number)
+    }
+
+    /// Whether the cloud lacks this write, even once later ones are confirmed.
+    pub(super) fn is_withheld(&self, slot: &Slot) -> bool {
+        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Refused { .. } | Skip::Damaged))
     }
 
     pub(super) fn is_refused(&self, slot: &Slot) -> bool {
@@ -59,6 +64,11 @@ impl WriteTable {
             .rfind(|s| self.is_sendable(s))
     }
 
+    /// The number of the last confirmed write, and the name that the next upload must follow.
+    pub fn confirmed(&self) -> (u64, Option<Position>) {
+        (self.ledger.confirmed, self.last_confirmed().and_then(|slot| self.name(slot)))
+    }
+
     /// The streams to ask about: that of the last confirmed write, and as many as fit after it.
     pub fn streams_to_ask(&self) -> Vec<StreamId> {
         let slot = self.last_confirmed().or_else(|| self.unsent().next());
@@ -86,6 +96,11 @@ impl WriteTable {
             let ledger = self.edit_ledger();
             ledger.confirmed = confirmed;
             ledger.ages.unconfirm_after(confirmed);
+            for (_, skip) in ledger.skipped.range_mut(confirmed + 1..) {
+                if let Skip::DamagedAfterConfirmation = skip {
+                    *skip = Skip::Damaged;
+                }
+            }
         }
         newest.is_some() || self.last_confirmed().is_none()
     }

@@ -140,11 +140,6 @@ impl Model {
         open.map(|(id, &(_, tag))| (id.as_str(), tag)).collect()
     }
 
-    /// Whether only the back office has written to `id`.
-    pub fn has_only_admin_writes(&self, id: &str) -> bool {
-        self.writes[id].iter().all(|(batch, _)| self.outcomes[batch.0].author.is_none())
-    }
-
     /// The writes that the cloud is known to have replaced.
     pub fn replaced(&self) -> BTreeSet<Tag> {
         let replaces = |(batch, _): &Write| {

@@ -117,10 +117,9 @@ impl Tablet {
     fn add(&self, engine: &Engine, reuse: f64) -> Result<()> {
         let (world, sim) = (&self.world, &self.world.sim);
         let home = &engine.status().regions[0];
-        // Once it has forgotten a shared capture, it takes any record under its name for one.
+        // It takes any record under its name for a shared capture, unless it knows better.
         let is_free = |model: &Model, id: &str, tag: Option<Tag>| {
-            (tag.is_none() && model.is_last_writer(&self.name, id))
-                || (model.has_only_admin_writes(id) && !world.short_retention)
+            tag.is_none() && model.is_last_writer(&self.name, id)
         };
         let mut reused = sim.pick(self.own_ids(home, is_free)).filter(|_| sim.chance(reuse));
         let count = if sim.chance(0.1) { sim.range(4..14) } else { sim.range(1..3) };

@@ -8,7 +8,7 @@ use cellsync_protocol::WireError;
 use http::StatusCode;
 use tokio::time::sleep;
 
-use crate::Error;
+use crate::{Error, LocalError};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(40);
 /// Short, since a link that returns should be used at once, and a dead one costs the cloud nothing.
@@ -37,7 +37,7 @@ pub enum Failure {
     Lasting(Error),
     /// The fault is on the device.
     #[error(transparent)]
-    Local(#[from] Error),
+    Local(#[from] LocalError),
 }
 
 impl Failure {
@@ -71,6 +71,15 @@ impl Failure {
                 )
             }
             failure => matches!(failure, Failure::Lasting(Error::Unauthorized(_))),
+        }
+    }
+
+    /// Whether the device's other connections may lead the same bad way. A node that is only busy
+    /// says so with 429, and new connections would add to its work.
+    pub fn casts_doubt_on_connections(&self) -> bool {
+        match self {
+            Failure::Status { status, .. } => status.is_server_error(),
+            failure => matches!(failure, Failure::Cut(_) | Failure::Stalled | Failure::Unusable(_)),
         }
     }
 
@@ -131,9 +140,8 @@ impl Backoff {
         urls: usize,
     ) -> Result<(), Error> {
         match failure {
-            Failure::Lasting(error) | Failure::Local(error) if self.lasting >= urls => {
-                return Err(error);
-            }
+            Failure::Lasting(error) if self.lasting >= urls => return Err(error),
+            Failure::Local(error) if self.lasting >= urls => return Err(Error::Local(error)),
             Failure::Lasting(_) | Failure::Local(_) => self.lasting += 1,
             // A URL that is down has no opinion.
             _ => {}

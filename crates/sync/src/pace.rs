@@ -6,14 +6,16 @@
 use std::time::Duration;
 
 use cellsync_protocol::MAX_UPLOAD_BYTES;
+use tokio::time::Instant;
 
-/// How long a request should take. A cut wastes no more of a long one than of a short one, but a
-/// silent cut is noticed later.
-const REQUEST_TIME: Duration = Duration::from_secs(8);
-/// What a confirmation is taken to need beyond the round trip of a request for the marks.
-const LOGGING_TIME: Duration = Duration::from_millis(300);
-/// The most that a follower starts early, and that a punctual request is late. The cloud logs a
-/// follower's first frames after some seconds, and skips them unless all before is logged by then.
+/// How long a request should take to send. Only its reply shows that the node is still there, so
+/// this is half of the time for which a lost node may stall a device.
+const REQUEST_TIME: Duration = Duration::from_millis(2250);
+/// What a confirmation is taken to need beyond a round trip and the cloud's own reported time.
+const LATENCY_MARGIN: Duration = Duration::from_millis(300);
+/// With two requests in flight, the link idles once a confirmation takes longer than a request.
+const MAX_LATENCY: Duration = REQUEST_TIME;
+/// The most that a punctual request is late.
 const LEEWAY: Duration = Duration::from_millis(1500);
 /// How many punctual requests it takes to trust followers again after one was sent in vain.
 const WARY_REQUESTS: u32 = 16;
@@ -22,9 +24,9 @@ const FIRST_SPEED: f64 = 8_000.0;
 const LEAST_SPEED: f64 = 250.0;
 /// How much one request may raise the guess.
 const MAX_SPEEDUP: f64 = 8.0;
-/// How much of the guess a follower's speed replaces. It varies with the overlap, and seems high if
-/// the reply ahead of it was late.
-const FOLLOWER_WEIGHT: f64 = 0.25;
+/// How much of an estimate one sample replaces. A follower's speed varies with the overlap, and seems
+/// high if the reply ahead of it was late.
+const SAMPLE_WEIGHT: f64 = 0.25;
 /// Leaves room under [`MAX_UPLOAD_BYTES`] for the last frame, which may run over.
 const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
 
@@ -33,15 +35,21 @@ const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
 pub struct Pace {
     /// In bytes a second.
     speed: f64,
-    /// From a request's last byte to its reply.
-    latency: Duration,
+    round_trip: Duration,
+    /// The mean time that the cloud says it takes from an upload's last byte to its reply.
+    logging_time: Duration,
     /// How many more requests must take as long as expected before one gets a follower.
     wary: u32,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { speed: FIRST_SPEED, latency: LOGGING_TIME, wary: 1 }
+        Pace {
+            speed: FIRST_SPEED,
+            round_trip: Duration::ZERO,
+            logging_time: Duration::ZERO,
+            wary: 1,
+        }
     }
 }
 
@@ -54,23 +62,47 @@ impl Pace {
         Duration::from_secs_f64(bytes as f64 / self.speed)
     }
 
-    /// When a request's follower starts, if at all: after its own start, or if it has `followed`
-    /// another, after that one's reply.
-    pub fn follow_after(&self, bytes: usize, followed: bool) -> Option<Duration> {
+    /// From a request's last byte to its reply, erring on the long side.
+    pub fn latency(&self) -> Duration {
+        (self.round_trip + self.logging_time + LATENCY_MARGIN).min(MAX_LATENCY)
+    }
+
+    /// When the follower should start, if at all, of a request that started at `start`. If that one
+    /// has followed another, `ahead_answered` is when the other's reply came.
+    pub fn follow_at(
+        &self,
+        bytes: usize,
+        start: Instant,
+        ahead_answered: Option<Instant>,
+    ) -> Option<Instant> {
         let is_slow_link = self.request_bytes() < MAX_REQUEST_BYTES;
-        let head_start = if followed { self.latency } else { Duration::ZERO };
-        self.expected(bytes).checked_sub(head_start).filter(|_| is_slow_link && self.wary == 0)
+        // Going by its start keeps any overlap, and going by the reply overcorrects it.
+        let began = match ahead_answered {
+            Some(answered) => start + (answered - start) / 2 - self.latency() / 2,
+            None => start,
+        };
+        (is_slow_link && self.wary == 0).then(|| began + self.expected(bytes))
     }
 
     /// Learns from a request with no frames.
     pub fn asked(&mut self, took: Duration) {
-        self.latency = (took + LOGGING_TIME).min(LEEWAY);
+        self.round_trip = took.min(LEEWAY);
+    }
+
+    /// Learns how long the cloud says that it took to log an upload.
+    pub fn logged_in(&mut self, time: Duration) {
+        self.logging_time = self.logging_time.mul_f64(1.0 - SAMPLE_WEIGHT)
+            + time.min(2 * MAX_LATENCY).mul_f64(SAMPLE_WEIGHT);
     }
 
     /// Learns from a request that was answered `took` after it started, or after the one ahead.
     pub fn answered(&mut self, bytes: usize, took: Duration, followed: bool, is_all_logged: bool) {
         let (expected, is_long) = (self.expected(bytes), took > REQUEST_TIME / 2);
-        let took = if is_long && !followed { took - self.latency } else { took };
+        let took = if is_long && !followed {
+            took - (self.latency() - LATENCY_MARGIN).min(took / 2)
+        } else {
+            took
+        };
         let speed = bytes as f64 / took.as_secs_f64().max(1e-3);
         self.wary = match took {
             _ if !is_all_logged => WARY_REQUESTS,
@@ -78,8 +110,7 @@ impl Pace {
             _ => self.wary.max(1),
         };
         if followed {
-            self.speed +=
-                FOLLOWER_WEIGHT * (speed.clamp(LEAST_SPEED, 2.0 * self.speed) - self.speed);
+            self.speed += SAMPLE_WEIGHT * (speed.clamp(LEAST_SPEED, 2.0 * self.speed) - self.speed);
         } else if is_long || speed > self.speed {
             // A short request mostly measures the round trip.
             self.speed = speed.clamp(LEAST_SPEED, MAX_SPEEDUP * self.speed);

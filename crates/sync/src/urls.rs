@@ -5,14 +5,14 @@ use std::time::Duration;
 use tokio::time::Instant;
 use url::{Host, ParseError, Url};
 
-use crate::{Error, Result};
+use crate::Error;
 
 /// How long hints are ignored after one has led to a URL that fails. It may be down, or out of
 /// this device's reach alone.
 const DISTRUST: Duration = Duration::from_secs(60);
 
 /// Checks a cloud's URL, and returns it without a closing slash.
-pub fn base_url(text: &str, allow_http: bool) -> Result<String> {
+pub fn base_url(text: &str, allow_http: bool) -> Result<String, Error> {
     let invalid = |why: &str| Error::Invalid(format!("the cloud's URL {text:?} {why}"));
     let schemeless = || invalid("must start with https:// or http://");
     let url = Url::parse(text.trim()).map_err(|error| match error {
@@ -37,7 +37,7 @@ pub fn base_url(text: &str, allow_http: bool) -> Result<String> {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Urls {
     all: Vec<String>,
     /// It only rises, so that it also tells two visits to one URL apart.
@@ -80,7 +80,7 @@ impl Urls {
         }
     }
 
-    /// Goes to the node that the cloud has named as the writer, if the device was given its URL.
+    /// Goes to the node that the cloud has named, if the device was given its URL.
     pub fn follow(&mut self, hint: &str) {
         let (count, hint) = (self.all.len(), base_url(hint, true).ok());
         let is_hinted =

@@ -1,0 +1,124 @@
+//! All that an open device holds, and how a sync reaches it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use cellsync_host::Lock;
+use cellsync_protocol::Health;
+use cellsync_sync::{Contact, LocalError, Progress, Regions, Tablet};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{status, upkeep, wipe};
+use crate::context::Context;
+use crate::double_write::DoubleWriteFile;
+use crate::identity::Identity;
+use crate::region::Region;
+use crate::saved_state::{Access, StateFile};
+
+#[derive(Debug)]
+pub struct Core {
+    pub context: Arc<Context>,
+    pub regions: ArcSwap<Regions<Region>>,
+    pub identity: Mutex<(DoubleWriteFile, Identity)>,
+    pub saved: StateFile,
+    /// Why the bundle that the options name wasn't installed, until a sync makes that moot.
+    pub seed_error: Mutex<Option<String>>,
+    /// What is going wrong with each region's upkeep.
+    pub upkeep_errors: Mutex<BTreeMap<Arc<str>, String>>,
+    /// Held during a wipe.
+    pub wiping: Mutex<()>,
+    /// Last, so that the folder is released after all its files.
+    pub _lock: Lock,
+}
+
+impl Core {
+    /// Saves what a crash may lose harmlessly.
+    pub fn flush(&self) -> crate::Result<()> {
+        self.regions.load().all.iter().try_for_each(|region| region.wind_up())?;
+        self.saved.save(&self.context.reserve)
+    }
+}
+
+impl Tablet for Core {
+    type Region = Region;
+
+    fn regions(&self) -> Arc<Regions<Region>> {
+        self.regions.load_full()
+    }
+
+    fn upload_is_due(&self) -> &Notify {
+        &self.context.upload_is_due
+    }
+
+    fn health(&self) -> Result<Health, LocalError> {
+        Ok(Health {
+            pending: status::pending(self),
+            free_bytes: self.context.reserve.free_bytes()?,
+            build: env!("CARGO_PKG_VERSION").into(),
+            last_error: status::status(self).last_error,
+        })
+    }
+
+    fn assign(&self, names: &[String]) -> Result<(), LocalError> {
+        let Core { context, regions, identity, .. } = self;
+        let (file, identity) = &mut *identity.lock();
+        let mut assigned = identity.clone();
+        assigned.regions = names.to_vec();
+        context.reserve.insist(|| file.save(&assigned))?;
+        *identity = assigned;
+        let mut all = regions.load().all.clone();
+        let joined = names.iter().try_for_each(|name| {
+            match all.iter().find(|region| *region.name == **name) {
+                Some(region) => region.join(),
+                None => Region::open(context.clone(), name, true).map(|new| all.push(new.into())),
+            }
+        });
+        // Opening shows a region to searches, and nothing would ever finish or leave it.
+        let is_kept = |name: &str| regions.load().all.iter().any(|region| &*region.name == name);
+        joined.inspect_err(|_| context.view.retain(is_kept))?;
+        let rank = |region: &Arc<Region>| names.iter().position(|name| **name == *region.name);
+        all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
+        regions.store(Arc::new(Regions::new(all, names.len())));
+        Ok(())
+    }
+
+    fn leave_former_regions(&self) -> Result<(), LocalError> {
+        let (regions, versions) = (self.regions(), self.context.view.load().versions.clone());
+        if regions.assigned().iter().all(|region| versions.contains_key(&*region.name)) {
+            regions
+                .former()
+                .iter()
+                .filter(|region| region.has_remains())
+                .try_for_each(|region| region.leave())?;
+        }
+        Ok(())
+    }
+
+    fn repair(&self) {
+        // The status shows any error.
+        _ = upkeep::maintain(self);
+    }
+
+    fn wipe(&self) -> Result<(), LocalError> {
+        Ok(wipe::wipe(self)?)
+    }
+
+    fn note(&self, contact: Contact<'_>) {
+        let saved = &mut *self.saved.lock();
+        match (contact, saved.access) {
+            (Contact::InStep(region), _) => {
+                saved.in_step_ms.insert(region.into(), self.context.host.clock.unix_ms());
+                *self.seed_error.lock() = None;
+            }
+            (Contact::Accepted, Access::Revoked | Access::Wiped) => saved.access = Access::Granted,
+            (Contact::Refused, Access::Granted) => saved.access = Access::Revoked,
+            (Contact::Accepted | Contact::Refused, _) => {}
+        }
+    }
+
+    fn progress(&self) -> Progress {
+        status::progress(self)
+    }
+}

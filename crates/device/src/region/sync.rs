@@ -1,0 +1,113 @@
+//! A region, as a sync reaches it.
+
+use std::io;
+use std::sync::Arc;
+
+use cellsync_protocol::{Route, Step, UploadReply};
+use cellsync_replica::{Download, Part, Source};
+use cellsync_sync::{Backlog, Batch, BatchPlan, Cursor, LocalError};
+
+use super::Region;
+use crate::Error;
+
+/// A pack lies on the disk while it is staged, and again as records and leaves.
+const DISK_BYTES_PER_PACK_BYTE: u64 = 3;
+/// About what staging a step takes beside its pack: a folder, the receipts, and a commit.
+const STAGING_BYTES: u64 = 64 << 10;
+
+impl Region {
+    /// Finds room for a step. A delete must reach a tablet whose disk is full, so a step that fits the
+    /// reserve is downloaded even then. [`cellsync_sync::Region::install`] refuses it if it has none.
+    fn make_room(&self, step: &Step) -> crate::Result<()> {
+        let reserve = &self.context.reserve;
+        let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
+        let bytes = pack_bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE);
+        let admitted = reserve.admit(bytes);
+        let uses_reserve = matches!(admitted, Err(Error::DiskFull))
+            && step.route != Route::Compare
+            && reserve.could_hold(bytes)?;
+        self.state().uses_reserve = uses_reserve;
+        if uses_reserve { reserve.release_for(pack_bytes + STAGING_BYTES) } else { admitted }
+    }
+}
+
+#[async_trait::async_trait]
+impl cellsync_sync::Region for Region {
+    type Download = Download;
+    type Part = Part;
+
+    fn name(&self) -> &Arc<str> {
+        &self.name
+    }
+
+    fn backlog(&self) -> Backlog {
+        let table = &self.state().table;
+        Backlog {
+            last: table.last(),
+            confirmed: table.ledger().confirmed,
+            has_confirmed: table.last_confirmed().is_some(),
+            first_unsent: table.unsent().next().map(|slot| slot.number),
+        }
+    }
+
+    fn next_batch(&self, plan: BatchPlan) -> Result<Batch, LocalError> {
+        Ok(self.read_batch(plan)?)
+    }
+
+    fn apply_ack(&self, batch: &Batch, reply: UploadReply) -> Result<bool, LocalError> {
+        Ok(self.take_reply(batch, reply)?)
+    }
+
+    fn cursor(&self) -> Result<Cursor, LocalError> {
+        Ok(Region::cursor(self)?)
+    }
+
+    fn version(&self) -> Option<u64> {
+        let view = self.context.view.load();
+        let (version, _) = view.region(&self.name).filter(|view| view.is_complete())?.version?;
+        Some(version)
+    }
+
+    fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
+        self.make_room(&step).map_err(|error| match error {
+            Error::Io(error) => error,
+            _ => io::Error::new(io::ErrorKind::StorageFull, error),
+        })?;
+        Region::begin(self, step)
+    }
+
+    async fn download(
+        &self,
+        download: &mut Download,
+        source: &dyn Source,
+    ) -> cellsync_replica::Result<Part> {
+        download.next(source).await
+    }
+
+    fn admit(&self, bytes: u64) -> Result<(), LocalError> {
+        if self.state().uses_reserve { Ok(()) } else { Ok(self.context.reserve.admit(bytes)?) }
+    }
+
+    fn install(
+        &self,
+        step: &Step,
+        part: Part,
+    ) -> Result<cellsync_replica::Result<bool>, LocalError> {
+        if self.state().uses_reserve {
+            if !part.removes_records() {
+                return Err(Error::DiskFull.into());
+            }
+            self.context.reserve.release_for(u64::MAX)?;
+        }
+        let is_last = part.is_last();
+        Ok(Region::install(self, step, part, true)?.map(|()| is_last))
+    }
+
+    fn abandon(&self) {
+        Region::abandon(self);
+    }
+
+    fn settle(&self, head: u64, confirmed: u64, keep_captures: u64) {
+        Region::settle(self, head, confirmed, keep_captures);
+    }
+}

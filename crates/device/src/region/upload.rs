@@ -1,0 +1,88 @@
+//! Reading the log for uploads, and taking the cloud's replies.
+
+use cellsync_protocol::{
+    Action, Frame, MAX_FRAME_WRITES, PackedVectors, Position, Refusal, StreamId, UploadReply,
+    Write, capture_id, seal,
+};
+use cellsync_sync::{Batch, BatchPlan};
+
+use super::Region;
+use crate::Result;
+use crate::table::Skip;
+
+impl Region {
+    pub(super) fn read_batch(&self, plan: BatchPlan) -> Result<Batch> {
+        if plan.has_frames() && !self.state().table.ledger().offered {
+            self.state().table.edit_ledger().offered = true;
+            // It matters only to seeding, and a disk that stays full or broken must not stop uploads.
+            _ = self.save_ledger().or_else(|_| self.save_ledger());
+        }
+        let state = self.state();
+        let mut batch = plan.start(state.table.streams_to_ask(), state.table.confirmed());
+        drop(state);
+
+        while let Some((sent, after)) = batch.next_frame() {
+            let Some((numbers, first)) = self.next_run(sent, batch.streams()) else { break };
+            let originals: Vec<_> =
+                self.read(&numbers)?.into_iter().map_while(|read| read).collect();
+            let Some(more) = originals.len().checked_sub(1) else {
+                // Reading it has marked it as damaged, so the next frame starts after it.
+                batch.skip(numbers[0]);
+                continue;
+            };
+            let values: Vec<f32> =
+                originals.iter().flat_map(|read| &read.vector).copied().collect();
+            let writes = originals.into_iter().map(|read| Write {
+                key: read.key,
+                action: if read.is_delete {
+                    Action::Delete
+                } else {
+                    Action::Add { payload: read.payload }
+                },
+            });
+            let vectors = PackedVectors::pack(&values, self.context.collection.dtype);
+            let frame = seal(&Frame { first, after, writes: writes.collect(), vectors });
+            batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
+        }
+        // Once a later write is logged, only the ledger tells that a damaged one wasn't.
+        let steps_over =
+            self.state().table.ledger().skipped.range(batch.confirmed() + 1..).next().is_some();
+        if steps_over {
+            self.save_ledger_if_room()?;
+        }
+        Ok(batch)
+    }
+
+    /// The numbers of the next frame's writes after `sent`, and the name of the first, if they are of
+    /// one of `streams`.
+    fn next_run(&self, sent: u64, streams: &[StreamId]) -> Option<(Vec<u64>, Position)> {
+        let table = &self.state().table;
+        let mut slots = table.sendable_after(sent).peekable();
+        let first = *slots.peek()?;
+        let stream = table.stream_of(first).filter(|stream| streams.contains(&stream.id))?;
+        let run = slots.zip(first.number..).take_while(|(slot, number)| {
+            slot.number == *number && table.stream_of(slot) == Some(stream)
+        });
+        let most = self.context.tuning.frame_writes.clamp(1, MAX_FRAME_WRITES);
+        Some((run.map(|(_, number)| number).take(most).collect(), table.name(first)?))
+    }
+
+    pub(super) fn take_reply(&self, batch: &Batch, reply: UploadReply) -> Result<bool> {
+        let is_known =
+            self.state().table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
+        reply.refused.map_or(Ok(()), |refusal| self.step_over(refusal))?;
+        Ok(is_known)
+    }
+
+    /// Notes a refusal durably, since the next request makes the write look logged.
+    fn step_over(&self, Refusal { position, reason }: Refusal) -> Result<()> {
+        let Some(number) = self.state().table.named(position).map(|slot| slot.number) else {
+            return Ok(());
+        };
+        let Some(write) = self.read_one(number)? else { return Ok(()) };
+        let id = capture_id(&self.context.device, &write.key);
+        self.state().table.edit_ledger().skipped.insert(number, Skip::Refused { id, reason });
+        self.save_ledger()
+            .inspect_err(|_| _ = self.state().table.edit_ledger().skipped.remove(&number))
+    }
+}

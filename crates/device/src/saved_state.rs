@@ -1,0 +1,108 @@
+//! What a device remembers across restarts, beside its identity and its regions' data.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use cellsync_host::Host;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::double_write::DoubleWriteFile;
+use crate::reserve::DiskReserve;
+
+/// How far the saved time of the last sync may lag. Saving it after each would wear the disk.
+const MAX_SYNC_LAG_MS: u64 = 60_000;
+
+/// Losing it costs time and nothing else: the cloud repeats an order to wipe.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SavedState {
+    /// Random. It tells the cloud this folder from another that has the same token.
+    pub folder_id: [u8; 4],
+    /// When each region was last in step, by the calendar.
+    pub in_step_ms: BTreeMap<String, u64>,
+    pub access: Access,
+    pub scrub: ScrubCursor,
+}
+
+/// What the cloud last said of the token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    #[default]
+    Granted,
+    Revoked,
+    /// The cloud has ordered a wipe, which an open must finish before it answers.
+    Wiping,
+    Wiped,
+}
+
+/// How far the daily check has got. Each index keeps its own place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubCursor {
+    /// How many logs and indexes this pass has finished.
+    pub parts: usize,
+    /// The last write that it has checked, if it is in a log.
+    pub write: u64,
+}
+
+/// A [`SavedState`] and its file.
+#[derive(Debug)]
+pub struct StateFile {
+    current: Mutex<SavedState>,
+    /// With what it holds.
+    file: Mutex<(DoubleWriteFile, Option<SavedState>)>,
+}
+
+impl StateFile {
+    pub fn open(host: &Host, dir: &Path) -> Result<StateFile> {
+        let (file, saved) =
+            DoubleWriteFile::open::<SavedState>(Arc::clone(&host.disk), dir, "state")?;
+        let new = || SavedState { folder_id: host.random(), ..SavedState::default() };
+        let current = saved.clone().unwrap_or_else(new);
+        Ok(StateFile { current: current.into(), file: (file, saved).into() })
+    }
+
+    /// The state, to read or change. Don't touch the disk meanwhile.
+    pub fn lock(&self) -> MutexGuard<'_, SavedState> {
+        self.current.lock()
+    }
+
+    /// Makes the state durable, if it has changed.
+    pub fn save(&self, reserve: &DiskReserve) -> Result<()> {
+        self.save_unless(
+            |saved, current| saved == current,
+            |file, state| reserve.insist(|| file.save(state)),
+        )
+    }
+
+    /// The same, unless only the times have changed, and by little. It spares the disk's reserve.
+    pub fn save_if_due(&self) -> Result<()> {
+        let is_recent = |saved: &SavedState, current: &SavedState| {
+            let is_near = |(region, now): (&String, &u64)| {
+                saved
+                    .in_step_ms
+                    .get(region)
+                    .is_some_and(|then| then.abs_diff(*now) < MAX_SYNC_LAG_MS)
+            };
+            (saved.access, saved.scrub) == (current.access, current.scrub)
+                && current.in_step_ms.iter().all(is_near)
+        };
+        self.save_unless(is_recent, |file, state| file.save(state))
+    }
+
+    fn save_unless(
+        &self,
+        is_saved: impl Fn(&SavedState, &SavedState) -> bool,
+        save: impl FnOnce(&mut DoubleWriteFile, &SavedState) -> Result<()>,
+    ) -> Result<()> {
+        let (file, saved) = &mut *self.file.lock();
+        let current = self.lock().clone();
+        if !saved.as_ref().is_some_and(|saved| is_saved(saved, &current)) {
+            *saved = None;
+            save(file, &current)?;
+            *saved = Some(current);
+        }
+        Ok(())
+    }
+}

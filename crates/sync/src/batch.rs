@@ -1,0 +1,103 @@
+//! The writes that one upload carries. A region numbers its writes from 1, across all its streams.
+
+use cellsync_protocol::{Position, StreamId, UploadHead, UploadReply, seal};
+
+/// How many writes a frame should have. A cut wastes half a frame on average.
+pub const FRAME_WRITES: usize = 8;
+
+/// How far a region's writes have got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    /// The number of the last write.
+    pub last: u64,
+    /// The number of the last that the cloud has confirmed.
+    pub confirmed: u64,
+    /// Whether it could send any confirmed write again, should the cloud have lost it.
+    pub has_confirmed: bool,
+    /// The number of the next to upload, if there is one.
+    pub first_unsent: Option<u64>,
+}
+
+/// What the next upload should carry.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchPlan {
+    pub(crate) nonce: [u8; 8],
+    /// The number and name of the write that it starts after, if that isn't confirmed yet.
+    pub(crate) after: Option<(u64, Position)>,
+    /// It ends with the frame that has this write.
+    pub(crate) last: u64,
+    /// About how long it is. With none it has no frames, and only asks for the marks.
+    pub(crate) bytes: Option<usize>,
+}
+
+impl BatchPlan {
+    /// Whether the upload will carry writes, if there are any.
+    pub fn has_frames(&self) -> bool {
+        self.bytes.is_some()
+    }
+
+    /// Starts the batch. It asks about `streams`, and carries only their writes. `confirmed` is the
+    /// last confirmed write's number, with the name that the next write must follow.
+    pub fn start(self, streams: Vec<StreamId>, confirmed: (u64, Option<Position>)) -> Batch {
+        let (sent, after) = self.after.map_or(confirmed, |(number, name)| (number, Some(name)));
+        let head = UploadHead { nonce: self.nonce, streams };
+        let body = seal(&head);
+        Batch { plan: self, head, body, confirmed: confirmed.0, sent, after, end: None }
+    }
+}
+
+/// One upload.
+#[derive(Debug)]
+pub struct Batch {
+    plan: BatchPlan,
+    head: UploadHead,
+    body: Vec<u8>,
+    confirmed: u64,
+    sent: u64,
+    after: Option<Position>,
+    /// The number and name of its last write, if it has any.
+    pub(crate) end: Option<(u64, Position)>,
+}
+
+impl Batch {
+    /// The streams that it asks about.
+    pub fn streams(&self) -> &[StreamId] {
+        &self.head.streams
+    }
+
+    /// The number of the last write that was confirmed when it was made.
+    pub fn confirmed(&self) -> u64 {
+        self.confirmed
+    }
+
+    /// While it has room for another frame: the number that the frame's writes must be above, and
+    /// the frame's [`after`](cellsync_protocol::Frame::after).
+    pub fn next_frame(&self) -> Option<(u64, Option<Position>)> {
+        let bytes = self.plan.bytes?;
+        let has_room =
+            self.end.is_none() || (self.body.len() < bytes && self.sent < self.plan.last);
+        has_room.then_some((self.sent, self.after))
+    }
+
+    /// Adds a sealed frame, whose last write has this number and name.
+    pub fn push(&mut self, frame: &[u8], number: u64, name: Position) {
+        self.body.extend_from_slice(frame);
+        (self.sent, self.after, self.end) = (number, Some(name), Some((number, name)));
+    }
+
+    /// Steps over a write that can't be sent.
+    pub fn skip(&mut self, number: u64) {
+        self.sent = number;
+    }
+
+    pub(crate) fn take_body(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.body)
+    }
+
+    /// Whether `reply` shows that all its writes are logged.
+    pub(crate) fn is_logged(&self, reply: &UploadReply) -> bool {
+        let mut marks = self.head.streams.iter().zip(&reply.marks);
+        self.end
+            .is_none_or(|(_, end)| marks.any(|(id, &mark)| *id == end.stream && mark >= end.seq))
+    }
+}

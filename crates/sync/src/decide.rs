@@ -1,0 +1,175 @@
+//! What to do about a region, given where it stands and what the cloud has said. Nothing here does IO.
+
+use std::collections::BTreeSet;
+
+use cellsync_protocol::{
+    Health, Manifest, Next, Poll, PollReply, Position, Route, Step, WipeOrder, WireError,
+    check_name, open,
+};
+
+use crate::reply::STALE;
+
+/// Where a region's downloads stand.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Cursor {
+    /// The version that it holds, once its first download is complete.
+    pub manifest: Option<Manifest>,
+    /// Whether it has lost records of that version.
+    pub is_damaged: bool,
+    /// The version up to which it has applied its receipts.
+    pub receipts_through: u64,
+    /// Whether it has writes that receipts may speak of.
+    pub expects_receipts: bool,
+    /// The last confirmed write's number and name.
+    pub confirmed: (u64, Option<Position>),
+    /// A step that was begun and not finished, even before a restart.
+    pub pending: Option<Step>,
+}
+
+/// What a poll's reply calls for.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Decision {
+    /// The region is at the head.
+    InStep,
+    /// Take this step.
+    Step(Step),
+    /// Ask again soon. A sync must reach `head`, if that is known to be beyond the region's version.
+    Wait { head: Option<u64> },
+    /// Keep what the region has, and report that the cloud has lost history.
+    Forked,
+}
+
+impl Cursor {
+    pub(crate) fn poll(&self, nonce: [u8; 8], health: Health) -> Poll {
+        Poll {
+            nonce,
+            holds: self.manifest.as_ref().map(Manifest::held),
+            damaged: self.is_damaged,
+            receipts_through: self.receipts_through,
+            confirmed: self.confirmed.1,
+            health,
+        }
+    }
+
+    /// The step to finish before any poll.
+    pub(crate) fn unfinished_step(&self) -> Option<Step> {
+        let mut step = self.pending.clone()?;
+        // The region may have gained or lost receipts since the cloud named this step.
+        if !step.restored {
+            let lacks_some = self.receipts_through < step.target.version && self.expects_receipts;
+            step.receipts_after = lacks_some.then_some(self.receipts_through);
+        }
+        Some(step)
+    }
+
+    /// Whether the reply to a poll from `earlier` still fits. Later confirmations don't matter.
+    pub(crate) fn is_where(&self, earlier: &Cursor) -> bool {
+        let place = |c: &Cursor| {
+            (c.manifest.as_ref().map(Manifest::held), c.is_damaged, c.receipts_through)
+        };
+        self.pending.is_none() && place(self) == place(earlier)
+    }
+
+    /// Reads the reply to a poll from here.
+    pub(crate) fn decide(&self, head: u64, next: Next) -> Result<Decision, WireError> {
+        let version = self.manifest.as_ref().map(|manifest| manifest.version);
+        // Receipts from beyond the head are of a lost history, so all must be read again.
+        let is_ahead = self.receipts_through > head;
+        let restart = |step| Step { restored: true, receipts_after: Some(0), ..step };
+        Ok(match (next, &self.manifest) {
+            (Next::InStep, Some(held)) if held.version == head && is_ahead => {
+                let (target, route) = (held.clone(), Route::Stay);
+                Decision::Step(Step { target, route, restored: true, receipts_after: Some(0) })
+            }
+            (Next::InStep, _) if version == Some(head) => Decision::InStep,
+            (Next::InStep, _) => {
+                return Err(WireError::Malformed("its version is not the device's"));
+            }
+            (Next::Step(step), _) => Decision::Step(if is_ahead { restart(step) } else { step }),
+            (Next::Wait, _) => Decision::Wait { head: Some(head).filter(|_| Some(head) > version) },
+            (Next::Unassigned, _) => Decision::Wait { head: None },
+            (Next::Forked, _) => Decision::Forked,
+        })
+    }
+}
+
+/// The cloud's answer to a poll.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Answer {
+    Reply(PollReply),
+    /// The token is revoked, and the device must erase all but its unconfirmed writes.
+    Wipe,
+}
+
+impl Answer {
+    /// Checks that `bytes` are a whole answer to the poll with this nonce, and make sense.
+    pub fn read(bytes: &[u8], nonce: [u8; 8]) -> Result<Answer, WireError> {
+        if let Ok(order) = open::<WipeOrder>(bytes) {
+            return if order.nonce == nonce { Ok(Answer::Wipe) } else { Err(STALE) };
+        }
+        let reply: PollReply = open(bytes)?;
+        let names: BTreeSet<_> =
+            reply.assigned.iter().filter(|name| check_name(name).is_ok()).collect();
+        let is_assigned = !names.is_empty() && names.len() == reply.assigned.len();
+        if reply.nonce == nonce && is_assigned { Ok(Answer::Reply(reply)) } else { Err(STALE) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(version: u64, receipts_through: u64) -> Cursor {
+        let manifest = Some(Manifest { version, ..Manifest::default() });
+        Cursor { manifest, receipts_through, expects_receipts: true, ..Cursor::default() }
+    }
+
+    fn step_to(version: u64) -> Step {
+        let target = Manifest { version, ..Manifest::default() };
+        Step { target, route: Route::Compare, receipts_after: None, restored: false }
+    }
+
+    #[test]
+    fn only_a_region_that_holds_the_head_is_in_step() {
+        assert_eq!(at(7, 7).decide(7, Next::InStep), Ok(Decision::InStep));
+        assert!(at(6, 6).decide(7, Next::InStep).is_err());
+        assert!(Cursor::default().decide(0, Next::InStep).is_err());
+    }
+
+    #[test]
+    fn receipts_of_a_lost_history_are_read_again_from_the_start() {
+        for next in [Next::InStep, Next::Step(step_to(7))] {
+            let Ok(Decision::Step(step)) = at(7, 9).decide(7, next) else { panic!("no step") };
+            assert_eq!(
+                (step.target.version, step.restored, step.receipts_after),
+                (7, true, Some(0))
+            );
+        }
+    }
+
+    #[test]
+    fn a_wait_names_a_head_only_beyond_the_version_held() {
+        assert_eq!(at(7, 7).decide(7, Next::Wait), Ok(Decision::Wait { head: None }));
+        assert_eq!(at(7, 7).decide(8, Next::Wait), Ok(Decision::Wait { head: Some(8) }));
+    }
+
+    #[test]
+    fn an_unfinished_step_asks_for_the_receipts_that_are_lacking_now() {
+        let cursor = Cursor { pending: Some(step_to(9)), ..at(7, 5) };
+        assert_eq!(cursor.unfinished_step().unwrap().receipts_after, Some(5));
+        let silent = Cursor { expects_receipts: false, ..cursor };
+        assert_eq!(silent.unfinished_step().unwrap().receipts_after, None);
+    }
+
+    #[test]
+    fn an_order_to_wipe_must_be_whole_and_echo_the_nonce() {
+        let order = cellsync_protocol::seal(&WipeOrder { nonce: [1; 8] });
+        assert_eq!(Answer::read(&order, [1; 8]), Ok(Answer::Wipe));
+        assert!(Answer::read(&order, [2; 8]).is_err());
+        for bit in 0..8 * order.len() {
+            let mut damaged = order.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Answer::read(&damaged, [1; 8]).is_err());
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Polling a region, and taking the step that the cloud names.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellsync_protocol::{MAX_ERROR_BYTES, Poll, PollReply, Route, Step, routes, seal};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
+
+use crate::decide::{Answer, Decision};
+use crate::failure::{Attempt, Failure};
+use crate::link::{Purpose, Request};
+use crate::remote::Remote;
+use crate::syncer::{Activity, Lane};
+use crate::{Contact, Cursor, Error, Region, Regions, Syncer, Tablet};
+
+/// The steps that are between two turns, by region.
+pub type Downloads<R> = BTreeMap<Arc<str>, (Step, <R as Region>::Download)>;
+
+/// The right to change what the device holds. It is lent to each blocking call, which so keeps it
+/// until it has finished, even if the future that made the call is dropped.
+struct Turn<R: Region>(Option<OwnedMutexGuard<Lane<Downloads<R>>>>);
+
+impl<R: Region> Turn<R> {
+    fn lane(&mut self) -> &mut Lane<Downloads<R>> {
+        self.0.as_mut().expect("a turn is lent out only during an await")
+    }
+}
+
+/// What one turn at a region found out.
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    /// The cloud's head, if this turn asked for it.
+    pub head: Option<u64>,
+    /// If the region has reached it, the reply's [`PollReply::settings_tag`].
+    pub in_step: Option<String>,
+    /// Whether the cloud had no step ready.
+    pub must_wait: bool,
+}
+
+/// The reply to a held poll, and how the device stood when it was sent.
+pub struct HeldReply<R> {
+    regions: Arc<Regions<R>>,
+    cursor: Cursor,
+    answer: Answer,
+}
+
+impl<T: Tablet> Syncer<T> {
+    /// Has the cloud hold a poll until the region changes. It gives nothing if that fails or is
+    /// interrupted: an ordinary poll follows, and reports any trouble.
+    pub(crate) async fn hold_poll(
+        &self,
+        region: &Arc<T::Region>,
+        settings: String,
+    ) -> Option<HeldReply<T::Region>> {
+        let interrupted = self.link.interrupted.notified();
+        let regions = self.tablet.regions();
+        let (cursor, poll) = self.next_poll(region).await.ok()?;
+        let (hold, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
+        let version = region.version();
+        let outdated = async {
+            // The cloud would go on showing the writes as pending, and wouldn't know of damage.
+            let is_drained =
+                || !self.tablet.regions().all.iter().any(|r| self.has_uploads(r, u64::MAX));
+            let was_pending = poll.health.pending > 0 && !is_drained();
+            while region.version() >= version && !(was_pending && is_drained()) {
+                self.changed.notified().await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            () = interrupted => return None,
+            () = outdated => return None,
+            reply = self.poll(region, &poll, Some((hold, settings))) => reply,
+        };
+        let failed = |_: &_| self.hold_length.lock().failed(hold, sent.elapsed(), Instant::now());
+        Some(HeldReply { regions, cursor, answer: reply.inspect_err(failed).ok()? })
+    }
+
+    /// Takes a turn at a region: more of its unfinished step, or else a poll and the step that it names.
+    pub(crate) async fn download(
+        &self,
+        region: &Arc<T::Region>,
+        held: Option<HeldReply<T::Region>>,
+    ) -> Attempt<Outcome> {
+        let mut turn = Turn(Some(self.downloads.clone().lock_owned().await));
+        if !self.tablet.regions().assigned().iter().any(|assigned| Arc::ptr_eq(assigned, region)) {
+            return Ok(Outcome::default());
+        }
+        turn.lane().wait().await;
+        let outcome = self.download_in(&mut turn, region, held).await;
+        self.conclude(turn.lane(), Activity::Download, region, &outcome);
+        let outcome = outcome?;
+        if !self.has_uploads(region, u64::MAX) {
+            // Receipts may have confirmed what an upload was failing to.
+            self.report(Activity::Upload, region, None);
+        }
+        if !self.tablet.regions().former().is_empty() {
+            self.offload_in(&mut turn, region, |tablet, _| tablet.leave_former_regions()).await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn offload_in<V: Send + 'static>(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &Arc<T::Region>,
+        work: impl FnOnce(&T, &T::Region) -> V + Send + 'static,
+    ) -> V {
+        let lent = turn.0.take();
+        let value;
+        (value, turn.0) = self.offload(region, |tablet, region| (work(tablet, region), lent)).await;
+        value
+    }
+
+    async fn download_in(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &Arc<T::Region>,
+        held: Option<HeldReply<T::Region>>,
+    ) -> Attempt<Outcome> {
+        if let Some((step, download)) = turn.lane().work.remove(region.name()) {
+            self.take_step(turn, region, step, Some(download)).await?;
+            return Ok(Outcome::default());
+        }
+        let cursor = self.offload_in(turn, region, |_, region| region.cursor()).await?;
+        if let Some(step) = cursor.unfinished_step() {
+            self.take_step(turn, region, step, None).await?;
+            return Ok(Outcome::default());
+        }
+        // Another sync may have taken a newer reply while the poll was held.
+        let still_fits = |held: &HeldReply<_>| {
+            Arc::ptr_eq(&held.regions, &self.tablet.regions()) && cursor.is_where(&held.cursor)
+        };
+        let (cursor, answer) = match held.filter(still_fits) {
+            Some(held) => (held.cursor, held.answer),
+            None => {
+                let poll = self.poll_from(region, &cursor).await?;
+                (cursor, self.poll(region, &poll, None).await?)
+            }
+        };
+        match answer {
+            Answer::Reply(reply) => self.take_reply(turn, region, &cursor, reply).await,
+            Answer::Wipe => {
+                turn.lane().work.clear();
+                self.offload_in(turn, region, |tablet, _| tablet.wipe()).await?;
+                let cause = "it was revoked, and the device has been wiped".into();
+                Err(Failure::Lasting(Error::Unauthorized(cause)))
+            }
+        }
+    }
+
+    async fn take_reply(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &Arc<T::Region>,
+        cursor: &Cursor,
+        reply: PollReply,
+    ) -> Attempt<Outcome> {
+        let settings = reply.settings_tag();
+        let PollReply { assigned, head, keep_captures, lost_writes, next, .. } = reply;
+        let decision = cursor.decide(head, next)?;
+        if lost_writes {
+            self.doubt(region);
+        }
+        if !self.tablet.regions().assigned().iter().map(|region| &**region.name()).eq(&assigned) {
+            self.reassign(turn, region, assigned).await?;
+        }
+        let is_in_step = match decision {
+            Decision::Step(step) => {
+                let reaches_head = step.target.version >= head;
+                self.take_step(turn, region, step, None).await? && reaches_head
+            }
+            Decision::Wait { head } => {
+                return Ok(Outcome { head, in_step: None, must_wait: true });
+            }
+            Decision::Forked => {
+                self.link.rotate(Purpose::Download);
+                return Err(Failure::Lasting(Error::Forked(region.name().to_string())));
+            }
+            Decision::InStep => true,
+        };
+        if is_in_step {
+            region.settle(head, if lost_writes { 0 } else { cursor.confirmed.0 }, keep_captures);
+            self.tablet.note(Contact::InStep(region.name()));
+        }
+        Ok(Outcome { head: Some(head), in_step: is_in_step.then_some(settings), must_wait: false })
+    }
+
+    async fn reassign(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &Arc<T::Region>,
+        names: Vec<String>,
+    ) -> Attempt<()> {
+        turn.lane().work.retain(|name, _| names.iter().any(|kept| **kept == **name));
+        self.offload_in(turn, region, move |tablet, _| tablet.assign(&names)).await?;
+        for former in self.tablet.regions().former() {
+            self.report(Activity::Download, former, None);
+        }
+        self.doubt_former_regions();
+        self.poll_again();
+        Ok(())
+    }
+
+    /// Polls only so that the fleet page shows the versions that the device has reached.
+    pub(crate) async fn show_versions(&self) -> Attempt<()> {
+        for region in self.tablet.regions().assigned() {
+            self.poll(region, &self.next_poll(region).await?.1, None).await?;
+        }
+        Ok(())
+    }
+
+    async fn next_poll(&self, region: &Arc<T::Region>) -> Attempt<(Cursor, Poll)> {
+        let cursor = self.offload(region, |_, region| region.cursor()).await?;
+        let poll = self.poll_from(region, &cursor).await?;
+        Ok((cursor, poll))
+    }
+
+    async fn poll_from(&self, region: &Arc<T::Region>, cursor: &Cursor) -> Attempt<Poll> {
+        let mut health = self.offload(region, |tablet, _| tablet.health()).await?;
+        health.last_error = self.trouble().or(health.last_error);
+        if let Some(error) = &mut health.last_error {
+            error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+        }
+        Ok(cursor.poll(self.host.random(), health))
+    }
+
+    async fn poll(
+        &self,
+        region: &T::Region,
+        poll: &Poll,
+        hold: Option<(Duration, String)>,
+    ) -> Attempt<Answer> {
+        let (hold, settings) = hold.unzip();
+        let request = Request {
+            header: settings.map(|tag| (routes::SETTINGS_HEADER, tag)),
+            ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll))
+        };
+        let answer = self.link.ask(request, |bytes| Answer::read(bytes, poll.nonce)).await;
+        match answer {
+            Ok(Answer::Reply(_)) => self.tablet.note(Contact::Accepted),
+            Ok(Answer::Wipe) | Err(Failure::Lasting(Error::Unauthorized(_))) => {
+                self.tablet.note(Contact::Refused)
+            }
+            Err(_) => {}
+        }
+        answer
+    }
+
+    /// Downloads and installs one part of a step, and says whether that was the last. Other regions
+    /// get their turns between the parts of a first download, which may take hours.
+    async fn take_step(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &Arc<T::Region>,
+        step: Step,
+        download: Option<<T::Region as Region>::Download>,
+    ) -> Attempt<bool> {
+        let mut download = match download {
+            Some(download) => download,
+            None => {
+                let step = step.clone();
+                self.offload_in(turn, region, |_, region| region.begin(step)).await?
+            }
+        };
+        let source = Remote { link: &self.link, region: &**region, host: &self.host };
+        let part = match region.download(&mut download, &source).await {
+            Ok(part) => part,
+            Err(error @ cellsync_replica::Error::Source(_)) => {
+                turn.lane().work.insert(region.name().clone(), (step, download));
+                return Err(error.into());
+            }
+            Err(error @ cellsync_replica::Error::Index(_)) => return Err(error.into()),
+            Err(error) => {
+                self.offload_in(turn, region, |_, region| region.abandon()).await;
+                return Err(error.into());
+            }
+        };
+        let installed = step.clone();
+        let is_last = self
+            .offload_in(turn, region, move |_, region| region.install(&installed, part))
+            .await??;
+        if !is_last {
+            turn.lane().work.insert(region.name().clone(), (step, download));
+        } else if step.restored || step.route == Route::Compare {
+            // The cloud may have gone back to a backup.
+            self.doubt_former_regions();
+        }
+        Ok(is_last)
+    }
+}

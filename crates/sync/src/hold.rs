@@ -1,0 +1,95 @@
+//! How long to ask the cloud to hold a poll, and how often a region that keeps changing is polled.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The holds to try, in turn. The first needs a path that passes the cloud's keep-alive bytes on.
+/// The others suit a proxy that buffers replies and gives up after 60, 30 or 15 seconds.
+const HOLDS: [Duration; 4] = [
+    Duration::from_secs(600),
+    Duration::from_secs(50),
+    Duration::from_secs(25),
+    Duration::from_secs(10),
+];
+/// A hold that fails within these times may have met a proxy's limit. Any other has met a cut.
+const PROXY_LIMITS: std::ops::Range<Duration> = Duration::from_secs(12)..Duration::from_secs(100);
+/// How long shorter holds are used. The tablet may have moved to another network by then.
+const RETRY_LONGEST: Duration = Duration::from_secs(3600);
+/// How many changes in a row are followed with no pause.
+const BURST: u32 = 30;
+
+/// Finds the longest hold that the path to the cloud allows.
+#[derive(Debug, Default)]
+pub struct HoldLength {
+    /// A position in [`HOLDS`], and when it was taken up.
+    shortened: Option<(usize, Instant)>,
+}
+
+impl HoldLength {
+    pub fn get(&mut self, now: Instant) -> Duration {
+        self.shortened.take_if(|(_, since)| now - *since >= RETRY_LONGEST);
+        HOLDS[self.shortened.map_or(0, |(position, _)| position)]
+    }
+
+    /// Learns from a hold of `asked` that failed `after` it was sent.
+    pub fn failed(&mut self, asked: Duration, after: Duration, now: Instant) {
+        let shorter = HOLDS.iter().position(|&hold| hold < asked.min(after));
+        if let Some(position) = shorter.filter(|_| PROXY_LIMITS.contains(&after)) {
+            self.shortened = Some((position, now));
+        }
+    }
+}
+
+/// A token bucket for held polls. A change to a quiet region arrives at once, and a region that
+/// never rests costs one step in each poll interval, as it does without holds.
+#[derive(Debug, Default)]
+pub struct PollRate {
+    /// When the bucket will be full again.
+    full_at: Option<Instant>,
+}
+
+impl PollRate {
+    /// Takes a token, and says how long to wait for it.
+    pub fn take(&mut self, interval: Duration, now: Instant) -> Duration {
+        let full_at = self.full_at.map_or(now, |then| then.max(now)) + interval;
+        self.full_at = Some(full_at);
+        (full_at - now).saturating_sub(BURST * interval)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn holds_shrink_below_a_proxys_limit_for_an_hour() {
+        for (limit, fits) in [(60, 50), (30, 25), (15, 10)] {
+            let (mut length, now) = (HoldLength::default(), Instant::now());
+            length.failed(HOLDS[0], limit * SECOND, now);
+            assert_eq!(length.get(now + 3599 * SECOND), fits * SECOND);
+            assert_eq!(length.get(now + 3600 * SECOND), HOLDS[0]);
+        }
+    }
+
+    #[test]
+    fn a_cut_at_once_or_after_minutes_says_nothing_of_a_proxy() {
+        let (mut length, now) = (HoldLength::default(), Instant::now());
+        length.failed(HOLDS[0], SECOND, now);
+        length.failed(HOLDS[0], 300 * SECOND, now);
+        assert_eq!(length.get(now), HOLDS[0]);
+    }
+
+    #[test]
+    fn a_region_that_never_rests_is_polled_once_in_each_interval() {
+        let (mut rate, start) = (PollRate::default(), Instant::now());
+        let mut now = start;
+        for _ in 0..BURST + 100 {
+            now += rate.take(5 * SECOND, now);
+        }
+        assert_eq!(now - start, 500 * SECOND);
+        assert_eq!(rate.take(5 * SECOND, now + 5 * SECOND), Duration::ZERO);
+    }
+}

@@ -1,0 +1,34 @@
+//! A device's side of the sync protocol: which URL to use, how much to send, when to try again, and
+//! what to do about each reply.
+//!
+//! A [`Syncer`] makes those decisions. It reaches the device's data through a [`Tablet`] and its
+//! [`Region`]s, and the network through a [`Transport`]. So the same code drives a real device, a
+//! simulated one, and a load test's clients that have no index and no disk.
+
+mod batch;
+mod decide;
+mod download;
+mod error;
+mod failure;
+mod hold;
+mod https;
+mod link;
+mod pace;
+mod probe;
+mod remote;
+mod reply;
+mod session;
+mod syncer;
+mod tablet;
+mod transport;
+mod upload;
+mod urls;
+
+pub use batch::{Backlog, Batch, BatchPlan, FRAME_WRITES};
+pub use decide::Cursor;
+pub use error::{Error, LocalError};
+pub use https::HttpTransport;
+pub use session::{Progress, SyncOptions, Watcher};
+pub use syncer::{Settings, Syncer, Traffic};
+pub use tablet::{Contact, Region, Regions, Tablet};
+pub use transport::{Body, Transport};

@@ -1,0 +1,349 @@
+//! Requests to the cloud: where they go, when they are sent again, and when they have failed.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellsync_protocol::{Features, Token, WireError, routes};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use http::{HeaderValue, Method, Response, StatusCode, header};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::failure::{Attempt, Failure};
+use crate::probe::{Allowance, Prober, Verdict};
+use crate::reply::{MAX_MESSAGE_BYTES, Reply};
+use crate::urls::Urls;
+use crate::{Body, Traffic, Transport};
+
+/// A body may take this many times as long to send as expected.
+const STALL_FACTOR: u32 = 2;
+/// Once every URL has stalled, the timeout grows up to this factor, in case the link is just slow.
+const MAX_PATIENCE: u32 = 4;
+
+/// The way to the cloud.
+#[derive(Debug)]
+pub struct Link {
+    transport: Arc<dyn Transport>,
+    /// Any node takes uploads, while a region's writer answers polls best. So each has its own URL.
+    upload_urls: Mutex<Urls>,
+    download_urls: Mutex<Urls>,
+    upload_allowance: Allowance,
+    download_allowance: Allowance,
+    prober: Prober,
+    bearer: HeaderValue,
+    /// Tells the cloud this open of the device from any other.
+    session: String,
+    /// What the node that last answered understands.
+    features: Mutex<Features>,
+    /// What the last reply to an upload gave as its [`Reply::logging_time`].
+    logging_time: Mutex<Duration>,
+    stall_timeout: Duration,
+    /// Stalls since the last whole reply.
+    stalls: AtomicU32,
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
+    /// Wakes whoever watches those counts.
+    pub moved: Notify,
+    /// Ends the held polls. Whatever has failed another request may have failed them in silence.
+    pub interrupted: Notify,
+}
+
+/// What a request is for.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Purpose {
+    /// The cloud may wait for a change for as long as `hold`.
+    Poll { hold: Option<Duration> },
+    /// Its body should take `sending_time` to send.
+    Upload { sending_time: Duration },
+    #[default]
+    Download,
+}
+
+impl Purpose {
+    fn hold(self) -> Option<Duration> {
+        if let Purpose::Poll { hold } = self { hold } else { None }
+    }
+
+    fn sending_time(self) -> Duration {
+        if let Purpose::Upload { sending_time } = self { sending_time } else { Duration::ZERO }
+    }
+
+    /// The URL that a reply names for the next such request.
+    fn hint(self, reply: &Reply) -> Option<&str> {
+        let writer = reply.header(routes::WRITER_HEADER);
+        match self {
+            Purpose::Poll { .. } => writer,
+            Purpose::Upload { .. } => reply.header(routes::UPLOAD_TO_HEADER).or(writer),
+            Purpose::Download => None,
+        }
+    }
+}
+
+/// What to ask the cloud. Every request is safe to repeat.
+#[derive(Default)]
+pub struct Request {
+    pub purpose: Purpose,
+    pub path: String,
+    /// With none it is a `GET`.
+    pub body: Option<Bytes>,
+    /// The offset of the first byte wanted, asked for by `Range`.
+    pub skip: u64,
+    /// For the reply to echo in a header, if its body doesn't show which request it answers.
+    pub nonce: Option<String>,
+    /// One more header.
+    pub header: Option<(&'static str, String)>,
+}
+
+impl Request {
+    pub fn post(purpose: Purpose, path: String, body: Vec<u8>) -> Request {
+        Request { purpose, path, body: Some(body.into()), ..Request::default() }
+    }
+}
+
+impl Link {
+    pub fn new(
+        transport: Arc<dyn Transport>,
+        urls: Urls,
+        token: &Token,
+        session: String,
+        stall_timeout: Duration,
+    ) -> Link {
+        let mut bearer =
+            HeaderValue::try_from(format!("Bearer {}", token.expose())).expect("a token is base64");
+        bearer.set_sensitive(true);
+        Link {
+            prober: Prober::new(transport.clone()),
+            transport,
+            upload_urls: Mutex::new(urls.clone()),
+            download_urls: Mutex::new(urls),
+            upload_allowance: Allowance::default(),
+            download_allowance: Allowance::default(),
+            logging_time: Mutex::default(),
+            bearer,
+            session,
+            features: Mutex::default(),
+            stall_timeout,
+            stalls: 0.into(),
+            sent_bytes: 0.into(),
+            received_bytes: 0.into(),
+            moved: Notify::new(),
+            interrupted: Notify::new(),
+        }
+    }
+
+    pub fn url_count(&self) -> usize {
+        self.upload_urls.lock().count()
+    }
+
+    fn urls(&self, purpose: Purpose) -> MutexGuard<'_, Urls> {
+        match purpose {
+            Purpose::Upload { .. } => self.upload_urls.lock(),
+            Purpose::Poll { .. } | Purpose::Download => self.download_urls.lock(),
+        }
+    }
+
+    pub fn features(&self) -> Features {
+        *self.features.lock()
+    }
+
+    pub fn logging_time(&self) -> Duration {
+        *self.logging_time.lock()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { sent: self.sent_bytes.load(Relaxed), received: self.received_bytes.load(Relaxed) }
+    }
+
+    /// Sends the next request to another URL, or through a balancer to another node.
+    pub fn rotate(&self, purpose: Purpose) {
+        let mut urls = self.urls(purpose);
+        let (_, visit) = urls.current();
+        urls.failed(visit, false);
+        self.transport.reconnect();
+    }
+
+    /// Sends a request whose reply is one short message, which `read` checks.
+    pub async fn ask<M>(
+        &self,
+        request: Request,
+        read: impl Fn(&[u8]) -> Result<M, WireError>,
+    ) -> Attempt<M> {
+        let (mut bytes, purpose) = (Vec::new(), request.purpose);
+        self.download(request, |chunk| {
+            bytes.extend_from_slice(chunk);
+            if bytes.len() > MAX_MESSAGE_BYTES {
+                Err(WireError::Malformed("it is too long").into())
+            } else {
+                Ok(())
+            }
+        })
+        .await?;
+        let is_keep_alive = |byte: &&u8| purpose.hold().is_some() && **byte == 0;
+        let message = &bytes[bytes.iter().take_while(is_keep_alive).count()..];
+        Ok(read(message).inspect_err(|_| self.rotate(purpose))?)
+    }
+
+    /// Sends a request, and passes its reply to `sink` as it arrives.
+    pub async fn download(
+        &self,
+        request: Request,
+        sink: impl FnMut(&[u8]) -> Attempt<()>,
+    ) -> Attempt<()> {
+        let ((url, visit), mut hint) = (self.urls(request.purpose).current(), None);
+        let outcome = self.exchange(&url, visit, &request, &mut hint, sink).await;
+        let mut urls = self.urls(request.purpose);
+        match &outcome {
+            Ok(()) => {
+                self.stalls.store(0, Relaxed);
+                urls.answered(visit);
+            }
+            Err(Failure::Local(_) | Failure::Gone) => {}
+            // Any other node would only pass the request on to the one that is too busy.
+            Err(Failure::Status { status: StatusCode::TOO_MANY_REQUESTS, .. })
+                if hint.as_ref() == Some(&url) => {}
+            Err(failure) => {
+                self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
+                urls.failed(visit, matches!(failure, Failure::Cut(_)));
+                if failure.casts_doubt_on_connections() {
+                    self.transport.reconnect();
+                    if request.purpose.hold().is_none() {
+                        self.interrupted.notify_waiters();
+                    }
+                }
+            }
+        }
+        hint.inspect(|hint| urls.follow(hint));
+        outcome
+    }
+
+    async fn exchange(
+        &self,
+        url: &str,
+        visit: usize,
+        request: &Request,
+        hint: &mut Option<String>,
+        mut sink: impl FnMut(&[u8]) -> Attempt<()>,
+    ) -> Attempt<()> {
+        let patience = self.patience();
+        let reply = match request.purpose.hold() {
+            Some(hold) => {
+                let (silence, end) = (hold.min(routes::KEEP_ALIVE_INTERVAL), Instant::now() + hold);
+                let reply =
+                    async { Ok(Reply::new(self.send(url, request).await?, patience, Some(end))) };
+                timeout(silence + patience, reply).await
+            }
+            None => {
+                let deadline = patience + STALL_FACTOR * request.purpose.sending_time();
+                timeout(deadline, self.send_until_answered(visit, request, patience)).await
+            }
+        };
+        let mut reply = reply.map_err(|_| Failure::Stalled)??;
+        *hint = request.purpose.hint(&reply).map(str::to_owned);
+        reply.check(request.nonce.as_deref()).await?;
+        // A cache may have stored a download's headers long ago.
+        if request.body.is_some() {
+            let named = reply.header(routes::FEATURES_HEADER).unwrap_or_default();
+            *self.features.lock() = Features::parse(named.as_bytes());
+        }
+        let mut unwanted = reply.bytes_before(request.skip)?;
+        while let Some(chunk) = reply.next().await? {
+            let skipped = unwanted.min(chunk.len() as u64);
+            unwanted -= skipped;
+            sink(&chunk[skipped as usize..])?;
+            self.count(&self.received_bytes, chunk.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// Sends a request, and a copy on a new connection whenever the reply is overdue though the URL
+    /// answers probes. Behind a balancer, that is all that shows of a lost node. The first reply wins.
+    async fn send_until_answered(
+        &self,
+        visit: usize,
+        request: &Request,
+        patience: Duration,
+    ) -> Attempt<Reply> {
+        let is_upload = matches!(request.purpose, Purpose::Upload { .. });
+        let allowance = if is_upload { &self.upload_allowance } else { &self.download_allowance };
+        let urls = &[visit, visit + 1].map(|visit| self.urls(request.purpose).of(visit));
+        let (mut copies, mut copying) = (FuturesUnordered::new(), None);
+        loop {
+            let due = Instant::now() + request.purpose.sending_time();
+            let factor = 1 << copies.len().min(8);
+            copies.push(async move { (self.send(&urls[0], request).await, due) });
+            let overdue = async {
+                if self.prober.watch(urls, due, factor * allowance.get()).await == Verdict::Silent {
+                    return Err(Failure::Stalled);
+                }
+                if copying.is_none() {
+                    copying = Some(allowance.copying.lock().await);
+                }
+                // The request ahead may have shown meanwhile that replies are just slow.
+                sleep_until(due + allowance.get()).await;
+                Ok(())
+            };
+            let (reply, due) = tokio::select! {
+                biased;
+                Some(answered) = copies.next() => answered,
+                outcome = overdue => { outcome?; continue }
+            };
+            let reply = Reply::new(reply?, patience, None);
+            // Followers allow for the cloud's own time already.
+            allowance.answered(due.elapsed().saturating_sub(reply.logging_time()));
+            if is_upload {
+                *self.logging_time.lock() = reply.logging_time();
+            }
+            return Ok(reply);
+        }
+    }
+
+    async fn send(&self, url: &str, request: &Request) -> Attempt<Response<Body>> {
+        let Request { purpose, path, body, skip, nonce, header: extra } = request;
+        let mut head = http::Request::builder()
+            .method(if body.is_some() { Method::POST } else { Method::GET })
+            .uri(format!("{url}{path}"))
+            .header(header::AUTHORIZATION, &self.bearer)
+            .header(routes::FEATURES_HEADER, Features::ALL.to_string());
+        if let Purpose::Poll { .. } = purpose {
+            head = head.header(routes::SESSION_HEADER, &self.session);
+        }
+        if *skip > 0 {
+            head = head.header(header::RANGE, format!("bytes={skip}-"));
+        }
+        if let Some(hold) = purpose.hold() {
+            head = head.header(routes::HOLD_HEADER, hold.as_secs());
+        }
+        if let Some(nonce) = nonce {
+            head = head.header(routes::NONCE_HEADER, nonce);
+        }
+        if let Some((name, value)) = extra {
+            head = head.header(*name, value);
+        }
+        let body = body.clone().unwrap_or_default();
+        self.count(&self.sent_bytes, body.len() as u64);
+        let request = head.body(body).map_err(io::Error::other).map_err(Failure::Cut)?;
+        self.transport.send(request).await.map_err(Failure::Cut)
+    }
+
+    /// How long a request may go without progress.
+    fn patience(&self) -> Duration {
+        let (stalls, urls) = (self.stalls.load(Relaxed), self.url_count() as u32);
+        // The first URL was picked blindly, so it gets less time if there are others to try.
+        if urls > 1 && stalls < urls && self.received_bytes.load(Relaxed) == 0 {
+            return self.stall_timeout / 2;
+        }
+        // Uploads and downloads each stall once at each URL.
+        self.stall_timeout * (1 + stalls / (2 * urls)).min(MAX_PATIENCE)
+    }
+
+    fn count(&self, counter: &AtomicU64, bytes: u64) {
+        counter.fetch_add(bytes, Relaxed);
+        self.moved.notify_waiters();
+    }
+}

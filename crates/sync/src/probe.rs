@@ -1,0 +1,137 @@
+//! Health probes, which tell a node that has gone silent from a link that is slow.
+//!
+//! A request's own deadline must allow for a bad link and a busy store, so it is long. But once a
+//! reply is late, the device asks the URL whether it is there, and then the next URL. One that is
+//! silent while another answers over the same link is given up. One that answers may be a balancer
+//! whose node is lost, so the request is sent to it again.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Transport;
+
+/// The least time that a reply gets, once its request should have arrived.
+const LEAST_ALLOWANCE: Duration = Duration::from_secs(2);
+/// Probes start this long before the allowance runs out, so that they have an outcome by then.
+const PROBE_TIME: Duration = Duration::from_secs(1);
+/// How long a URL has before the next is asked.
+const HEAD_START: Duration = Duration::from_millis(400);
+/// The least that it has after the next has answered.
+const GRACE: Duration = Duration::from_millis(600);
+/// How much of the longest recent delay each later reply keeps in memory.
+const DELAY_DECAY: f64 = 0.98;
+
+/// Why a request shouldn't just go on waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Its URL is silent, and another is not.
+    Silent,
+    /// Its URL answers on a new connection.
+    Overdue,
+}
+
+/// How late one kind of reply may be. It grows with their delays, so that a link which keeps slowing
+/// down, or a cloud that is only busy, isn't sent everything twice.
+#[derive(Debug, Default)]
+pub struct Allowance {
+    /// The longest that replies have lately taken, once their requests should have arrived.
+    delay: Mutex<Duration>,
+    /// Held by the one request that has copies under way. They would slow each other down.
+    pub copying: tokio::sync::Mutex<()>,
+}
+
+impl Allowance {
+    pub fn get(&self) -> Duration {
+        LEAST_ALLOWANCE.max(self.delay.lock().mul_f64(1.5))
+    }
+
+    /// Learns from a reply that came `delay` after its request should have arrived.
+    pub fn answered(&self, delay: Duration) {
+        let mut longest = self.delay.lock();
+        *longest = delay.max(longest.mul_f64(DELAY_DECAY));
+    }
+}
+
+#[derive(Debug)]
+pub struct Prober {
+    transport: Arc<dyn Transport>,
+    /// The last URL that was found silent.
+    silent: Mutex<String>,
+    found: Notify,
+}
+
+impl Prober {
+    pub fn new(transport: Arc<dyn Transport>) -> Prober {
+        Prober { transport, silent: Mutex::default(), found: Notify::new() }
+    }
+
+    /// Watches over a request to `url` that should arrive at `due`. It also resolves if another
+    /// request's probes find that URL silent.
+    pub async fn watch(
+        &self,
+        [url, next]: &[String; 2],
+        due: Instant,
+        allowance: Duration,
+    ) -> Verdict {
+        let probe = async {
+            sleep_until(due + allowance - PROBE_TIME).await;
+            let verdict = self.probe(url, next).await;
+            match verdict {
+                Verdict::Overdue => sleep_until(due + allowance).await,
+                Verdict::Silent => {
+                    self.silent.lock().clone_from(url);
+                    self.found.notify_waiters();
+                }
+            }
+            verdict
+        };
+        let told = async {
+            loop {
+                self.found.notified().await;
+                if *self.silent.lock() == *url {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = told => Verdict::Silent,
+            verdict = probe => verdict,
+        }
+    }
+
+    async fn probe(&self, url: &str, next: &str) -> Verdict {
+        self.transport.reconnect();
+        let next_answers = async {
+            sleep(HEAD_START).await;
+            let asked = Instant::now();
+            self.until_healthy(next).await;
+            if next == url {
+                // The first probe was sent to the lost node too.
+                return Verdict::Overdue;
+            }
+            sleep(GRACE.max(asked.elapsed())).await;
+            Verdict::Silent
+        };
+        tokio::select! {
+            biased;
+            () = self.until_healthy(url) => Verdict::Overdue,
+            verdict = next_answers => verdict,
+        }
+    }
+
+    /// Never resolves unless `url` says that it is healthy.
+    async fn until_healthy(&self, url: &str) {
+        let request = http::Request::get(format!("{url}/healthz")).body(Bytes::new());
+        let Ok(request) = request else { return pending().await };
+        if !self.transport.send(request).await.is_ok_and(|reply| reply.status().is_success()) {
+            pending().await
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The cloud, as the source of a region's downloads.
+
+use cellsync_host::Host;
+use cellsync_protocol::{Digest, Resource, routes, seal};
+use cellsync_replica::{Error, Result, Sink, Source};
+use http::StatusCode;
+
+use crate::Region;
+use crate::failure::{Attempt, Failure};
+use crate::link::{Link, Purpose, Request};
+
+/// A region's resources in the cloud.
+pub struct Remote<'a, R> {
+    pub link: &'a Link,
+    pub region: &'a R,
+    pub host: &'a Host,
+}
+
+impl<R: Region> Remote<'_, R> {
+    /// The inner error is the sink's own, which must reach the caller as it is.
+    async fn download(&self, request: Request, sink: &mut Sink<'_>) -> Attempt<Result<()>> {
+        let mut refusal = None;
+        let read = self.link.download(request, |bytes| {
+            self.region.admit(bytes.len() as u64)?;
+            sink(bytes).map_err(|error| {
+                refusal = Some(error);
+                Failure::Gone
+            })
+        });
+        let outcome = read.await;
+        refusal.map_or(outcome.map(Ok), |error| Ok(Err(error)))
+    }
+}
+
+fn source_error(failure: Failure) -> Error {
+    // Asking again would get the same answer, and only a poll can name another step.
+    if matches!(failure, Failure::Gone) || failure.rejects_request() {
+        return Error::Gone;
+    }
+    Error::Source(Box::new(failure))
+}
+
+#[async_trait::async_trait]
+impl<R: Region> Source for Remote<'_, R> {
+    async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
+        let region = self.region.name();
+        let request = match resource {
+            Resource::Pack(digest) => {
+                Request { path: routes::pack(region, *digest), skip: offset, ..Request::default() }
+            }
+            _ => Request {
+                nonce: Some(hex::encode(self.host.random::<8>())),
+                ..Request::post(Purpose::Download, routes::fetch(region, offset), seal(resource))
+            },
+        };
+        self.download(request, sink).await.map_err(source_error)?
+    }
+
+    async fn read_cacheable(
+        &self,
+        name: Digest,
+        resource: &Resource,
+        offset: u64,
+        sink: &mut Sink<'_>,
+    ) -> Result<()> {
+        if self.link.features().cache {
+            let request = Request {
+                path: routes::records(self.region.name(), name),
+                skip: offset,
+                header: Some((routes::RESOURCE_HEADER, resource.to_header())),
+                ..Request::default()
+            };
+            match self.download(request, sink).await {
+                // An older node lacks the route, and a proxy may refuse the long header.
+                Err(Failure::Status { status, .. })
+                    if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => {}
+                outcome => return outcome.map_err(source_error)?,
+            }
+        }
+        self.read(resource, offset, sink).await
+    }
+}

@@ -1,0 +1,112 @@
+//! Checking that a reply is the cloud's answer to this request, and reading its body.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellsync_protocol::{WireError, routes};
+use futures::StreamExt;
+use http::response::Parts;
+use http::{Response, StatusCode, header};
+use tokio::time::{Instant, timeout_at};
+
+use crate::Body;
+use crate::failure::{Attempt, Failure};
+
+/// A reply has stalled unless this much of it arrives in each stall timeout.
+const LEAST_PROGRESS_BYTES: usize = 256;
+/// The longest reply that isn't a download.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 10;
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
+
+const LOGGING_HEADER: &str = "cellsync-logging-ms";
+
+pub const STALE: WireError = WireError::Malformed("it doesn't answer this request");
+
+/// A reply whose body fails if it stops or only trickles.
+pub struct Reply {
+    head: Parts,
+    body: Body,
+    patience: Duration,
+    /// Until a held poll's end. Before then, each keep-alive byte counts as progress.
+    held_until: Option<Instant>,
+    deadline: Instant,
+    /// Bytes since the deadline was set.
+    progress: usize,
+}
+
+impl Reply {
+    pub fn new(reply: Response<Body>, patience: Duration, held_until: Option<Instant>) -> Reply {
+        let (head, body) = reply.into_parts();
+        Reply { head, body, patience, held_until, deadline: Instant::now() + patience, progress: 0 }
+    }
+
+    pub fn header(&self, name: impl header::AsHeaderName) -> Option<&str> {
+        self.head.headers.get(name)?.to_str().ok()
+    }
+
+    /// How long the cloud says that it took over an upload, after its last byte.
+    pub fn logging_time(&self) -> Duration {
+        let millis = self.header(LOGGING_HEADER).and_then(|text| text.parse().ok());
+        Duration::from_millis(millis.unwrap_or(0))
+    }
+
+    /// Fails unless it is a success of the sync protocol that echoes `nonce`, if there is one.
+    pub async fn check(&mut self, nonce: Option<&str>) -> Attempt<()> {
+        if !self.head.status.is_success() {
+            let seconds =
+                self.header(header::RETRY_AFTER).and_then(|text| text.trim().parse().ok());
+            let retry_after =
+                seconds.map(|seconds| Duration::from_secs(seconds).min(MAX_RETRY_AFTER));
+            return Err(Failure::of_status(
+                self.head.status,
+                self.error_message().await,
+                retry_after,
+            ));
+        }
+        if self.header(header::CONTENT_TYPE) != Some(routes::CONTENT_TYPE) {
+            return Err(WireError::Foreign.into());
+        }
+        if nonce.is_some() && self.header(routes::NONCE_HEADER) != nonce {
+            return Err(STALE.into());
+        }
+        Ok(())
+    }
+
+    /// How many of its bytes come before `offset`. A proxy may ignore a range, and send everything.
+    pub fn bytes_before(&self, offset: u64) -> Attempt<u64> {
+        let start = match self.head.status {
+            StatusCode::PARTIAL_CONTENT => self
+                .header(header::CONTENT_RANGE)
+                .and_then(|range| range.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()),
+            _ => Some(0),
+        };
+        let before = start.and_then(|start: u64| offset.checked_sub(start));
+        Ok(before.ok_or(WireError::Malformed("it is not the range asked for"))?)
+    }
+
+    /// The next bytes of the body.
+    pub async fn next(&mut self) -> Attempt<Option<Bytes>> {
+        let now = Instant::now();
+        if let Some(end) = self.held_until.filter(|&end| end > now) {
+            self.deadline = end.min(now + routes::KEEP_ALIVE_INTERVAL) + self.patience;
+        } else if self.progress >= LEAST_PROGRESS_BYTES {
+            (self.deadline, self.progress) = (now + self.patience, 0);
+        }
+        let chunk =
+            timeout_at(self.deadline, self.body.next()).await.map_err(|_| Failure::Stalled)?;
+        let chunk = chunk.transpose().map_err(Failure::Cut)?;
+        self.progress += chunk.as_ref().map_or(0, Bytes::len);
+        Ok(chunk)
+    }
+
+    /// The message of an error reply, if it is one of the cloud's.
+    async fn error_message(&mut self) -> Option<String> {
+        let mut bytes = Vec::new();
+        while let Some(chunk) = self.next().await.ok()?.filter(|_| bytes.len() < MAX_MESSAGE_BYTES)
+        {
+            bytes.extend_from_slice(&chunk);
+        }
+        let json: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
+        Some(json.pointer("/error/message")?.as_str()?.to_owned())
+    }
+}

@@ -1,0 +1,237 @@
+//! A sync that a caller waits for: what it must reach, and when it gives up.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::download::Outcome;
+use crate::failure::{Backoff, Failure, jitter};
+use crate::syncer::{Activity, WAIT_PAUSE};
+use crate::{Error, Region, Syncer, Tablet, Traffic};
+
+/// The least time between two calls of a watcher.
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
+/// The most that a finished sync waits to tell the cloud so.
+const LAST_POLL_TIME: Duration = Duration::from_secs(1);
+
+/// How far a sync has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Bytes of request bodies since the sync began.
+    pub sent_bytes: u64,
+    /// Bytes of reply bodies since the sync began.
+    pub received_bytes: u64,
+    /// Local writes that the cloud has yet to confirm.
+    pub pending: u64,
+    /// How many records a search covers.
+    pub count: u64,
+    /// How many records the regions will have after the downloads under way.
+    pub target_count: u64,
+}
+
+/// Is told how a sync is going. It must return quickly.
+pub type Watcher = Arc<dyn Fn(Progress) + Send + Sync>;
+
+/// When a sync should give up, and who watches it. Whatever it has done by then is kept.
+#[derive(Clone, Default)]
+pub struct SyncOptions {
+    /// The time allowed.
+    pub timeout: Option<Duration>,
+    /// The bytes allowed, sent and received together.
+    pub max_bytes: Option<u64>,
+    /// Cancel a clone of this to stop the sync.
+    pub cancel: CancellationToken,
+    /// Called a few times a second while bytes move, and at the end.
+    pub watcher: Option<Watcher>,
+}
+
+impl SyncOptions {
+    /// A sync that gives up after `timeout`.
+    pub fn within(timeout: Duration) -> SyncOptions {
+        SyncOptions { timeout: Some(timeout), ..SyncOptions::default() }
+    }
+}
+
+impl fmt::Debug for SyncOptions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("SyncOptions")
+            .field("timeout", &self.timeout)
+            .field("max_bytes", &self.max_bytes)
+            .finish_non_exhaustive()
+    }
+}
+
+/// One call of [`Syncer::sync`].
+struct Session<'a, T: Tablet> {
+    syncer: &'a Syncer<T>,
+    options: &'a SyncOptions,
+    start: Traffic,
+    /// Each region's last write at the start.
+    goals: Vec<(Arc<T::Region>, u64)>,
+}
+
+impl<T: Tablet> Syncer<T> {
+    /// Returns once every earlier write is confirmed or refused, and every write that the cloud had
+    /// confirmed is installed. It retries through cuts, within the limits of `options`.
+    pub async fn sync(&self, options: &SyncOptions) -> Result<(), Error> {
+        let regions = self.tablet.regions();
+        let goals = regions.all.iter().map(|region| (region.clone(), region.backlog().last));
+        let session =
+            Session { syncer: self, options, start: self.traffic(), goals: goals.collect() };
+        let versions_before = self.versions();
+        let outcome = tokio::select! {
+            biased;
+            () = options.cancel.cancelled() => Err(Error::Cancelled),
+            outcome = session.run() => outcome,
+            () = session.watch() => Err(Error::Budget),
+            () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
+        };
+        if outcome.is_ok() && self.versions() != versions_before {
+            _ = timeout(LAST_POLL_TIME, self.show_versions()).await;
+        }
+        session.tell_watcher();
+        outcome
+    }
+
+    fn versions(&self) -> Vec<(Arc<str>, Option<u64>)> {
+        let regions = self.tablet.regions();
+        regions.assigned().iter().map(|region| (region.name().clone(), region.version())).collect()
+    }
+
+    /// The error for a sync that ran out of time. The status shows it until a poll is answered.
+    fn time_out(&self) -> Error {
+        let timeout = Error::Timeout { cause: None }.to_string();
+        let cause = self.trouble().filter(|trouble| *trouble != timeout);
+        if cause.is_none() {
+            self.report(Activity::Download, &self.tablet.regions().all[0], Some(timeout));
+            self.poll_again();
+        }
+        Error::Timeout { cause }
+    }
+}
+
+impl<T: Tablet> Session<'_, T> {
+    async fn run(&self) -> Result<(), Error> {
+        for round in 0.. {
+            let was_drained = self.is_drained();
+            let (drained, caught_up) = tokio::join!(biased; self.drain(), self.catch_up());
+            drained?;
+            // Only a poll made after the last upload shows what that upload has led to.
+            if was_drained && self.is_drained() {
+                return caught_up;
+            }
+            if round > 1 {
+                // The cloud keeps losing writes, or saying so.
+                sleep(WAIT_PAUSE).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_drained(&self) -> bool {
+        !self.goals.iter().any(|(region, last)| self.syncer.has_uploads(region, *last))
+    }
+
+    /// Uploads every region's writes. One that fails for good doesn't hold up the others.
+    async fn drain(&self) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        for (region, last) in &self.goals {
+            outcome = outcome.and(self.drain_region(region, *last).await);
+        }
+        outcome
+    }
+
+    async fn drain_region(&self, region: &Arc<T::Region>, last: u64) -> Result<(), Error> {
+        let mut backoff = Backoff::default();
+        while self.syncer.has_uploads(region, last) {
+            // The other half leaves room for the reply, and for downloads meanwhile.
+            match self.syncer.upload(region, last, self.bytes_left() / 2).await {
+                Ok(()) => backoff.relax(),
+                Err(failure) => self.pause_or_give_up(&mut backoff, failure).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings each region to the head that the cloud has now.
+    async fn catch_up(&self) -> Result<(), Error> {
+        let syncer = self.syncer;
+        let (mut heads, mut backoff) = (BTreeMap::new(), Backoff::default());
+        loop {
+            let regions = syncer.tablet.regions();
+            let mut behind = regions.assigned().iter().filter(|r| !has_reached(&***r, &heads));
+            let Some(region) = behind.next() else { return Ok(()) };
+            let received = syncer.traffic().received;
+            match syncer.download(region, None).await {
+                Ok(Outcome { head, in_step, must_wait }) => {
+                    backoff.relax();
+                    if let Some(head) = head {
+                        heads.entry(region.name().clone()).or_insert(head);
+                    }
+                    let needs_repair = in_step.is_some() && !has_reached(&**region, &heads);
+                    if needs_repair {
+                        syncer.offload(region, |tablet, _| tablet.repair()).await;
+                    }
+                    if must_wait || needs_repair {
+                        sleep(jitter(&syncer.host, WAIT_PAUSE)).await;
+                    }
+                }
+                Err(failure) => {
+                    if failure.is_after_progress(syncer.traffic().received - received) {
+                        backoff.relax();
+                    }
+                    self.pause_or_give_up(&mut backoff, failure).await?;
+                }
+            }
+        }
+    }
+
+    async fn pause_or_give_up(&self, backoff: &mut Backoff, failure: Failure) -> Result<(), Error> {
+        backoff.pause_or_give_up(&self.syncer.host, failure, self.syncer.link.url_count()).await
+    }
+
+    fn traffic(&self) -> Traffic {
+        let Traffic { sent, received } = self.syncer.traffic();
+        Traffic { sent: sent - self.start.sent, received: received - self.start.received }
+    }
+
+    fn bytes_left(&self) -> u64 {
+        let Traffic { sent, received } = self.traffic();
+        self.options.max_bytes.unwrap_or(u64::MAX).saturating_sub(sent + received)
+    }
+
+    /// Keeps the watcher informed, and returns when the bytes allowed are used up.
+    async fn watch(&self) {
+        let mut told = Instant::now();
+        loop {
+            let moved = self.syncer.link.moved.notified();
+            if self.bytes_left() == 0 {
+                return;
+            }
+            moved.await;
+            if told.elapsed() >= WATCH_INTERVAL {
+                self.tell_watcher();
+                told = Instant::now();
+            }
+        }
+    }
+
+    fn tell_watcher(&self) {
+        let Some(watcher) = &self.options.watcher else { return };
+        let Traffic { sent, received } = self.traffic();
+        watcher(Progress {
+            sent_bytes: sent,
+            received_bytes: received,
+            ..self.syncer.tablet.progress()
+        });
+    }
+}
+
+fn has_reached(region: &impl Region, heads: &BTreeMap<Arc<str>, u64>) -> bool {
+    heads.get(region.name()).is_some_and(|&head| region.version() >= Some(head))
+}

@@ -1,0 +1,211 @@
+//! Sending a region's writes.
+
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellsync_protocol::{Position, UploadReply, WireError, open, routes};
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
+use tokio::time::{Instant, sleep_until};
+
+use crate::failure::{Attempt, Failure};
+use crate::link::{Purpose, Request};
+use crate::pace::Pace;
+use crate::reply::STALE;
+use crate::syncer::Activity;
+use crate::{Backlog, Batch, BatchPlan, Error, Region, Syncer, Tablet};
+
+/// No more pending writes than this are just the latest captures, and no backlog.
+const BACKLOG_WRITES: u64 = 64;
+
+/// What uploads remember between requests.
+#[derive(Default)]
+pub struct Uploads {
+    pace: Pace,
+    /// The regions whose marks are known, because their last request was answered.
+    known: BTreeSet<Arc<str>>,
+    /// The region of a request that was cut, and its last confirmed write before that.
+    cut: Option<(Arc<str>, u64)>,
+    /// The end of the backlog that is being drained. No request runs past it, or the backlog would
+    /// be confirmed only with the captures that have been made meanwhile.
+    backlog: Option<(Arc<str>, u64)>,
+    /// A request that set off before the last one was answered.
+    follower: Option<InFlight>,
+}
+
+impl Uploads {
+    /// The last write to send for now. A new backlog begins once the cloud can be reached.
+    fn backlog_end(&mut self, region: &Arc<str>, backlog: Backlog, is_reached: bool) -> u64 {
+        self.backlog.take_if(|(name, end)| name != region || *end <= backlog.confirmed);
+        if is_reached && backlog.last.saturating_sub(backlog.confirmed) > BACKLOG_WRITES {
+            self.backlog.get_or_insert((region.clone(), backlog.last));
+        }
+        self.backlog.as_ref().map_or(u64::MAX, |(_, end)| *end)
+    }
+}
+
+/// A request that is under way.
+struct InFlight {
+    region: Arc<str>,
+    batch: Batch,
+    bytes: usize,
+    start: Instant,
+    reply: MaybeDone<BoxFuture<'static, Attempt<UploadReply>>>,
+}
+
+impl<T: Tablet> Syncer<T> {
+    /// Whether a region has writes up to `last` to send, or a reason to check the cloud's marks.
+    pub(crate) fn has_uploads(&self, region: &T::Region, last: u64) -> bool {
+        self.doubted.lock().contains(region.name())
+            || region.backlog().first_unsent.is_some_and(|number| number <= last)
+    }
+
+    /// Sees one request through: for the marks if they aren't known, or else with the next writes.
+    /// It sends about `max_bytes` at most.
+    pub(crate) async fn upload(
+        &self,
+        region: &Arc<T::Region>,
+        last: u64,
+        max_bytes: u64,
+    ) -> Attempt<()> {
+        let mut lane = self.uploads.lock().await;
+        if !self.has_uploads(region, last) {
+            return Ok(());
+        }
+        lane.wait().await;
+        let outcome = self.upload_in(&mut lane.work, region, last, max_bytes).await;
+        self.conclude(&mut lane, Activity::Upload, region, &outcome);
+        outcome
+    }
+
+    async fn upload_in(
+        &self,
+        uploads: &mut Uploads,
+        region: &Arc<T::Region>,
+        last: u64,
+        max_bytes: u64,
+    ) -> Attempt<()> {
+        let name = region.name();
+        // Unknown until the reply, also if this future is dropped.
+        let was_known = uploads.known.remove(name);
+        let is_doubted = self.doubted.lock().contains(name);
+        let (knows_marks, full) = (was_known && !is_doubted, uploads.pace.request_bytes());
+        let last = last.min(uploads.backlog_end(name, region.backlog(), knows_marks));
+        let follower = uploads.follower.take().filter(|next| next.region == *name && !is_doubted);
+        let followed = follower.is_some();
+        let InFlight { batch, bytes, start, mut reply, .. } = match follower {
+            Some(follower) => follower,
+            None => {
+                let bytes = knows_marks.then_some((full as u64).min(max_bytes) as usize);
+                self.prepare(region, &uploads.pace, None, last, bytes).await?
+            }
+        };
+
+        let started = Instant::now();
+        // Other regions take turns with this one, and their requests would get in between.
+        let is_rival =
+            |other: &Arc<T::Region>| other.name() != name && self.has_uploads(other, u64::MAX);
+        let wants_follower = knows_marks
+            && batch.end.is_some_and(|(end, _)| end < last)
+            && max_bytes >= 2 * full as u64
+            && !self.tablet.regions().all.iter().any(is_rival);
+        let follow = async {
+            let at = uploads.pace.follow_at(bytes, start, followed.then_some(started));
+            if let Some(at) = at.filter(|_| wants_follower) {
+                sleep_until(at).await;
+                // A short one might reach the log first. An error will come again in its turn.
+                let next = self.prepare(region, &uploads.pace, batch.end, last, Some(full)).await;
+                if let Some(next) = next.ok().filter(|next| next.bytes >= full / 4) {
+                    (&mut uploads.follower.insert(next).reply).await;
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! { biased; () = &mut reply => {} () = follow => {} }
+
+        match Pin::new(&mut reply).take_output().expect("it has been awaited") {
+            Ok(reply) if batch.end.is_some() => {
+                uploads.pace.logged_in(self.link.logging_time());
+                uploads.pace.answered(bytes, started.elapsed(), followed, batch.is_logged(&reply));
+                self.take_ack(uploads, region, batch, reply).await
+            }
+            Ok(reply) => {
+                uploads.pace.asked(started.elapsed());
+                self.take_ack(uploads, region, batch, reply).await
+            }
+            // A cloud that has gone back to before the device had this region can't be asked.
+            Err(Failure::Lasting(Error::Unauthorized(_)))
+                if is_doubted && region.backlog().first_unsent.is_none() =>
+            {
+                self.doubted.lock().remove(name);
+                Ok(())
+            }
+            Err(failure) => {
+                match failure {
+                    _ if batch.end.is_none() => {}
+                    Failure::Stalled => {
+                        uploads.follower = None;
+                        uploads.pace.stalled();
+                    }
+                    // If only the reply was lost, the follower's will say so.
+                    _ => uploads.cut = Some((name.clone(), batch.confirmed())),
+                }
+                Err(failure)
+            }
+        }
+    }
+
+    async fn take_ack(
+        &self,
+        uploads: &mut Uploads,
+        region: &Arc<T::Region>,
+        batch: Batch,
+        reply: UploadReply,
+    ) -> Attempt<()> {
+        let (name, confirmed_before) = (region.name(), batch.confirmed());
+        let should_confirm = batch.end.is_some() && reply.refused.is_none();
+        let is_known =
+            self.offload(region, move |_, region| region.apply_ack(&batch, reply)).await?;
+        let confirmed = region.backlog().confirmed;
+        if uploads.cut.take().is_some_and(|cut| cut == (name.clone(), confirmed)) {
+            // Nothing of it arrived: perhaps a proxy passes on only whole bodies.
+            uploads.pace.shorten();
+        }
+        if is_known {
+            uploads.known.insert(name.clone());
+            self.doubted.lock().remove(name);
+        }
+        if should_confirm && confirmed == confirmed_before {
+            return Err(WireError::Malformed("it confirms none of the writes sent").into());
+        }
+        Ok(())
+    }
+
+    /// Makes a request, which sets off when its reply is first awaited.
+    async fn prepare(
+        &self,
+        region: &Arc<T::Region>,
+        pace: &Pace,
+        after: Option<(u64, Position)>,
+        last: u64,
+        bytes: Option<usize>,
+    ) -> Attempt<InFlight> {
+        let plan = BatchPlan { nonce: self.host.random(), after, last, bytes };
+        let mut batch = self.offload(region, move |_, region| region.next_batch(plan)).await?;
+        let body = batch.take_body();
+        let (bytes, streams, link) = (body.len(), batch.streams().len(), self.link.clone());
+        // A follower shares the link at first, and its reply can't come before the one ahead.
+        let wait = after.map_or(Duration::ZERO, |_| pace.latency());
+        let purpose = Purpose::Upload { sending_time: pace.expected(bytes) + wait };
+        let request = Request::post(purpose, routes::upload(region.name()), body);
+        let read = move |bytes: &[u8]| {
+            let is_fresh =
+                |reply: &UploadReply| reply.nonce == plan.nonce && reply.marks.len() == streams;
+            Some(open(bytes)?).filter(is_fresh).ok_or(STALE)
+        };
+        let reply = maybe_done(async move { link.ask(request, read).await }.boxed());
+        Ok(InFlight { region: region.name().clone(), batch, bytes, start: Instant::now(), reply })
+    }
+}

@@ -7,6 +7,7 @@
 //! | `log` | a hash-chained log on the store, which any node may append to |
 //! | `control` | the log of the collection, devices and keys |
 //! | `region` | a region's log, which orders and confirms its writes |
+//! | `uploads` | objects with the bytes of many regions' uploads, which their logs refer to |
 //! | `publisher` | turns that log into versions that devices download |
 //! | `cluster` | which nodes are alive, and which writes each region |
 //! | `node` | all of the above as one node, with its duties |
@@ -28,6 +29,7 @@ mod publisher;
 mod region;
 mod serve;
 mod store;
+mod uploads;
 
 pub use api::{Client, ClientError};
 pub use cluster::Peers;

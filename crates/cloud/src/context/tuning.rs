@@ -39,6 +39,13 @@ pub struct Tuning {
     pub upload_chunk_delay: Duration,
     /// The memory set aside for an upload as it begins: what a tablet sends in that time.
     pub upload_reserve_bytes: usize,
+    /// Frames of this size in all go into an object of uploads. Fewer go to the region's writer, as
+    /// reading each of them back would take a request.
+    pub shared_upload_bytes: usize,
+    /// The size at which such an object takes no more.
+    pub upload_object_bytes: usize,
+    /// The least time between a node's objects of uploads that aren't full.
+    pub upload_object_delay: Duration,
     /// The bytes of writes that a node holds in memory before it refuses more.
     pub write_buffer_bytes: usize,
     /// The same for devices' downloads.
@@ -66,6 +73,9 @@ impl Default for Tuning {
             upload_chunk_bytes: 1 << 20,
             upload_chunk_delay: Duration::from_secs(4),
             upload_reserve_bytes: 100_000,
+            shared_upload_bytes: 16 << 10,
+            upload_object_bytes: 4 << 20,
+            upload_object_delay: Duration::from_millis(100),
             write_buffer_bytes: 1 << 30,
             download_buffer_bytes: 512 << 20,
             publish: PublishTuning::default(),
@@ -87,6 +97,8 @@ impl Tuning {
             commit_bytes: 4 << 10,
             stripe_bytes: 1 << 10,
             upload_chunk_bytes: 1 << 10,
+            shared_upload_bytes: 200,
+            upload_object_bytes: 2 << 10,
             publish: PublishTuning::tiny(),
             ..Tuning::default()
         }

@@ -3,39 +3,41 @@
 //! So a slow link holds a few seconds of its data in memory and no more, and a cut loses only the
 //! frame that it falls in.
 
+mod envelopes;
+mod referral;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
-use axum::response::Response;
-use bytes::{Bytes, BytesMut};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use cellsync_protocol::{
-    MAX_UPLOAD_BYTES, MAX_UPLOAD_STREAMS, UploadHead, UploadReply, WireError, open, seal,
-    sealed_len, unseal,
+    Features, MAX_UPLOAD_STREAMS, Refusal, UploadHead, UploadReply, WireError, open, routes, seal,
 };
-use cellsync_server::{ApiError, discard};
-use futures::StreamExt;
-use tokio::time::{Instant, timeout_at};
+use cellsync_server::ApiError;
+use futures::TryFutureExt;
+use tokio::time::Instant;
 
 use super::auth::{Access, Need};
 use super::relay::{admit, forward, relayed, unknown_outcome};
 use super::sync::reply;
 use super::{Answer, RegionName, Shared, refuse};
-use crate::admission::{Pass, Share};
+use crate::admission::Pass;
 use crate::cluster::Forwarded;
 use crate::node::Cloud;
-use crate::region::Upload;
+use crate::region::{Checked, Upload};
+use envelopes::Envelopes;
+use referral::Referral;
+pub(super) use referral::log_reference;
 
 /// The most uploads that one device may have open on a node. A cut one lingers for a while.
 const MAX_OPEN: usize = 8;
 /// Checking a chunk of this size takes less than handing it to another thread.
 const SHORT_CHUNK_BYTES: usize = 128 << 10;
-/// A body that sends nothing for this long counts as cut.
-const STALL: Duration = Duration::from_secs(30);
-/// So does one that takes this long, however it trickles.
-const MAX_DURATION: Duration = Duration::from_secs(600);
 /// An upload ends at a chunk that took this long to log. The rest has to be let in anew.
 const OVERLOADED: Duration = Duration::from_secs(6);
 
@@ -49,16 +51,26 @@ pub(super) async fn upload(
     let reserve = declared.min(cloud.context.tuning.upload_reserve_bytes);
     let admitted =
         Access::likely(&cloud, Need::Token, request.headers()).await.and_then(|access| {
-            Ok((access.pass(&cloud, &cloud.uploads, MAX_OPEN)?, admit(&cloud, &region, reserve)?))
+            let pass = access.pass(&cloud, &cloud.uploads, MAX_OPEN)?;
+            Ok((pass, admit(&cloud, &region, reserve)?, access.device))
         });
-    let (pass, share) = match admitted {
+    let (pass, share, device) = match admitted {
         Ok(admitted) => admitted,
         Err(error) => return Ok(refuse(request, error).await),
     };
     let (parts, body) = request.into_parts();
+    let upload_to = node_for_uploads(&cloud, &parts.headers, &device);
     let receiver = Receiver { cloud: cloud.clone(), region, parts, _pass: pass };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
-    cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, share)))).await?
+    let answer = cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, share))));
+    Ok((upload_to.map(|url| [(routes::UPLOAD_TO_HEADER, url)]), answer.await??).into_response())
+}
+
+/// Spreads devices evenly over the nodes, however uneven their regions are.
+fn node_for_uploads(cloud: &Cloud, headers: &HeaderMap, device: &str) -> Option<String> {
+    let features = Features::parse(headers.get(routes::FEATURES_HEADER)?.as_bytes());
+    let is_spread = features.spread && cloud.context.store.format().is_current();
+    is_spread.then(|| cloud.cluster.writer_url(device))
 }
 
 struct Receiver {
@@ -104,13 +116,16 @@ impl Receiver {
         Ok(reply(seal(&outcome?)))
     }
 
-    /// Has the region's writer log a chunk, as an upload of its own.
+    /// Logs a chunk, as an upload of its own.
     async fn log(&self, head: &Bytes, frames: Vec<Bytes>) -> Answer<UploadReply> {
+        if let Some(reply) = Box::pin(self.log_by_reference(head, &frames)).await? {
+            return Ok(reply);
+        }
         let whole = || [std::slice::from_ref(head), &frames].concat().concat().into();
         let Forwarded { answer, in_doubt } =
             forward(&self.cloud, &self.region, &self.parts, whole).await;
         let outcome = match answer {
-            None => self.log_here(head, frames).await,
+            None => Box::pin(self.log_inline(head, frames)).await,
             Some(answer) => {
                 relayed(answer).and_then(|body| open(&body).map_err(ApiError::internal))
             }
@@ -120,97 +135,85 @@ impl Receiver {
         })
     }
 
-    async fn log_here(&self, head: &[u8], frames: Vec<Bytes>) -> Answer<UploadReply> {
-        let (cloud, region) = (&self.cloud, &self.region);
-        let UploadHead { nonce, streams } = open(head).map_err(ApiError::invalid)?;
-        if streams.len() > MAX_UPLOAD_STREAMS {
-            return Err(ApiError::invalid(format!(
-                "it may name {MAX_UPLOAD_STREAMS} streams at most"
-            )));
+    /// Stores the frames from here, and passes the region's writer only a reference to them. There
+    /// is no reply if they have to go to the writer instead.
+    async fn log_by_reference(&self, head: &[u8], frames: &[Bytes]) -> Answer<Option<UploadReply>> {
+        let (cloud, region, headers) = (&self.cloud, &self.region, &self.parts.headers);
+        if total_bytes(frames) < cloud.context.tuning.shared_upload_bytes
+            || !cloud.context.store.format().is_current()
+        {
+            return Ok(None);
         }
-        let access = Access::fresh(cloud, Need::Token, &self.parts.headers).await?;
-        if !access.enrolment().writes(region) {
-            return Err(ApiError::forbidden("that region has never been this device's first"));
+        let access = Access::likely(cloud, Need::Token, headers).await?;
+        // Collection fences only the regions that existed before an object did.
+        if !access.enrolment().writes(region) || !access.control().regions.contains(region) {
+            return Ok(None);
         }
-        let (vectors, device) = (cloud.vectors(access.control())?, access.device.clone());
-        let has_frames = !frames.is_empty();
-        let is_short = frames.iter().map(Bytes::len).sum::<usize>() <= SHORT_CHUNK_BYTES;
-        let check = move || Upload::check(&device, frames, &vectors.collection, &vectors.space);
-        let (upload, refused) = if is_short { check() } else { cloud.compute(check).await }?;
+        let UploadHead { nonce, streams } = open_head(head)?;
+        let (checked, refused) = self.check(&access, frames.to_vec()).await?;
+        if checked.is_empty() {
+            return Ok(None);
+        }
+        // Bytes that nothing refers to have no effect, so the token is checked while they travel.
+        let store = checked.store(&cloud.upload_writer).map_err(ApiError::from);
+        let (reference, _) = tokio::try_join!(biased; store, self.authorize())?;
+
+        let referral = Referral { reference, streams };
+        let Forwarded { answer, in_doubt } = referral.forward(cloud, region).await;
+        let marks = match answer {
+            None => referral.log(cloud, region).await,
+            Some(answer) => relayed(answer)
+                .and_then(|body| postcard::from_bytes(&body).map_err(ApiError::internal)),
+        };
+        match marks {
+            Ok(marks) => Ok(Some(UploadReply { nonce, marks, refused })),
+            Err(error) if !error.status.is_client_error() => Err(error),
+            Err(_) if in_doubt => Err(unknown_outcome()),
+            // The object is fenced off, because this node was paused or its clock is far behind.
+            Err(_) => Ok(None),
+        }
+    }
+
+    async fn log_inline(&self, head: &[u8], frames: Vec<Bytes>) -> Answer<UploadReply> {
+        let UploadHead { nonce, streams } = open_head(head)?;
+        let (access, has_frames) = (self.authorize().await?, !frames.is_empty());
+        let (checked, refused) = self.check(&access, frames).await?;
         if has_frames {
-            cloud.prepare(access.control(), region, None).await?;
+            self.cloud.prepare(access.control(), &self.region, None).await?;
         }
-        let log = cloud.region(region);
-        let marks = log.marks(log.upload(upload).await?, &access.device, &streams).await?;
+        let marks =
+            self.cloud.region(&self.region).upload(Upload::Inline(checked), &streams).await?;
         Ok(UploadReply { nonce, marks, refused })
     }
+
+    async fn authorize(&self) -> Answer<Access> {
+        let access = Access::fresh(&self.cloud, Need::Token, &self.parts.headers).await?;
+        if !access.enrolment().writes(&self.region) {
+            return Err(ApiError::forbidden("that region has never been this device's first"));
+        }
+        Ok(access)
+    }
+
+    async fn check(
+        &self,
+        access: &Access,
+        frames: Vec<Bytes>,
+    ) -> Answer<(Checked, Option<Refusal>)> {
+        let (vectors, device) = (self.cloud.vectors(access.control())?, access.device.clone());
+        let is_short = total_bytes(&frames) <= SHORT_CHUNK_BYTES;
+        let check = move || Checked::new(&device, frames, &vectors.collection, &vectors.space);
+        Ok(if is_short { check() } else { self.cloud.compute(check).await }?)
+    }
 }
 
-/// Cuts a body into whole envelopes.
-struct Envelopes {
-    body: BodyDataStream,
-    share: Share,
-    unsplit: BytesMut,
-    received: usize,
-    started: Instant,
-    /// Why no more will come. A body that ends properly is [`WireError::Cut`] too.
-    end: Option<WireError>,
+fn open_head(sealed: &[u8]) -> Answer<UploadHead> {
+    let head: UploadHead = open(sealed).map_err(ApiError::invalid)?;
+    if head.streams.len() > MAX_UPLOAD_STREAMS {
+        return Err(ApiError::invalid(format!("it may name {MAX_UPLOAD_STREAMS} streams at most")));
+    }
+    Ok(head)
 }
 
-impl Envelopes {
-    fn new(body: Body, share: Share) -> Envelopes {
-        let (body, started) = (body.into_data_stream(), Instant::now());
-        Envelopes { body, share, unsplit: BytesMut::new(), received: 0, started, end: None }
-    }
-
-    /// The envelopes that arrive until they are due to be logged. There are none only at the end.
-    async fn next_chunk(&mut self, cloud: &Cloud) -> Vec<Bytes> {
-        let tuning = &cloud.context.tuning;
-        let (mut chunk, mut bytes) = (Vec::new(), 0);
-        let due = Instant::now() + tuning.upload_chunk_delay;
-        while self.end.is_none() {
-            let has_room = self.share.hold(bytes + self.unsplit.len());
-            if !chunk.is_empty() && (bytes >= tuning.upload_chunk_bytes || !has_room) {
-                break;
-            }
-            let stalled = (Instant::now() + STALL).min(self.started + MAX_DURATION);
-            match timeout_at(if chunk.is_empty() { stalled } else { due }, self.body.next()).await {
-                Ok(Some(Ok(data))) => self.unsplit.extend_from_slice(&data),
-                Err(_) if !chunk.is_empty() => break,
-                _ => self.end = Some(WireError::Cut),
-            }
-            while let Some(envelope) = self.split() {
-                bytes += envelope.len();
-                chunk.push(envelope);
-            }
-        }
-        self.share.hold(bytes + self.unsplit.len());
-        chunk
-    }
-
-    fn split(&mut self) -> Option<Bytes> {
-        let checked = sealed_len(&self.unsplit).and_then(|len| {
-            if self.received + len > MAX_UPLOAD_BYTES {
-                return Err(WireError::Malformed("it is longer than an upload may be"));
-            }
-            unseal(self.unsplit.get(..len).ok_or(WireError::Cut)?).map(|_| len)
-        });
-        match checked {
-            Ok(len) => {
-                self.received += len;
-                return Some(self.unsplit.split_to(len).freeze());
-            }
-            Err(WireError::Cut) => {}
-            Err(error) => self.end = Some(error),
-        }
-        None
-    }
-
-    async fn discard_rest(self) {
-        let Envelopes { body, share, end, .. } = self;
-        drop(share);
-        if end != Some(WireError::Cut) {
-            discard(Body::from_stream(body)).await;
-        }
-    }
+fn total_bytes(frames: &[Bytes]) -> usize {
+    frames.iter().map(Bytes::len).sum()
 }

@@ -1,5 +1,7 @@
 //! Bulky bytes that are stored with an entry, which names them piece by piece.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use object_store::PutPayload;
@@ -13,7 +15,7 @@ pub(crate) struct Body {
 }
 
 /// Names a range of a [`Body`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub(super) offset: u64,
     pub len: u64,
@@ -34,6 +36,10 @@ impl Body {
         Piece { offset, len: self.len - offset, digest }
     }
 
+    pub fn chunks(&self) -> &[Bytes] {
+        &self.chunks
+    }
+
     /// Cuts it into objects of `size`, and a last that may be shorter.
     pub(super) fn into_stripes(self, size: usize) -> Vec<PutPayload> {
         let mut stripes = vec![Vec::new(); (self.len as usize).div_ceil(size)];
@@ -50,9 +56,23 @@ impl Body {
 }
 
 impl Piece {
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset + self.len
+    }
+
+    /// Follows its body to a place after `bytes` of something else.
+    pub fn move_by(&mut self, bytes: u64) {
+        self.offset += bytes;
+    }
+
+    /// Whether these are its bytes.
+    pub fn is(&self, bytes: &[u8]) -> bool {
+        Digest::of(bytes) == self.digest
+    }
+
     /// Its bytes, if they are intact, out of the part of its body that starts at `start`.
     pub(super) fn cut(&self, body: &Bytes, start: u64) -> Option<Bytes> {
         let bytes = body.get((self.offset - start) as usize..)?.get(..self.len as usize)?;
-        (Digest::of(bytes) == self.digest).then(|| body.slice_ref(bytes))
+        self.is(bytes).then(|| body.slice_ref(bytes))
     }
 }

@@ -220,6 +220,11 @@ impl<S: State> Log<S> {
         }
     }
 
+    /// The name for an object that is made after `slot`, and is collected with it.
+    pub fn attachment(&self, slot: &Slot<S::Entry>) -> Path {
+        self.slots.stripe(slot, "attachment")
+    }
+
     /// The first slot that has not been collected.
     pub async fn floor(&self) -> Result<u64> {
         self.floor.read().await
@@ -273,6 +278,11 @@ impl<S: State> Log<S> {
     /// The error of a writer that has used up its [`ATTEMPTS`].
     pub fn contended(&self) -> Error {
         Error::Unavailable(format!("other nodes keep changing the log {}", self.folder))
+    }
+
+    /// The error of a reader that needs a slot that has been collected.
+    pub fn expired(&self, number: u64) -> Error {
+        Error::Gone(format!("slot {number} of {} has passed its retention", self.folder))
     }
 
     async fn read_to_end(&self) -> Result<Arc<Tip<S>>> {
@@ -337,9 +347,7 @@ impl<S: State> Log<S> {
     /// Why a slot that a tip covers can't be read.
     async fn absent(&self, number: u64) -> Error {
         match self.floor().await {
-            Ok(floor) if number < floor => {
-                Error::Gone(format!("slot {number} of {} has passed its retention", self.folder))
-            }
+            Ok(floor) if number < floor => self.expired(number),
             Ok(_) => stored::damaged(&self.folder, &format!("lacks slot {number}, or a later one")),
             Err(error) => error,
         }

@@ -5,6 +5,7 @@
 //! their slot, and so are collected under the same floor, whether or not that slot was won.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::num::NonZero;
 use std::ops::Range;
 use std::sync::Arc;
@@ -188,7 +189,7 @@ impl<E: DeserializeOwned> Slots<E> {
         Ok(parts.into_iter().collect::<Option<Vec<_>>>().map(|parts| parts.concat().into()))
     }
 
-    fn stripe(&self, slot: &Slot<E>, at: u64) -> Path {
+    pub fn stripe(&self, slot: &Slot<E>, at: impl Display) -> Path {
         self.stripes.clone().join(format!("{:016}-{:016x}-{at}", slot.number, slot.nonce))
     }
 

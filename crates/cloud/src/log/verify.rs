@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::Semaphore;
 
-use super::{Log, Piece, State, Tip};
+use super::{Log, Piece, Slot, State, Tip};
 use crate::store::{numbered, stored};
 use crate::{Error, Result};
 
@@ -17,7 +17,16 @@ impl<S: State> Log<S> {
     /// Checks the checkpoints, the chain and the `pieces` of each entry, and returns the tip with
     /// the number of slots read. The first fault is an [`Error::Damaged`].
     pub async fn verify(&self, pieces: fn(&S::Entry) -> Vec<Piece>) -> Result<(Arc<Tip<S>>, u64)> {
-        let store = &self.context.store;
+        self.verify_with(pieces, |_| async { Ok(()) }).await
+    }
+
+    /// The same, and `check_more` of each slot.
+    pub async fn verify_with<F: Future<Output = Result<()>>>(
+        &self,
+        pieces: fn(&S::Entry) -> Vec<Piece>,
+        check_more: impl Fn(Arc<Slot<S::Entry>>) -> F,
+    ) -> Result<(Arc<Tip<S>>, u64)> {
+        let (store, check_more) = (&self.context.store, &check_more);
         for slot in store.list_numbers(&self.checkpoints()).await? {
             store.get_value::<Tip<S>>(&numbered(&self.checkpoints(), slot)).await?;
         }
@@ -38,7 +47,9 @@ impl<S: State> Log<S> {
             pieces.retain(|piece| piece.cut(&start, 0).is_none());
             let bytes = pieces.iter().map(|piece| piece.len).sum::<u64>().min(BODY_BYTES.into());
             let _room = room.acquire_many(bytes as u32).await;
-            log.pieces(&slot, &pieces).await.map(|_| slot)
+            log.pieces(&slot, &pieces).await?;
+            let slot = Arc::new(slot);
+            check_more(slot.clone()).await.map(|()| slot)
         };
         let check = |number| check(number).map(move |slot| (number, slot));
         let mut slots =

@@ -30,6 +30,9 @@ pub(crate) async fn back_up(
     }
     let control = Log::<Control>::new(from.clone(), "control".into()).refresh().await?;
     let copier = Copier { from: &from.store, to: &to.store, progress };
+    // Old ones before the logs, as they may expire meanwhile, and new ones after.
+    let old_uploads = copier.names("uploads").await?;
+    copier.objects(old_uploads.clone()).await?;
     for region in &control.state.regions {
         let (published, log) = (format!("published/{region}"), format!("regions/{region}"));
         let logs = [format!("{published}/editions"), log.clone()];
@@ -37,6 +40,9 @@ pub(crate) async fn back_up(
             [format!("{log}/marks"), format!("{published}/staged"), format!("{published}/blobs")];
         copier.group(&logs, &folders).await?;
     }
+    let mut new_uploads = copier.names("uploads").await?;
+    new_uploads.retain(|name| old_uploads.binary_search(name).is_err());
+    copier.objects(new_uploads).await?;
     // A copy that was interrupted has no control log, and so doesn't pass for a store.
     copier.group(&["epochs".into()], &["tls".into()]).await?;
     copier.group(&["control".into()], &[]).await

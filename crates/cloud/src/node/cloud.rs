@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::control::{Control, Edit};
 use crate::log::Log;
 use crate::region::Region;
+use crate::uploads;
 use crate::{Peers, Result};
 
 /// More would only take the processors from the commits and heartbeats.
@@ -33,6 +34,7 @@ pub(crate) struct Cloud {
     /// For writes.
     pub budget: Arc<Budget>,
     pub outbox: Outbox,
+    pub upload_writer: Arc<uploads::Writer>,
     /// By device. Those who ask with keys count as one, with the empty name.
     pub requests: Gate,
     pub uploads: Gate,
@@ -58,6 +60,7 @@ impl Cloud {
             cluster: Cluster::new(context.clone(), peers),
             budget: Budget::new(context.tuning.write_buffer_bytes),
             outbox: Outbox::new(context.tuning.download_buffer_bytes),
+            upload_writer: uploads::Writer::new(context.clone()),
             requests: Gate::default(),
             uploads: Gate::default(),
             shedder: Shedder::default(),

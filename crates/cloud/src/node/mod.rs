@@ -69,6 +69,7 @@ impl Node {
         let cloud = Arc::new(Cloud::new(context, cache.join("regions"), &admin_key, peers));
         cloud.control.refresh().await?;
         cloud.cluster.beat().await?;
+        cloud.start_new_store_in_current_format().await?;
         Ok(Node { cloud, _cache_lock: Arc::new(lock) })
     }
 

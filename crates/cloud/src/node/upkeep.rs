@@ -3,6 +3,7 @@
 
 mod format;
 mod news;
+mod uploads;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -113,6 +114,7 @@ impl Cloud {
             self.health.collect().await?;
             if control.collection().is_some() {
                 self.vectors(control)?.publisher.collect_epochs().await?;
+                self.collect_uploads().await?;
             }
         }
         Ok(())

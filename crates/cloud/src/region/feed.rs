@@ -186,17 +186,19 @@ impl Replay {
     /// A slot's share of the `wanted` captures.
     async fn read(&self, slot: Arc<Slot<Entry>>, wanted: Range<u64>) -> Result<Vec<FeedEntry>> {
         let mut start = slot.entry.captures;
-        let (mut picks, mut pieces) = (Vec::new(), Vec::new());
-        for (at, (_, run)) in slot.entry.runs().enumerate() {
+        let (mut picks, mut sources) = (Vec::new(), Vec::new());
+        let uploads = slot.entry.ops.iter().filter(|op| op.upload().is_some());
+        let runs = slot.entry.runs().zip(uploads.flat_map(|op| op.sources(true)));
+        for (at, ((_, run), source)) in runs.enumerate() {
             let end = start + run.adds();
             let pick = wanted.start.max(start)..wanted.end.min(end);
             if !pick.is_empty() {
                 picks.push((at, pick.start - start..pick.end - start));
-                pieces.push(run.frames);
+                sources.push(source);
             }
             start = end;
         }
-        let bodies = self.region.log.pieces(&slot, &pieces).await?;
+        let bodies = self.region.bodies(&slot, &sources).await?;
         let collection = self.collection.clone();
         let decode = move || {
             let (runs, mut found): (Vec<_>, _) = (slot.entry.runs().collect(), Vec::new());

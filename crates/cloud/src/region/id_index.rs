@@ -119,7 +119,7 @@ impl Replay {
     fn segment(&self, span: Span, floor: u64) -> BoxFuture<'_, Result<Segment>> {
         let load_or_build = async move {
             if span.len == 1 {
-                let ids = self.fingerprints(&*self.slot(span.last).await?).await?;
+                let ids = self.fingerprints(self.slot(span.last).await?).await?;
                 return Ok(Segment::Ids(ids.into_iter().map(|id| (id, 0)).collect()));
             }
             let (store, path) = (&self.region.context.store, self.segment_path(span).await?);

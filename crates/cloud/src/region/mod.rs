@@ -8,6 +8,7 @@
 //! ```
 
 mod batch;
+mod bodies;
 mod commit;
 mod feed;
 pub(crate) mod history;
@@ -33,7 +34,7 @@ pub(crate) use batch::{Batch, fault};
 pub(crate) use feed::Cursor;
 pub(crate) use replay::Replay;
 pub(crate) use state::RegionState;
-pub(crate) use upload::Upload;
+pub(crate) use upload::{Checked, Reference, Upload};
 pub(crate) use write::{Ticket, Write};
 
 /// A region's log as of one slot.
@@ -75,7 +76,12 @@ impl Region {
 
     /// Reads the whole log and its archives from the store, and counts its slots.
     pub async fn verify(&self) -> Result<u64> {
-        let (head, slots) = self.log.verify(|entry| entry.pieces(true)).await?;
+        let own_pieces = |entry: &state::Entry| {
+            let sources = entry.sources(true).into_iter();
+            sources.filter(|source| source.object.is_none()).map(|source| source.piece).collect()
+        };
+        let uploads = |slot: Arc<_>| async move { self.verify_uploads(&slot).await };
+        let (head, slots) = self.log.verify_with(own_pieces, uploads).await?;
         for device in head.state.devices.keys() {
             self.read_archive(head.clone(), device).await?;
         }

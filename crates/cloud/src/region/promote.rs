@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cellsync_protocol::split_capture_id;
+use bytes::Bytes;
+use cellsync_protocol::{Collection, capture_id, split_capture_id};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::history::{Change, Given};
 use super::id_index::{Fingerprint, is_capture_id, spans};
 use super::replay::{WINDOW, captures, run_changes};
-use super::state::{Entry, Op};
+use super::state::{Entry, LoggedUpload, Op};
 use super::{Batch, Head, Replay, Ticket, Write};
 use crate::log::Slot;
 use crate::{Error, Result};
@@ -74,7 +75,7 @@ impl Replay {
         let forgotten = || Error::Unavailable("the promotion's outcome is no longer known".into());
         let answered = head.state.answered(ticket.request).ok_or_else(forgotten)?;
         let slot = self.slot(answered.slot).await?;
-        let bodies = self.region.log.pieces(&slot, &slot.entry.pieces(false)).await?;
+        let bodies = self.region.bodies(&slot, &slot.entry.sources(false)).await?;
         let mut upserted = BTreeSet::new();
         for change in Batch::decode(bodies.first().ok_or_else(forgotten)?)? {
             upserted.extend(written_id(&change).map(String::from));
@@ -119,58 +120,78 @@ impl Replay {
     }
 
     async fn writes_to(&self, wanted: Arc<Wanted>, slot: u64) -> Result<LastWrites> {
-        let slot = self.slot(slot).await?;
-        let may_matter = |op: &Op| match op.upload() {
-            Some(upload) => wanted.devices.contains(&upload.device),
-            None => true,
-        };
-        let mut writes = self.writes(&slot, may_matter).await?;
+        let mut writes = self.writes(self.slot(slot).await?, |op| wanted.may_be_in(op)).await?;
         writes.retain(|id, _| wanted.ids.contains(id));
         Ok(writes)
     }
 
     /// One for each capture's id that a slot writes.
-    pub(super) async fn fingerprints(&self, slot: &Slot<Entry>) -> Result<Vec<Fingerprint>> {
-        Ok(self.writes(slot, |_| true).await?.keys().map(|id| Fingerprint::of(id)).collect())
+    pub(super) async fn fingerprints(&self, slot: Arc<Slot<Entry>>) -> Result<Vec<Fingerprint>> {
+        let unlisted = self.writes(slot.clone(), |op| listed_ids(op).is_none()).await?;
+        let listed = slot.entry.ops.iter().filter_map(listed_ids).flatten();
+        Ok(unlisted.keys().map(|id| Fingerprint::of(id)).chain(listed).collect())
     }
 
     /// What the `chosen` writes of a slot do to captures' ids.
-    async fn writes(&self, slot: &Slot<Entry>, chosen: impl Fn(&Op) -> bool) -> Result<LastWrites> {
-        let ops: Vec<&Op> = slot.entry.ops.iter().filter(|op| chosen(op)).collect();
-        let pieces: Vec<_> = ops.iter().flat_map(|op| op.pieces(true)).collect();
-        let mut bodies = self.region.log.pieces(slot, &pieces).await?.into_iter();
-        let mut writes = LastWrites::new();
-        for op in ops {
-            let bodies = bodies.by_ref().take(op.pieces(true).len());
-            let mut changes = Vec::new();
-            match op.upload() {
-                Some(upload) => {
-                    for (run, frames) in upload.runs.iter().zip(bodies) {
-                        let (device, all) = (&upload.device, 0..run.adds());
-                        let adds = captures(device, run, &frames, all, &self.collection)?;
-                        changes.extend(run_changes(device, upload.shared, run, adds));
-                    }
-                }
-                None => {
-                    for body in bodies {
-                        changes.extend(Batch::decode(&body)?);
-                    }
-                }
-            }
-            let is_held = op.upload().is_some_and(|upload| !upload.shared);
-            for change in changes {
-                let Some(id) = written_id(&change).filter(|id| is_capture_id(id)) else { continue };
-                let id = id.to_owned();
-                match change {
-                    Change::Share(capture) if is_held => writes.insert(id, Some(capture)),
-                    _ => writes.insert(id, None),
-                };
-            }
-            // Decoding a long slot must not hold up the node's other tasks.
-            tokio::task::coop::consume_budget().await;
+    async fn writes(
+        &self,
+        slot: Arc<Slot<Entry>>,
+        chosen: impl Fn(&Op) -> bool,
+    ) -> Result<LastWrites> {
+        let ops = &slot.entry.ops;
+        let chosen: Vec<usize> = (0..ops.len()).filter(|&at| chosen(&ops[at])).collect();
+        let sources: Vec<_> = chosen.iter().flat_map(|&at| ops[at].sources(true)).collect();
+        if sources.is_empty() {
+            return Ok(LastWrites::new());
         }
-        Ok(writes)
+        let mut bodies = self.region.bodies(&slot, &sources).await?.into_iter();
+        let collection = self.collection.clone();
+        let decode = move || {
+            let mut writes = LastWrites::new();
+            for op in chosen.into_iter().map(|at| &slot.entry.ops[at]) {
+                let is_held = op.upload().is_some_and(|upload| !upload.shared);
+                for change in
+                    changes(op, bodies.by_ref().take(op.sources(true).len()), &collection)?
+                {
+                    let id = written_id(&change).filter(|id| is_capture_id(id)).map(String::from);
+                    let capture = match change {
+                        Change::Share(capture) if is_held => Some(capture),
+                        _ => None,
+                    };
+                    writes.extend(id.map(|id| (id, capture)));
+                }
+            }
+            Ok(writes)
+        };
+        self.region.context.host.offload(decode).await
     }
+}
+
+/// The changes of an upload or of the back office, with held captures as if they were shared.
+fn changes(
+    op: &Op,
+    bodies: impl Iterator<Item = Bytes>,
+    collection: &Collection,
+) -> Result<Vec<Change>> {
+    let mut changes = Vec::new();
+    for (at, body) in bodies.enumerate() {
+        match op.upload() {
+            Some(LoggedUpload { device, shared, runs }) => {
+                let adds = captures(device, &runs[at], &body, 0..runs[at].adds(), collection)?;
+                changes.extend(run_changes(device, *shared, &runs[at], adds));
+            }
+            None => changes.extend(Batch::decode(&body)?),
+        }
+    }
+    Ok(changes)
+}
+
+/// The ids that a write concerns, if its entry shows them all.
+fn listed_ids(op: &Op) -> Option<impl Iterator<Item = Fingerprint>> {
+    let Op::StoredUpload { upload, fingerprints, .. } = op else { return None };
+    let deletes = upload.runs.iter().flat_map(|run| &run.deletes);
+    let deleted = deletes.map(|(_, key)| Fingerprint::of(&capture_id(&upload.device, key)));
+    Some(fingerprints.iter().copied().chain(deleted))
 }
 
 /// The ids that a search has yet to find.
@@ -185,6 +206,11 @@ impl Wanted {
         let devices = ids.iter().filter_map(|id| Some(split_capture_id(id)?.0.to_owned()));
         let fingerprints = ids.iter().map(|id| Fingerprint::of(id)).collect();
         Wanted { ids: ids.clone(), fingerprints, devices: devices.collect() }
+    }
+
+    fn may_be_in(&self, op: &Op) -> bool {
+        op.upload().is_none_or(|upload| self.devices.contains(&upload.device))
+            && listed_ids(op).is_none_or(|mut ids| ids.any(|id| self.fingerprints.contains(&id)))
     }
 }
 

@@ -46,7 +46,8 @@ impl History for Replay {
             let mut slots = self.region.log.read(next, head.slot.min(next + WINDOW - 1)).await?;
             slots.retain(|slot| {
                 let fits = bytes < MAX_BODY_BYTES;
-                bytes += slot.entry.pieces(false).iter().map(|piece| piece.len).sum::<u64>();
+                bytes +=
+                    slot.entry.sources(false).iter().map(|source| source.piece.len).sum::<u64>();
                 fits
             });
             next += slots.len() as u64;
@@ -58,7 +59,7 @@ impl History for Replay {
 
 impl Replay {
     async fn commit(&self, slot: Arc<Slot<Entry>>) -> Result<Commit> {
-        let bodies = self.region.log.pieces(&slot, &slot.entry.pieces(false)).await?;
+        let bodies = self.region.bodies(&slot, &slot.entry.sources(false)).await?;
         if bodies.is_empty() {
             return decode(&slot, &bodies, &self.collection);
         }
@@ -74,7 +75,8 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
     for op in &slot.entry.ops {
         let mut changes = Vec::new();
         match op {
-            Op::Upload(LoggedUpload { device, shared, runs }) => {
+            Op::Upload(upload) | Op::StoredUpload { upload, .. } => {
+                let LoggedUpload { device, shared, runs } = upload;
                 for run in runs {
                     let adds = match shared {
                         true => captures(device, run, body(), 0..run.adds(), collection)?,
@@ -88,7 +90,7 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
             Op::Epoch(epoch) => changes.push(Change::Epoch(*epoch)),
             Op::Restore { .. } => changes.push(Change::Restore),
             Op::Delete { .. } => changes.push(Change::Clear),
-            Op::Settings(_) | Op::Archive { .. } | Op::Pad => {}
+            Op::Settings(_) | Op::Archive { .. } | Op::Pad | Op::Fence { .. } => {}
         }
         let after = op.version_after(commit.version);
         let version = after.max(commit.version + 1);

@@ -3,13 +3,18 @@
 //! An entry records only what took effect. Repeats were dropped before it was written, so replaying
 //! the log decides nothing.
 
+use std::ops::RangeInclusive;
+
 use cellsync_protocol::{Digest, StreamId};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+use super::bodies::Source;
+use super::id_index::Fingerprint;
 use crate::api::{CaptureMode, RegionSettings};
 use crate::log::{Piece, State};
 use crate::store::stored::appended;
+use crate::uploads::ObjectName;
 
 const DEFAULT_KEEP_CAPTURES: u64 = 200_000;
 
@@ -56,6 +61,19 @@ pub(crate) enum Op {
     Delete {
         request: Digest,
     },
+    /// An upload whose runs' frames are in `object`.
+    StoredUpload {
+        upload: LoggedUpload,
+        object: ObjectName,
+        /// Of the ids of its adds, so that indexing them needn't read the frames.
+        fingerprints: Vec<Fingerprint>,
+    },
+    /// No later slot refers to an object of uploads from `period` or before.
+    Fence {
+        period: u64,
+        /// The slots before this one had been collected.
+        floor: u64,
+    },
 }
 
 /// What was new in a device's upload.
@@ -87,36 +105,41 @@ impl Run {
 impl Op {
     pub fn upload(&self) -> Option<&LoggedUpload> {
         match self {
-            Op::Upload(upload) => Some(upload),
+            Op::Upload(upload) | Op::StoredUpload { upload, .. } => Some(upload),
             _ => None,
         }
     }
 
-    /// The pieces of its body, in order, with or without those of held captures.
-    pub fn pieces(&self, with_held: bool) -> Vec<Piece> {
-        match self {
-            Op::Upload(upload) if upload.shared || with_held => {
-                upload.runs.iter().map(|run| run.frames).collect()
-            }
-            Op::Change { body, .. } => vec![*body],
-            _ => Vec::new(),
-        }
+    /// Where its bulk is, in order, with or without that of held captures.
+    pub fn sources(&self, with_held: bool) -> Vec<Source> {
+        let (upload, object) = match self {
+            Op::Upload(upload) => (upload, None),
+            Op::StoredUpload { upload, object, .. } => (upload, Some(*object)),
+            Op::Change { body, .. } => return vec![Source { object: None, piece: *body }],
+            _ => return Vec::new(),
+        };
+        let runs = upload.runs.iter().filter(|_| upload.shared || with_held);
+        runs.map(|run| Source { object, piece: run.frames }).collect()
     }
 
     /// Whether it makes a region exist again that was deleted.
     fn revives(&self) -> bool {
-        !matches!(self, Op::Epoch(_) | Op::Restore { .. } | Op::Archive { .. } | Op::Pad)
+        !matches!(
+            self,
+            Op::Epoch(_) | Op::Restore { .. } | Op::Archive { .. } | Op::Pad | Op::Fence { .. }
+        )
     }
 
     /// The region's version after it, if that was `version` before.
     pub fn version_after(&self, version: u64) -> u64 {
         match self {
-            Op::Upload(LoggedUpload { shared, runs, .. }) => {
+            Op::Upload(upload) | Op::StoredUpload { upload, .. } => {
+                let LoggedUpload { shared, runs, .. } = upload;
                 version + u64::from(*shared || runs.iter().any(|run| !run.deletes.is_empty()))
             }
             Op::Change { .. } | Op::Import { .. } | Op::Epoch(_) | Op::Delete { .. } => version + 1,
             Op::Restore { version } => *version,
-            Op::Settings(_) | Op::Archive { .. } | Op::Pad => version,
+            Op::Settings(_) | Op::Archive { .. } | Op::Pad | Op::Fence { .. } => version,
         }
     }
 }
@@ -128,9 +151,9 @@ impl Entry {
         uploads.flat_map(|upload| upload.runs.iter().map(|run| (upload.device.as_str(), run)))
     }
 
-    /// The pieces of its body, in order, with or without those of held captures.
-    pub fn pieces(&self, with_held: bool) -> Vec<Piece> {
-        self.ops.iter().flat_map(|op| op.pieces(with_held)).collect()
+    /// Where its bulk is, in order, with or without that of held captures.
+    pub fn sources(&self, with_held: bool) -> Vec<Source> {
+        self.ops.iter().flat_map(|op| op.sources(with_held)).collect()
     }
 
     /// Whether it has a held capture that is not among the first `count` of the feed.
@@ -170,6 +193,12 @@ pub(crate) struct RegionState {
     pub deleted_slot: u64,
     #[serde(deserialize_with = "appended")]
     is_deleted: bool,
+    /// The newest period whose objects of uploads the log no longer takes.
+    #[serde(deserialize_with = "appended")]
+    pub uploads_fence: u64,
+    /// For each period that kept slots refer to, the first and the last of them.
+    #[serde(deserialize_with = "appended")]
+    pub upload_periods: OrdMap<u64, RangeInclusive<u64>>,
 }
 
 /// How far one device's streams are logged.
@@ -203,6 +232,8 @@ impl Default for RegionState {
             forgotten_slot: 0,
             deleted_slot: 0,
             is_deleted: false,
+            uploads_fence: 0,
+            upload_periods: OrdMap::new(),
         }
     }
 }
@@ -213,13 +244,16 @@ impl RegionState {
         self.version = op.version_after(self.version);
         self.is_deleted &= !op.revives();
         match op {
-            Op::Upload(LoggedUpload { device, runs, .. }) => {
-                let recent = &mut self.devices.entry(device.clone()).or_default().recent;
-                for run in runs {
-                    recent.retain(|&(stream, _)| stream != run.stream);
-                    recent.push((run.stream, run.last));
-                    self.captures += run.adds();
-                }
+            Op::Upload(upload) => self.apply_upload(upload),
+            Op::StoredUpload { upload, object, .. } => {
+                self.apply_upload(upload);
+                let slots = self.upload_periods.entry(object.period).or_insert(slot..=slot);
+                *slots = *slots.start()..=slot;
+            }
+            &Op::Fence { period, floor } => {
+                self.uploads_fence = period;
+                let periods = std::mem::take(&mut self.upload_periods).into_iter();
+                self.upload_periods = periods.filter(|(_, slots)| *slots.end() >= floor).collect();
             }
             Op::Change { request, .. } | Op::Import { request, .. } => {
                 self.requests.push_back(Answered {
@@ -247,6 +281,15 @@ impl RegionState {
                 marks.archive_slot = *slot;
             }
             Op::Restore { .. } | Op::Pad => {}
+        }
+    }
+
+    fn apply_upload(&mut self, upload: &LoggedUpload) {
+        let recent = &mut self.devices.entry(upload.device.clone()).or_default().recent;
+        for run in &upload.runs {
+            recent.retain(|&(stream, _)| stream != run.stream);
+            recent.push((run.stream, run.last));
+            self.captures += run.adds();
         }
     }
 

@@ -9,49 +9,77 @@ use cellsync_protocol::{
     Action, Collection, Frame, MAX_UPLOAD_STREAMS, Position, RecordError, Refusal, StreamId,
     capture_id, check_id, check_payload, open,
 };
+use serde::{Deserialize, Serialize};
 
+use super::id_index::Fingerprint;
 use super::marks::Archive;
 use super::state::{LoggedUpload, Op, RegionState, Run};
 use super::write::Decision;
 use super::{Head, Region, Write};
 use crate::api::CaptureMode;
-use crate::log::{ATTEMPTS, Body};
+use crate::log::{ATTEMPTS, Body, Piece};
+use crate::uploads::{self, ObjectName};
 use crate::{Error, Result};
 
-/// Checked frames of one device. It is cheap to clone.
-#[derive(Clone)]
-pub(crate) struct Upload {
-    device: Arc<str>,
-    frames: Arc<[Checked]>,
-}
-
-/// A frame, up to any write that was refused.
-struct Checked {
-    sealed: Bytes,
+/// Consecutive writes of one stream, up to any that was refused.
+#[derive(Clone, Serialize, Deserialize)]
+struct Writes {
     first: Position,
     last: u64,
+    /// They are logged only if this is.
     after: Option<Position>,
     deletes: Vec<(u64, String)>,
 }
 
-impl Upload {
+impl Writes {
+    fn follow(&self, earlier: &Writes) -> bool {
+        self.first == Position { seq: earlier.last + 1, ..earlier.first }
+    }
+}
+
+/// Checked frames of one device.
+pub(crate) struct Checked {
+    device: String,
+    frames: Vec<(Writes, Bytes)>,
+    /// Of the ids of its adds.
+    fingerprints: Vec<Fingerprint>,
+}
+
+/// The same once they are in an object of uploads. It is all that the region's writer needs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reference {
+    device: String,
+    object: ObjectName,
+    pieces: Vec<(Writes, Piece)>,
+    fingerprints: Vec<Fingerprint>,
+}
+
+/// What a region's writer logs for a device.
+pub(crate) enum Upload {
+    /// Its frames go into the slot's body.
+    Inline(Checked),
+    Stored(Reference),
+}
+
+impl Checked {
     /// Checks sealed frames, and stops at the first write that the cloud will never take.
-    pub fn check(
+    pub fn new(
         device: &str,
         sealed: Vec<Bytes>,
         collection: &Collection,
         space: &Space,
-    ) -> Result<(Upload, Option<Refusal>)> {
-        let (mut frames, mut refusal) = (Vec::new(), None);
+    ) -> Result<(Checked, Option<Refusal>)> {
+        let (mut frames, mut fingerprints, mut refusal) = (Vec::new(), Vec::new(), None);
         for sealed in sealed {
             let frame: Frame = open(&sealed).map_err(Error::invalid)?;
             let values = frame.unpack_vectors(collection).map_err(Error::invalid)?;
             let mut vectors = values.chunks_exact(collection.dim);
             let Frame { first, after, writes, .. } = frame;
-            let mut checked = Checked { sealed, first, last: 0, after, deletes: Vec::new() };
+            let mut taken = Writes { first, last: 0, after, deletes: Vec::new() };
             for (seq, write) in (first.seq..).zip(writes) {
+                let id = capture_id(device, &write.key);
                 let mut check = || -> std::result::Result<(), RecordError> {
-                    check_id(&capture_id(device, &write.key))?;
+                    check_id(&id)?;
                     let Action::Add { payload } = &write.action else { return Ok(()) };
                     check_payload(payload)?;
                     Ok(space.check(vectors.next().expect("each add has a vector"))?)
@@ -61,33 +89,76 @@ impl Upload {
                     refusal = Some(Refusal { position, reason: cause.to_string() });
                     break;
                 }
-                checked.last = seq;
-                if write.action == Action::Delete {
-                    checked.deletes.push((seq, write.key));
+                taken.last = seq;
+                match write.action {
+                    Action::Delete => taken.deletes.push((seq, write.key)),
+                    Action::Add { .. } => fingerprints.push(Fingerprint::of(&id)),
                 }
             }
-            frames.extend((checked.last > 0).then_some(checked));
+            frames.extend((taken.last > 0).then_some((taken, sealed)));
             if refusal.is_some() {
                 break;
             }
         }
-        let written: BTreeSet<StreamId> = frames.iter().map(|frame| frame.first.stream).collect();
+        let written = BTreeSet::from_iter(frames.iter().map(|(writes, _)| writes.first.stream));
         if written.len() > MAX_UPLOAD_STREAMS {
             return Err(Error::Invalid(format!(
                 "an upload has {MAX_UPLOAD_STREAMS} streams at most"
             )));
         }
-        Ok((Upload { device: device.into(), frames: frames.into() }, refusal))
+        Ok((Checked { device: device.into(), frames, fingerprints }, refusal))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    /// Stores the frames, of which there must be some. Those that stand or fall together become
+    /// one piece.
+    pub async fn store(self, writer: &Arc<uploads::Writer>) -> Result<Reference> {
+        let joins = |(earlier, _): &(Writes, Bytes), (later, _): &(Writes, Bytes)| {
+            let previous = Position { seq: earlier.last, ..earlier.first };
+            later.follow(earlier) && later.after.is_none_or(|after| after == previous)
+        };
+        let mut body = Body::default();
+        let join = |frames: &[(Writes, Bytes)]| {
+            let ((start, _), (end, _)) = (&frames[0], &frames[frames.len() - 1]);
+            let deletes = frames.iter().flat_map(|(writes, _)| writes.deletes.clone()).collect();
+            let writes = Writes { last: end.last, deletes, ..*start };
+            (writes, body.push(frames.iter().map(|(_, sealed)| sealed.clone())))
+        };
+        let mut pieces: Vec<(Writes, Piece)> = self.frames.chunk_by(joins).map(join).collect();
+        let (object, offset) = writer.store(body.chunks()).await?;
+        pieces.iter_mut().for_each(|(_, piece)| piece.move_by(offset));
+        Ok(Reference { device: self.device, object, pieces, fingerprints: self.fingerprints })
+    }
+}
+
+impl Upload {
+    pub fn device(&self) -> &str {
+        match self {
+            Upload::Inline(Checked { device, .. }) | Upload::Stored(Reference { device, .. }) => {
+                device
+            }
+        }
+    }
+
+    /// The bytes that a reader of its slot has to fetch for it.
     pub(super) fn bytes(&self) -> usize {
-        self.frames.iter().map(|frame| frame.sealed.len()).sum()
+        match self {
+            Upload::Inline(checked) => checked.frames.iter().map(|(_, sealed)| sealed.len()).sum(),
+            Upload::Stored(stored) => stored.pieces.iter().map(|(_, p)| p.len as usize).sum(),
+        }
     }
 
     /// The streams whose marks decide what it does.
-    fn streams(&self) -> impl Iterator<Item = StreamId> {
-        let positions = self.frames.iter().flat_map(|frame| [Some(frame.first), frame.after]);
-        positions.flatten().map(|position| position.stream)
+    fn streams(&self) -> BTreeSet<StreamId> {
+        let writes: Vec<&Writes> = match self {
+            Upload::Inline(checked) => checked.frames.iter().map(|(writes, _)| writes).collect(),
+            Upload::Stored(stored) => stored.pieces.iter().map(|(writes, _)| writes).collect(),
+        };
+        let positions = writes.into_iter().flat_map(|writes| [Some(writes.first), writes.after]);
+        positions.flatten().map(|position| position.stream).collect()
     }
 
     pub(super) fn decide(
@@ -95,58 +166,96 @@ impl Upload {
         state: &RegionState,
         archive: &Archive,
         body: &mut Body,
-    ) -> Decision {
-        let known = |stream| Some((stream, archive.mark(state, &self.device, stream)?));
-        let Some(mut marks) = self.streams().map(known).collect::<Option<BTreeMap<_, _>>>() else {
-            return Decision::Stale;
+    ) -> Result<Decision> {
+        let known = |stream| Some((stream, archive.mark(state, self.device(), stream)?));
+        let Some(marks) = self.streams().into_iter().map(known).collect() else {
+            return Ok(Decision::Stale);
         };
-        // Each frame that has something new, with the number of its first new write.
-        let mut new = Vec::new();
-        for frame in self.frames.iter() {
-            let mark = marks[&frame.first.stream];
-            if frame.last > mark
-                && frame.after.is_none_or(|after| marks[&after.stream] >= after.seq)
-            {
-                marks.insert(frame.first.stream, frame.last);
-                new.push((frame.first.seq.max(mark + 1), frame));
+        let runs: Vec<Run> = match self {
+            Upload::Inline(checked) => {
+                let new = unlogged(&checked.frames, marks);
+                let runs = new.chunk_by(|a, b| b.writes.follow(a.writes));
+                runs.map(|new| run(new, body.push(new.iter().map(|new| new.bulk.clone()))))
+                    .collect()
             }
-        }
-        if new.is_empty() {
-            return Decision::Done(state.version);
-        }
-        let consecutive = |(_, a): &(u64, &Checked), (_, b): &(u64, &Checked)| {
-            b.first == Position { stream: a.first.stream, seq: a.last + 1 }
-        };
-        let run = |frames: &[(u64, &Checked)]| {
-            let ((first, start), (_, end)) = (frames[0], frames[frames.len() - 1]);
-            let deletes = frames.iter().flat_map(|(_, frame)| &frame.deletes);
-            Run {
-                stream: start.first.stream,
-                first,
-                last: end.last,
-                deletes: deletes.filter(|(seq, _)| *seq >= first).cloned().collect(),
-                frames: body.push(frames.iter().map(|(_, frame)| frame.sealed.clone())),
+            Upload::Stored(stored) if stored.object.period <= state.uploads_fence => {
+                return Err(Error::Gone("the upload's object is due to be erased".into()));
+            }
+            Upload::Stored(stored) => {
+                let new = unlogged(&stored.pieces, marks);
+                new.chunks(1).map(|new| run(new, *new[0].bulk)).collect()
             }
         };
-        Decision::Log(Op::Upload(LoggedUpload {
-            device: self.device.to_string(),
-            shared: state.mode == CaptureMode::Share,
-            runs: new.chunk_by(consecutive).map(run).collect(),
+        if runs.is_empty() {
+            return Ok(Decision::Done(state.version));
+        }
+        let shared = state.mode == CaptureMode::Share;
+        let upload = LoggedUpload { device: self.device().into(), shared, runs };
+        Ok(Decision::Log(match self {
+            Upload::Inline(_) => Op::Upload(upload),
+            Upload::Stored(Reference { object, fingerprints, .. }) => {
+                Op::StoredUpload { upload, object: *object, fingerprints: fingerprints.clone() }
+            }
         }))
     }
 }
 
+/// Writes of which some aren't logged yet.
+struct Unlogged<'a, T> {
+    /// The number of the first of those.
+    first: u64,
+    writes: &'a Writes,
+    bulk: &'a T,
+}
+
+/// Those of `all` that have something new, and follow what is logged or comes before them here.
+fn unlogged<T>(all: &[(Writes, T)], mut marks: BTreeMap<StreamId, u64>) -> Vec<Unlogged<'_, T>> {
+    let mut new = Vec::new();
+    for (writes, bulk) in all {
+        let mark = marks[&writes.first.stream];
+        if writes.last > mark && writes.after.is_none_or(|after| marks[&after.stream] >= after.seq)
+        {
+            marks.insert(writes.first.stream, writes.last);
+            new.push(Unlogged { first: writes.first.seq.max(mark + 1), writes, bulk });
+        }
+    }
+    new
+}
+
+fn run<T>(consecutive: &[Unlogged<'_, T>], frames: Piece) -> Run {
+    let (start, end) = (&consecutive[0], &consecutive[consecutive.len() - 1]);
+    let deletes = consecutive.iter().flat_map(|new| &new.writes.deletes);
+    Run {
+        stream: start.writes.first.stream,
+        first: start.first,
+        last: end.writes.last,
+        deletes: deletes.filter(|(seq, _)| *seq >= start.first).cloned().collect(),
+        frames,
+    }
+}
+
 impl Region {
-    /// Logs what is new in `upload`, and returns a head that covers all that is logged of it.
-    pub async fn upload(self: &Arc<Self>, upload: Upload) -> Result<Head> {
-        if upload.frames.is_empty() {
+    /// Logs what is new in `upload`, and returns the marks of `streams` after that. It is
+    /// [`Error::Gone`] if its object has been fenced off.
+    pub async fn upload(
+        self: &Arc<Self>,
+        upload: Upload,
+        streams: &[StreamId],
+    ) -> Result<Vec<u64>> {
+        let upload = Arc::new(upload);
+        self.marks(self.log_upload(&upload).await?, upload.device(), streams).await
+    }
+
+    /// Returns a head that covers all that is logged of `upload`.
+    async fn log_upload(self: &Arc<Self>, upload: &Arc<Upload>) -> Result<Head> {
+        let streams = Vec::from_iter(upload.streams());
+        if streams.is_empty() {
             return self.head_in_turn().await;
         }
-        let streams: Vec<StreamId> = upload.streams().collect();
         let mut head = self.seen().await?;
         for _ in 0..ATTEMPTS {
-            head = self.archive_if_crowded(head, &upload.device).await?;
-            let (_, archive) = self.archive_for(head, &upload.device, &streams).await?;
+            head = self.archive_if_crowded(head, upload.device()).await?;
+            let (_, archive) = self.archive_for(head, upload.device(), &streams).await?;
             let outcome = self.submit(Write::Upload(upload.clone(), archive)).await?;
             head = outcome.head;
             if outcome.version.is_some() {

@@ -1,5 +1,7 @@
 //! The writes that a region takes, and what each does to a given state.
 
+use std::sync::Arc;
+
 use cellsync_protocol::{Digest, StreamId};
 
 use super::marks::Archive;
@@ -25,7 +27,7 @@ pub(crate) struct Ticket {
 
 /// A write that waits for its commit.
 pub(crate) enum Write {
-    Upload(Upload, Archive),
+    Upload(Arc<Upload>, Archive),
     Change(Ticket, Batch),
     /// It is refused if the back office has upserted anything after `checked_at`.
     Import {
@@ -45,6 +47,10 @@ pub(crate) enum Write {
         moved: Vec<(StreamId, u64)>,
     },
     Pad,
+    Fence {
+        period: u64,
+        floor: u64,
+    },
     /// A commit makes a change of it.
     Promote(Box<PendingPromotion>),
     /// It is stale if the feed no longer has exactly the `captures` that were checked.
@@ -100,7 +106,7 @@ impl Write {
         }
         let nothing = Decision::Done(state.version);
         Ok(Decision::Log(match self {
-            Write::Upload(upload, archive) => return Ok(upload.decide(state, archive, body)),
+            Write::Upload(upload, archive) => return upload.decide(state, archive, body),
             Write::Change(ticket, batch) => Op::Change {
                 request: ticket.request,
                 body: body.push([batch.bytes.clone()]),
@@ -126,6 +132,8 @@ impl Write {
                 Op::Archive { device: device.clone(), slot: *slot, moved: moved.clone() }
             }
             Write::Pad => Op::Pad,
+            Write::Fence { period, .. } if *period <= state.uploads_fence => return Ok(nothing),
+            &Write::Fence { period, floor } => Op::Fence { period, floor },
             Write::Promote(_) => unreachable!("its commit has made a change of it"),
             Write::Delete { .. } if state.is_deleted() => return Ok(nothing),
             Write::Delete { captures, .. } if state.captures != *captures => {

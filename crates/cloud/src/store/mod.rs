@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::Serialize;
@@ -127,7 +127,21 @@ impl Store {
 
     /// Writes an object, replacing any that has its name.
     pub async fn put(&self, path: &Path, bytes: impl Into<PutPayload>) -> Result<()> {
-        self.write("put", path, bytes.into(), PutMode::Overwrite).await.map(drop)
+        self.put_either([path.clone(), path.clone()], bytes).await.map(drop)
+    }
+
+    /// Writes an object under the first name, and if that is slow under the second too, which may
+    /// be on a disk that is less busy. It returns the place of the name that is certain to have it.
+    pub async fn put_either(
+        &self,
+        paths: [Path; 2],
+        bytes: impl Into<PutPayload>,
+    ) -> Result<usize> {
+        let bytes = bytes.into();
+        let put = |copy: usize| {
+            self.send(&paths[copy], &bytes, PutMode::Overwrite).map_ok(move |()| copy)
+        };
+        self.write("put", &bytes, put).await
     }
 
     /// Writes a value with a format version and a checksum.
@@ -139,7 +153,21 @@ impl Store {
     /// that was repeated finds its own write, one that failed may yet land, and S3 also says no
     /// (409) while a rival is under way that may itself fail.
     pub async fn create(&self, path: &Path, bytes: impl Into<PutPayload>) -> Result<bool> {
-        self.write("create", path, bytes.into(), PutMode::Create).await
+        let (bytes, under_way) = (&bytes.into(), &Arc::new(()));
+        let create = |_| async move {
+            let this = under_way.clone();
+            match self.send(path, bytes, PutMode::Create).await {
+                Err(object_store::Error::AlreadyExists { .. }) => drop(this),
+                outcome => return outcome.map(|()| true),
+            }
+            // The rival may be another copy of this very call, which an answer now would cancel.
+            let has_copy = || Arc::strong_count(under_way) > 1;
+            if has_copy() && found(self.objects.head(path).await)?.is_none() && has_copy() {
+                std::future::pending::<()>().await;
+            }
+            Ok(false)
+        };
+        self.write("create", bytes, create).await
     }
 
     /// The value at `path`, which the first node to ask has made.
@@ -237,33 +265,37 @@ impl Store {
         Ok(bytes)
     }
 
-    async fn write(
+    async fn send(
+        &self,
+        path: &Path,
+        bytes: &PutPayload,
+        mode: PutMode,
+    ) -> object_store::Result<()> {
+        self.metrics.store_written_bytes.inc_by(bytes.content_length() as u64);
+        self.objects.put_opts(path, bytes.clone(), mode.into()).await.map(drop)
+    }
+
+    /// The outcome of `write(0)`, or the success of `write(1)` if that is sent and is quicker.
+    async fn write<T, F>(
         &self,
         kind: &str,
-        path: &Path,
-        bytes: PutPayload,
-        mode: PutMode,
-    ) -> Result<bool> {
+        bytes: &PutPayload,
+        write: impl Fn(usize) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
         let len = bytes.content_length() as u64;
-        let write = || async {
-            self.metrics.store_written_bytes.inc_by(len);
-            match self.objects.put_opts(path, bytes.clone(), mode.clone().into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) if mode == PutMode::Create => {
-                    Ok(false)
-                }
-                outcome => outcome.map(|_| true),
-            }
-        };
         let hedged = || async {
             let began = Instant::now();
             let copy = async {
                 self.hedger.falls_behind(len).await;
                 self.metrics.store_repeats.inc();
-                Box::pin(write()).await
+                Box::pin(write(1)).await
             };
             let outcome = tokio::select! {
                 biased;
-                outcome = write() => outcome,
+                outcome = write(0) => outcome,
                 Ok(done) = copy => Ok(done),
             };
             outcome.inspect(|_| self.hedger.wrote(len, began.elapsed()))

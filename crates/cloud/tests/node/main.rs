@@ -8,6 +8,7 @@ mod keys;
 mod openapi;
 mod overload;
 mod rig;
+mod shared_objects;
 mod slow_store;
 mod storage;
 mod sync;

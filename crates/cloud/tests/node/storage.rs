@@ -8,10 +8,11 @@ use serde_json::{Value, json};
 use crate::rig::*;
 use crate::sync::step;
 
-/// Reads the feed of `north`, and comes back with its last cursor.
-async fn read_to_end(node: &Member) {
-    let next = node.get("/v1/regions/north/captures").await["next"].take();
-    node.get(&format!("/v1/regions/north/captures?after={}", next.as_str().unwrap())).await;
+/// Reads a region's feed, and comes back with its last cursor.
+pub async fn acknowledge_all(node: &Member, region: &str) {
+    let feed = format!("/v1/regions/{region}/captures");
+    let next = node.get(&feed).await["next"].take();
+    node.get(&format!("{feed}?after={}", next.as_str().unwrap())).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -24,11 +25,11 @@ async fn held_captures_outlast_their_retention_until_the_back_office_has_read_th
     node.hold("north").await;
     tablet.capture(&node, 2).await;
     let key = node.ok("POST /v1/keys", json!({"role": "read_only"})).await["key"].take();
-    read_to_end(&node.with_key(key.as_str().unwrap())).await;
+    acknowledge_all(&node.with_key(key.as_str().unwrap()), "north").await;
     wait(1800).await;
     assert_eq!(node.captured("north").await, ["t/2"]);
 
-    read_to_end(&node).await;
+    acknowledge_all(&node, "north").await;
     tablet.capture(&node, 3).await;
     wait(1800).await;
     assert_eq!(node.captured("north").await, ["t/3"]);
@@ -42,7 +43,7 @@ async fn an_acknowledgement_from_another_history_lets_no_capture_go() {
     let tablet = Tablet::enroll(&node, "t", "north").await;
     let backup = cluster.backup();
     tablet.capture(&node, 1).await;
-    read_to_end(&node).await;
+    acknowledge_all(&node, "north").await;
     let (name, bytes) = cluster.stored("regions/north").await.pop_first().unwrap();
     assert_eq!(name, "regions/north/acknowledged");
     backup.objects.put(&name.into(), bytes.into()).await.unwrap();
@@ -63,7 +64,7 @@ async fn deleted_records_and_old_captures_are_erased_from_the_whole_store() {
     node.region("north").await;
     node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
     tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[add("the held one")])]).await;
-    read_to_end(&node).await;
+    acknowledge_all(&node, "north").await;
     let is_stored = async |text| cluster.has_stored(text).await;
     wait(100).await;
     assert!(is_stored("the deleted one").await && is_stored("the held one").await);

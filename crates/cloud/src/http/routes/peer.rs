@@ -10,6 +10,7 @@ use crate::http::{operate, regions, relay, upload};
 pub(super) fn table(serve: &Serve) -> Table {
     vec![
         ("/sync/v1/regions/{region}/upload", serve.naming_writer(post(upload::upload))),
+        ("/peer/v1/regions/{region}/upload", post(upload::log_reference)),
         (PING_PATH, get(operate::ping)),
         ("/peer/v1/regions/{region}/publish", serve.here(Need::Peer, post(regions::publish))),
     ]

@@ -25,7 +25,6 @@ impl Cloud {
     }
 
     /// A store that nothing was written to has no upgrade to take back.
-    #[allow(dead_code)]
     pub async fn start_new_store_in_current_format(&self) -> Result<()> {
         let is_new = self.control.seen().is_some_and(|tip| tip.slot == 0);
         if is_new && self.cluster.outdated_node().is_none() {

@@ -1,0 +1,56 @@
+//! Asking a region's writer to log frames that another node has stored.
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, Request};
+use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId};
+use cellsync_server::{ApiError, read_body};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Forwarded;
+use crate::http::auth::check_peer;
+use crate::http::{Answer, RegionName, Shared};
+use crate::node::Cloud;
+use crate::region::{Reference, Upload};
+
+/// The request. Its answer is the marks of `streams`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Referral {
+    pub reference: Reference,
+    pub streams: Vec<StreamId>,
+}
+
+impl Referral {
+    /// The writer's answer, unless this node should log it.
+    pub async fn forward(&self, cloud: &Cloud, region: &str) -> Forwarded {
+        if cloud.cluster.writer(region).is_none() {
+            return Forwarded::default();
+        }
+        let request = Request::post(format!("/peer/v1/regions/{region}/upload"));
+        let request = request.body(encode(self).into()).expect("a region's name is safe in a path");
+        cloud.cluster.forward(region, &request).await
+    }
+
+    pub async fn log(self, cloud: &Cloud, region: &str) -> Answer<Vec<u64>> {
+        // A node that hasn't yet seen the store's new format would log it in the old.
+        cloud.require_current_format().await?;
+        Ok(cloud.region(region).upload(Upload::Stored(self.reference), &self.streams).await?)
+    }
+}
+
+/// The node that asks has checked the device's token and its frames.
+pub(in crate::http) async fn log_reference(
+    State(cloud): Shared,
+    RegionName(region): RegionName,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer<Vec<u8>> {
+    check_peer(&headers)?;
+    let body = read_body(body, 2 * MAX_UPLOAD_BYTES).await?;
+    let referral: Referral = postcard::from_bytes(&body).map_err(ApiError::invalid)?;
+    Ok(encode(&referral.log(&cloud, &region).await?))
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("writing to memory can't fail")
+}

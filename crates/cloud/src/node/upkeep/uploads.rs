@@ -1,0 +1,28 @@
+//! Erasing the [objects of uploads](crate::uploads) that have passed their retention.
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::PARALLEL_REGIONS;
+use crate::node::Cloud;
+use crate::{Result, uploads};
+
+impl Cloud {
+    pub(super) async fn collect_uploads(&self) -> Result<()> {
+        let expired = uploads::expired(&self.context).await?;
+        if expired.is_empty() {
+            return Ok(());
+        }
+        // Read after the listing: a region exists before any object has its uploads.
+        let control = &self.control.refresh().await?.state;
+        let periods = &Vec::from_iter(expired.keys().copied());
+        let release = |region: String| async move {
+            let served = self.served(control, &region)?;
+            // First, so that nothing is copied out for slots that are due to go.
+            served.log().collect(served.publication.published(u64::MAX).await?.slot).await?;
+            served.log().release_uploads(periods).await
+        };
+        let regions = stream::iter(Vec::from_iter(control.regions.iter().cloned()));
+        regions.map(release).buffer_unordered(PARALLEL_REGIONS).try_collect::<()>().await?;
+        self.context.store.delete_all(expired.into_values().flatten().collect()).await
+    }
+}

@@ -34,6 +34,9 @@ pub struct Args {
     /// How long the feed keeps captures, and the store keeps deleted records [default: 30]
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..))]
     retention_days: Option<u16>,
+    /// Accept a bucket with versioning on, which keeps erased records until its own rules expire them
+    #[arg(long)]
+    allow_versioning: bool,
     /// Memory for writes under way; past it the node refuses more [default: 1024]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u16).range(128..))]
     write_buffer_mb: Option<u16>,
@@ -54,7 +57,7 @@ struct TlsArgs {
     /// A host name for the certificate from the cloud's own authority; turns TLS on anywhere
     #[arg(long, value_name = "HOST", conflicts_with = "tls_cert")]
     tls_name: Vec<String>,
-    /// Your own certificate chain, as PEM
+    /// Your own certificate chain, as PEM; a renewed one is loaded within seconds
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// Its private key, as PEM
@@ -81,7 +84,7 @@ impl From<TlsArgs> for Tls {
 
 impl Args {
     fn tuning(&self) -> Tuning {
-        let mut tuning = Tuning::default();
+        let mut tuning = Tuning { allow_versioning: self.allow_versioning, ..Tuning::default() };
         if let Some(days) = self.retention_days {
             tuning.retention = Duration::from_hours(24) * days.into();
         }

@@ -1,6 +1,8 @@
 //! Nodes on real sockets and a real store: a folder, or the S3 bucket that `CELLSYNC_TEST_STORE`
 //! names, as `tools/ceph.sh` sets it.
 
+#![allow(clippy::disallowed_methods, reason = "it runs on real sockets and threads")]
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,6 +14,10 @@ use cellsync_host::Host;
 use cellsync_protocol::{Digest, Health, Pick, Poll, Resource, routes, seal};
 use cellsync_server::{Payload, Vector};
 use futures::future::join_all;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use tempfile::TempDir;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
@@ -227,6 +233,52 @@ async fn nodes_share_one_authority_and_a_client_must_have_its_certificate() {
     assert!(
         reqwest::get(format!("{}/healthz", nodes[0].url.replace("https", "http"))).await.is_err()
     );
+}
+
+/// The certificate that a node shows to a client that trusts `ca`.
+async fn certificate_of(node: &Running, ca: &[u8]) -> reqwest::Result<Vec<u8>> {
+    let http = reqwest::Client::builder().tls_certs_only(reqwest::Certificate::from_pem(ca));
+    let answer = http.tls_info(true).build()?.get(format!("{}/healthz", node.url)).send().await?;
+    let info: &reqwest::tls::TlsInfo = answer.extensions().get().unwrap();
+    Ok(info.peer_certificate().unwrap().to_vec())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tablet_whose_clock_says_1970_accepts_the_clouds_own_certificates() {
+    let site = Site::new();
+    let node = site.start("a", Tls::Private { names: Vec::new() }).await;
+    let ca = std::fs::read(site.dir.path().join("a/ca.pem")).unwrap();
+    let shown = CertificateDer::from(certificate_of(&node, &ca).await.unwrap());
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(&ca).unwrap()).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
+    let (name, now) = ("localhost".try_into().unwrap(), UnixTime::since_unix_epoch(Duration::ZERO));
+    verifier.unwrap().verify_server_cert(&shown, &[], &name, &[], now).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewed_certificate_is_served_once_its_key_is_there_too() {
+    let site = Site::new();
+    let [cert, key] = ["cert.pem", "key.pem"].map(|name| site.dir.path().join(name));
+    let [old, new] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    std::fs::write(&cert, old.cert.pem()).unwrap();
+    std::fs::write(&key, old.signing_key.serialize_pem()).unwrap();
+    let node = site.start("a", Tls::Files { cert: cert.clone(), key: key.clone(), ca: None }).await;
+
+    std::fs::write(&cert, new.cert.pem()).unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    certificate_of(&node, old.cert.pem().as_bytes()).await.unwrap();
+
+    std::fs::write(&key, new.signing_key.serialize_pem()).unwrap();
+    for tries in 0.. {
+        match certificate_of(&node, new.cert.pem().as_bytes()).await {
+            Ok(_) => break,
+            Err(error) => assert!(tries < 300, "{error:?}"),
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
 }
 
 /// As when a router forgets its connections, or a proxy hangs: no packet says that they are dead.

@@ -13,6 +13,8 @@ pub struct Tuning {
     pub checkpoint_slots: u64,
     /// How long a region's log keeps its captures, and the records that were since deleted.
     pub retention: Duration,
+    /// Whether a bucket with versioning will do, though it keeps what is erased.
+    pub allow_versioning: bool,
     /// How often the store is swept for what has passed its retention.
     pub collect_interval: Duration,
     /// How often a node publishes what nobody has asked for yet.
@@ -60,6 +62,7 @@ impl Default for Tuning {
             store_timeout: Duration::from_secs(30),
             checkpoint_slots: 64,
             retention: Duration::from_secs(30 * 24 * 3600),
+            allow_versioning: false,
             collect_interval: Duration::from_secs(6 * 3600),
             publish_interval: Duration::from_secs(5),
             retrain_interval: Duration::from_secs(7 * 24 * 3600),

@@ -4,6 +4,8 @@
 //! `NAME#N`. That leaves two gaps, which this closes: an object can be read before it is durable,
 //! and a writer that is killed leaves a copy that no listing shows.
 
+#![allow(clippy::disallowed_methods, reason = "this is the real file system")]
+
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::Duration;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use axum_server::Handle;
 use cellsync_host::Host;
 use cellsync_server::Key;
-use futures::future::join3;
+use futures::future::{OptionFuture, join4};
 use url::Url;
 
 use crate::context::Metrics;
@@ -131,12 +131,17 @@ pub async fn serve(
     ready(&url);
 
     let handle = Handle::new();
-    let tls = identity.map(|identity| identity.server);
+    let tls = identity.as_ref().map(|identity| identity.server.clone());
     let serving = sockets::serve(listener, tls, node.router(), handle.clone());
     let stopping = async {
         // As a task of its own, so that a rush of connections can't delay its heartbeats.
-        let background =
-            tokio::spawn(join3(node.background(), node.clone().watch_load(), keep_heap_trimmed()));
+        let renewal = OptionFuture::from(identity.map(Identity::keep_renewed));
+        let background = tokio::spawn(join4(
+            node.background(),
+            node.clone().watch_load(),
+            keep_heap_trimmed(),
+            renewal,
+        ));
         shutdown.await;
         background.abort();
         _ = background.await;

@@ -120,6 +120,13 @@ impl Store {
         self.read(path, Some(range)).await
     }
 
+    /// Whether the store has made an object a version, which deleting it would only hide.
+    async fn is_versioned(&self, path: &Path) -> Result<bool> {
+        let object = self.call("get", 0, || self.objects.head(path).map(found)).await?;
+        // S3 gives this id while versioning is suspended.
+        Ok(object.and_then(|object| object.version).is_some_and(|version| version != "null"))
+    }
+
     /// A value that [`Store::put_value`] wrote, if it exists.
     pub async fn get_value<T: DeserializeOwned>(&self, path: &Path) -> Result<Option<T>> {
         self.get(path).await?.map(|bytes| Ok(stored::open(path, &bytes)?.0)).transpose()

@@ -1,4 +1,5 @@
-//! The start-up check that a store honours create-if-absent. Some accept the condition and ignore it.
+//! The start-up checks that a store honours create-if-absent, and erases what is deleted. Some
+//! accept the condition and ignore it, and a bucket with versioning keeps everything.
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
@@ -18,7 +19,15 @@ pub(crate) async fn probe(context: &Context) -> Result<()> {
     let mut won = try_join_all((0..RACERS).map(create)).await?;
     won.push(create(RACERS).await?);
     let read = store.get(&path).await?;
+    let is_versioned = store.is_versioned(&path).await?;
     store.delete(&path).await?;
+    if is_versioned && !context.tuning.allow_versioning {
+        return Err(Error::invalid(
+            "the bucket has versioning on, so it would keep the records that are erased: suspend \
+             versioning, or add a lifecycle rule that expires old versions and pass \
+             --allow-versioning",
+        ));
+    }
 
     // A winner whose request was repeated reports a loss, so there may seem to be none.
     let stored = read.and_then(|bytes| bytes.first().copied()).filter(|&racer| racer < RACERS);

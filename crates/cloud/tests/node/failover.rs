@@ -221,6 +221,29 @@ async fn a_store_that_ignores_create_if_absent_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bucket_with_versioning_is_refused_unless_the_operator_accepts_it() {
+    let start = async |version, allow_versioning| {
+        let cluster = Cluster::new(Tuning { allow_versioning, ..Tuning::default() });
+        cluster.start_on(Link { version: Some(version), ..Link::default() }).await.map(drop)
+    };
+    let error = start("3HL4kqtJ", false).await.unwrap_err();
+    assert!(error.to_string().contains("--allow-versioning"), "{error}");
+    start("3HL4kqtJ", true).await.unwrap();
+    start("null", false).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_with_its_own_copy_does_not_cancel_a_write() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["first"]).await;
+    // The first is long enough for a hedge, and the second for a repeat too.
+    for (version, time) in [(2, seconds(1)), (3, seconds(5))] {
+        *node.link.mishap.lock() = Some((SLOTS, Mishap::Contended(time)));
+        assert_eq!(node.upsert("north", &["a"]).await, version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nodes_at_rest_soon_notice_one_that_joins_stops_or_comes_back() {
     let cluster = Cluster::new(Tuning::default());
     let [one, other, third] = writer_first(&cluster).await;

@@ -29,6 +29,8 @@ pub enum Mishap {
     LostReply,
     /// It lands, and is sent again, so the answer is that the name is taken.
     Repeated,
+    /// It takes this long, and meanwhile others of its name are told that it is taken, as by S3.
+    Contended(Duration),
 }
 
 /// Writes take about 50 ms, and 300 ms more for 100 KB. One in fifty takes 2 to 6 s longer.
@@ -61,6 +63,10 @@ pub struct Link {
     /// Every read fails with this text.
     pub complaint: Mutex<Option<&'static str>>,
     pub ignores_conditions: bool,
+    /// What it says is the version of every object.
+    pub version: Option<&'static str>,
+    /// The name that a [`Mishap::Contended`] write is busy with.
+    pub contended: Mutex<Option<Path>>,
     /// How long 500 bytes take to write. Writes under way share that fairly.
     pub wire: tokio::sync::Mutex<Duration>,
 }
@@ -86,9 +92,16 @@ impl ObjectStore for Link {
         mut options: PutOptions,
     ) -> Result<PutResult> {
         self.connect().await;
+        if self.contended.lock().as_ref() == Some(path) {
+            return Err(Error::AlreadyExists { path: path.to_string(), source: "409".into() });
+        }
         let mishap = self.mishap.lock().take_if(|(text, _)| path.as_ref().contains(*text));
         let delay = match mishap {
             Some((_, Mishap::Pause(pause))) => pause,
+            Some((_, Mishap::Contended(pause))) => {
+                *self.contended.lock() = Some(path.clone());
+                pause
+            }
             Some((_, Mishap::Frozen(until))) => {
                 *self.mishap.lock() = mishap;
                 until - Instant::now()
@@ -121,7 +134,9 @@ impl ObjectStore for Link {
         if let Some(text) = *self.complaint.lock() {
             return Err(Error::Generic { store: "test", source: text.into() });
         }
-        self.objects.get_opts(path, options).await
+        let mut found = self.objects.get_opts(path, options).await?;
+        found.meta.version = self.version.map(String::from);
+        Ok(found)
     }
 
     fn delete_stream(

@@ -185,7 +185,7 @@ mod tests {
         fn few_spans_cover_each_slot_once(first in 1..100_000u64, count in 0..100_000u64) {
             let mut next = first + count - 1;
             for (at, span) in spans(first..=next).enumerate() {
-                prop_assert!(span.last == next && next >= first && at < 70);
+                prop_assert!(span.last == next && next >= first && (at as u64) < 3 * FAN_OUT + 4);
                 next -= span.len;
             }
             prop_assert!(next < first);

@@ -4,6 +4,8 @@ use cellsync_kernels::trellis::{Coded, MAX_BITS};
 
 use crate::{AnchorId, CodeError, Space};
 
+/// What a code takes beside its residual, which has an eighth of the width in bytes for each bit.
+pub const CODE_HEADER_BYTES: usize = 10;
 /// Stands for the origin, where a code has no anchor.
 const NO_ANCHOR: AnchorId = AnchorId::MAX;
 /// Above any scale that a vector within the limits needs, and low enough that sums stay finite.
@@ -33,7 +35,7 @@ impl<'a> Code<'a> {
     #[inline(always)]
     pub fn parse(space: &Space, bytes: &'a [u8]) -> Result<Code<'a>, CodeError> {
         let (&[_, _, _, _, s0, s1, g0, g1, f0, f1], rest) =
-            bytes.split_first_chunk().ok_or(CodeError)?;
+            bytes.split_first_chunk::<CODE_HEADER_BYTES>().ok_or(CodeError)?;
         let (scale, stretch) =
             (f32::from_le_bytes([0, 0, s0, s1]), f32::from_le_bytes([0, 0, g0, g1]));
         let plane_bytes = space.width() / 8;

@@ -15,6 +15,7 @@ mod score;
 mod space;
 
 pub use anchors::{AnchorId, Anchors, CodeError};
+pub use code::CODE_HEADER_BYTES;
 pub use encode::{Budget, Encoded, encode_group, encode_group_within};
 pub use gauge::Reading;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 pub use disk::{Advice, Disk, File, Lock, is_unreadable};
 pub use memory::{Counters, Fault, MemoryDisk};
-pub use paging::{Paging, fetch, fetch_all, keep, paged_bytes};
+pub use paging::{Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::heap_bytes;
 pub use real::{RealDisk, lower_priority, return_freed_memory, trim_heap};
 

@@ -51,11 +51,6 @@ fn fetch_addresses(range: Range<usize>) {
     }
 }
 
-/// Waits for mapped bytes, and has them outlast the pages that are only read. It costs system calls.
-pub fn keep(bytes: &[u8]) {
-    system::promote(bytes);
-}
-
 static PAGED_BYTES: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {

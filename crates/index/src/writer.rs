@@ -40,6 +40,7 @@ enum Chore {
     ReviewCache,
     Compact,
     SaveFromHeap,
+    Convert,
     Purge,
     TendLeaves,
 }
@@ -87,6 +88,7 @@ impl Index {
             (Chore::ReviewCache, store.are_searches_paging()),
             (Chore::Compact, garbage == Garbage::Pressing),
             (Chore::SaveFromHeap, store.has_blobs_on_heap()),
+            (Chore::Convert, records.needs_conversion()),
             (Chore::TendLeaves, leaves.has_work(records)),
             (Chore::Purge, records.needs_purge()),
             (Chore::Compact, garbage == Garbage::Due),
@@ -135,6 +137,10 @@ impl Index {
                 store.set_purpose(Purpose::Growing);
                 let findings = store.save_from_heap()?;
                 change.act_on(&findings)?;
+            }
+            Chore::Convert => {
+                store.set_purpose(Purpose::Growing);
+                draft.convert(store)?;
             }
             Chore::Purge => {
                 store.set_purpose(Purpose::Shrinking);

@@ -42,13 +42,6 @@ pub fn collapse(bytes: &[u8]) {
     let _ = super::advise_memory(bytes, MADV_COLLAPSE);
 }
 
-/// Moves mapped small pages to the list that is evicted last, which takes two uses.
-pub fn promote(bytes: &[u8]) {
-    for _ in 0..2 {
-        let _ = super::advise_memory(bytes, MADV_POPULATE_READ);
-    }
-}
-
 /// Says whether the `bytes` mapped from `offset` are all cached, and if so moves them to the list
 /// that is evicted last.
 pub fn touch(file: &fs::File, offset: u64, bytes: &[u8]) -> bool {

@@ -32,5 +32,3 @@ pub fn cache_bytes() -> Option<u64> {
 }
 
 pub fn lower_priority() {}
-
-pub fn promote(_: &[u8]) {}

@@ -12,11 +12,8 @@ pub const TEXTS: u8 = 4;
 pub const OFFSETS: u8 = 5;
 pub const DICTIONARY: u8 = 6;
 pub const SPARE_DICTIONARY: u8 = 7;
-#[allow(dead_code)]
 pub const FRAGMENT_CODES: u8 = 8;
-#[allow(dead_code)]
 pub const FRAGMENT_TEXTS: u8 = 9;
-#[allow(dead_code)]
 pub const FRAGMENT_OFFSETS: u8 = 10;
 pub const KEYS: u8 = 17;
 pub const CELLS: u8 = 18;

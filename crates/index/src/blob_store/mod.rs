@@ -228,7 +228,12 @@ impl BlobStore {
 
     /// Starts loading every blob of a kind, so that reading them all waits for the disk once.
     pub fn fetch(&self, kind: u8) {
-        let blobs: Vec<_> = self.blobs(kind).collect();
+        self.fetch_all(&[kind]);
+    }
+
+    /// [`BlobStore::fetch`] for several kinds, whose blobs may share requests.
+    pub fn fetch_all(&self, kinds: &[u8]) {
+        let blobs: Vec<_> = kinds.iter().flat_map(|&kind| self.blobs(kind)).collect();
         fetch_all(blobs.iter().map(|(_, blob)| &blob.bytes[..]), FETCH_GAP_BYTES);
     }
 

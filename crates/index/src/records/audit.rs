@@ -1,7 +1,7 @@
 //! The one answer to damage: read every record, drop the unreadable, and recompute the rest.
 //!
-//! A flipped bit in a page costs one record, or two if it hits a slot. One in the liveness bits,
-//! the cells or the anchors costs the rows that its blob speaks for. Any other costs nothing.
+//! A flipped bit in a page costs one record, or two if it hits a text's start. One in the offsets,
+//! the liveness bits, the cells or the anchors costs the rows that its blob speaks for. Any other costs nothing.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ impl Draft {
         }
         self.records.owners.reset(Vec::new());
         let before = self.records.clone();
-        let (mut sums, mut buried) = (Vec::new(), Vec::new());
+        let (mut sums, mut buried, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
         for block in 0..before.end().div_ceil(BLOCK_ROWS) {
             let rows = block_rows(block, before.end());
             // Checking the block first also loads it in a few large reads.
@@ -32,7 +32,10 @@ impl Draft {
             store.pass(before.pages.blobs(block).map(|(_, len)| len).sum());
             let cells = before.cells.of_block(block).unwrap_or_default();
             for row in before.live_among(rows.clone()) {
-                let usable = before.with_digest(row).zip(cells.get((row - rows.start) as usize));
+                let usable = before
+                    .pages
+                    .record(row, &mut buffer)
+                    .zip(cells.get((row - rows.start) as usize));
                 match usable.filter(|((record, _), _)| before.anchors.check(record.code).is_ok()) {
                     Some(((record, digest), &cell)) => {
                         count_in(&mut sums, cell, digest);
@@ -51,6 +54,7 @@ impl Draft {
             let is_buried = |&row: &u32| !records.is_live(row) && records.code(row).is_some();
             buried.push(rows.filter(is_buried).count() as u16);
         }
+        self.records.pages.mend_dictionaries(store)?;
         self.records.index_damaged_segments(store)?;
         self.records.live.reset(self.records.live.to_vec());
         self.records.sums.reset(sums);

@@ -10,8 +10,7 @@ use cellsync_codec::{AnchorId, Cell, CellSum, Key, Member, Record};
 use cellsync_host::fetch_all;
 
 use super::keys::Entry;
-use super::page::PageWriter;
-use super::pages::{BLOCK_ROWS, block_rows};
+use super::pages::{BLOCK_ROWS, PageWriter, block_rows};
 use super::segments::SEGMENT_ROWS;
 use super::{FETCH_GAP_BYTES, Records, Row, anchors, is_set};
 use crate::blob_store::{BlobId, BlobStore, kind};
@@ -148,7 +147,13 @@ impl Draft {
     pub fn remove_id(&mut self, id: &str, store: &mut BlobStore) -> Result<()> {
         for Found { entry, cell, .. } in self.find(&[Key::of(id)], store)? {
             // A row that is not in a page yet, or is damaged, is known by its key alone.
-            if self.records.with_digest(entry.row).is_none_or(|(record, _)| record.id == id) {
+            let buffer = &mut Vec::new();
+            if self
+                .records
+                .pages
+                .record(entry.row, buffer)
+                .is_none_or(|(record, _)| record.id == id)
+            {
                 self.bury(entry, cell);
             }
         }

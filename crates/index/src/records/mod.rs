@@ -10,8 +10,8 @@ mod cells;
 mod column;
 mod draft;
 mod keys;
-mod page;
 mod pages;
+mod read;
 mod reclaim;
 pub(crate) mod segments;
 mod stored;
@@ -22,9 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record, Space};
-use cellsync_host::{fetch, keep};
-use cellsync_kernels::prefetch;
+use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Space};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -43,6 +41,12 @@ pub(crate) type Row = u32;
 
 /// Reading over a gap this long costs less than another request to the disk.
 const FETCH_GAP_BYTES: usize = 16 << 10;
+
+/// The kinds of blob that an open reads whole.
+const READ_AT_OPEN: [u8; 7] = {
+    use kind::*;
+    [ANCHORS, OFFSETS, DICTIONARY, LIVE, SUMS, BURIED, OWNERS]
+};
 
 /// What the records keep in each commit's label.
 #[derive(Default, Serialize, Deserialize)]
@@ -89,7 +93,7 @@ impl Records {
                 head.metric, head.dim
             )));
         }
-        [kind::ANCHORS, kind::LIVE].into_iter().for_each(|kind| store.fetch(kind));
+        store.fetch_all(&READ_AT_OPEN);
         let mut anchors = Anchors::new(space.clone());
         let mut is_intact = true;
         for (_, group) in store.blobs(kind::ANCHORS) {
@@ -97,7 +101,7 @@ impl Records {
         }
         let live: Column<u64, _> = Column::load(store, &mut is_intact);
         let records = Records {
-            pages: Pages::load(store, head.end),
+            pages: Pages::load(space, store, head.end, &mut is_intact),
             anchors,
             count: count_set(&live),
             live,
@@ -133,9 +137,7 @@ impl Records {
     pub fn moved(&mut self, id: BlobId, store: &BlobStore) {
         let Some(blob) = store.blob(id) else { return };
         match id.kind {
-            kind::LEGACY_PAGE | kind::LEGACY_FRAGMENT => {
-                self.pages.moved(id, blob.unchecked().clone())
-            }
+            _ if pages::block_of(id).is_some() => self.pages.moved(id, blob.unchecked().clone()),
             kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),
             kind::SEGMENT => self.segments.moved(id.number, blob.unchecked().clone()),
             kind::KEYS => self.keys.moved(id.number, blob),
@@ -184,60 +186,6 @@ impl Records {
             *self.live.at(row as usize / 64) ^= 1 << (row % 64);
             self.count = if is_live { self.count + 1 } else { self.count - 1 };
         }
-    }
-
-    /// Starts loading what [`Records::code`] reads to find the row.
-    #[inline]
-    pub fn prefetch_place(&self, row: Row) {
-        if let Some(slot) = self.pages.find(row).and_then(|(page, index)| page::slot(page, index)) {
-            prefetch(slot);
-        }
-    }
-
-    /// Like [`Records::prefetch_place`], from the disk.
-    pub fn fetch_place(&self, row: Row) {
-        if let Some(slot) = self.pages.find(row).and_then(|(page, index)| page::slot(page, index)) {
-            fetch(slot);
-        }
-    }
-
-    /// Starts reading a row's whole record from the disk. It waits for the row's place.
-    pub fn fetch_record(&self, row: Row) {
-        // A page of places serves hundreds of rows, and a page of records a dozen.
-        self.pages
-            .find(row)
-            .and_then(|(page, at)| page::slot(page, at))
-            .inspect(|&slot| keep(slot));
-        if let Some((bytes, _)) = self.pages.find(row).and_then(|(page, at)| page::record(page, at))
-        {
-            fetch(bytes);
-        }
-    }
-
-    /// Where a row's code lies, found without touching it. The bytes are not checked.
-    #[inline]
-    pub fn code(&self, row: Row) -> Option<&[u8]> {
-        self.pages.find(row).and_then(|(page, index)| page::code(page, index))
-    }
-
-    /// A whole record, if it matches its digest. A mismatch is noted for the writer to repair.
-    pub fn checked(&self, row: Row) -> Option<StoredRecord<'_>> {
-        let record = self.with_digest(row).map(|(record, _)| record.into());
-        if record.is_none() && self.is_live(row) {
-            self.note_damage();
-        }
-        record
-    }
-
-    /// [`Records::checked`] for each of `rows`, which is many times quicker if they are in order.
-    pub fn visit(&self, rows: impl Iterator<Item = Row>, mut visit: impl FnMut(Row, Record<'_>)) {
-        for row in rows {
-            self.checked(row).inspect(|record| visit(row, record.as_record()));
-        }
-    }
-
-    fn with_digest(&self, row: Row) -> Option<(Record<'_>, u64)> {
-        self.pages.find(row).and_then(|(page, index)| page::checked(page, index))
     }
 
     /// Calls for an audit.
@@ -291,8 +239,9 @@ impl Records {
 
     /// What the key table should hold.
     fn entries_from_pages(&self) -> Vec<Entry> {
+        let mut buffer = Vec::new();
         let entry = |row| {
-            let (record, digest) = self.with_digest(row)?;
+            let (record, digest) = self.pages.record(row, &mut buffer)?;
             Some(Entry { key: record.key().0, digest, row })
         };
         let mut entries: Vec<_> = self.live_among(0..self.end()).filter_map(entry).collect();
@@ -313,9 +262,10 @@ impl Records {
         if !unknown.is_empty() {
             // Until the key table is mended, only a scan gives the right answer.
             self.note_damage();
-            let has_key =
-                |&row: &Row| self.checked(row).is_some_and(|r| unknown.contains(&r.key()));
-            rows.extend(self.live_among(0..self.end()).filter(has_key));
+            let scanned = self.entries_from_pages().into_iter();
+            rows.extend(
+                scanned.filter(|entry| unknown.contains(&Key(entry.key))).map(|entry| entry.row),
+            );
         }
         rows
     }

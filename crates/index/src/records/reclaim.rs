@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::pages::{BLOCK_ROWS, block_rows};
-use super::{Draft, Records, Row, is_set, kind};
+use super::pages::{BLOCK_ROWS, block_of, block_rows};
+use super::{Draft, Records, Row, is_set};
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
 
@@ -12,6 +12,7 @@ const DEAD_RATIO: usize = 8;
 /// Fewer dead records than this are not worth a commit.
 const SLACK_RECORDS: usize = 16;
 const KEY_CHUNKS_PER_STEP: usize = 32;
+const CONVERTED_BLOCKS_PER_STEP: u32 = 12;
 
 impl Records {
     /// The pages that hold dead records, and about how many bytes those take.
@@ -43,6 +44,11 @@ impl Records {
         self.keys.len() > self.count + self.count / DEAD_RATIO + SLACK_RECORDS
     }
 
+    /// Whether [`Draft::convert`] has anything to do.
+    pub fn needs_conversion(&self) -> bool {
+        self.pages.legacy_blocks().next().is_some()
+    }
+
     /// Whether [`Draft::purge`] has anything to do.
     pub fn needs_purge(&self) -> bool {
         self.should_purge_keys() || self.should_sweep_anchors() || self.stale_segment().is_some()
@@ -67,12 +73,25 @@ impl Draft {
 
     /// Writes a page that [`Records::dead_bytes`] named again, without its dead records.
     pub fn repack_page(&mut self, id: BlobId, store: &mut BlobStore) -> Result<()> {
-        let block = if id.kind == kind::LEGACY_PAGE { id.number } else { id.number / BLOCK_ROWS };
+        // The first of a block's blobs takes the others with it.
+        let block = block_of(id).filter(|&block| self.records.buried[block as usize] > 0);
+        block.map_or(Ok(()), |block| self.check_and_repack(block, store))
+    }
+
+    /// Writes a few of the blocks that are still in format 1 again.
+    pub fn convert(&mut self, store: &mut BlobStore) -> Result<()> {
+        // A small index may be on a small disk.
+        let count = (self.records.end() / BLOCK_ROWS / 16).clamp(1, CONVERTED_BLOCKS_PER_STEP);
+        let blocks: Vec<_> = self.records.pages.legacy_blocks().take(count as usize).collect();
+        blocks.into_iter().try_for_each(|block| self.check_and_repack(block, store))
+    }
+
+    fn check_and_repack(&mut self, block: u32, store: &mut BlobStore) -> Result<()> {
+        store.pass(self.records.pages.blobs(block).map(|(_, len)| len).sum());
         if !self.is_block_intact(block, store) {
             self.audit(store)?;
         }
-        // The first of a block's fragments takes the others with it.
-        if self.records.buried[block as usize] > 0 { self.repack(block, store) } else { Ok(()) }
+        self.repack(block, store)
     }
 
     fn sweep_anchors(&mut self, store: &mut BlobStore) -> Result<()> {

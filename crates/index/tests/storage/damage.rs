@@ -38,12 +38,12 @@ fn recover(disk: &Arc<MemoryDisk>, mut index: Index, model: &Model) -> usize {
 
 /// Flips a bit wherever a segment file holds `bytes`.
 fn flip_in(disk: &MemoryDisk, bytes: &[u8]) {
-    flip_after(disk, bytes, 0);
+    flip_after(disk, "0", bytes, 0);
 }
 
 /// Flips the bit that lies `bits` after each place where `bytes` start, in open indexes too.
-fn flip_after(disk: &MemoryDisk, bytes: &[u8], bits: u64) {
-    for (path, size) in files_named(disk, "0") {
+fn flip_after(disk: &MemoryDisk, files: &str, bytes: &[u8], bits: u64) {
+    for (path, size) in files_named(disk, files) {
         let content = disk.open(&path).unwrap().map(0..size).unwrap();
         for (offset, _) in content.windows(bytes.len()).enumerate().filter(|(_, w)| *w == bytes) {
             disk.flip_mapped_bit(&path, offset as u64 * 8 + bits).unwrap();
@@ -99,7 +99,7 @@ fn the_anchors_digest_is_true_again_once_a_damaged_anchor_is_replaced() {
     let (disk, _) = used_disk(2300);
     let mut index = open(&disk);
     let whole = index.snapshot().anchors().digest();
-    flip_after(&disk, &POOL.anchors[0].1, 90);
+    flip_after(&disk, "0", &POOL.anchors[0].1, 90);
     scrub(&mut index);
     assert_ne!(index.snapshot().anchors().digest(), whole);
     let mut change = index.begin();
@@ -118,7 +118,7 @@ fn a_key_entry_that_goes_bad_after_its_check_removes_no_other_record() {
         let mut change = index.begin();
         change.regroup(|_| Some(stored.cell)).unwrap();
         assert!(change.commit(&model.note).unwrap().contains(Key::of(&id)));
-        flip_after(&disk, &Key::of(&id).0.to_le_bytes(), bit);
+        flip_after(&disk, "0", &Key::of(&id).0.to_le_bytes(), bit);
         assert!(index.snapshot().contains(Key::of(&id)));
         let mut change = index.begin();
         assert!(change.remove(stored.cell, Key::of(&id)).unwrap());
@@ -196,17 +196,37 @@ fn scribbled_files_give_no_panic_and_no_record_that_was_not_stored() {
 
 #[test]
 fn a_damaged_record_takes_no_other_with_it() {
-    let (disk, model) = used_disk(2300);
+    let (base, model) = used_disk(2300);
     let id = model.records.keys().nth(77).unwrap();
-    flip_in(&disk, id.as_bytes());
-    assert!(faults(&disk).contains(&"1 records can't be read".to_owned()));
+    let digest = open(&base).snapshot().get(id).unwrap().as_record().digest();
+    // A record's text follows 32 bits of its digest.
+    for bit in (0..24 * 8).step_by(9) {
+        let disk = base.copy(0);
+        flip_after(&disk, ".texts", &digest.to_le_bytes()[..4], bit);
+        let mut index = open(&disk);
+        if let Some(record) = index.snapshot().get(id) {
+            // The frame's header has bits that mean nothing.
+            assert!(bit / 8 == 5 && record.payload == model.records[id].payload, "bit {bit}");
+            continue;
+        }
+        assert!(faults(&disk).contains(&"1 records can't be read".to_owned()));
+        assert!(index.snapshot().is_damaged() && index.is_busy());
+        index.maintain().unwrap();
+        assert_eq!(index.snapshot().count(), model.records.len() - 1);
+        assert_eq!(recover(&disk, index, &model), 1);
+    }
+}
 
-    let mut index = open(&disk);
-    assert_eq!(index.snapshot().get(id), None);
-    assert!(index.snapshot().is_damaged() && index.is_busy());
-    index.maintain().unwrap();
-    assert_eq!(index.snapshot().count(), model.records.len() - 1);
-    assert_eq!(recover(&disk, index, &model), 1);
+#[test]
+fn a_damaged_copy_of_a_dictionary_loses_no_record() {
+    const DICTIONARY_MAGIC: [u8; 4] = [0x37, 0xA4, 0x30, 0xEC];
+    let (base, model) = used_disk(2300);
+    for files in [&[".texts"][..], &[".anchors", ".brief"]] {
+        let disk = base.copy(0);
+        files.iter().for_each(|files| flip_after(&disk, files, &DICTIONARY_MAGIC, 0));
+        assert_eq!(faults(&disk).len(), 1);
+        assert_eq!(recover(&disk, open(&disk), &model), 0);
+    }
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! Reading records by row, and asking the disk for them ahead of time.
+
+use std::cell::RefCell;
+
+use cellsync_codec::Record;
+use cellsync_host::{Paging, fetch, fetch_all};
+use cellsync_kernels::prefetch;
+
+use super::{FETCH_GAP_BYTES, Records, Row, StoredRecord};
+
+impl Records {
+    /// Where a row's code lies, found without touching the disk. The bytes are not checked.
+    #[inline]
+    pub fn code(&self, row: Row) -> Option<&[u8]> {
+        self.pages.code(row)
+    }
+
+    /// Starts loading the few bytes of the heap that [`Records::code`] reads to find the row.
+    #[allow(dead_code)]
+    #[inline]
+    pub fn prefetch_place(&self, row: Row) {
+        self.pages.prefetch_offsets(row);
+    }
+
+    /// Does nothing: a row's place is always in memory.
+    #[allow(dead_code)]
+    pub fn fetch_place(&self, _row: Row) {}
+
+    /// Starts reading a row's code from the disk.
+    #[allow(dead_code)]
+    pub fn fetch_record(&self, row: Row) {
+        self.code(row).inspect(|code| fetch(code));
+    }
+
+    /// Starts reading the codes of `rows` from the disk. Near ones share a request.
+    #[allow(dead_code)]
+    pub fn fetch_codes(&self, rows: impl IntoIterator<Item = Row>) {
+        fetch_all(rows.into_iter().filter_map(|row| self.code(row)), FETCH_GAP_BYTES);
+    }
+
+    /// A whole record, if it matches its digest. A mismatch is noted for the writer to repair.
+    pub fn checked(&self, row: Row) -> Option<StoredRecord<'_>> {
+        let mut buffer = Vec::new();
+        let Record { id, payload, .. } = self.read(row, &mut buffer)?;
+        Some(StoredRecord { id: id.into(), payload: payload.into(), code: self.code(row)? })
+    }
+
+    /// [`Records::checked`] for a search's hits, which may be of several indexes.
+    ///
+    /// Ids and payloads are the first to leave the memory. This waits for them all at once, and
+    /// keeps those reads from making the thread's next search expect its codes on the disk too.
+    #[allow(dead_code)]
+    pub fn checked_hits<'a>(hits: &[(&'a Records, Row)]) -> Vec<Option<StoredRecord<'a>>> {
+        thread_local!(static PAGING: RefCell<Paging> = RefCell::default());
+        let read = |is_paging| {
+            let texts = hits.iter().filter_map(|(records, row)| records.pages.texts_around(*row));
+            if is_paging {
+                fetch_all(texts, 0);
+            } else {
+                texts.for_each(|texts| prefetch(&texts[..texts.len().min(1)]));
+            }
+            hits.iter().map(|(records, row)| records.checked(*row)).collect()
+        };
+        PAGING.with_borrow_mut(|paging| paging.apart(read))
+    }
+
+    /// [`Records::checked`] for each of `rows`, without a copy.
+    pub fn visit(&self, rows: impl Iterator<Item = Row>, mut visit: impl FnMut(Row, Record<'_>)) {
+        let mut buffer = Vec::new();
+        for row in rows {
+            self.read(row, &mut buffer).inspect(|&record| visit(row, record));
+        }
+    }
+
+    fn read<'a>(&'a self, row: Row, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {
+        let record = self.pages.record(row, buffer).map(|(record, _)| record);
+        if record.is_none() && self.is_live(row) {
+            self.note_damage();
+        }
+        record
+    }
+}

@@ -5,6 +5,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
 
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,6 +22,7 @@ use serde_json::json;
 
 const CELLS: u64 = 2048;
 const CHANGES: usize = 3600;
+const RECORDS_PER_PART: usize = 16_384;
 
 /// Measures the storage of an index of 384-dimensional cosine vectors.
 #[derive(Parser)]
@@ -36,13 +38,20 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Task {
-    /// Copies every record of another index in one commit.
+    /// Copies every record of another index, cell by cell and in many commits, as a download does.
     Fill {
         /// The index to copy.
         source: PathBuf,
-        /// Give each record a payload with four fields.
+        /// Give each record a payload of about 200 bytes.
         #[arg(long)]
         payloads: bool,
+    },
+    /// Times the first answer, and then searches beside the upkeep that follows an open.
+    Start,
+    /// Times one commit that removes records, and the upkeep after it, beside searches.
+    Remove {
+        /// How many.
+        count: usize,
     },
     /// Times commits of each kind, and counts the bytes that they write.
     Change,
@@ -53,6 +62,9 @@ enum Task {
         /// How many commits of 3,600 inserts and 3,600 removals to make.
         #[arg(long, default_value_t = 5)]
         commits: usize,
+        /// Have each commit move every record to another cell instead, as a retrain does.
+        #[arg(long)]
+        retrain: bool,
     },
 }
 
@@ -61,8 +73,13 @@ fn main() -> Result<()> {
     let Options { index: dir, task, .. } = Options::parse();
     let mut index = measure("open", &dir, || open(&dir))?;
     let rng = &mut ChaCha8Rng::seed_from_u64(index.snapshot().note().len() as u64);
+    if matches!(task, Task::Start) {
+        return time_start(&mut index, &dir, rng);
+    }
     measure("upkeep", &dir, || settle(&mut index))?;
     match task {
+        Task::Start => Ok(()),
+        Task::Remove { count } => time_removal(&mut index, &dir, count, rng),
         Task::Fill { source, payloads } => {
             let source = open(&source)?.snapshot();
             measure("fill", &dir, || fill(&mut index, &source, payloads))?;
@@ -70,7 +87,7 @@ fn main() -> Result<()> {
         }
         Task::Change => time_changes(&mut index, &dir, rng),
         Task::Filter => time_filters(&index.snapshot(), rng),
-        Task::Search { commits } => time_searches(&mut index, commits, rng),
+        Task::Search { commits, retrain } => time_searches(&mut index, commits, retrain, rng),
     }
 }
 
@@ -90,20 +107,50 @@ fn cell_of(key: Key) -> Cell {
 }
 
 fn fill(index: &mut Index, source: &Snapshot, payloads: bool) -> Result<()> {
+    let cells: HashMap<_, _> = source.members().map(|member| (member.key, member.cell)).collect();
+    let mut rows = Vec::from_iter(0..source.count());
+    rows.sort_by_cached_key(|row| cells.get(&Key::of(&row.to_string())).copied());
+    drop(cells);
     let mut change = index.begin();
     source.anchors().iter().try_for_each(|(id, anchor)| change.add_anchor(id, anchor))?;
-    for row in 0..source.count() {
-        let id = row.to_string();
-        let record = source.get(&id).context("the source's ids must be row numbers")?;
-        let record = record.as_record();
-        let hash = record.key().0;
-        let (half, site, tag) = (hash & 1 == 1, (hash >> 8) % 100, (hash >> 24) % 10_000);
-        let json =
-            || format!(r#"{{"half":{half},"site":{site},"tag":"t{tag}","time":{}}}"#, hash >> 34);
-        let payload = if payloads { json() } else { String::new() };
-        change.insert(cell_of(record.key()), Record { payload: &payload, ..record })?;
+    for part in rows.chunks(RECORDS_PER_PART) {
+        for row in part {
+            let record =
+                source.get(&row.to_string()).context("the source's ids must be row numbers")?;
+            let payload = if payloads { payload_of(record.key()) } else { String::new() };
+            change.insert(
+                cell_of(record.key()),
+                Record { payload: &payload, ..record.as_record() },
+            )?;
+        }
+        change.commit(b"")?;
+        change = index.begin();
     }
-    Ok(change.commit(b"").map(drop)?)
+    Ok(())
+}
+
+/// An inspection's fields, and a note of random words.
+fn payload_of(key: Key) -> String {
+    const WORDS: &str = "the a of on at near under north south pole cable insulator fuse breaker \
+        transformer oil leak rust crack loose worn burnt noisy hot clamp bolt guard fence tree \
+        branch bird nest water ice replaced checked cleaned tightened needs repair soon again was \
+        is not seen since last visit storm phase earth wire base door lock sign missing bent fine";
+    let (rng, words) = (&mut ChaCha8Rng::seed_from_u64(key.0), Vec::from_iter(WORDS.split(' ')));
+    let note = Vec::from_iter((0..11).map(|_| words[rng.random_range(0..words.len())])).join(" ");
+    let mut below = |limit: u32| rng.random_range(0..limit);
+    let kind = ["photo", "manual", "fault note"][below(3) as usize];
+    let fields = json!({
+        "asset": format!("TX-{:06}", below(1_000_000)),
+        "half": below(2) == 1,
+        "kind": kind,
+        "lat": f64::from(5_000_000 + below(400_000)) / 1e5,
+        "note": note,
+        "severity": below(5),
+        "site": below(100),
+        "tag": format!("t{}", below(10_000)),
+        "time": below(1 << 30),
+    });
+    fields.to_string()
 }
 
 fn random_record<'a>(snapshot: &'a Snapshot, rng: &mut ChaCha8Rng) -> StoredRecord<'a> {
@@ -115,11 +162,12 @@ fn random_record<'a>(snapshot: &'a Snapshot, rng: &mut ChaCha8Rng) -> StoredReco
 fn replace(index: &mut Index, count: usize, rng: &mut ChaCha8Rng) -> Result<Snapshot> {
     let before = index.snapshot();
     let mut change = index.begin();
-    for _ in 0..count {
-        let record = random_record(&before, rng);
-        let record = record.as_record();
-        ensure!(change.remove(cell_of(record.key()), record.key())?, "fill the index first");
-        change.insert(cell_of(record.key()), record)?;
+    let records = (0..count).map(|_| random_record(&before, rng));
+    let records: BTreeMap<_, _> = records.map(|record| (record.key(), record)).collect();
+    let removed = change.remove_all(records.keys().map(|&key| (cell_of(key), key)))?;
+    ensure!(removed == records.len(), "fill the index first");
+    for (&key, record) in &records {
+        change.insert(cell_of(key), record.as_record())?;
     }
     // The note's length seeds the next run, so that it picks other records.
     Ok(change.commit(&vec![0; (before.note().len() + 1) % 200])?)
@@ -154,8 +202,12 @@ fn time_changes(index: &mut Index, dir: &Path, rng: &mut ChaCha8Rng) -> Result<(
 
 /// A point near a record.
 fn random_query(snapshot: &Snapshot, rng: &mut ChaCha8Rng) -> Result<Vec<f32>> {
+    near(snapshot, random_record(snapshot, rng).code, rng)
+}
+
+fn near(snapshot: &Snapshot, code: &[u8], rng: &mut ChaCha8Rng) -> Result<Vec<f32>> {
     let mut point = vec![0.0; snapshot.anchors().space().width()];
-    snapshot.anchors().decode(random_record(snapshot, rng).code, &mut point)?;
+    snapshot.anchors().decode(code, &mut point)?;
     point.iter_mut().for_each(|value| *value += rng.random_range(-0.02..0.02));
     Ok(point)
 }
@@ -194,46 +246,131 @@ fn time_filters(snapshot: &Snapshot, rng: &mut ChaCha8Rng) -> Result<()> {
     Ok(())
 }
 
-fn time_searches(index: &mut Index, commits: usize, rng: &mut ChaCha8Rng) -> Result<()> {
-    let queries = (0..5000).map(|_| random_query(&index.snapshot(), rng));
-    let queries = queries.collect::<Result<Vec<_>>>()?;
-    let current = Mutex::new(index.snapshot());
-    let run = |name: &str, goes_on: &dyn Fn(usize) -> bool| -> Result<()> {
+/// Searches on a thread of their own, a millisecond apart, in the latest commit that they were shown.
+struct Searches {
+    queries: Vec<Vec<f32>>,
+    current: Mutex<Snapshot>,
+}
+
+impl Searches {
+    /// Its queries lie near anchors, which an open has read already.
+    fn new(index: &Index, rng: &mut ChaCha8Rng) -> Result<Searches> {
+        let snapshot = index.snapshot();
+        let anchors = Vec::from_iter(snapshot.anchors().iter());
+        let query = |_| near(&snapshot, anchors[rng.random_range(0..anchors.len())].1, rng);
+        let queries = (0..5000).map(query).collect::<Result<_>>()?;
+        Ok(Searches { queries, current: Mutex::new(snapshot) })
+    }
+
+    fn show(&self, index: &Index) {
+        *self.current.lock().expect("no thread panics") = index.snapshot();
+    }
+
+    fn settle(&self, index: &mut Index) -> Result<()> {
+        self.show(index);
+        while index.is_busy() {
+            index.maintain()?;
+            self.show(index);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
+    /// Lets upkeep wake as often as a device's does.
+    fn idle(&self, index: &mut Index, seconds: u32) -> Result<()> {
+        (0..seconds).try_for_each(|_| {
+            std::thread::sleep(Duration::from_secs(1));
+            self.settle(index)
+        })
+    }
+
+    fn beside(&self, name: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let is_done = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            let searches = scope.spawn(|| self.run(name, &is_done));
+            let outcome = work();
+            is_done.store(true, Ordering::Relaxed);
+            outcome.and(searches.join().expect("no thread panics"))
+        })
+    }
+
+    fn run(&self, name: &str, is_done: &AtomicBool) -> Result<()> {
         let (mut times, read_before) = (Vec::new(), proc_number("thread-self/io", "read_bytes:")?);
-        for point in queries.iter().cycle() {
-            if !goes_on(times.len()) {
-                break;
-            }
-            let snapshot = current.lock().expect("no thread panics").clone();
+        let rng = &mut ChaCha8Rng::seed_from_u64(name.len() as u64);
+        while times.is_empty() || !is_done.load(Ordering::Relaxed) {
+            let point = &self.queries[rng.random_range(0..self.queries.len())];
+            let snapshot = self.current.lock().expect("no thread panics").clone();
             times.push(timed(|| search(&[&snapshot], Query { point, k: 10, filter: None })));
             std::thread::sleep(Duration::from_millis(1));
         }
-        let read =
-            (proc_number("thread-self/io", "read_bytes:")? - read_before) / times.len() as f64;
+        let read = (proc_number("thread-self/io", "read_bytes:")? - read_before) / 1e3;
         let huge = proc_number("self/smaps_rollup", "FilePmdMapped:")? / 1024.0;
+        let (count, spread) = (times.len(), spread(times));
+        let read = read / count as f64;
         println!(
-            "{name}: {}, {:.1} KB read each, {huge:.0} MB in huge pages",
-            spread(times),
-            read / 1e3
+            "{name}: {count} searches, {spread}, {read:.1} KB read each, {huge:.0} MB in huge pages"
         );
         Ok(())
-    };
-    run("idle", &|done| done < 3000)?;
-    let is_done = AtomicBool::new(false);
-    std::thread::scope(|scope| {
-        let searches = scope.spawn(|| run("busy", &|_| !is_done.load(Ordering::Relaxed)));
-        let mut commit = || {
-            *current.lock().expect("no thread panics") = replace(index, CHANGES, rng)?;
-            settle(index)?;
-            *current.lock().expect("no thread panics") = index.snapshot();
-            std::thread::sleep(Duration::from_millis(200));
-            Ok(())
-        };
-        let outcome: Result<()> = (0..commits).try_for_each(|_| commit());
-        is_done.store(true, Ordering::Relaxed);
-        outcome.and(searches.join().expect("no thread panics"))
+    }
+}
+
+fn time_start(index: &mut Index, dir: &Path, rng: &mut ChaCha8Rng) -> Result<()> {
+    let searches = Searches::new(index, rng)?;
+    let query = Query { point: &searches.queries[0], k: 10, filter: None };
+    println!("first answer: {:.1?}", timed(|| search(&[&index.snapshot()], query).hits.len()));
+    searches.beside("beside upkeep", || measure("upkeep", dir, || searches.settle(index)))?;
+    println!("mapped files: {:.0} MB", mapped_bytes(dir)? as f64 / 1e6);
+    Ok(())
+}
+
+fn time_removal(index: &mut Index, dir: &Path, count: usize, rng: &mut ChaCha8Rng) -> Result<()> {
+    let (searches, rows) = (Searches::new(index, rng)?, index.snapshot().count());
+    let keys =
+        rand::seq::index::sample(rng, rows, count).into_iter().map(|row| Key::of(&row.to_string()));
+    let keys: Vec<_> = keys.collect();
+    searches.beside("beside the removal", || {
+        measure("removal", dir, || {
+            let mut change = index.begin();
+            change.remove_all(keys.iter().map(|&key| (cell_of(key), key)))?;
+            Ok(change.commit(b"").map(drop)?)
+        })
     })?;
-    run("after", &|done| done < 3000)
+    searches.beside("beside upkeep", || measure("upkeep", dir, || searches.settle(index)))
+}
+
+fn time_searches(
+    index: &mut Index,
+    commits: usize,
+    retrain: bool,
+    rng: &mut ChaCha8Rng,
+) -> Result<()> {
+    let searches = Searches::new(index, rng)?;
+    searches.beside("at first", || searches.idle(index, 5))?;
+    searches.beside("idle", || searches.idle(index, 5))?;
+    let mut commit = |index: &mut Index, shift| {
+        if retrain {
+            let mut change = index.begin();
+            change.regroup(|member| Some(cell_of(member.key) + shift))?;
+            change.commit(b"")?;
+        } else {
+            replace(index, CHANGES, rng)?;
+        }
+        searches.settle(index)
+    };
+    // The last retrain puts every record back.
+    let mut shifts = (0..commits as Cell).rev();
+    searches.beside("beside commits", || shifts.try_for_each(|shift| commit(index, shift)))?;
+    searches.beside("after them", || searches.idle(index, 5))
+}
+
+/// The address space that the files of a folder take.
+fn mapped_bytes(dir: &Path) -> Result<u64> {
+    let (maps, dir) = (std::fs::read_to_string("/proc/self/maps")?, dir.canonicalize()?);
+    let len = |line: &str| {
+        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+        Some(u64::from_str_radix(end, 16).ok()? - u64::from_str_radix(start, 16).ok()?)
+    };
+    Ok(maps.lines().filter(|line| line.contains(&*dir.to_string_lossy())).filter_map(len).sum())
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> Duration {
@@ -245,12 +382,13 @@ fn timed<T>(work: impl FnOnce() -> T) -> Duration {
 fn spread(mut times: Vec<Duration>) -> String {
     times.sort();
     let [p50, p99, p999] = [500, 990, 999].map(|rank| times[times.len() * rank / 1000]);
-    format!("p50 {p50:.1?} p99 {p99:.1?} p99.9 {p999:.1?}")
+    format!("p50 {p50:.1?} p99 {p99:.1?} p99.9 {p999:.1?} worst {:.1?}", times[times.len() - 1])
 }
 
 /// Runs `work`, and prints its time, what it wrote, the heap's peak and the folder's size.
 fn measure<T>(name: &str, dir: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let (written_before, started) = (proc_number("self/io", "wchar:")?, Instant::now());
+    let read_before = proc_number("self/io", "read_bytes:")?;
     let is_done = AtomicBool::new(false);
     let (outcome, took, peak_kb) = std::thread::scope(|scope| {
         let watcher = scope.spawn(|| {
@@ -268,7 +406,10 @@ fn measure<T>(name: &str, dir: &Path, work: impl FnOnce() -> Result<T>) -> Resul
     let written = (proc_number("self/io", "wchar:")? - written_before) / 1e6;
     let sizes = std::fs::read_dir(dir)?.map(|entry| Ok(entry?.metadata()?.len() as f64 / 1e6));
     let (disk, heap) = (sizes.sum::<Result<f64>>()?, peak_kb / 1e3);
-    println!("{name}: {took:.1?}, {written:.2} MB written, heap {heap:.0} MB, disk {disk:.0} MB");
+    let read = (proc_number("self/io", "read_bytes:")? - read_before) / 1e6;
+    println!(
+        "{name}: {took:.1?}, {read:.0} MB read, {written:.2} MB written, heap {heap:.0} MB, disk {disk:.0} MB"
+    );
     outcome
 }
 

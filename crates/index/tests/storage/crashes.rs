@@ -9,7 +9,7 @@ use crate::model::{Change, Model, faults, open, settle, used_disk};
 
 /// Strikes each of `operation`'s changes to the disk. Afterwards the index must hold all of its
 /// work or none, all if it returned, and must take another commit that lasts.
-fn sweep(
+pub fn sweep(
     (base, before): &(Arc<MemoryDisk>, Model),
     operation: impl Fn(&mut Index, &mut Model) -> Result<()>,
 ) {

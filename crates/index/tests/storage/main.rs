@@ -9,3 +9,4 @@ mod histories;
 mod model;
 mod originals;
 mod space;
+mod upgrade;

@@ -73,8 +73,8 @@ paths:
   /v1/regions/{region}/changes:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
-      summary: Upserts and deletes records, all or none
-      description: No id may be in both lists. Of two upserts of one id, the later wins.
+      summary: Upserts, patches and deletes records, all or none
+      description: No id may be in two lists. Of two upserts of one id, the later wins.
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
@@ -88,6 +88,11 @@ paths:
                   maxItems: 10000
                   items: {$ref: "#/components/schemas/Record"}
                   description: Of two with one id, the later wins.
+                patch:
+                  type: array
+                  maxItems: 10000
+                  items: {type: object, additionalProperties: false, required: [id, payload], properties: {id: {type: string}, payload: {}}}
+                  description: New payloads for records that the region has. Any other id is 404.
                 delete: {type: array, maxItems: 10000, items: {type: string}}
             example:
               upsert: [{id: pole-17, vector: [0.1, 0.7, 0.2, 0.4], payload: {kind: photo}}]
@@ -247,6 +252,49 @@ paths:
       security: [{key: [read_only]}]
       responses:
         "200": {description: One record on each line., content: {application/jsonl: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/import/preview:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Counts what an import of stored parts would change, and changes nothing
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [parts]
+              properties:
+                parts: {type: array, minItems: 1, maxItems: 65536, items: {type: string}}
+                overwrite: {type: boolean, default: false, description: It is ignored.}
+      responses:
+        "200":
+          description: How many rows have a new id, would replace a different record, or are there already.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [added, changed, unchanged]
+                properties: {added: {type: integer}, changed: {type: integer}, unchanged: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/rollback:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Undoes the back office's writes since a version of the last seven days
+      description: Tablets' later captures and deletes stay. An older version is 410.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [version], properties: {version: {type: integer}}}
+            example: {version: 1}
+      responses:
+        "200":
+          description: The new version, once devices can sync it.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [version], properties: {version: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/bundle:
     parameters: [{$ref: "#/components/parameters/region"}]

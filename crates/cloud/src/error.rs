@@ -23,6 +23,9 @@ pub enum Error {
     /// The node has too much to do, or lost its place. A write's outcome is unknown. Try again.
     #[error("{0}")]
     Unavailable(String),
+    /// The node has no room for the request now. Nothing has changed. Try again.
+    #[error("{0}")]
+    Overloaded(String),
     /// Stored bytes failed a check.
     #[error("{0}")]
     Damaged(String),

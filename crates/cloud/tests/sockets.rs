@@ -92,7 +92,7 @@ impl Running {
 
 async fn upsert(client: &Client, region: &str, id: String) -> u64 {
     let record = Record { id, vector: Vector(vec![1.0, 2.0]), payload: Payload::default() };
-    client.change(region, &Changes { upsert: vec![record], delete: Vec::new() }).await.unwrap()
+    client.change(region, &Changes::upserts(vec![record])).await.unwrap()
 }
 
 fn trusting(ca: &[u8]) -> reqwest::Client {
@@ -382,7 +382,7 @@ async fn a_download_counts_against_the_budget_until_its_reader_has_it() {
         vector: Vector(vec![1.0, n as f32]),
         payload: payload.clone(),
     };
-    let changes = Changes { upsert: (0..2000).map(record).collect(), delete: Vec::new() };
+    let changes = Changes::upserts((0..2000).map(record).collect());
     let version = client.change("north", &changes).await.unwrap();
     client.region("north").await.unwrap();
     let token = client.enroll(vec![enrolment("t".into())]).await.unwrap().remove(0);

@@ -27,7 +27,8 @@ pub struct CellDelta<'a> {
     pub age: u64,
     /// Records that it had and has lost.
     pub removed: Vec<Key>,
-    /// Records that it has gained.
+    /// Records that it has gained. With [`crate::Features::patch`], one with an empty code has the
+    /// code of the record with its id that this pack removes.
     #[serde(borrow)]
     pub inserted: Vec<Record<'a>>,
 }
@@ -67,8 +68,6 @@ impl<'a> Pack<'a> {
 
         let (from, mut to) = (packs.first()?.from, packs.first()?.from);
         let mut cells = BTreeMap::<Cell, Net>::new();
-        let mut new_anchors = BTreeMap::new();
-        let mut dropped_anchors = BTreeSet::new();
         for pack in packs {
             if pack.from != to || pack.moves.is_some() {
                 return None;
@@ -81,9 +80,6 @@ impl<'a> Pack<'a> {
                 net.removed.extend(older);
                 net.inserted.extend(delta.inserted.iter().map(|record| (record.key(), *record)));
             }
-            new_anchors.extend(pack.new_anchors.iter().map(|anchor| (anchor.id, *anchor)));
-            let older = pack.dropped_anchors.iter().filter(|id| new_anchors.remove(*id).is_none());
-            dropped_anchors.extend(older);
         }
         let cells = cells.into_iter().map(|(cell, net)| CellDelta {
             cell,
@@ -91,13 +87,19 @@ impl<'a> Pack<'a> {
             removed: net.removed,
             inserted: net.inserted.into_values().collect(),
         });
-        Some(Pack {
-            from,
-            to,
-            new_anchors: new_anchors.into_values().collect(),
-            dropped_anchors: dropped_anchors.into_iter().collect(),
-            moves: None,
-            cells: cells.collect(),
-        })
+        let (new_anchors, dropped_anchors) = Pack::net_anchors(packs);
+        Some(Pack { from, to, new_anchors, dropped_anchors, moves: None, cells: cells.collect() })
+    }
+
+    /// The anchors that consecutive `packs` add and drop in all, by rising id.
+    pub fn net_anchors(packs: &[Pack<'a>]) -> (Vec<Anchor<'a>>, Vec<AnchorId>) {
+        let (mut new, mut dropped) = (BTreeMap::new(), BTreeSet::new());
+        for pack in packs {
+            // A rollback brings back anchors that were dropped.
+            let added = pack.new_anchors.iter().filter(|anchor| !dropped.remove(&anchor.id));
+            new.extend(added.map(|anchor| (anchor.id, *anchor)));
+            dropped.extend(pack.dropped_anchors.iter().filter(|id| new.remove(*id).is_none()));
+        }
+        (new.into_values().collect(), dropped.into_iter().collect())
     }
 }

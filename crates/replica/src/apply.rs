@@ -1,30 +1,38 @@
 //! Writing downloaded changes into a transaction. `versions` holds each cell's version.
 
 use bytes::Bytes;
-use cellsync_codec::AnchorId;
-use cellsync_index::Transaction;
+use cellsync_codec::{AnchorId, Record};
+use cellsync_index::{Snapshot, Transaction};
 use cellsync_protocol::{AnchorList, Pack, RecordLists, open};
 
 use crate::compare::Plan;
 use crate::{Error, Result};
 
-pub(crate) fn pack(change: &mut Transaction, versions: &mut Vec<u64>, pack: &Pack) -> Result<()> {
+/// `base` is what `change` began with.
+pub(crate) fn pack(
+    base: &Snapshot,
+    change: &mut Transaction,
+    versions: &mut Vec<u64>,
+    pack: &Pack,
+) -> Result<()> {
     for anchor in &pack.new_anchors {
         change.add_anchor(anchor.id, anchor.bytes)?;
     }
-    for delta in &pack.cells {
-        for &key in &delta.removed {
-            // If damage has taken the record first, the outcome is still right.
-            change.remove(delta.cell, key)?;
-        }
-    }
+    // If damage has taken a record first, the outcome is still right.
+    change.remove_all(
+        pack.cells.iter().flat_map(|delta| delta.removed.iter().map(|&key| (delta.cell, key))),
+    )?;
     if let Some(moves) = &pack.moves {
         let mut moves = moves.reader()?;
         change.regroup(|member| moves.next_from(member.cell))?;
     }
     for delta in &pack.cells {
         for &record in &delta.inserted {
-            change.insert(delta.cell, record)?;
+            let code = match record.code {
+                [] => base.get(record.id).ok_or(Error::Mismatch)?.code,
+                code => code,
+            };
+            change.insert(delta.cell, Record { code, ..record })?;
         }
     }
     for &id in &pack.dropped_anchors {

@@ -3,7 +3,7 @@
 //! The file is a run of envelopes: a head, the table, the anchors, and each cell's records.
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_codec::{Cell, Record};
@@ -11,6 +11,7 @@ use cellsync_protocol::{
     AnchorList, CellMembers, CellRecords, Collection, Kind, Manifest, MemberLists, Message, Pick,
     RecordLists, Resource, Route, Step, Table, WireError, open, seal, sealed_len, unseal,
 };
+use futures::{Stream, StreamExt, TryFutureExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::compare::{anchor_batches, record_batches, whole_cells};
@@ -48,32 +49,26 @@ pub struct Bundle {
 }
 
 impl Bundle {
-    /// Writes `manifest`'s records from `source`.
-    pub async fn write(
-        out: &mut (dyn Write + Send),
-        collection: &Collection,
-        region: &str,
-        manifest: &Manifest,
-        source: &dyn Source,
-    ) -> Result<()> {
-        let (collection, region) = (collection.clone(), region.to_owned());
-        out.write_all(&seal(&BundleHead { collection, region, manifest: manifest.clone() }))?;
-
-        let version = manifest.version;
-        let table: Table = open(&read_whole(source, &Resource::Table { version }).await?)?;
-        out.write_all(&seal(&table))?;
-        for resource in anchor_batches(version, &table, table.anchors.iter().map(|a| a.0).collect())
-        {
-            out.write_all(&read_whole(source, &resource).await?)?;
-        }
-        let everything: Vec<Pick> = whole_cells(&table).collect();
-        for resource in record_batches(version, &table, &everything) {
-            // One cell to an envelope lets a reader go straight to the cells that it lacks.
-            for list in open::<RecordLists>(&read_whole(source, &resource).await?)?.0 {
-                out.write_all(&seal(&RecordLists(vec![list])))?;
-            }
-        }
-        Ok(())
+    /// The bundle of `manifest`, made from `source` piece by piece. It is always the same bytes.
+    pub fn sections(
+        collection: Collection,
+        region: String,
+        manifest: Manifest,
+        source: Arc<dyn Source>,
+    ) -> impl Stream<Item = Result<Bytes>> + Send {
+        let (version, head) =
+            (manifest.version, seal(&BundleHead { collection, region, manifest }));
+        let sections = async move {
+            let table: Table = open(&read_whole(&*source, &Resource::Table { version }).await?)?;
+            let mut resources =
+                anchor_batches(version, &table, table.anchors.iter().map(|a| a.0).collect());
+            resources.extend(record_batches(version, &table, &Vec::from_iter(whole_cells(&table))));
+            let rest =
+                stream::iter(resources).then(move |resource| section(source.clone(), resource));
+            let start = Bytes::from([head, seal(&table)].concat());
+            Ok::<_, Error>(stream::iter([Ok(start)]).chain(rest))
+        };
+        sections.try_flatten_stream()
     }
 
     /// Checks a whole file, which is best mapped.
@@ -173,6 +168,16 @@ impl Source for Bundle {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
         sink(self.answer(resource)?.get(offset as usize..).unwrap_or_default())
     }
+}
+
+async fn section(source: Arc<dyn Source>, resource: Resource) -> Result<Bytes> {
+    let envelope = read_whole(&*source, &resource).await?;
+    if matches!(resource, Resource::Anchors { .. }) {
+        return Ok(envelope.into());
+    }
+    // One cell to an envelope lets a reader go straight to the cells that it lacks.
+    let cells = open::<RecordLists>(&envelope)?.0.into_iter();
+    Ok(Vec::from_iter(cells.map(|cell| seal(&RecordLists(vec![cell])))).concat().into())
 }
 
 fn next_envelope(bytes: &mut Bytes) -> Result<Bytes> {

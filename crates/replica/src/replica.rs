@@ -148,11 +148,11 @@ impl Replica {
             return Err(Error::Mismatch);
         }
         let mut note = Note { epoch: part.step.target.epoch, ..self.note.clone() };
-        let mut change = self.index.begin();
+        let (base, mut change) = (self.index.snapshot(), self.index.begin());
         match &part.content {
             Content::Nothing => {}
             Content::Pack(bytes) => {
-                apply::pack(&mut change, &mut note.cell_versions, &open(bytes)?)?
+                apply::pack(&base, &mut change, &mut note.cell_versions, &open(bytes)?)?
             }
             Content::Batches { plan, is_first, batches } => {
                 if *is_first {

@@ -28,3 +28,14 @@ pub struct Imported {
     /// The region's records after it.
     pub count: u64,
 }
+
+/// What an [`Import`] would do to its region's records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportPreview {
+    /// Rows with an id that the region doesn't have.
+    pub added: u64,
+    /// Rows that would replace a record with another vector or payload.
+    pub changed: u64,
+    /// Rows that the region has just as they are.
+    pub unchanged: u64,
+}

@@ -10,6 +10,7 @@ mod operations;
 mod records;
 mod settings;
 mod status;
+mod stream;
 
 pub use audit::*;
 pub use client::{Client, ClientError};
@@ -21,6 +22,7 @@ pub use operations::*;
 pub use records::*;
 pub use settings::*;
 pub use status::*;
+pub use stream::*;
 
 /// The header that makes a write safe to send again: a repeat gets the first one's answer.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";

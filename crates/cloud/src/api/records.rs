@@ -23,9 +23,31 @@ pub struct Changes {
     /// Records to add or replace.
     #[serde(deserialize_with = "null_as_empty")]
     pub upsert: Vec<Record>,
+    /// New payloads for records that the region has.
+    #[serde(deserialize_with = "null_as_empty", skip_serializing_if = "Vec::is_empty")]
+    pub patch: Vec<Patch>,
     /// Ids to delete.
     #[serde(deserialize_with = "null_as_empty")]
     pub delete: Vec<String>,
+}
+
+/// Replaces a record's payload, and keeps its vector.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Patch {
+    /// The record's.
+    pub id: String,
+    /// Any JSON, or `null` for none. It can't be left out.
+    #[serde(deserialize_with = "Payload::deserialize")]
+    pub payload: Payload,
+}
+
+/// Undoes the back office's writes since a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rollback {
+    /// That version.
+    pub version: u64,
 }
 
 impl Changes {

@@ -1,33 +1,32 @@
-//! Whole regions in and out: imports, bundles and exports.
-
-use std::sync::Arc;
+//! Changes to a whole region: imports and rollbacks.
 
 use axum::Extension;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request, State};
 use axum::http::HeaderMap;
-use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
-use cellsync_protocol::{Digest, Resource};
-use cellsync_replica::{self as replica, Bundle, Sink, Source};
+use cellsync_protocol::Digest;
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, parse, read_body};
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::mpsc;
 
 use super::auth::Access;
 use super::regions::existing;
 use super::relay::{admit, ticket};
 use super::{Answer, RegionName, Shared, refuse};
-use crate::api::{Import, Imported, Record, Staged};
+use crate::ImportPart;
+use crate::api::{Import, ImportPreview, Imported, Rollback, Staged, Written};
 use crate::control::Control;
-use crate::node::Served;
-use crate::region::history::Given;
-use crate::{Error, ImportPart};
 
 fn part_digest(name: &str) -> Answer<Digest> {
     name.parse().map_err(|_| ApiError::invalid("a part's name is 32 hexadecimal digits"))
+}
+
+fn part_digests(names: &[String]) -> Answer<Vec<Digest>> {
+    let most = ImportPart::MAX_PARTS;
+    if !(1..=most).contains(&names.len()) {
+        return Err(ApiError::invalid(format!("an import has 1 to {most} parts")));
+    }
+    names.iter().map(|name| part_digest(name)).collect()
 }
 
 pub(super) async fn staged(
@@ -48,7 +47,8 @@ pub(super) async fn stage(
     RegionName(region): RegionName,
     request: Request,
 ) -> Answer<Response> {
-    let _share = match admit(&cloud, &region, ImportPart::MAX_BYTES) {
+    let declared = request.body().size_hint().upper().unwrap_or(u64::MAX);
+    let _share = match admit(&cloud, &region, declared.min(ImportPart::MAX_BYTES as u64) as usize) {
         Ok(share) => share,
         Err(error) => return Ok(refuse(request, error).await),
     };
@@ -73,98 +73,34 @@ pub(super) async fn import(
 ) -> Answer<Json<Imported>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Import { parts, overwrite } = parse(&body)?;
-    let most = ImportPart::MAX_PARTS;
-    if !(1..=most).contains(&parts.len()) {
-        return Err(ApiError::invalid(format!("an import has 1 to {most} parts")));
-    }
-    let parts = parts.iter().map(|part| part_digest(part)).collect::<Answer<_>>()?;
-    let ticket = ticket(&cloud, &headers, &body);
+    let (parts, ticket) = (part_digests(&parts)?, ticket(&cloud, &headers, &body));
     Ok(Json(cloud.import(access.control(), &region, ticket, parts, overwrite).await?))
 }
 
-pub(super) async fn export(
+pub(super) async fn preview(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-) -> Answer<Response> {
-    let headers = [(CONTENT_TYPE, "application/jsonl")];
-    let Some(served) = existing(&cloud, access.control(), &region)? else {
-        return Ok(headers.into_response());
-    };
+    Json(Import { parts, .. }): Json<Import>,
+) -> Answer<Json<ImportPreview>> {
+    let (parts, served) = (part_digests(&parts)?, cloud.served(access.control(), &region)?);
     served.catch_up().await?;
-    let lines = served.publication.clone().export().and_then(move |records| {
-        let host = cloud.context.host.clone();
-        async move { host.offload(|| json_lines(records)).await }
-    });
-    Ok((headers, Body::from_stream(lines)).into_response())
+    Ok(Json(served.publication.preview_import(&parts).await?))
 }
 
-fn json_lines(records: Vec<Given>) -> crate::Result<Bytes> {
-    let mut lines = Vec::new();
-    for record in records {
-        serde_json::to_writer(&mut lines, &Record::from(record))
-            .map_err(|error| Error::Damaged(format!("a stored payload is not JSON: {error}")))?;
-        lines.push(b'\n');
-    }
-    Ok(lines.into())
-}
-
-pub(super) async fn bundle(
+pub(super) async fn rollback(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-) -> Answer<Response> {
+    headers: HeaderMap,
+    body: Body,
+) -> Answer<Json<Written>> {
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let Rollback { version } = parse(&body)?;
     let empty = || ApiError::conflict("the collection has no records yet");
-    let served = existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
-    let manifest = served.catch_up().await?.1.manifest;
-    let (sender, mut chunks) = mpsc::channel(1);
-    cloud.context.spawn(async move {
-        let pipe = Pipe { served, sender, written: Default::default() };
-        let collection = &pipe.served.replay.collection;
-        let written = Bundle::write(&mut &pipe, collection, &region, &manifest, &pipe).await;
-        if let Err(error) = async { written.and(pipe.flush().await) }.await {
-            // The client sees the body break off.
-            _ = pipe.sender.send(Err(error)).await;
-        }
-    });
-    let body = Body::from_stream(stream::poll_fn(move |context| chunks.poll_recv(context)).fuse());
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
-}
-
-/// Both ends of [`Bundle::write`]. Before each read it waits for the client to take what was
-/// written, so that a slow client holds up the work and doesn't fill the memory.
-struct Pipe {
-    served: Arc<Served>,
-    sender: mpsc::Sender<replica::Result<Bytes>>,
-    written: parking_lot::Mutex<Vec<u8>>,
-}
-
-impl Pipe {
-    async fn flush(&self) -> replica::Result<()> {
-        let written = std::mem::take(&mut *self.written.lock());
-        self.sender.send(Ok(written.into())).await.map_err(|_| replica::Error::Gone)
-    }
-}
-
-impl std::io::Write for &Pipe {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.written.lock().write(bytes)
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
-}
-
-#[async_trait::async_trait]
-impl Source for Pipe {
-    async fn read(
-        &self,
-        resource: &Resource,
-        offset: u64,
-        sink: &mut Sink<'_>,
-    ) -> replica::Result<()> {
-        self.flush().await?;
-        self.served.publication.read(resource, offset, sink).await
-    }
+    existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
+    let ticket = ticket(&cloud, &headers, &body);
+    Ok(Json(Written {
+        version: cloud.roll_back(access.control(), &region, ticket, version).await?,
+    }))
 }

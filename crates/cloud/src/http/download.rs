@@ -1,4 +1,4 @@
-//! A device's downloads: packs, which proxies may cache, and all else that a step names.
+//! A device's downloads: packs and records, which proxies may cache, and all else that a step names.
 
 use axum::Extension;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -35,6 +35,7 @@ pub(super) async fn fetch(
     let (mut parts, body) = request.into_parts();
     let body = read_body(body, MAX_SYNC_BYTES).await?;
     let (offset, resource) = (query?.offset, open(&body).map_err(ApiError::invalid)?);
+    check_reads(&access, &region)?;
     // The whole of it, which devices at other offsets can share.
     parts.uri = routes::fetch(&region, 0).parse().expect("a region's name is safe in a path");
     let from_writer = async { forward(&cloud, &region, &parts, || body).await.answer };
@@ -53,17 +54,70 @@ pub(super) async fn pack(
     path: Result<Path<(String, String)>, PathRejection>,
     asked: HeaderMap,
 ) -> Answer<Response> {
+    let (region, digest) = named(&access, path)?;
+    let pack = Resource::Pack(digest);
+    cacheable(&asked, digest, read(&cloud, &access, &region, &pack, async { None })).await
+}
+
+pub(super) async fn records(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    path: Result<Path<(String, String)>, PathRejection>,
+    asked: HeaderMap,
+) -> Answer<Response> {
+    let (region, name) = named(&access, path)?;
+    let bytes = async {
+        let resource = asked.get(routes::RESOURCE_HEADER).map_or(&[][..], |value| value.as_bytes());
+        let resource = Resource::from_header(resource).map_err(ApiError::invalid)?;
+        // Otherwise one device could make a proxy keep the wrong records for all the others.
+        if cloud.served(access.control(), &region)?.publication.name_of(&resource).await? != name {
+            return Err(ApiError::gone("the version has other records than those named"));
+        }
+        read(&cloud, &access, &region, &resource, async { None }).await
+    };
+    cacheable(&asked, name, bytes).await
+}
+
+/// The region and the digest in a path that the device may read.
+fn named(
+    access: &Access,
+    path: Result<Path<(String, String)>, PathRejection>,
+) -> Answer<(String, Digest)> {
     let Path((region, digest)) = path?;
-    let digest: Digest = digest.parse().map_err(|_| ApiError::invalid("that is no pack's name"))?;
-    let bytes = read(&cloud, &access, &region, &Resource::Pack(digest), async { None }).await?;
-    let tag: ETag = format!("\"{digest}\"").parse().expect("hexadecimal digits make a tag");
-    // A proxy may keep a pack, but must ask each time, so that the token is checked.
-    let caching = CacheControl::new().with_public().with_no_cache();
-    let headers =
-        (TypedHeader(tag.clone()), TypedHeader(caching), TypedHeader(AcceptRanges::bytes()));
-    if asked.typed_get::<IfNoneMatch>().is_some_and(|held| !held.precondition_passes(&tag)) {
-        return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
+    let digest = digest.parse().map_err(|_| ApiError::invalid("that is no download's name"))?;
+    check_reads(access, &region)?;
+    Ok((region, digest))
+}
+
+fn check_reads(access: &Access, region: &str) -> Answer<()> {
+    match access.enrolment().reads(region) {
+        true => Ok(()),
+        false => Err(ApiError::forbidden("that region is not one of this device's")),
     }
+}
+
+/// Answers a `GET` of bytes that `name` stands for. They are not read if the caller has them.
+async fn cacheable(
+    asked: &HeaderMap,
+    name: Digest,
+    bytes: impl Future<Output = Answer<Bytes>>,
+) -> Answer<Response> {
+    let tag: ETag = format!("\"{name}\"").parse().expect("hexadecimal digits make a tag");
+    // A proxy may keep them, but must ask each time, so that the token is checked. nginx keeps
+    // nothing that says `no-cache`, and has a header of its own for that: an expiry in the past.
+    let caching = CacheControl::new().with_public().with_no_cache();
+    let for_nginx =
+        asked.contains_key(routes::FEATURES_HEADER).then_some([("x-accel-expires", "@1")]);
+    let headers = (
+        TypedHeader(tag.clone()),
+        TypedHeader(caching),
+        TypedHeader(AcceptRanges::bytes()),
+        for_nginx,
+    );
+    if asked.typed_get::<IfNoneMatch>().is_some_and(|held| !held.precondition_passes(&tag)) {
+        return Ok((StatusCode::NOT_MODIFIED, headers, ()).into_response());
+    }
+    let bytes = bytes.await?;
     let changed =
         asked.typed_get::<IfRange>().is_some_and(|held| held.is_modified(Some(&tag), None));
     let len = bytes.len() as u64;
@@ -96,9 +150,6 @@ async fn read(
     resource: &Resource,
     from_writer: impl Future<Output = Option<Response<Bytes>>>,
 ) -> Answer<Bytes> {
-    if !access.enrolment().reads(region) {
-        return Err(ApiError::forbidden("that region is not one of this device's"));
-    }
     let owner = matches!(resource, Resource::Receipts { .. }).then_some(&access.device);
     let (outbox, name) = (&cloud.outbox, Digest::of_value(&(region, owner, resource)));
     if let Some(bytes) = outbox.get(name) {

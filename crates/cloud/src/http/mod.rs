@@ -6,12 +6,14 @@ mod auth;
 mod bulk;
 mod devices;
 mod download;
+mod hold;
 mod keys;
 mod operate;
 mod page;
 mod regions;
 mod relay;
 mod routes;
+mod streams;
 mod sync;
 mod upload;
 
@@ -101,6 +103,7 @@ impl From<Error> for ApiError {
             Error::Invalid(_) => ApiError::invalid(error),
             Error::NotFound(_) => ApiError::not_found(error),
             Error::Conflict(_) => ApiError::conflict(error),
+            Error::Overloaded(_) => ApiError::overloaded(error),
             Error::Gone(_) => ApiError::gone(error),
             Error::Unavailable(_) => ApiError::unavailable(error),
             // It names the endpoint and the bucket, and the caller's key may not be checked yet.

@@ -100,6 +100,7 @@ pub(super) async fn change(
     let check = move || -> Answer<_> {
         let changes: Changes = parse(&body)?;
         check_count(changes.upsert.len())?;
+        check_count(changes.patch.len())?;
         check_count(changes.delete.len())?;
         let first = changes.upsert.first();
         let draft = first.and_then(|first| node.draft(&control, Some(first.vector.0.len())));
@@ -110,8 +111,11 @@ pub(super) async fn change(
         Ok((Batch::new(changes, space.as_ref())?, draft, ticket(&node, &headers, &body)))
     };
     let (batch, draft, ticket) = cloud.compute(check).await?;
-    cloud.prepare(access.control(), &region, draft.as_ref()).await?;
-    let version = cloud.region(&region).write(Write::Change(ticket, batch)).await?;
+    if !batch.patched.is_empty() {
+        existing(&cloud, access.control(), &region)?;
+    }
+    let control = cloud.prepare(access.control(), &region, draft.as_ref()).await?;
+    let version = cloud.change(&control, &region, ticket, batch).await?;
     Ok(Json(Written { version }))
 }
 

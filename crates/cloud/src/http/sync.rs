@@ -2,24 +2,26 @@
 
 use std::time::Duration;
 
-use axum::Extension;
-use axum::extract::State;
+use axum::body::Body;
+use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, middleware};
 use bytes::Bytes;
 use cellsync_protocol::{Features, Next, Poll, PollReply, WipeOrder, open, routes, seal};
 use cellsync_server::ApiError;
 
 use super::auth::Access;
 use super::{Answer, RegionName, Shared};
+use crate::node::Cloud;
 use crate::node::health::Report;
 
 /// How long a poll waits for the head to be published. That usually saves it a second poll.
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A successful answer of the sync protocol.
-pub(super) fn reply(bytes: impl Into<Bytes>) -> Response {
+pub(super) fn reply(bytes: impl Into<Body>) -> Response {
     ([(CONTENT_TYPE, routes::CONTENT_TYPE)], bytes.into()).into_response()
 }
 
@@ -36,13 +38,46 @@ pub(super) fn wipe_order(headers: &HeaderMap, body: &[u8]) -> Option<Response> {
     Some(reply(seal(&WipeOrder { nonce })))
 }
 
+/// Tells a device that names its features which the cloud has. Others get 0.1.0's very reply.
+pub(super) async fn name_features(request: Request, next: middleware::Next) -> Response {
+    let asked = request.headers().contains_key(routes::FEATURES_HEADER);
+    let mut response = next.run(request).await;
+    if asked {
+        let names = Features::ALL.to_string().try_into().expect("the names are plain");
+        response.headers_mut().insert(routes::FEATURES_HEADER, names);
+    }
+    response
+}
+
 pub(super) async fn poll(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Answer<Response> {
-    let poll: Poll = open(&body).map_err(ApiError::invalid)?;
+    let poll = open(&body).map_err(ApiError::invalid)?;
+    Ok(reply(seal(&answer(&cloud, &access, &region, &headers, poll, Freshness::Now).await?)))
+}
+
+/// Which state of the region's log a poll is judged by.
+#[derive(Clone, Copy)]
+pub(super) enum Freshness {
+    /// One that covers every confirmed write. Only this may be sent.
+    Now,
+    /// The last that this node has seen.
+    Seen,
+}
+
+/// The answer to a poll. It also notes the device's health.
+pub(super) async fn answer(
+    cloud: &Cloud,
+    access: &Access,
+    region: &str,
+    headers: &HeaderMap,
+    poll: Poll,
+    freshness: Freshness,
+) -> Answer<PollReply> {
     let (name, device) = (&access.device, access.enrolment());
     let mut answer = PollReply {
         nonce: poll.nonce,
@@ -52,23 +87,26 @@ pub(super) async fn poll(
         lost_writes: false,
         next: Next::Unassigned,
     };
-    if !device.reads(&region) && !device.writes(&region) {
-        return Ok(reply(seal(&answer)));
+    if !device.reads(region) && !device.writes(region) {
+        return Ok(answer);
     }
-    let served = cloud.served(access.control(), &region)?;
-    let head = served.log().head_in_turn().await?;
+    let served = cloud.served(access.control(), region)?;
+    let head = match freshness {
+        Freshness::Now => served.log().head_in_turn().await?,
+        Freshness::Seen => served.log().seen().await?,
+    };
     (answer.head, answer.keep_captures) = (head.state.version, head.state.keep_captures);
     if let Some(confirmed) = poll.confirmed {
         answer.lost_writes =
             served.log().marks(head, name, &[confirmed.stream]).await?[0] < confirmed.seq;
     }
-    if device.reads(&region) {
+    if device.reads(region) {
         if let Ok(published) =
             tokio::time::timeout(PUBLISH_PATIENCE, served.publish(answer.head)).await
         {
             published?;
         }
-        answer.next = served.publication.next(name, &poll, answer.head).await?;
+        answer.next = served.publication.next(name, &poll, features(headers), answer.head).await?;
         let report = Report {
             unix_ms: cloud.context.host.clock.unix_ms(),
             holds: poll.holds.map(|held| held.version),
@@ -76,7 +114,7 @@ pub(super) async fn poll(
             forked: answer.next == Next::Forked,
             health: poll.health,
         };
-        cloud.health.record(name, &region, report);
+        cloud.health.record(name, region, report);
     }
-    Ok(reply(seal(&answer)))
+    Ok(answer)
 }

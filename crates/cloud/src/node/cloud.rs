@@ -38,6 +38,9 @@ pub(crate) struct Cloud {
     /// By device. Those who ask with keys count as one, with the empty name.
     pub requests: Gate,
     pub uploads: Gate,
+    pub held_polls: Gate,
+    /// Exports and bundles.
+    pub streams: Gate,
     pub throttle: Throttle,
     pub shedder: Shedder,
     /// Turns to put together a page of a feed, which takes tens of megabytes.
@@ -63,6 +66,8 @@ impl Cloud {
             upload_writer: uploads::Writer::new(context.clone()),
             requests: Gate::default(),
             uploads: Gate::default(),
+            held_polls: Gate::default(),
+            streams: Gate::default(),
             shedder: Shedder::default(),
             throttle: Throttle::default(),
             feed_pages: Semaphore::new(FEED_PAGES),

@@ -21,8 +21,9 @@ impl Cloud {
         parts: Vec<Digest>,
         overwrite: bool,
     ) -> Result<Imported> {
-        let version = self.log_import(control, region, ticket, &parts, overwrite).await?;
         let served = self.served(control, region)?;
+        let _turn = served.publication.turn_for_import(&parts).await;
+        let version = self.log_import(control, region, ticket, &parts, overwrite).await?;
         let count = served.publish(version).await?.manifest.count;
         // The log holds only the parts' names, so an import is confirmed by its publication.
         if !served.publication.accepts(&parts).await? {
@@ -40,7 +41,9 @@ impl Cloud {
         overwrite: bool,
     ) -> Result<u64> {
         let (vectors, served) = (self.vectors(control)?, self.served(control, region)?);
-        for _ in 0..IMPORT_CHECKS {
+        for attempt in 0..IMPORT_CHECKS {
+            // In a region that is written steadily, no check would ever stay true for long enough.
+            let _pause = if attempt > 0 { Some(served.backlog.pause().await) } else { None };
             let (head, _) = served.catch_up().await?;
             if let Err(error) = served.publication.check_import(parts, overwrite).await {
                 // What it collides with may be an earlier copy of this very request.

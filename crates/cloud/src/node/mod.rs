@@ -1,10 +1,12 @@
 //! A node, apart from its sockets.
 
 mod backup;
+mod changes;
 mod cloud;
 pub(crate) mod health;
 mod import;
 mod repair;
+mod rollback;
 mod rollout;
 mod served;
 mod status;

@@ -76,7 +76,7 @@ impl Cloud {
     pub async fn publish_here(&self, control: &Control, region: &str, epoch: u32) -> Result<()> {
         let served = self.served(control, region)?;
         let _turn = match epoch > served.log().seen().await?.state.epoch {
-            true => served.publication.turn_for_epoch().await?,
+            true => served.publication.turn_for_whole_region().await?,
             false => None,
         };
         self.follow_epoch(region, epoch).await?;

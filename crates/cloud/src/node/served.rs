@@ -11,21 +11,23 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::Vectors;
+use super::changes::Backlog;
 use crate::Result;
 use crate::context::{Context, stopped};
-use crate::publisher::{Publication, Published};
+use crate::publisher::{Goal, Publication, Published};
 use crate::region::{Head, Region, Replay};
 
-type Flight = Shared<BoxFuture<'static, Result<Published>>>;
+type Job = Shared<BoxFuture<'static, Result<Published>>>;
 
 pub(crate) struct Served {
-    context: Arc<Context>,
+    pub(super) context: Arc<Context>,
     /// Has a note for each staged part of an import, named by the digest of what was sent.
     part_notes: Path,
     pub replay: Replay,
     pub publication: Arc<Publication>,
     /// The publishing that is under way. Callers wait for it together, and may give up.
-    flight: Mutex<Option<Flight>>,
+    job: Mutex<Option<Job>>,
+    pub(super) backlog: Backlog,
 }
 
 impl Served {
@@ -37,11 +39,12 @@ impl Served {
     ) -> Served {
         let replay = Replay { region, collection: vectors.collection.clone() };
         Served {
+            backlog: Backlog::new(context.tuning.publish.backlog_records),
             context,
             part_notes: Path::from_iter(["regions", name, "parts"]),
             replay,
             publication: vectors.publisher.region(name),
-            flight: Mutex::default(),
+            job: Mutex::default(),
         }
     }
 
@@ -58,22 +61,33 @@ impl Served {
 
     /// Publishes `version`, which the log has reached. The work goes on if the caller gives up.
     pub async fn publish(self: &Arc<Self>, version: u64) -> Result<Published> {
-        let known = self.publication.published(0).await?;
-        if known.manifest.version >= version {
-            return Ok(known);
-        }
-        loop {
-            let (flight, own) = self.join_or_start(version);
-            let published = flight.await?;
-            if own || published.manifest.version >= version {
-                return Ok(published);
-            }
-        }
+        self.reach(Goal::Version(version)).await
     }
 
-    /// Takes in the whole log, even the part that makes no version, so that it can be collected.
+    /// Takes in all that is logged now, even what makes no version, so that it can be collected.
     pub async fn publish_all(self: &Arc<Self>) -> Result<Published> {
-        self.publish(u64::MAX).await
+        self.reach(Goal::Slot(self.log().head().await?.slot)).await
+    }
+
+    /// Waits for no more publishing than `goal` takes, whatever others have asked for since.
+    async fn reach(self: &Arc<Self>, goal: Goal) -> Result<Published> {
+        let publish = async {
+            loop {
+                let (job, own) = self.join_or_start(goal);
+                let published = job.await?;
+                if own {
+                    return Ok(published);
+                }
+                if let Some(published) = self.publication.reached(goal) {
+                    return Ok(published);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            published = self.publication.until_reached(goal) => Ok(published),
+            outcome = publish => outcome,
+        }
     }
 
     /// Checks and stores one part of an import, and returns its name.
@@ -109,21 +123,21 @@ impl Served {
         self.part_notes.clone().join(digest.to_string())
     }
 
-    fn join_or_start(self: &Arc<Self>, version: u64) -> (Flight, bool) {
-        let mut flight = self.flight.lock();
-        if let Some(flight) = flight.as_ref() {
-            return (flight.clone(), false);
+    fn join_or_start(self: &Arc<Self>, goal: Goal) -> (Job, bool) {
+        let mut job = self.job.lock();
+        if let Some(job) = job.as_ref() {
+            return (job.clone(), false);
         }
         let (served, (sender, outcome)) = (self.clone(), oneshot::channel());
         self.context.spawn(async move {
-            // As a task of its own, so that even a panic ends the flight.
+            // As a task of its own, so that even a panic ends the job.
             let (publication, replay) = (served.publication.clone(), served.replay.clone());
-            let publish = async move { publication.publish(&replay, version).await };
+            let publish = async move { publication.publish(&replay, goal).await };
             let published = served.context.detach(publish).await.flatten();
-            served.flight.lock().take();
+            served.job.lock().take();
             _ = sender.send(published);
         });
         let outcome = outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(stopped())));
-        (flight.insert(outcome.boxed().shared()).clone(), true)
+        (job.insert(outcome.boxed().shared()).clone(), true)
     }
 }

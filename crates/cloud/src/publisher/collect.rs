@@ -1,8 +1,8 @@
 //! Letting go of what has passed its retention.
 //!
-//! Clocks decide only when that is. What makes a deletion safe is the chain: an edition refers to
+//! Clocks decide only when that is. What makes a deletion safe is the chain: a snapshot refers to
 //! nothing but its parent's blobs, its own, and parts that its parent still accepts. So whatever
-//! the oldest kept edition neither needs nor accepts, no later one can come to need, however long
+//! the oldest kept snapshot neither needs nor accepts, no later one can come to need, however long
 //! its publisher was paused.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,10 +11,10 @@ use std::time::Duration;
 use cellsync_protocol::Digest;
 
 use super::draft::Draft;
-use super::edition::{Edition, Link};
 use super::import::Parts;
+use super::snapshot::{Link, Snapshot};
 use super::storage::{BlobId, BlobWriter, decode};
-use super::{Publication, ledger};
+use super::{Publication, receipts};
 use crate::{Error, Result};
 
 impl Publication {
@@ -34,16 +34,16 @@ impl Publication {
         self.erase(&oldest).await
     }
 
-    fn has_lasted(&self, since_unix_ms: u64, span: Duration) -> bool {
-        let now = self.blobs.shared.context.steady_unix_ms();
+    pub(super) fn has_lasted(&self, since_unix_ms: u64, span: Duration) -> bool {
+        let now = self.shared.context.steady_unix_ms();
         u128::from(now.saturating_sub(since_unix_ms)) >= span.as_millis()
     }
 
-    /// The edition that was the newest one retention ago, or else the oldest that is left.
-    async fn oldest_to_keep(&self, newest: &Edition) -> Result<Edition> {
-        let retention = self.blobs.shared.tuning.version_retention;
+    /// The snapshot that was the newest one retention ago, or else the oldest that is left.
+    async fn oldest_to_keep(&self, newest: &Snapshot) -> Result<Snapshot> {
+        let retention = self.shared.tuning.version_retention;
         let floor = self.chain.floor().await?;
-        // Until the first collection, the empty edition counts too.
+        // Until the first collection, the empty snapshot counts too.
         let (mut low, mut high) = (if floor > 1 { floor } else { 0 }, newest.number);
         while low < high {
             let middle = (low + high).div_ceil(2);
@@ -54,15 +54,15 @@ impl Publication {
             }
         }
         Ok(if low == 0 {
-            Edition::default()
+            Snapshot::default()
         } else {
             self.chain.read(low, low).await?[0].entry.clone()
         })
     }
 
-    /// Deletes the blobs that no edition from `oldest` on can need, and says whether any parts are
+    /// Deletes the blobs that no snapshot from `oldest` on can need, and says whether any parts are
     /// left that it would delete if they had expired.
-    async fn sweep_blobs(&self, oldest: &Edition) -> Result<bool> {
+    async fn sweep_blobs(&self, oldest: &Snapshot) -> Result<bool> {
         let mut needed: BTreeSet<BlobId> =
             oldest.centroids.iter().map(|extent| extent.blob).collect();
         for run in Vec::from_iter(oldest.every_tree().into_values().flat_map(|tree| tree.runs())) {
@@ -71,8 +71,8 @@ impl Publication {
         let (mut doomed, mut indexes, mut has_waiting_parts) = (Vec::new(), Vec::new(), false);
         for blob in self.blobs.list().await?.into_iter().filter(|blob| !needed.contains(blob)) {
             match blob {
-                BlobId::Edition { number, .. } if number > oldest.number => {}
-                BlobId::Edition { .. } => doomed.push(self.blobs.path(blob)),
+                BlobId::Snapshot { number, .. } if number > oldest.number => {}
+                BlobId::Snapshot { .. } => doomed.push(self.blobs.path(blob)),
                 BlobId::Part(part) if Parts::staged_at(part) >= oldest.parts_from => {
                     has_waiting_parts = true
                 }
@@ -83,7 +83,7 @@ impl Publication {
             }
         }
         // A part's index is found only by way of its blob, so it goes first.
-        let store = &self.blobs.shared.context.store;
+        let store = &self.shared.context.store;
         store.delete_all(indexes).await?;
         store.delete_all(doomed).await?;
         Ok(has_waiting_parts)
@@ -92,7 +92,7 @@ impl Publication {
     /// Deletes the merged packs that were already there one retention ago. Any poll can make one
     /// again, so a race here costs only time.
     async fn sweep_packs(&self) -> Result<()> {
-        let (context, notes) = (&self.blobs.shared.context, self.folder.clone().join("packs-seen"));
+        let (context, notes) = (&self.shared.context, self.folder.clone().join("packs-seen"));
         let seen: BTreeMap<Digest, u64> = match context.store.get_value(&notes).await {
             Err(Error::Damaged(_)) => BTreeMap::new(),
             seen => seen?.unwrap_or_default(),
@@ -103,7 +103,7 @@ impl Publication {
         let (old, young): (BTreeMap<_, _>, BTreeMap<_, _>) = stored
             .map(|digest: Digest| (digest, seen.get(&digest).map_or(now, |&first| first.min(now))))
             .partition(|&(_, first)| {
-                self.has_lasted(first, self.blobs.shared.tuning.version_retention)
+                self.has_lasted(first, self.shared.tuning.merged_pack_retention)
             });
         context
             .store
@@ -115,15 +115,15 @@ impl Publication {
         Ok(())
     }
 
-    /// Commits an edition without old packs and parts, if there are any. A later
+    /// Commits a snapshot without old packs and parts, if there are any. A later
     /// collection deletes their blobs.
-    async fn tidy(&self, oldest: &Edition, has_waiting_parts: bool) -> Result<()> {
-        let shared = &self.blobs.shared;
+    async fn tidy(&self, oldest: &Snapshot, has_waiting_parts: bool) -> Result<()> {
+        let shared = &self.shared;
         let _alone = self.drafting.lock().await;
         let parent = self.refresh().await?;
         let expired_to = self.first_young_version(&parent).await?.min(oldest.manifest.version);
         let expires_packs = expired_to > parent.versions_from;
-        // A part that was staged after `oldest` is young. One staged on it needs an edition to age by.
+        // A part that was staged after `oldest` is young. One staged on it needs a snapshot to age by.
         let expires_parts = has_waiting_parts
             && (oldest.number > parent.parts_from || oldest.number == parent.number);
         if !(expires_packs || expires_parts) {
@@ -131,18 +131,18 @@ impl Publication {
         }
 
         let _turn = shared.small_jobs.acquire().await;
-        let mut draft = Draft::new(&self.blobs, &parent, parent.manifest.version).await?;
-        let edition = &mut draft.edition;
-        edition.parts_from = edition.parts_from.max(oldest.number);
+        let mut draft = Draft::new(self, &parent, parent.manifest.version).await?;
+        let snapshot = &mut draft.snapshot;
+        snapshot.parts_from = snapshot.parts_from.max(oldest.number);
         if expires_packs {
-            edition.versions_from = expired_to;
-            edition.forget_packs_before(expired_to);
-            edition.trees.links.trim(expired_to.into());
-            ledger::condense(
+            snapshot.versions_from = expired_to;
+            snapshot.forget_packs_before(expired_to);
+            snapshot.trees.links.trim(expired_to.into());
+            receipts::condense(
                 &self.blobs,
-                &parent.trees.ledger,
+                &parent.trees.receipts,
                 expired_to,
-                &mut draft.edits.ledger,
+                &mut draft.edits.receipts,
             )
             .await?;
         }
@@ -152,8 +152,8 @@ impl Publication {
 
     /// Writes the region anew without its removed records, if that is due. Publishing goes on while
     /// the bulk is copied, and waits only for the copy of what it has added meanwhile.
-    async fn erase(&self, oldest: &Edition) -> Result<()> {
-        let (shared, earlier) = (&self.blobs.shared, self.refresh().await?);
+    async fn erase(&self, oldest: &Snapshot) -> Result<()> {
+        let (shared, earlier) = (&self.shared, self.refresh().await?);
         if earlier.unerased.is_none()
             || !self.has_lasted(earlier.rewritten_unix_ms, shared.tuning.erase_every)
         {
@@ -161,7 +161,7 @@ impl Publication {
         }
         let (began_ms, part) = (shared.context.steady_unix_ms(), self.parts.new_name(&earlier));
         let (mut copy, mut writer) =
-            (Edition::clone(&earlier), BlobWriter::for_later(&self.blobs, part));
+            (Snapshot::clone(&earlier), BlobWriter::for_later(&self.blobs, part));
         let turn = shared.large_jobs.acquire().await;
         for tree in copy.every_tree_mut().into_values() {
             tree.rewrite(&mut writer).await?;
@@ -175,20 +175,20 @@ impl Publication {
             return Ok(());
         }
         let _turn = shared.small_jobs.acquire().await;
-        let mut draft = Draft::new(&self.blobs, &parent, parent.manifest.version).await?;
+        let mut draft = Draft::new(self, &parent, parent.manifest.version).await?;
         draft.rewrite(&earlier, &copy).await?;
-        let edition = &mut draft.edition;
+        let snapshot = &mut draft.snapshot;
         // The pack that inserted a record holds its code until that pack expires too.
-        edition.unerased = edition.unerased.filter(|&version| version > earlier.bridged_from);
-        edition.rewritten_unix_ms = began_ms;
-        edition.parts_from = edition.parts_from.max(oldest.number);
+        snapshot.unerased = snapshot.unerased.filter(|&version| version > earlier.bridged_from);
+        snapshot.rewritten_unix_ms = began_ms;
+        snapshot.parts_from = snapshot.parts_from.max(oldest.number);
         self.commit(&parent, draft).await.map(drop)
     }
 
     /// The first version whose pack onwards is within its retention, or else the newest.
-    async fn first_young_version(&self, edition: &Edition) -> Result<u64> {
-        let tuning = &self.blobs.shared.tuning;
-        let mut scan = edition.trees.links.scan(edition.versions_from.into(), tuning.block_bytes);
+    async fn first_young_version(&self, snapshot: &Snapshot) -> Result<u64> {
+        let tuning = &self.shared.tuning;
+        let mut scan = snapshot.trees.links.scan(snapshot.versions_from.into(), tuning.block_bytes);
         while let Some(links) = scan.next(&self.blobs).await? {
             for (from, link) in links {
                 if !self.has_lasted(decode::<Link>(&link)?.target.unix_ms, tuning.pack_retention) {
@@ -196,6 +196,6 @@ impl Publication {
                 }
             }
         }
-        Ok(edition.manifest.version)
+        Ok(snapshot.manifest.version)
     }
 }

@@ -9,9 +9,9 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::edition::floats;
-use super::outline::{POINTS_PER_TASK, points_of};
+use super::metadata::{POINTS_PER_TASK, points_of};
 use super::publish::OUTGROWN;
+use super::snapshot::floats;
 use super::storage::{Blobs, Tree};
 use super::{Publisher, Shared};
 use crate::log::{Body, Piece, State, Tip};
@@ -69,7 +69,7 @@ pub(crate) enum Training {
 }
 
 /// Originals to sample from.
-struct Stock {
+struct SampleSource {
     region: String,
     blobs: Blobs,
     originals: Tree,
@@ -85,7 +85,7 @@ impl Publisher {
     pub async fn train(&self, regions: &[String]) -> Result<Training> {
         let _turn = self.training.lock().await;
         let last = self.shared.epochs.refresh().await?;
-        self.train_after(&last, &self.stocks(regions).await?).await
+        self.train_after(&last, &self.sources(regions).await?).await
     }
 
     /// The epoch that `region` should be on before it imports `parts`. It is trained now if the
@@ -104,14 +104,14 @@ impl Publisher {
         let _turn = if is_large { Some(self.training.lock().await) } else { None };
         let last = self.shared.epochs.refresh().await?;
         if is_large && imported > last.state.as_ref().map_or(0, |epoch| epoch.records) * 2 {
-            let mut stocks = self.stocks(regions).await?;
-            stocks.extend(runs.into_iter().map(|run| Stock {
+            let mut sources = self.sources(regions).await?;
+            sources.extend(runs.into_iter().map(|run| SampleSource {
                 region: region.into(),
                 blobs: publication.blobs.clone(),
                 originals: Some(run).into(),
                 records: run.entries,
             }));
-            if let Training::Trained(epoch) = self.train_after(&last, &stocks).await? {
+            if let Training::Trained(epoch) = self.train_after(&last, &sources).await? {
                 return Ok(epoch.number);
             }
         }
@@ -132,14 +132,14 @@ impl Publisher {
         self.shared.epochs.verify(|epoch| vec![epoch.centres]).await.map(drop)
     }
 
-    async fn stocks(&self, regions: &[String]) -> Result<Vec<Stock>> {
-        let stock = |region: &String| {
+    async fn sources(&self, regions: &[String]) -> Result<Vec<SampleSource>> {
+        let source = |region: &String| {
             let (publication, region) = (self.region(region), region.clone());
             async move {
-                let edition = publication.refresh().await?;
+                let snapshot = publication.refresh().await?;
                 let (originals, records) =
-                    (edition.trees.originals.clone(), edition.manifest.count);
-                Ok::<_, Error>(Stock {
+                    (snapshot.trees.originals.clone(), snapshot.manifest.count);
+                Ok::<_, Error>(SampleSource {
                     region,
                     blobs: publication.blobs.clone(),
                     originals,
@@ -147,13 +147,17 @@ impl Publisher {
                 })
             }
         };
-        futures::future::try_join_all(regions.iter().map(stock)).await
+        futures::future::try_join_all(regions.iter().map(source)).await
     }
 
-    async fn train_after(&self, last: &Tip<Option<Epoch>>, stocks: &[Stock]) -> Result<Training> {
+    async fn train_after(
+        &self,
+        last: &Tip<Option<Epoch>>,
+        sources: &[SampleSource],
+    ) -> Result<Training> {
         let (shared, tuning) = (&self.shared, &self.shared.tuning);
-        let records: u64 = stocks.iter().map(|stock| stock.records).sum();
-        let largest = stocks.iter().max_by_key(|stock| stock.records);
+        let records: u64 = sources.iter().map(|source| source.records).sum();
+        let largest = sources.iter().max_by_key(|source| source.records);
         let Some(canary) = largest.filter(|_| records >= tuning.fewest_to_train.max(1)) else {
             return Ok(Training::TooFew { records, needed: tuning.fewest_to_train });
         };
@@ -163,15 +167,15 @@ impl Publisher {
         let cells = (records.div_ceil(tuning.cell_records) as usize).clamp(2, tuning.most_cells);
         let wanted = (cells * SAMPLES_PER_CELL).max(TRIAL_RECORDS).min(SAMPLE_BYTES / (4 * width));
         let mut sample = Vec::with_capacity(wanted.min(records as usize) * width);
-        for stock in stocks {
-            stock
-                .sample(wanted as f64 / records as f64, &mut rng, &mut sample)
+        for source in sources {
+            source
+                .sample(shared, wanted as f64 / records as f64, &mut rng, &mut sample)
                 .await
                 .map_err(outlasted)?;
         }
         let mut trial = Vec::new();
         canary
-            .sample(TRIAL_RECORDS as f64 / canary.records as f64, &mut rng, &mut trial)
+            .sample(shared, TRIAL_RECORDS as f64 / canary.records as f64, &mut rng, &mut trial)
             .await
             .map_err(outlasted)?;
         if sample.is_empty() {
@@ -229,10 +233,15 @@ impl Shared {
     }
 }
 
-impl Stock {
+impl SampleSource {
     /// Appends the points of about `share` of the records. It takes them a block at a time.
-    async fn sample(&self, share: f64, rng: &mut ChaCha8Rng, sample: &mut Vec<f32>) -> Result<()> {
-        let shared = &self.blobs.shared;
+    async fn sample(
+        &self,
+        shared: &Shared,
+        share: f64,
+        rng: &mut ChaCha8Rng,
+        sample: &mut Vec<f32>,
+    ) -> Result<()> {
         let blocks = self.originals.block_ranges(&self.blobs).await?;
         let count = ((blocks.len() as f64 * share).ceil() as usize).min(blocks.len());
         let mut chosen = index::sample(rng, blocks.len(), count).into_vec();
@@ -253,7 +262,7 @@ impl Stock {
     }
 }
 
-/// A node that was paused may find its stock collected. That is no fault of the request.
+/// A node that was paused may find its source collected. That is no fault of the request.
 fn outlasted(error: Error) -> Error {
     match error {
         Error::Gone(cause) => Error::Unavailable(format!("training took too long: {cause}")),

@@ -1,11 +1,12 @@
 //! Parts of an import: their format on the wire, and their staging in the store.
 //!
 //! A part is `CSIP`, a format byte, postcard records of id, payload and little-endian floats, and
-//! an xxh3 of all that. It is stored as a run of originals, which an edition can adopt as it lies.
+//! an xxh3 of all that. It is stored as a run of originals, which a snapshot can adopt as it lies.
 
 use bytes::Bytes;
 use cellsync_codec::{MAX_ID_BYTES, Space};
 use cellsync_protocol::{Digest, check_id, check_payload};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use rayon::prelude::*;
@@ -13,16 +14,19 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Publication;
-use super::edition::{Edition, IdHash, Original, floats};
+use super::diff::{Difference, differences};
+use super::snapshot::{IdHash, Original, Snapshot, floats};
 use super::storage::{
-    BlobWriter, Blobs, Run, RunWriter, Tree, decode, decode_each, encode, encode_onto,
+    BlobWriter, Blobs, Entry, RunWriter, SortedRun, Tree, decode, decode_each, encode, encode_onto,
 };
+use crate::api::ImportPreview;
 use crate::{Error, Result};
 
 const HEADER: &[u8] = b"CSIP\x01";
 /// The size at which a part is sent. It leaves room for one more record of any size.
 const FULL_BYTES: usize = 8 << 20;
-const IDS_PER_READ: usize = 1 << 16;
+/// How many parts are read ahead, and how many of their indexes.
+const PARALLEL_PARTS: usize = 6;
 const PARALLEL_READS: usize = 16;
 
 /// Builds one part of an import, as the body of a request.
@@ -119,9 +123,16 @@ fn no_records() -> Error {
 #[derive(Serialize, Deserialize)]
 pub struct Staged {
     /// Its originals, by row from 0.
-    pub run: Run,
+    pub run: SortedRun,
     /// By row.
     pub ids: Vec<IdHash>,
+}
+
+/// Each part's originals, in order.
+pub fn read_staged<'a>(blobs: &'a Blobs, staged: &[Staged]) -> BoxStream<'a, Result<Vec<Entry>>> {
+    let trees = Vec::from_iter(staged.iter().map(|part| Tree::from(Some(part.run))));
+    let read = move |tree: Tree| async move { tree.read(blobs, vec![0..=u128::MAX]).await };
+    stream::iter(trees).map(read).buffered(PARALLEL_PARTS).boxed()
 }
 
 /// A region's staged parts.
@@ -137,12 +148,12 @@ impl Parts {
     }
 
     /// A name for a part that is staged while `newest` is.
-    pub fn new_name(&self, newest: &Edition) -> Digest {
-        let nonce = u64::from_le_bytes(self.blobs.shared.context.host.random());
+    pub fn new_name(&self, newest: &Snapshot) -> Digest {
+        let nonce = u64::from_le_bytes(self.blobs.context.host.random());
         Digest((u128::from(newest.number) << 64 | u128::from(nonce)).to_be_bytes())
     }
 
-    /// The number of the edition that was newest when `part` was staged. Parts expire by that, and
+    /// The number of the snapshot that was newest when `part` was staged. Parts expire by that, and
     /// not by anyone's clock.
     pub fn staged_at(part: Digest) -> u64 {
         (u128::from_be_bytes(part.0) >> 64) as u64
@@ -153,11 +164,11 @@ impl Parts {
     }
 
     /// All of `parts`, unless one is unknown or has expired.
-    pub async fn load(&self, edition: &Edition, parts: &[Digest]) -> Result<Option<Vec<Staged>>> {
-        if !edition.accepts(parts) {
+    pub async fn load(&self, snapshot: &Snapshot, parts: &[Digest]) -> Result<Option<Vec<Staged>>> {
+        if !snapshot.accepts(parts) {
             return Ok(None);
         }
-        let store = &self.blobs.shared.context.store;
+        let store = &self.blobs.context.store;
         let read = |&part| async move { store.get_value(&self.path(part)).await };
         let reads: Vec<_> = parts.iter().map(read).collect();
         let staged: Vec<_> = stream::iter(reads).buffered(PARALLEL_READS).try_collect().await?;
@@ -165,7 +176,7 @@ impl Parts {
     }
 }
 
-impl Edition {
+impl Snapshot {
     pub(super) fn accepts(&self, parts: &[Digest]) -> bool {
         parts.iter().all(|&part| Parts::staged_at(part) >= self.parts_from)
     }
@@ -174,8 +185,8 @@ impl Edition {
 impl Publication {
     /// Checks and stores one [`ImportPart`].
     pub async fn stage(&self, body: Bytes) -> Result<Digest> {
-        let (shared, edition) = (&self.blobs.shared, self.refresh().await?);
-        let part = self.parts.new_name(&edition);
+        let (shared, snapshot) = (&self.shared, self.refresh().await?);
+        let part = self.parts.new_name(&snapshot);
         let (space, mut writer) = (shared.space.clone(), BlobWriter::for_part(&self.blobs, part));
         let write = move || {
             let (mut run, mut ids) = (RunWriter::default(), Vec::new());
@@ -209,8 +220,8 @@ impl Publication {
     /// Checks that `parts` can be imported, and counts their records. No id may occur twice, nor
     /// be published already unless `overwrite`.
     pub async fn check_import(&self, parts: &[Digest], overwrite: bool) -> Result<u64> {
-        let edition = self.refresh().await?;
-        let staged = self.staged(&edition, parts).await?;
+        let snapshot = self.refresh().await?;
+        let staged = self.staged(&snapshot, parts).await?;
         let mut ids: Vec<u128> = staged.iter().flat_map(|part| &part.ids).map(|id| id.0).collect();
         if ids.len() > ImportPart::MAX_RECORDS {
             let (count, most) = (ids.len(), ImportPart::MAX_RECORDS);
@@ -222,15 +233,14 @@ impl Publication {
             ids.par_sort_unstable();
             ids
         };
-        let ids = self.blobs.shared.offload(sort).await;
+        let ids = self.shared.offload(sort).await;
         if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
             let id = self.staged_id(&staged, pair[0]).await?;
             return Err(Error::Invalid(format!("the import has the id {id:?} twice")));
         }
-        for ids in ids.chunks(IDS_PER_READ).filter(|_| !overwrite) {
-            if let Some(&(taken, _)) =
-                edition.trees.catalog.get_many(&self.blobs, ids).await?.first()
-            {
+        let catalog = &snapshot.trees.catalog;
+        for ids in if overwrite { Vec::new() } else { catalog.batches(&self.blobs, &ids).await? } {
+            if let Some(&(taken, _)) = catalog.get_many(&self.blobs, ids).await?.first() {
                 let id = self.staged_id(&staged, taken).await?;
                 return Err(Error::Conflict(format!(
                     "the import would overwrite the record {id:?}: give other ids, or ask for that with --overwrite"
@@ -238,6 +248,22 @@ impl Publication {
             }
         }
         Ok(ids.len() as u64)
+    }
+
+    /// What importing `parts` would do to the newest version.
+    pub async fn preview_import(&self, parts: &[Digest]) -> Result<ImportPreview> {
+        self.check_import(parts, true).await?;
+        let (_turn, snapshot) = (self.shared.scans.acquire().await, self.refresh().await?);
+        let (staged, mut preview) =
+            (self.staged(&snapshot, parts).await?, ImportPreview::default());
+        for row in differences(&self.blobs, &snapshot, &staged).await? {
+            match row {
+                Difference::Added => preview.added += 1,
+                Difference::Vector | Difference::Payload => preview.changed += 1,
+                Difference::Same => preview.unchanged += 1,
+            }
+        }
+        Ok(preview)
     }
 
     /// The id that has this [`IdHash`].
@@ -252,9 +278,13 @@ impl Publication {
         Err(Error::Damaged("a staged part lacks one of its records".into()))
     }
 
-    pub(super) async fn staged(&self, edition: &Edition, parts: &[Digest]) -> Result<Vec<Staged>> {
+    pub(super) async fn staged(
+        &self,
+        snapshot: &Snapshot,
+        parts: &[Digest],
+    ) -> Result<Vec<Staged>> {
         let unknown =
             || Error::invalid("a part of the import was never staged here, or has expired");
-        self.parts.load(edition, parts).await?.ok_or_else(unknown)
+        self.parts.load(snapshot, parts).await?.ok_or_else(unknown)
     }
 }

@@ -3,20 +3,19 @@
 //! It is made by doing to the catalog of the device's epoch what a device would do to its records,
 //! pack by pack, and noting where each record started.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use cellsync_codec::{Cell, Key, Record};
-use cellsync_protocol::{CellDelta, Moves, Pack, seal};
+use cellsync_protocol::{CellDelta, Moves, Pack};
 
 use super::Publication;
-use super::edition::{Edition, IdHash, Place};
-use super::steps::{open_all, unusable_packs};
+use super::snapshot::{CatalogEntry, IdHash, Snapshot};
 use super::storage::decode;
+use super::stored_pack::unusable_packs;
 use crate::Result;
 
 /// A record that the device has.
-struct Held {
+pub(super) struct TrackedRecord {
     key: Key,
     first: Cell,
     /// None once it has been removed.
@@ -24,35 +23,29 @@ struct Held {
 }
 
 impl Publication {
-    /// The pack that does what `packs` do. They start at `from`, the end of an epoch, and the last
-    /// of them begins one.
-    pub(super) async fn jump(
+    /// The records of `version`, the end of an epoch, by rising key.
+    pub(super) async fn epoch_end(
         &self,
-        edition: &Edition,
-        from: u64,
-        packs: Vec<Bytes>,
-    ) -> Result<Bytes> {
+        snapshot: &Snapshot,
+        version: u64,
+    ) -> Result<Vec<TrackedRecord>> {
         let (_, catalog) =
-            edition.epoch_ends.iter().find(|end| end.0 == from).ok_or_else(unusable_packs)?;
-        let (mut held, mut scan) =
-            (Vec::new(), catalog.scan(0, self.blobs.shared.tuning.blob_bytes));
+            snapshot.epoch_ends.iter().find(|end| end.0 == version).ok_or_else(unusable_packs)?;
+        let (mut held, mut scan) = (Vec::new(), catalog.scan(0, self.shared.tuning.blob_bytes));
         while let Some(entries) = scan.next(&self.blobs).await? {
             for (id, place) in entries {
-                let Place { cell, .. } = decode(&place)?;
-                held.push(Held { key: IdHash(id).key(), first: cell, now: Some(cell) });
+                let CatalogEntry { cell, .. } = decode(&place)?;
+                held.push(TrackedRecord { key: IdHash(id).key(), first: cell, now: Some(cell) });
             }
         }
-        let compose =
-            move || Ok(seal(&compose(held, &open_all(&packs)?).ok_or_else(unusable_packs)?).into());
-        self.blobs.shared.offload(compose).await
+        Ok(held)
     }
 }
 
-/// `held` is by rising key. Two ids with one key may be mixed up, and then the device finds that
+/// The pack that does to `held` what `packs` do, of which the last begins an epoch. Two ids with one key may be mixed up, and then the device finds that
 /// its cells differ and compares them.
-fn compose<'a>(mut held: Vec<Held>, packs: &[Pack<'a>]) -> Option<Pack<'a>> {
+pub(super) fn compose<'a>(mut held: Vec<TrackedRecord>, packs: &[Pack<'a>]) -> Option<Pack<'a>> {
     let mut inserted = BTreeMap::<Key, (Cell, Record)>::new();
-    let (mut new_anchors, mut dropped_anchors) = (BTreeMap::new(), BTreeSet::new());
     for pack in packs {
         for key in pack.cells.iter().flat_map(|delta| &delta.removed) {
             if inserted.remove(key).is_none()
@@ -77,14 +70,11 @@ fn compose<'a>(mut held: Vec<Held>, packs: &[Pack<'a>]) -> Option<Pack<'a>> {
             inserted
                 .extend(delta.inserted.iter().map(|record| (record.key(), (delta.cell, *record))));
         }
-        new_anchors.extend(pack.new_anchors.iter().map(|anchor| (anchor.id, *anchor)));
-        dropped_anchors
-            .extend(pack.dropped_anchors.iter().filter(|id| new_anchors.remove(*id).is_none()));
     }
 
     let (mut cells, mut moves) =
         (BTreeMap::<Cell, CellDelta>::new(), Vec::with_capacity(held.len()));
-    for Held { key, first, now } in held {
+    for TrackedRecord { key, first, now } in held {
         match now {
             Some(now) => moves.push((first, now)),
             None => cells.entry(first).or_default().removed.push(key),
@@ -93,11 +83,12 @@ fn compose<'a>(mut held: Vec<Held>, packs: &[Pack<'a>]) -> Option<Pack<'a>> {
     for (cell, record) in inserted.into_values() {
         cells.entry(cell).or_default().inserted.push(record);
     }
+    let (new_anchors, dropped_anchors) = Pack::net_anchors(packs);
     Some(Pack {
         from: packs.first()?.from,
         to: packs.last()?.to,
-        new_anchors: new_anchors.into_values().collect(),
-        dropped_anchors: dropped_anchors.into_iter().collect(),
+        new_anchors,
+        dropped_anchors,
         moves: Some(Moves::encode(&moves)),
         cells: cells.into_iter().map(|(cell, delta)| CellDelta { cell, ..delta }).collect(),
     })

@@ -1,7 +1,7 @@
 //! Turns each region's log into versions that devices can download.
 //!
-//! All that a region has published is one [`Edition`]: a manifest and a few [trees](storage) in the
-//! object store. A [draft] takes the log's next commits into the next edition, and editions
+//! All that a region has published is one [`Snapshot`]: a manifest and a few [trees](storage) in the
+//! object store. A [draft] takes the log's next commits into the next snapshot, and snapshots
 //! are committed to a chain by create-if-absent. So any node can publish or serve any region, and
 //! needs nothing but a cache to do it.
 //!
@@ -14,19 +14,23 @@
 //! ```
 
 mod collect;
-mod copy;
+mod diff;
 mod draft;
-mod edition;
 mod epochs;
 mod import;
 mod jump;
-mod ledger;
-mod outline;
+mod merged_packs;
+mod metadata;
 mod publish;
+mod receipts;
 mod resources;
+mod rollback;
 mod search;
+mod search_replica;
+mod snapshot;
 mod steps;
 mod storage;
+mod stored_pack;
 #[cfg(test)]
 mod tests;
 mod tuning;
@@ -40,14 +44,14 @@ use cellsync_codec::Space;
 use cellsync_protocol::Collection;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
-use self::edition::Edition;
 pub(crate) use self::epochs::{Epoch, Training};
 pub use self::import::ImportPart;
 use self::import::Parts;
-pub(crate) use self::publish::Published;
+pub(crate) use self::publish::{Goal, Published};
 pub(crate) use self::search::Question;
+use self::snapshot::Snapshot;
 use self::storage::{Blobs, Cache};
 pub use self::tuning::PublishTuning;
 use crate::context::Context;
@@ -57,8 +61,8 @@ use crate::{Error, Result};
 const FOLDER: &str = "published";
 /// How many regions are published at once, besides one import or epoch.
 const PUBLISHES: usize = 4;
-/// How many merged packs are made at once.
-const MERGES: usize = 8;
+/// How many small merged packs are made at once. One of a full step counts as eight.
+const MERGES: usize = 64;
 /// How many downloads of cells are put together at once.
 const DOWNLOADS: usize = 16;
 /// How many searches of copies run at once, and how many that read a whole region.
@@ -75,17 +79,17 @@ pub(crate) struct Publisher {
 /// What a node's regions have in common. Its memory is the cache, and a batch for each job.
 struct Shared {
     context: Arc<Context>,
-    tuning: PublishTuning,
+    tuning: Arc<PublishTuning>,
     space: Space,
     /// For scratch files and searchable copies.
     dir: PathBuf,
     cache: Arc<Cache>,
     epochs: Log<Option<Epoch>>,
     /// With their records' sizes. The one searched last comes first.
-    copies: Mutex<Vec<(Arc<copy::Copy>, u64)>>,
+    copies: Mutex<Vec<(Arc<search_replica::SearchReplica>, u64)>>,
     /// Turns to go through a whole region.
     large_jobs: Semaphore,
-    /// Turns to log an epoch in a large region, and publish that.
+    /// Turns to log a change to a whole large region, and publish that.
     rollouts: Semaphore,
     /// Turns to publish anything less.
     small_jobs: Semaphore,
@@ -99,14 +103,16 @@ struct Shared {
 
 /// One region's published versions.
 pub(crate) struct Publication {
+    shared: Arc<Shared>,
     name: String,
     folder: Path,
-    chain: Log<Edition>,
+    chain: Log<Snapshot>,
     blobs: Blobs,
     parts: Parts,
-    /// These two only save work that would be done twice.
+    /// Says that this node has committed a snapshot.
+    committed: Notify,
+    /// It only saves work that would be done twice.
     drafting: tokio::sync::Mutex<()>,
-    merging: tokio::sync::Mutex<()>,
 }
 
 impl Publisher {
@@ -133,7 +139,7 @@ impl Publisher {
             scans: Semaphore::new(SCANS),
             copying: Semaphore::new(1),
             context,
-            tuning,
+            tuning: Arc::new(tuning),
         };
         Ok(Publisher {
             shared: Arc::new(shared),
@@ -151,15 +157,22 @@ impl Publisher {
     pub fn region(&self, name: &str) -> Arc<Publication> {
         let open = || {
             let folder = Path::from(FOLDER).join(name);
-            let blobs = Blobs::new(self.shared.clone(), folder.clone().join("blobs"));
+            let Shared { context, tuning, cache, .. } = &*self.shared;
+            let blobs = Blobs::new(
+                context.clone(),
+                tuning.clone(),
+                cache.clone(),
+                folder.clone().join("blobs"),
+            );
             Arc::new(Publication {
+                shared: self.shared.clone(),
                 name: name.into(),
                 chain: Log::new(self.shared.context.clone(), folder.clone().join("editions")),
                 parts: Parts::new(blobs.clone(), folder.clone().join("staged")),
                 blobs,
                 folder,
+                committed: Notify::new(),
                 drafting: Default::default(),
-                merging: Default::default(),
             })
         };
         self.regions.lock().entry(name.into()).or_insert_with(open).clone()

@@ -1,15 +1,15 @@
-//! Following a region's log, and committing each edition by create-if-absent.
+//! Following a region's log, and committing each snapshot by create-if-absent.
 
 use std::sync::Arc;
 
 use cellsync_codec::Key;
-use cellsync_protocol::Manifest;
+use cellsync_protocol::{Digest, Manifest};
 use tokio::sync::SemaphorePermit;
 
 use super::Publication;
 use super::draft::Draft;
-use super::edition::Edition;
-use super::outline::Outline;
+use super::metadata::RegionMetadata;
+use super::snapshot::Snapshot;
 use crate::log::{Body, Tip};
 use crate::region::history::{Change, Commit, History};
 use crate::{Error, Result};
@@ -18,7 +18,7 @@ use crate::{Error, Result};
 pub(super) const OUTGROWN: u64 = 8;
 /// It needs a new one early once a cell has doubled, and has this many times the usual records.
 const SWOLLEN: u64 = 32;
-/// The most reads of the log that go into an edition with no new version.
+/// The most reads of the log that go into a snapshot with no new version.
 const MOST_READS: usize = 16;
 
 /// What a region has published.
@@ -35,14 +35,31 @@ pub(crate) struct Published {
     pub download_bytes_per_s: f64,
 }
 
-/// An edition, as the tip of the chain.
+/// How much of a region's log someone needs to be published.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Goal {
+    Version(u64),
+    /// Slots with held captures alone make no version, but must be taken in to be collected.
+    Slot(u64),
+}
+
+impl Goal {
+    fn is_met_by(self, snapshot: &Snapshot) -> bool {
+        match self {
+            Goal::Version(version) => snapshot.manifest.version >= version,
+            Goal::Slot(slot) => snapshot.slot >= slot,
+        }
+    }
+}
+
+/// A snapshot, as the tip of the chain.
 #[derive(Clone)]
-pub(super) struct Newest(Arc<Tip<Edition>>);
+pub(super) struct Latest(Arc<Tip<Snapshot>>);
 
-impl std::ops::Deref for Newest {
-    type Target = Edition;
+impl std::ops::Deref for Latest {
+    type Target = Snapshot;
 
-    fn deref(&self) -> &Edition {
+    fn deref(&self) -> &Snapshot {
         &self.0.state
     }
 }
@@ -53,89 +70,115 @@ impl Publication {
         Ok(self.describe(&*self.covering(version).await?))
     }
 
-    /// Publishes until `version` is covered or the log ends.
-    pub async fn publish(&self, history: &dyn History, version: u64) -> Result<Published> {
-        if let Some(edition) = self.seen().filter(|seen| seen.manifest.version >= version) {
-            return Ok(self.describe(&edition));
-        }
-        let _alone = self.drafting.lock().await;
-        let mut edition = self.covering(version).await?;
-        while edition.manifest.version < version {
-            match self.advance(history, &edition, version).await {
-                Ok((next, false)) => return Ok(self.describe(&next)),
-                Ok((next, true)) => edition = next,
-                Err(error) => edition = self.newer_if_gone(&edition, error).await?,
+    /// What is published, if memory shows that it meets `goal`.
+    pub fn reached(&self, goal: Goal) -> Option<Published> {
+        self.seen().filter(|seen| goal.is_met_by(seen)).map(|seen| self.describe(&seen))
+    }
+
+    /// Waits until this node has published enough for `goal`, at anyone's request.
+    pub async fn until_reached(&self, goal: Goal) -> Published {
+        loop {
+            let committed = self.committed.notified();
+            match self.reached(goal) {
+                Some(published) => return published,
+                None => committed.await,
             }
         }
-        Ok(self.describe(&edition))
     }
 
-    /// Waits until an epoch could be published at once. Later writes wait behind one that is logged.
-    pub async fn turn_for_epoch(&self) -> Result<Option<SemaphorePermit<'_>>> {
-        let shared = &self.blobs.shared;
-        if !self.is_large(&*self.covering(0).await?) {
-            return Ok(None);
+    /// Publishes until `goal` is met or the log ends.
+    pub async fn publish(&self, history: &dyn History, goal: Goal) -> Result<Published> {
+        let _alone = self.drafting.lock().await;
+        let mut snapshot = match self.seen() {
+            Some(seen) if goal.is_met_by(&seen) => seen,
+            _ => self.refresh().await?,
+        };
+        while !goal.is_met_by(&snapshot) {
+            snapshot = match self.advance(history, &snapshot, goal).await {
+                Ok(Some(next)) => next,
+                Ok(None) => break,
+                Err(error) => self.newer_if_gone(&snapshot, error).await?,
+            };
         }
-        let turn = shared.rollouts.acquire().await.ok();
-        drop(shared.large_jobs.acquire().await);
-        Ok(turn)
+        Ok(self.describe(&snapshot))
     }
 
-    fn is_large(&self, edition: &Edition) -> bool {
-        edition.record_bytes > self.blobs.shared.tuning.batch_bytes as u64
+    /// Waits until an epoch or a rollback could be published at once. Later writes wait behind one
+    /// that is logged.
+    pub async fn turn_for_whole_region(&self) -> Result<Option<SemaphorePermit<'_>>> {
+        let is_large = self.is_large(&*self.covering(0).await?);
+        Ok(if is_large { self.turn_for_large_job().await } else { None })
     }
 
-    /// Publishes some of the log after `edition`, and says whether there may be more to do.
+    /// The same for an import.
+    pub async fn turn_for_import(&self, parts: &[Digest]) -> Option<SemaphorePermit<'_>> {
+        if is_large_import(parts) { self.turn_for_large_job().await } else { None }
+    }
+
+    async fn turn_for_large_job(&self) -> Option<SemaphorePermit<'_>> {
+        let turn = self.shared.rollouts.acquire().await.ok();
+        drop(self.shared.large_jobs.acquire().await);
+        turn
+    }
+
+    fn is_large(&self, snapshot: &Snapshot) -> bool {
+        snapshot.record_bytes > self.shared.tuning.batch_bytes as u64
+    }
+
+    /// Publishes some of the log after `snapshot`, and returns the newest unless the log ends there.
     async fn advance(
         &self,
         history: &dyn History,
-        edition: &Newest,
-        version: u64,
-    ) -> Result<(Newest, bool)> {
-        let (shared, mut edition) = (&self.blobs.shared, edition.clone());
-        let (mut commits, mut has_more) = (Vec::<Commit>::new(), version < u64::MAX);
+        snapshot: &Latest,
+        goal: Goal,
+    ) -> Result<Option<Latest>> {
+        let (shared, mut snapshot) = (&self.shared, snapshot.clone());
+        let mut commits = Vec::<Commit>::new();
         // Held captures make no version, and may come faster than this reads.
         for _ in 0..MOST_READS {
-            let more = history.after(commits.last().map_or(edition.slot, |last| last.slot)).await?;
-            if more.is_empty() {
-                has_more = false;
-                break;
-            }
+            let more =
+                history.after(commits.last().map_or(snapshot.slot, |last| last.slot)).await?;
+            let is_enough = more.last().is_none_or(|last| {
+                last.version > snapshot.manifest.version
+                    || matches!(goal, Goal::Slot(slot) if last.slot >= slot)
+            });
             commits.extend(more);
-            if commits.last().is_some_and(|last| last.version > edition.manifest.version) {
-                has_more = true;
+            if is_enough {
                 break;
             }
         }
+        if commits.is_empty() {
+            return Ok(None);
+        }
 
         let mut rest = commits.as_slice();
-        while !rest.is_empty() {
-            let commits = rest.split_off(..self.one_editions_worth(rest)).expect("it is within");
+        while !rest.is_empty() && !goal.is_met_by(&snapshot) {
+            let commits = rest.split_off(..self.one_snapshots_worth(rest)).expect("it is within");
             let is_large = match &commits[0].changes[..] {
-                [(_, Change::Import { parts })] => parts.len() > 1,
-                [(_, Change::Epoch(_))] => self.is_large(&edition),
+                [(_, Change::Import { parts })] => is_large_import(parts),
+                [(_, Change::Epoch(_) | Change::Rollback { .. })] => self.is_large(&snapshot),
                 _ => false,
             };
             let _turn =
                 if is_large { &shared.large_jobs } else { &shared.small_jobs }.acquire().await;
-            let mut draft =
-                Draft::new(&self.blobs, &edition, commits[commits.len() - 1].version).await?;
-            draft.apply(commits, &self.parts).await?;
-            match self.commit(&edition, draft).await? {
-                Some(next) => edition = next,
-                None => return Ok((self.refresh().await?, true)),
+            let mut draft = Draft::new(self, &snapshot, commits[commits.len() - 1].version).await?;
+            draft.apply(commits, history).await?;
+            match self.commit(&snapshot, draft).await? {
+                Some(next) => snapshot = next,
+                None => return self.refresh().await.map(Some),
             }
         }
-        Ok((edition, has_more))
+        Ok(Some(snapshot))
     }
 
-    /// How many of the first `commits` go into one edition, so that its pack is about one step.
-    fn one_editions_worth(&self, commits: &[Commit]) -> usize {
-        let shared = &self.blobs.shared;
+    /// How many of the first `commits` go into one snapshot, so that its pack is about one step.
+    fn one_snapshots_worth(&self, commits: &[Commit]) -> usize {
+        let shared = &self.shared;
         let pack_bytes = |(_, change): &(u64, Change)| match change {
             Change::Upsert(given) | Change::Share(given) => {
                 given.id.len() + given.payload.len() + shared.space.width()
             }
+            Change::Patch { id, payload } => id.len() + payload.len() + shared.space.width(),
             _ => size_of::<Key>(),
         };
         let mut bytes = 0;
@@ -146,75 +189,87 @@ impl Publication {
         commits.iter().take_while(fits).count().max(1)
     }
 
-    /// Makes `draft` the edition after `parent`, unless another node has made one.
-    pub(super) async fn commit(&self, parent: &Newest, draft: Draft) -> Result<Option<Newest>> {
-        let (edition, outline) = draft.finish().await?;
-        let committed = self.chain.append(&parent.0, edition, Body::default()).await?.map(Newest);
-        if let Some(edition) = &committed {
-            Outline::forget(&self.blobs, parent);
-            outline.remember(&self.blobs, edition);
+    /// Makes `draft` the snapshot after `parent`, unless another node has made one.
+    pub(super) async fn commit(&self, parent: &Latest, draft: Draft<'_>) -> Result<Option<Latest>> {
+        let (snapshot, metadata) = draft.finish().await?;
+        let committed = self.chain.append(&parent.0, snapshot, Body::default()).await?.map(Latest);
+        if let Some(snapshot) = &committed {
+            RegionMetadata::forget(&self.shared.space, &self.blobs, parent);
+            metadata.remember(&self.blobs, snapshot);
+            self.committed.notify_waiters();
         }
         Ok(committed)
     }
 
-    /// The newest edition in the store.
-    pub(super) async fn refresh(&self) -> Result<Newest> {
-        self.chain.refresh().await.map(Newest)
+    /// The newest snapshot in the store.
+    pub(super) async fn refresh(&self) -> Result<Latest> {
+        self.chain.refresh().await.map(Latest)
     }
 
-    fn seen(&self) -> Option<Newest> {
-        self.chain.seen().map(Newest)
+    fn seen(&self) -> Option<Latest> {
+        self.chain.seen().map(Latest)
     }
 
-    /// The edition in memory if it has `version`, and else the newest, which may still not.
-    pub(super) async fn covering(&self, version: u64) -> Result<Newest> {
+    /// The snapshot in memory if it has `version`, and else the newest, which may still not.
+    pub(super) async fn covering(&self, version: u64) -> Result<Latest> {
         match self.seen() {
-            Some(edition) if edition.manifest.version >= version => Ok(edition),
+            Some(snapshot) if snapshot.manifest.version >= version => Ok(snapshot),
             _ => self.refresh().await,
         }
     }
 
-    /// After reading `edition` has failed: a newer one to try, if that one was merely collected.
-    pub(super) async fn newer_if_gone(&self, edition: &Edition, error: Error) -> Result<Newest> {
+    /// After reading `snapshot` has failed: a newer one to try, if that one was merely collected.
+    pub(super) async fn newer_if_gone(&self, snapshot: &Snapshot, error: Error) -> Result<Latest> {
         let Error::Gone(cause) = error else { return Err(error) };
         let newest = self.refresh().await?;
-        if newest.number == edition.number { Err(Error::Damaged(cause)) } else { Ok(newest) }
+        if newest.number == snapshot.number { Err(Error::Damaged(cause)) } else { Ok(newest) }
     }
 
-    /// Reads an edition that covers `version`, and a newer one if that is collected meanwhile.
+    /// Reads a snapshot that covers `version`, and a newer one if that is collected meanwhile.
     pub(super) async fn reading<T, F: Future<Output = Result<T>>>(
         &self,
         version: u64,
-        read: impl Fn(Newest) -> F,
+        read: impl Fn(Latest) -> F,
     ) -> Result<T> {
-        let mut edition = self.covering(version).await?;
+        let mut snapshot = self.covering(version).await?;
         loop {
-            match read(edition.clone()).await {
-                Err(error) => edition = self.newer_if_gone(&edition, error).await?,
+            match read(snapshot.clone()).await {
+                Err(error) => snapshot = self.newer_if_gone(&snapshot, error).await?,
                 done => return done,
             }
         }
     }
 
-    fn describe(&self, edition: &Edition) -> Published {
-        let (at_first, now) = edition.largest_cell;
-        let times = if edition.centroids.is_some() { SWOLLEN } else { OUTGROWN };
-        let most = times * self.blobs.shared.tuning.cell_records;
+    fn describe(&self, snapshot: &Snapshot) -> Published {
+        let (at_first, now) = snapshot.largest_cell;
+        let times = if snapshot.centroids.is_some() { SWOLLEN } else { OUTGROWN };
+        let most = times * self.shared.tuning.cell_records;
         Published {
-            manifest: edition.manifest.clone(),
-            slot: edition.slot,
-            code_loss: edition.codes.loss,
-            download_bytes_per_s: edition
-                .pack_bytes_per_s(self.blobs.shared.context.host.clock.unix_ms()),
+            manifest: snapshot.manifest.clone(),
+            slot: snapshot.slot,
+            code_loss: snapshot.codes.loss,
+            download_bytes_per_s: snapshot
+                .pack_bytes_per_s(self.shared.context.host.clock.unix_ms()),
             outgrown: u64::from(now) > most.max(2 * u64::from(at_first)),
         }
     }
 }
 
-/// Whether a commit concerns the whole region, and so gets an edition to itself.
+fn is_large_import(parts: &[Digest]) -> bool {
+    parts.len() > 1
+}
+
+/// Whether a commit concerns the whole region, and so gets a snapshot to itself.
 fn is_whole(commit: &Commit) -> bool {
     matches!(
         commit.changes[..],
-        [(_, Change::Import { .. } | Change::Epoch(_) | Change::Restore | Change::Clear)]
+        [(
+            _,
+            Change::Import { .. }
+                | Change::Epoch(_)
+                | Change::Restore
+                | Change::Clear
+                | Change::Rollback { .. }
+        )]
     )
 }

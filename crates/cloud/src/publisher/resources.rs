@@ -1,19 +1,20 @@
 //! Serving what is published: downloads to devices, and records as given to the back office.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Cell, Record};
 use cellsync_protocol::{
-    Anchor, AnchorList, CellMembers, CellRecords, MAX_FETCH_RECORDS, MemberLists, Pick, Receipts,
-    RecordLists, Resource, Table, seal,
+    Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
+    Pick, Receipts, RecordLists, Resource, Table, records_name, seal,
 };
 use futures::stream::{self, BoxStream, StreamExt};
 
-use super::edition::{Coded, Edition, IdHash, Link, Original, Place};
-use super::outline::Outline;
+use super::metadata::RegionMetadata;
+use super::snapshot::{CatalogEntry, Coded, IdHash, Link, Original, Snapshot};
 use super::storage::{Entry, Scan, decode, decode_each, encode_onto};
-use super::{Publication, ledger};
+use super::{Publication, receipts};
 use crate::region::history::Given;
 use crate::{Error, Result};
 
@@ -33,10 +34,46 @@ impl Publication {
             | Resource::Members { version, .. }
             | Resource::Records { version, .. } => version,
         };
-        let _turn = self.blobs.shared.downloads.acquire().await;
+        let _turn = self.shared.downloads.acquire().await;
+        self.in_version(version, |snapshot, metadata| self.part_of(snapshot, metadata, resource))
+            .await
+    }
+
+    /// The [`records_name`] of a request for records.
+    pub async fn name_of(&self, resource: &Resource) -> Result<Digest> {
+        let Resource::Records { version, picks } = resource else {
+            return Err(Error::invalid("only records are downloaded by name"));
+        };
+        self.in_version(
+            *version,
+            |_, metadata| async move { Ok(records_name(&metadata.table, picks)) },
+        )
+        .await
+    }
+
+    /// The manifest of a version that can still be downloaded.
+    pub async fn manifest(&self, version: u64) -> Result<Manifest> {
+        let snapshot = self.snapshot_at(&*self.covering(version).await?, version).await?;
+        // Memory may still have a snapshot that the store has let go.
+        let is_kept = snapshot.number.max(1) >= self.chain.floor().await?;
+        if is_kept { Ok(snapshot.manifest) } else { Err(not_kept(version)) }
+    }
+
+    /// Reads the snapshot of `version`. It is [`Error::Gone`] only if the newest snapshot agrees.
+    async fn in_version<T, F: Future<Output = Result<T>>>(
+        &self,
+        version: u64,
+        read: impl Fn(Snapshot, RegionMetadata) -> F,
+    ) -> Result<T> {
         let mut newest = self.covering(version).await?;
         loop {
-            match self.part_of_version(&newest, version, resource).await {
+            let attempt = async {
+                let snapshot = self.snapshot_at(&newest, version).await?;
+                let metadata =
+                    RegionMetadata::load(&self.shared.space, &self.blobs, &snapshot).await?;
+                read(snapshot, metadata).await
+            };
+            match attempt.await {
                 Err(gone @ Error::Gone(_)) => {
                     let tried = std::mem::replace(&mut newest, self.refresh().await?);
                     if newest.number == tried.number {
@@ -49,57 +86,57 @@ impl Publication {
     }
 
     async fn receipts(&self, device: &str, after: u64, through: u64) -> Result<Bytes> {
-        let read = |edition: super::publish::Newest| async move {
+        let read = |snapshot: super::publish::Latest| async move {
             // Below the links' floor, the ledger may have been condensed.
-            let is_kept = (edition.versions_from..=edition.manifest.version).contains(&through);
+            let is_kept = (snapshot.versions_from..=snapshot.manifest.version).contains(&through);
             if !is_kept {
                 return Ok(None);
             }
-            ledger::read(&self.blobs, &edition.trees.ledger, device, after, through).await.map(Some)
+            receipts::read(&self.blobs, &snapshot.trees.receipts, device, after, through)
+                .await
+                .map(Some)
         };
         let receipts = self.reading(through, read).await?.ok_or_else(|| not_kept(through))?;
         Ok(seal(&Receipts(receipts)).into())
     }
 
-    /// The last edition that had `version`.
-    pub(super) async fn edition_at(&self, newest: &Edition, version: u64) -> Result<Edition> {
+    /// The last snapshot that had `version`.
+    pub(super) async fn snapshot_at(&self, newest: &Snapshot, version: u64) -> Result<Snapshot> {
         if version == newest.manifest.version {
             return Ok(newest.clone());
         }
         let link = newest.trees.links.get(&self.blobs, version.into()).await?;
         let link: Link = decode(&link.ok_or_else(|| not_kept(version))?)?;
         let (cache, name) = (&self.blobs.cache, (&self.name, link.target.digest()));
-        if link.edition == 0 {
-            return Ok(Edition::default());
-        } else if let Some(edition) = cache.get::<Arc<Edition>>(&name) {
-            return Ok(Edition::clone(&edition));
+        if link.snapshot == 0 {
+            return Ok(Snapshot::default());
+        } else if let Some(snapshot) = cache.get::<Arc<Snapshot>>(&name) {
+            return Ok(Snapshot::clone(&snapshot));
         }
-        let edition = self.chain.read(link.edition, link.edition).await?[0].entry.clone();
-        let bytes = edition.trees.each().iter().map(|tree| size_of_val(tree.runs())).sum();
-        cache.insert(&name, Arc::new(edition.clone()), bytes);
-        Ok(edition)
+        let snapshot = self.chain.read(link.snapshot, link.snapshot).await?[0].entry.clone();
+        let bytes = snapshot.trees.each().iter().map(|tree| size_of_val(tree.runs())).sum();
+        cache.insert(&name, Arc::new(snapshot.clone()), bytes);
+        Ok(snapshot)
     }
 
-    async fn part_of_version(
+    async fn part_of(
         &self,
-        newest: &Edition,
-        version: u64,
+        snapshot: Snapshot,
+        metadata: RegionMetadata,
         resource: &Resource,
     ) -> Result<Bytes> {
-        let edition = self.edition_at(newest, version).await?;
-        let outline = Outline::load(&self.blobs, &edition).await?;
         let envelope = match resource {
-            Resource::Anchors { ids, .. } => anchors(&outline, ids)?,
-            Resource::Members { cells, .. } => self.members(&edition, &outline, cells).await?,
-            Resource::Records { picks, .. } => self.records(&edition, &outline, picks).await?,
+            Resource::Anchors { ids, .. } => anchors(&metadata, ids)?,
+            Resource::Members { cells, .. } => self.members(&snapshot, &metadata, cells).await?,
+            Resource::Records { picks, .. } => self.records(&snapshot, &metadata, picks).await?,
             _ => seal(&Table {
-                cells: outline.table.to_vec(),
-                anchors: outline
+                cells: metadata.table.to_vec(),
+                anchors: metadata
                     .anchors
                     .iter()
                     .map(|(id, bytes)| (id, Table::anchor_hash(bytes)))
                     .collect(),
-                mean_record_bytes: (edition.record_bytes / edition.manifest.count.max(1)) as u32,
+                mean_record_bytes: (snapshot.record_bytes / snapshot.manifest.count.max(1)) as u32,
             }),
         };
         Ok(envelope.into())
@@ -107,11 +144,11 @@ impl Publication {
 
     async fn members(
         &self,
-        edition: &Edition,
-        outline: &Outline,
+        snapshot: &Snapshot,
+        metadata: &RegionMetadata,
         cells: &[Cell],
     ) -> Result<Vec<u8>> {
-        if count_members(outline, cells)? > MAX_MEMBERS && cells.len() > 1 {
+        if count_members(metadata, cells)? > MAX_MEMBERS && cells.len() > 1 {
             return Err(Error::Invalid(format!("the cells have more than {MAX_MEMBERS} members")));
         }
         let list = |cell, members: Vec<(u64, Record)>| {
@@ -120,17 +157,17 @@ impl Publication {
                 digests: members.iter().map(|one| one.0.to_le_bytes()).collect(),
             })
         };
-        Ok(seal(&MemberLists(self.each_cell(edition, outline, cells, list).await?)))
+        Ok(seal(&MemberLists(self.each_cell(snapshot, metadata, cells, list).await?)))
     }
 
     async fn records(
         &self,
-        edition: &Edition,
-        outline: &Outline,
+        snapshot: &Snapshot,
+        metadata: &RegionMetadata,
         picks: &[Pick],
     ) -> Result<Vec<u8>> {
         let cells: Vec<Cell> = picks.iter().map(|pick| pick.cell).collect();
-        count_members(outline, &cells)?;
+        count_members(metadata, &cells)?;
         let spans = picks.iter().flat_map(|pick| &pick.positions);
         if spans.map(|span| span.len().max(1)).sum::<usize>() > MAX_FETCH_RECORDS {
             return Err(Error::Invalid(format!(
@@ -148,39 +185,39 @@ impl Publication {
             }
             Ok(chosen)
         };
-        let chosen = self.each_cell(edition, outline, &cells, choose).await?;
+        let chosen = self.each_cell(snapshot, metadata, &cells, choose).await?;
         let seal = move || {
             let lists = cells.iter().zip(&chosen).map(|(&cell, records)| {
                 Ok(CellRecords { cell, records: decode_each(records).collect::<Result<_>>()? })
             });
             Ok(seal(&RecordLists(lists.collect::<Result<_>>()?)))
         };
-        self.blobs.shared.offload(seal).await
+        self.shared.offload(seal).await
     }
 
     /// What `take` makes of each cell's digests and records, in `Member` order. It reads a few
     /// cells at a time.
     async fn each_cell<T: Send + 'static>(
         &self,
-        edition: &Edition,
-        outline: &Outline,
+        snapshot: &Snapshot,
+        metadata: &RegionMetadata,
         mut cells: &[Cell],
         take: impl Fn(Cell, Vec<(u64, Record)>) -> Result<T> + Clone + Send + 'static,
     ) -> Result<Vec<T>> {
-        let shared = &self.blobs.shared;
-        let mean_bytes = edition.record_bytes / edition.manifest.count.max(1);
+        let shared = &self.shared;
+        let mean_bytes = snapshot.record_bytes / snapshot.manifest.count.max(1);
         let mut taken = Vec::with_capacity(cells.len());
         while !cells.is_empty() {
             let mut bytes = 0;
             let fits = |&&cell: &&Cell| {
-                bytes += u64::from(outline.table[usize::from(cell)].sum.count) * mean_bytes;
+                bytes += u64::from(metadata.table[usize::from(cell)].sum.count) * mean_bytes;
                 bytes <= shared.tuning.blob_bytes as u64
             };
             let count = cells.iter().take_while(fits).count().max(1);
             let some = cells.split_off(..count).expect("it is within").to_vec();
             let ranges = some.iter().map(|&cell| IdHash::range(cell)).collect();
             let (entries, take) =
-                (edition.trees.cells.read(&self.blobs, ranges).await?, take.clone());
+                (snapshot.trees.cells.read(&self.blobs, ranges).await?, take.clone());
             let work =
                 move || some.iter().map(|&cell| take(cell, members_of(cell, &entries)?)).collect();
             taken.extend(shared.offload::<Result<Vec<T>>>(work).await?);
@@ -188,15 +225,28 @@ impl Publication {
         Ok(taken)
     }
 
-    /// A record as it was given, if the edition in memory has it.
+    /// The place among `ids` of the first that the snapshot in memory lacks.
+    pub async fn first_absent(&self, ids: &[String]) -> Result<Option<usize>> {
+        let hashes = &Vec::from_iter(ids.iter().map(|id| IdHash::of(id).0));
+        let keys = &Vec::from_iter(BTreeSet::from_iter(hashes.iter().copied()));
+        self.reading(0, |snapshot| async move {
+            let found = snapshot.trees.catalog.get_many(&self.blobs, keys).await?;
+            Ok(hashes
+                .iter()
+                .position(|id| found.binary_search_by_key(id, |entry| entry.0).is_err()))
+        })
+        .await
+    }
+
+    /// A record as it was given, if the snapshot in memory has it.
     pub async fn record(&self, id: &str) -> Result<Option<Given>> {
-        self.reading(0, |edition| async move {
-            let Some(place) = edition.trees.catalog.get(&self.blobs, IdHash::of(id).0).await?
+        self.reading(0, |snapshot| async move {
+            let Some(place) = snapshot.trees.catalog.get(&self.blobs, IdHash::of(id).0).await?
             else {
                 return Ok(None);
             };
-            let serial = decode::<Place>(&place)?.serial;
-            let original = edition.trees.originals.get(&self.blobs, serial.into()).await?;
+            let serial = decode::<CatalogEntry>(&place)?.serial;
+            let original = snapshot.trees.originals.get(&self.blobs, serial.into()).await?;
             original.map(|original| Ok(decode::<Original>(&original)?.into())).transpose()
         })
         .await
@@ -207,12 +257,9 @@ impl Publication {
         let next = |(this, scan): (Arc<Self>, Option<Scan>)| async move {
             let mut scan = match scan {
                 Some(scan) => scan,
-                None => this
-                    .refresh()
-                    .await?
-                    .trees
-                    .originals
-                    .scan(0, this.blobs.shared.tuning.blob_bytes),
+                None => {
+                    this.refresh().await?.trees.originals.scan(0, this.shared.tuning.blob_bytes)
+                }
             };
             let Some(originals) = scan.next(&this.blobs).await? else { return Ok(None) };
             let given =
@@ -223,13 +270,13 @@ impl Publication {
     }
 }
 
-fn anchors(outline: &Outline, ids: &[AnchorId]) -> Result<Vec<u8>> {
+fn anchors(metadata: &RegionMetadata, ids: &[AnchorId]) -> Result<Vec<u8>> {
     if ids.len() > MAX_FETCH_RECORDS {
         return Err(Error::Invalid(format!(
             "a download may have {MAX_FETCH_RECORDS} anchors at most"
         )));
     }
-    let anchor = |&id: &AnchorId| match outline.anchors.get(id) {
+    let anchor = |&id: &AnchorId| match metadata.anchors.get(id) {
         Some(bytes) => Ok(Anchor { id, bytes }),
         None => Err(Error::Invalid(format!("the version has no anchor {id}"))),
     };
@@ -237,9 +284,9 @@ fn anchors(outline: &Outline, ids: &[AnchorId]) -> Result<Vec<u8>> {
 }
 
 /// Checks that `cells` exist and rise.
-fn count_members(outline: &Outline, cells: &[Cell]) -> Result<u64> {
+fn count_members(metadata: &RegionMetadata, cells: &[Cell]) -> Result<u64> {
     let counts =
-        cells.iter().map(|&cell| Some(u64::from(outline.table.get(usize::from(cell))?.sum.count)));
+        cells.iter().map(|&cell| Some(u64::from(metadata.table.get(usize::from(cell))?.sum.count)));
     let count = counts.sum::<Option<u64>>().filter(|_| cells.is_sorted_by(|a, b| a < b));
     count.ok_or_else(|| Error::invalid("the cells must be the version's, in rising order"))
 }

@@ -1,19 +1,19 @@
 //! Searching a region in the cloud.
 //!
-//! A [searchable copy](super::copy) answers in under a millisecond, but a large one takes a while
+//! A [searchable copy](super::search_replica) answers in under a millisecond, but a large one takes a while
 //! to make. Until it is there, a search scores every code, straight from the store.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cellsync_codec::{Anchors, Record, Scorer};
-use cellsync_index::{Filter, Query, Snapshot};
+use cellsync_index::{Filter, Query};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Publication;
-use super::edition::Coded;
-use super::outline::Outline;
-use super::publish::Newest;
+use super::metadata::RegionMetadata;
+use super::publish::Latest;
+use super::snapshot::Coded;
 use super::storage::{Entry, decode};
 use crate::Result;
 
@@ -41,30 +41,32 @@ impl Hit {
 }
 
 impl Publication {
-    /// The best hits in the edition in memory or a later one, and that version.
+    /// The best hits in the snapshot in memory or a later one, and that version.
     pub async fn search(self: &Arc<Self>, question: Question) -> Result<(u64, Vec<Hit>)> {
-        let (shared, edition) = (&self.blobs.shared, self.covering(0).await?);
-        let (copy, version) = (self.copy(edition.record_bytes), edition.manifest.version);
-        self.hasten(&copy, version).await;
+        let (shared, snapshot) = (&self.shared, self.covering(0).await?);
+        let (copy, version) = (self.copy(snapshot.record_bytes), snapshot.manifest.version);
+        self.advance_replica(&copy, version).await;
         let question = Arc::new(question);
         // The copy may become ready while a scan waits for its turn.
         let _scan = match copy.at(version) {
             Some(_) => None,
             None => shared.scans.acquire().await.ok(),
         };
-        if let Some((version, snapshot)) = copy.at(version) {
+        if let Some((version, records)) = copy.at(version) {
             let (_turn, question) = (shared.searches.acquire().await, question.clone());
-            if let Some(hits) = shared.offload(move || question.put_to(&snapshot)).await {
+            if let Some(hits) = shared.offload(move || question.search_in(&records)).await {
                 return Ok((version, hits));
             }
         }
-        self.reading(version, |edition| self.scan(edition, &question)).await
+        self.reading(version, |snapshot| self.scan(snapshot, &question)).await
     }
 
-    async fn scan(&self, edition: Newest, question: &Arc<Question>) -> Result<(u64, Vec<Hit>)> {
-        let (blobs, cells) = (&self.blobs, &edition.trees.cells);
-        let (anchors, tuning) =
-            (&Outline::load(blobs, &edition).await?.anchors, &blobs.shared.tuning);
+    async fn scan(&self, snapshot: Latest, question: &Arc<Question>) -> Result<(u64, Vec<Hit>)> {
+        let (blobs, cells) = (&self.blobs, &snapshot.trees.cells);
+        let (anchors, tuning) = (
+            &RegionMetadata::load(&self.shared.space, blobs, &snapshot).await?.anchors,
+            &blobs.tuning,
+        );
         let blocks = cells.block_ranges(blobs).await?;
         let stretches = blocks.chunks(tuning.blob_bytes.div_ceil(tuning.block_bytes));
         let stretches =
@@ -72,7 +74,7 @@ impl Publication {
         let score = |stretch: RangeInclusive<u128>| async move {
             let (anchors, question) = (anchors.clone(), question.clone());
             let entries = cells.read(blobs, vec![stretch]).await?;
-            blobs.shared.offload(move || question.score(&anchors, &entries)).await
+            self.shared.offload(move || question.score(&anchors, &entries)).await
         };
         let mut scored = stream::iter(stretches).map(score).buffered(PARALLEL_STRETCHES);
         let mut hits = Vec::new();
@@ -81,13 +83,13 @@ impl Publication {
             hits.sort_by(|a, b| a.distance.total_cmp(&b.distance));
             hits.truncate(question.k);
         }
-        Ok((edition.manifest.version, hits))
+        Ok((snapshot.manifest.version, hits))
     }
 }
 
 impl Question {
     /// The hits in a copy, unless that turns out to be damaged.
-    fn put_to(&self, snapshot: &Snapshot) -> Option<Vec<Hit>> {
+    fn search_in(&self, snapshot: &cellsync_index::Snapshot) -> Option<Vec<Hit>> {
         let query = Query { point: &self.point, k: self.k, filter: self.filter.as_ref() };
         let hits = cellsync_index::search(&[snapshot], query).hits.into_iter();
         (!snapshot.is_damaged())

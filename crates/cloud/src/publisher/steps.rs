@@ -1,53 +1,58 @@
 //! Deciding what a device does next.
 //!
 //! A region's packs are merged on demand. So that devices share the large ones, a step ends where
-//! the region's *odometer*, the size of all its packs so far, passes a round number, or
+//! the region's *pack offset*, the size of all its packs so far, passes a round number, or
 //! *milestone*. Only a device's first step, up to the next milestone, is its own.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use cellsync_protocol::{Digest, Held, Manifest, Next, Pack, Poll, Route, Step, open, seal};
-use object_store::path::Path;
+use cellsync_protocol::{Digest, Features, Held, Manifest, Next, Poll, Route, Step};
 
-use super::edition::{Edition, Link};
+use super::merged_packs::Span;
+use super::snapshot::{Link, Snapshot};
 use super::storage::decode;
-use super::{Publication, ledger};
-use crate::store::stored;
+use super::{Publication, receipts};
 use crate::{Error, Result};
 
 /// How much of the list of links one step looks ahead.
 const LINK_BYTES: usize = 1 << 20;
 
 /// A link, and the version that it leads on from.
-pub(super) type Hop = (u64, Link);
+type Hop = (u64, Link);
 
 impl Publication {
-    /// What a device should do, when the log is at version `head`.
-    pub async fn next(&self, device: &str, poll: &Poll, head: u64) -> Result<Next> {
+    /// What a device with these `features` should do, when the log is at version `head`.
+    pub async fn next(
+        &self,
+        device: &str,
+        poll: &Poll,
+        features: Features,
+        head: u64,
+    ) -> Result<Next> {
         let claimed = poll.holds.map_or(0, |held| held.version).max(poll.receipts_through);
-        self.reading(head.max(claimed), |edition| async move {
-            let is_behind = edition.manifest.version < head;
-            Ok(match self.decide(&edition, device, poll).await? {
+        self.reading(head.max(claimed), |snapshot| async move {
+            let is_behind = snapshot.manifest.version < head;
+            Ok(match self.decide(&snapshot, device, poll, features).await? {
                 // What is yet to be published may be a restore, or the region's first records.
                 Next::InStep | Next::Forked if is_behind => Next::Wait,
-                Next::Step(_) if is_behind && edition.manifest.version == 0 => Next::Wait,
+                Next::Step(_) if is_behind && snapshot.manifest.version == 0 => Next::Wait,
                 next => next,
             })
         })
         .await
     }
 
-    /// About how many bytes lie between each of these rising versions and the edition in memory.
+    /// About how many bytes lie between each of these rising versions and the snapshot in memory.
     pub async fn backlogs(&self, versions: &[u64]) -> Result<Vec<u64>> {
         let keys = &Vec::from_iter(versions.iter().map(|&version| u128::from(version)));
-        self.reading(0, |edition| async move {
-            let links = BTreeMap::from_iter(edition.trees.links.get_many(&self.blobs, keys).await?);
+        self.reading(0, |snapshot| async move {
+            let links =
+                BTreeMap::from_iter(snapshot.trees.links.get_many(&self.blobs, keys).await?);
             let backlog = |&version: &u64| match links.get(&version.into()) {
-                Some(link) if version >= edition.bridged_from => {
-                    Ok(edition.odometer - decode::<Link>(link)?.odometer.0)
+                Some(link) if version >= snapshot.bridged_from => {
+                    Ok(snapshot.pack_offset - decode::<Link>(link)?.pack_offset.0)
                 }
-                _ if version < edition.manifest.version => Ok(edition.record_bytes),
+                _ if version < snapshot.manifest.version => Ok(snapshot.record_bytes),
                 _ => Ok(0),
             };
             versions.iter().map(backlog).collect()
@@ -55,19 +60,25 @@ impl Publication {
         .await
     }
 
-    async fn decide(&self, edition: &Edition, device: &str, poll: &Poll) -> Result<Next> {
-        let newest = &edition.manifest;
+    async fn decide(
+        &self,
+        snapshot: &Snapshot,
+        device: &str,
+        poll: &Poll,
+        features: Features,
+    ) -> Result<Next> {
+        let newest = &snapshot.manifest;
         let held_version = poll.holds.map_or(0, |held| held.version);
         let claimed = held_version.max(poll.receipts_through);
         let is_ours = match poll.holds {
-            Some(held) => self.has_published(edition, held).await?,
+            Some(held) => self.has_published(snapshot, held).await?,
             None => true,
         };
         // No manifest vouches for receipts beyond it, so they may be of a lost history. And an index
         // may go back to that history after its receipts have left it.
-        let lost_receipts = held_version < claimed && claimed < edition.restored_at;
+        let lost_receipts = held_version < claimed && claimed < snapshot.restored_at;
         let lost_index =
-            !is_ours && held_version < edition.restored_at && claimed <= newest.version;
+            !is_ours && held_version < snapshot.restored_at && claimed <= newest.version;
         let restored = lost_receipts || lost_index;
         if !restored && (!is_ours || claimed > newest.version) {
             return Ok(Next::Forked);
@@ -75,13 +86,13 @@ impl Publication {
 
         let (target, route) = match poll.holds {
             Some(held) if !restored && poll.damaged => {
-                (self.kept_manifest(edition, held.version).await?, Route::Compare)
+                (self.kept_manifest(held.version).await?, Route::Compare)
             }
             Some(held) if !restored && held.version == newest.version => {
                 (newest.clone(), Route::Stay)
             }
-            Some(held) if !restored && held.version >= edition.bridged_from => {
-                match self.bridge(edition, held.version).await {
+            Some(held) if !restored && held.version >= snapshot.bridged_from => {
+                match self.bridge(snapshot, held.version, features).await {
                     Err(error @ Error::Damaged(_)) => {
                         tracing::error!(region = self.name, %error, "a device must do without packs");
                         (newest.clone(), Route::Compare)
@@ -93,7 +104,7 @@ impl Publication {
         };
         let after = if restored { 0 } else { poll.receipts_through };
         let receipts =
-            ledger::read(&self.blobs, &edition.trees.ledger, device, after, target.version);
+            receipts::read(&self.blobs, &snapshot.trees.receipts, device, after, target.version);
         let receipts_after = (!receipts.await?.is_empty()).then_some(after);
         if route == Route::Stay && receipts_after.is_none() {
             return Ok(Next::InStep);
@@ -101,56 +112,69 @@ impl Publication {
         Ok(Next::Step(Step { target, route, receipts_after, restored }))
     }
 
-    async fn has_published(&self, edition: &Edition, held: Held) -> Result<bool> {
-        if held == edition.manifest.held() || held == Manifest::default().held() {
+    async fn has_published(&self, snapshot: &Snapshot, held: Held) -> Result<bool> {
+        if held == snapshot.manifest.held() || held == Manifest::default().held() {
             return Ok(true);
         }
-        let digest = edition.trees.digests.get(&self.blobs, held.version.into()).await?;
+        let digest = snapshot.trees.digests.get(&self.blobs, held.version.into()).await?;
         Ok(digest.map(|digest| decode::<Digest>(&digest)).transpose()? == Some(held.digest))
     }
 
     /// The manifest of `version` if that can still be downloaded, and else the newest.
-    async fn kept_manifest(&self, edition: &Edition, version: u64) -> Result<Manifest> {
-        match self.edition_at(edition, version).await {
-            // Memory may still have an edition that the store has let go.
-            Ok(old) if old.number >= self.chain.floor().await? => Ok(old.manifest),
-            Ok(_) | Err(Error::Gone(_)) => Ok(self.refresh().await?.manifest.clone()),
-            Err(error) => Err(error),
+    async fn kept_manifest(&self, version: u64) -> Result<Manifest> {
+        match self.manifest(version).await {
+            Err(Error::Gone(_)) => Ok(self.refresh().await?.manifest.clone()),
+            manifest => manifest,
         }
     }
 
     /// The next step from `version`, which packs lead on from.
-    async fn bridge(&self, edition: &Edition, version: u64) -> Result<(Manifest, Route)> {
-        let step_bytes = self.blobs.shared.tuning.step_bytes;
-        let mut scan = edition.trees.links.scan(version.into(), LINK_BYTES);
+    async fn bridge(
+        &self,
+        snapshot: &Snapshot,
+        version: u64,
+        features: Features,
+    ) -> Result<(Manifest, Route)> {
+        let name = (&self.name, version, snapshot.manifest.digest(), snapshot.epoch_ends.len());
+        let plan = async { Ok((self.next_span(snapshot, version).await?, size_of::<Span>())) };
+        Ok(match self.shared.cache.get_or_load(&name, plan).await? {
+            Some(span) => (span.target.clone(), self.offer_pack(snapshot, &span, features).await?),
+            None => (snapshot.manifest.clone(), Route::Compare),
+        })
+    }
+
+    /// The versions of the next step from `version`, unless comparing cells costs less.
+    async fn next_span(&self, snapshot: &Snapshot, version: u64) -> Result<Option<Span>> {
+        let step_bytes = self.shared.tuning.step_bytes;
+        let mut scan = snapshot.trees.links.scan(version.into(), LINK_BYTES);
         let links = scan.next(&self.blobs).await?.unwrap_or_default();
         let hops = links.iter().map(|(from, link)| Ok((*from as u64, decode(link)?)));
         let hops: Vec<Hop> = hops.collect::<Result<_>>()?;
-        let start = hops.first().filter(|hop| hop.0 == version).map(|hop| hop.1.odometer.0);
+        let start = hops.first().filter(|hop| hop.0 == version).map(|hop| hop.1.pack_offset.0);
         // Comparing never fetches more than the region, and a list of its members.
-        let compared_bytes = edition.record_bytes + 8 * edition.manifest.count + step_bytes;
-        if start.is_none_or(|start| edition.odometer - start > compared_bytes) {
-            return Ok((edition.manifest.clone(), Route::Compare));
+        let compared_bytes = snapshot.record_bytes + 8 * snapshot.manifest.count + step_bytes;
+        if start.is_none_or(|start| snapshot.pack_offset - start > compared_bytes) {
+            return Ok(None);
         }
-        let hops = &hops[..self.step_len(edition, &hops)];
-        let target = hops[hops.len() - 1].1.target.clone();
-        let route = self.stored_pack(edition, hops).await?;
-        Ok((target, route))
+        let count = self.step_len(snapshot, &hops);
+        let (last, Link { target, pack_offset, begins_epoch, .. }) = hops[count - 1].clone();
+        let bytes = pack_offset.1 - hops[0].1.pack_offset.0;
+        Ok(Some(Span { from: version, last, count, bytes, target, begins_epoch }))
     }
 
     /// How many of `hops` make the next step.
-    fn step_len(&self, edition: &Edition, hops: &[Hop]) -> usize {
-        let tuning = &self.blobs.shared.tuning;
-        let start = hops[0].1.odometer.0;
-        if hops[0].1.regroups {
-            let can_jump = edition.epoch_ends.iter().any(|&(end, _)| end == hops[0].0);
+    fn step_len(&self, snapshot: &Snapshot, hops: &[Hop]) -> usize {
+        let tuning = &self.shared.tuning;
+        let start = hops[0].1.pack_offset.0;
+        if hops[0].1.begins_epoch {
+            let can_jump = snapshot.epoch_ends.iter().any(|&(end, _)| end == hops[0].0);
             let in_reach =
-                |hop: &&Hop| can_jump && hop.1.odometer.1 - start <= tuning.pack_bytes as u64;
+                |hop: &&Hop| can_jump && hop.1.pack_offset.1 - start <= tuning.pack_bytes as u64;
             let reached = hops.iter().take_while(in_reach).count();
-            return hops[..reached].iter().rposition(|hop| hop.1.regroups).unwrap_or(0) + 1;
+            return hops[..reached].iter().rposition(|hop| hop.1.begins_epoch).unwrap_or(0) + 1;
         }
-        let in_epoch = hops.iter().take_while(|hop| !hop.1.regroups).count();
-        let (end, milestone) = (hops[in_epoch - 1].1.odometer.1, tuning.milestone_bytes());
+        let in_epoch = hops.iter().take_while(|hop| !hop.1.begins_epoch).count();
+        let (end, milestone) = (hops[in_epoch - 1].1.pack_offset.1, tuning.milestone_bytes());
         if end - start <= 2 * milestone {
             return in_epoch;
         }
@@ -162,83 +186,6 @@ impl Publication {
         } else {
             (start + 1).next_multiple_of(stride)
         };
-        hops[..in_epoch].partition_point(|hop| hop.1.odometer.0 < goal)
+        hops[..in_epoch].partition_point(|hop| hop.1.pack_offset.0 < goal)
     }
-
-    /// Stores the pack that takes `hops` at once, unless that has been done.
-    async fn stored_pack(&self, edition: &Edition, hops: &[Hop]) -> Result<Route> {
-        let shared = &self.blobs.shared;
-        let (from, (last, link)) = (hops[0].0, &hops[hops.len() - 1]);
-        let name = (&self.name, from, link.target.digest());
-        let stored = || async {
-            let Some(route @ Route::Pack { digest, .. }) = shared.cache.get(&name) else {
-                return Ok(None);
-            };
-            let start = shared.context.store.get_range(&self.pack_path(digest), 0..1).await?;
-            Ok::<_, Error>(start.map(|_| route))
-        };
-        if let Some(route) = stored().await? {
-            return Ok(route);
-        }
-        let _alone = self.merging.lock().await;
-        if let Some(route) = stored().await? {
-            return Ok(route);
-        }
-
-        let _turn = shared.merges.acquire().await;
-        let packs =
-            edition.trees.packs.read(&self.blobs, vec![from.into()..=(*last).into()]).await?;
-        let packs: Vec<Bytes> = packs.into_iter().map(|(_, pack)| pack).collect();
-        let pack = match &packs[..] {
-            _ if packs.len() != hops.len() => return Err(unusable_packs()),
-            [only] => Bytes::copy_from_slice(only),
-            _ if link.regroups => self.jump(edition, from, packs).await?,
-            _ => shared.offload(move || merge(&packs)).await?,
-        };
-        let digest = Digest::of(&pack);
-        shared.context.store.put(&self.pack_path(digest), pack.clone()).await?;
-        let route = Route::Pack { digest, bytes: pack.len() as u64 };
-        shared.cache.insert(&name, route, 0);
-        shared.cache.insert(&(&self.name, digest), pack.clone(), pack.len());
-        Ok(route)
-    }
-
-    /// The envelope of a pack that some node has offered.
-    pub(super) async fn pack(&self, digest: Digest) -> Result<Bytes> {
-        let (shared, path) = (&self.blobs.shared, self.pack_path(digest));
-        if let Some(pack) = shared.cache.get(&(&self.name, digest)) {
-            return Ok(pack);
-        }
-        let gone = || Error::Gone(format!("the pack {digest} is no longer kept"));
-        let pack = shared.context.store.get(&path).await?.ok_or_else(gone)?;
-        if Digest::of(&pack) != digest {
-            // The next poll makes it again.
-            tracing::error!(error = %stored::damaged(&path, "fails its checksum"), "dropped a pack");
-            shared.context.store.delete(&path).await?;
-            return Err(gone());
-        }
-        shared.cache.insert(&(&self.name, digest), pack.clone(), pack.len());
-        Ok(pack)
-    }
-
-    pub(super) fn packs_folder(&self) -> Path {
-        self.folder.clone().join("packs")
-    }
-
-    pub(super) fn pack_path(&self, digest: Digest) -> Path {
-        self.packs_folder().join(digest.to_string())
-    }
-}
-
-fn merge(packs: &[Bytes]) -> Result<Bytes> {
-    let merged = Pack::merge(&open_all(packs)?).ok_or_else(unusable_packs)?;
-    Ok(seal(&merged).into())
-}
-
-pub(super) fn open_all(packs: &[Bytes]) -> Result<Vec<Pack<'_>>> {
-    packs.iter().map(|pack| open(pack).map_err(|_| unusable_packs())).collect()
-}
-
-pub(super) fn unusable_packs() -> Error {
-    Error::Damaged("a region's stored packs don't fit together".into())
 }

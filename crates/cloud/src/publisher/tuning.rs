@@ -23,6 +23,8 @@ pub struct PublishTuning {
     pub step_bytes: u64,
     /// A change larger than this gets no pack, and devices compare cells instead.
     pub pack_bytes: usize,
+    /// The back office's writes wait while this many of its records are logged and not published.
+    pub backlog_records: u32,
     /// How many records an epoch has for each centroid, until it has `most_cells`.
     pub cell_records: u64,
     /// The most centroids in an epoch.
@@ -33,8 +35,13 @@ pub struct PublishTuning {
     pub group_records: usize,
     /// The recall that a region may lose to its codes before they are all made finer.
     pub most_code_loss: f32,
-    /// How long a superseded version can still be downloaded, and a staged part imported.
+    /// For how long after it was superseded a version can be rolled back to.
+    pub rollback_window: Duration,
+    /// How long a superseded version can still be downloaded, and a staged part imported. It is
+    /// longer than the window, so that a rollback that was accepted can be published.
     pub version_retention: Duration,
+    /// How long a merged pack is kept. A poll makes it again if need be.
+    pub merged_pack_retention: Duration,
     /// How long packs are kept. A device that was away for longer compares cells.
     pub pack_retention: Duration,
     /// How often a region that has lost records is rewritten without them.
@@ -51,13 +58,16 @@ impl Default for PublishTuning {
             blob_bytes: 8 << 20,
             step_bytes: 4 << 20,
             pack_bytes: 32 << 20,
+            backlog_records: 20_000,
             cell_records: 1000,
             most_cells: 2048,
             fewest_to_train: 100,
             group_records: 500,
             most_code_loss: 0.035,
-            version_retention: DAY,
-            pack_retention: 30 * DAY,
+            rollback_window: 7 * DAY,
+            version_retention: 8 * DAY,
+            merged_pack_retention: DAY,
+            pack_retention: 23 * DAY,
             erase_every: 14 * DAY,
         }
     }
@@ -79,11 +89,14 @@ impl PublishTuning {
             blob_bytes: 8 << 10,
             step_bytes: 2 << 10,
             pack_bytes: 8 << 10,
+            backlog_records: 100,
             cell_records: 10,
             most_cells: 8,
             fewest_to_train: 8,
             group_records: 30,
+            rollback_window: Duration::from_secs(90),
             version_retention: Duration::from_secs(120),
+            merged_pack_retention: Duration::from_secs(120),
             pack_retention: Duration::from_secs(600),
             erase_every: Duration::from_secs(300),
             ..PublishTuning::default()

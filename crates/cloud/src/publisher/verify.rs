@@ -1,13 +1,13 @@
-//! Checking that all of a region's newest edition can be read, and agrees with itself.
+//! Checking that all of a region's newest snapshot can be read, and agrees with itself.
 
 use std::collections::BTreeMap;
 
-use cellsync_codec::{AnchorId, CellSum};
+use cellsync_codec::{AnchorId, CellSum, Space};
 use cellsync_protocol::{Pack, content_digest, open};
 
 use super::Publication;
-use super::edition::{Coded, Edition, IdHash, Original, Place};
-use super::outline::{Outline, Router};
+use super::metadata::{RegionMetadata, Router};
+use super::snapshot::{CatalogEntry, Coded, IdHash, Original, Snapshot};
 use super::storage::{Blobs, Tree, decode, encode};
 use crate::{Error, Result};
 
@@ -27,8 +27,12 @@ impl Publication {
         let check = async {
             self.chain.verify(|_| Vec::new()).await?;
             self.refresh().await?;
-            let blobs = &self.blobs.unremembered();
-            self.reading(0, |edition| async move { check(blobs, &edition).await }).await
+            let blobs = &self.blobs.uncached();
+            self.reading(
+                0,
+                |snapshot| async move { check(&self.shared.space, blobs, &snapshot).await },
+            )
+            .await
         };
         let faults = match check.await {
             Err(Error::Damaged(fault)) => vec![fault],
@@ -38,10 +42,10 @@ impl Publication {
     }
 }
 
-async fn check(blobs: &Blobs, edition: &Edition) -> Result<Vec<&'static str>> {
-    let (trees, Outline { table, anchors }) =
-        (&edition.trees, Outline::load(blobs, edition).await?);
-    Router::load(blobs, edition).await?;
+async fn check(space: &Space, blobs: &Blobs, snapshot: &Snapshot) -> Result<Vec<&'static str>> {
+    let (trees, RegionMetadata { table, anchors }) =
+        (&snapshot.trees, RegionMetadata::load(space, blobs, snapshot).await?);
+    Router::load(space, blobs, snapshot).await?;
     let [mut placed, mut catalogued, mut described, mut given] = <[Tally; 4]>::default();
     let (mut sums, mut uses) =
         (BTreeMap::<usize, CellSum>::new(), BTreeMap::<AnchorId, i64>::new());
@@ -52,13 +56,13 @@ async fn check(blobs: &Blobs, edition: &Edition) -> Result<Vec<&'static str>> {
         sums.entry(cell.into()).or_default().add(record.digest());
         codes_parse &= anchors.check(record.code).is_ok();
         anchors.needed_by(record.code).for_each(|anchor| *uses.entry(anchor).or_default() += 1);
-        placed.add(id, Place { cell, serial });
+        placed.add(id, CatalogEntry { cell, serial });
         described.add(id, (serial, record.id, record.payload));
         Ok(())
     })
     .await?;
     visit(blobs, &trees.catalog, |id, place| {
-        decode::<Place>(place).map(|place| catalogued.add(IdHash(id), place))
+        decode::<CatalogEntry>(place).map(|place| catalogued.add(IdHash(id), place))
     })
     .await?;
     visit(blobs, &trees.originals, |serial, original| {
@@ -77,9 +81,9 @@ async fn check(blobs: &Blobs, edition: &Edition) -> Result<Vec<&'static str>> {
         Ok(())
     })
     .await?;
-    let old_catalogs = edition.epoch_ends.iter().map(|end| &end.1);
+    let old_catalogs = snapshot.epoch_ends.iter().map(|end| &end.1);
     for tree in
-        old_catalogs.chain([&trees.digests, &trees.links, &trees.ledger]).collect::<Vec<_>>()
+        old_catalogs.chain([&trees.digests, &trees.links, &trees.receipts]).collect::<Vec<_>>()
     {
         visit(blobs, tree, |_, _| Ok(())).await?;
     }
@@ -87,7 +91,7 @@ async fn check(blobs: &Blobs, edition: &Edition) -> Result<Vec<&'static str>> {
     let filled = table.iter().map(|state| state.sum).enumerate().filter(|(_, sum)| sum.count > 0);
     let content = content_digest(table.iter().copied(), anchors.digest());
     let checks = [
-        (content == edition.manifest.content, "its table and anchors are not its manifest's"),
+        (content == snapshot.manifest.content, "its table and anchors are not its manifest's"),
         (filled.eq(sums), "its cells don't add up to its table"),
         (codes_parse, "a code can't be decoded"),
         (placed == catalogued, "its catalog disagrees with its cells"),
@@ -104,7 +108,7 @@ async fn visit(
     tree: &Tree,
     mut see: impl FnMut(u128, &[u8]) -> Result<()>,
 ) -> Result<()> {
-    let mut scan = tree.scan(0, blobs.shared.tuning.blob_bytes);
+    let mut scan = tree.scan(0, blobs.tuning.blob_bytes);
     while let Some(entries) = scan.next(blobs).await? {
         entries.iter().try_for_each(|(key, value)| see(*key, value))?;
     }

@@ -1,4 +1,4 @@
-//! The back office's upserts and deletes: how they are checked, and how the log stores them.
+//! The back office's upserts, patches and deletes: how they are checked, and how the log stores them.
 
 use std::collections::BTreeMap;
 
@@ -7,8 +7,9 @@ use cellsync_codec::Space;
 use cellsync_protocol::{RecordError, check_id, check_payload};
 use serde::{Deserialize, Serialize};
 
-use crate::api::Changes;
+use crate::api::{Changes, Patch};
 use crate::region::history::{Change, Given};
+use crate::store::stored::appended;
 use crate::{Error, Result};
 
 /// Checked [`Changes`], encoded.
@@ -16,6 +17,10 @@ use crate::{Error, Result};
 pub(crate) struct Batch {
     pub(super) bytes: Bytes,
     pub(super) has_upserts: bool,
+    /// How many changes it has.
+    pub count: usize,
+    /// The ids that it patches, in order.
+    pub patched: Vec<String>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -23,12 +28,26 @@ struct Stored {
     /// Id, payload and vector.
     upserts: Vec<(String, String, Vec<f32>)>,
     deletes: Vec<String>,
+    /// Id and payload. They need the current store format.
+    #[serde(default, deserialize_with = "appended", skip_serializing_if = "Vec::is_empty")]
+    patches: Vec<(String, String)>,
+}
+
+impl From<Stored> for Batch {
+    fn from(stored: Stored) -> Batch {
+        Batch {
+            bytes: postcard::to_stdvec(&stored).expect("writing to memory can't fail").into(),
+            has_upserts: !stored.upserts.is_empty(),
+            count: stored.upserts.len() + stored.deletes.len() + stored.patches.len(),
+            patched: stored.patches.into_iter().map(|(id, _)| id).collect(),
+        }
+    }
 }
 
 impl Batch {
     /// Checks every change. The error names the first that is wrong. Only upserts need a `space`.
     pub fn new(changes: Changes, space: Option<&Space>) -> Result<Batch> {
-        let mut upserted = BTreeMap::new();
+        let mut written = BTreeMap::new();
         for (at, record) in changes.upsert.iter().enumerate() {
             let check = || -> std::result::Result<(), RecordError> {
                 check_id(&record.id)?;
@@ -36,34 +55,43 @@ impl Batch {
                 Ok(space.expect("a first upsert sets the dimension").check(&record.vector.0)?)
             };
             check().map_err(|cause| fault("upsert", at, &record.id, cause))?;
-            upserted.insert(record.id.as_str(), at);
+            written.insert(record.id.as_str(), ("upsert", at));
+        }
+        for (at, Patch { id, payload }) in changes.patch.iter().enumerate() {
+            let checked = check_id(id).and_then(|()| check_payload(&payload.0));
+            checked.map_err(|cause| fault("patch", at, id, cause))?;
+            if let Some((list, other)) = written.insert(id, ("patch", at)) {
+                return Err(fault("patch", at, id, format!("{list}[{other}] has the same id")));
+            }
         }
         for (at, id) in changes.delete.iter().enumerate() {
             check_id(id).map_err(|cause| fault("delete", at, id, cause))?;
-            if let Some(other) = upserted.get(id.as_str()) {
-                return Err(fault("delete", at, id, format!("upsert[{other}] has the same id")));
+            if let Some((list, other)) = written.get(id.as_str()) {
+                return Err(fault("delete", at, id, format!("{list}[{other}] has the same id")));
             }
         }
         let upserts = changes.upsert.into_iter().map(|r| (r.id, r.payload.0, r.vector.0));
-        let stored = Stored { upserts: upserts.collect(), deletes: changes.delete };
-        let bytes = postcard::to_stdvec(&stored).expect("writing to memory can't fail");
-        Ok(Batch { bytes: bytes.into(), has_upserts: !stored.upserts.is_empty() })
+        let patches = changes.patch.into_iter().map(|patch| (patch.id, patch.payload.0)).collect();
+        Ok(Stored { upserts: upserts.collect(), deletes: changes.delete, patches }.into())
     }
 
     /// Upserts of records that were checked when they were first logged.
     pub(super) fn of_upserts(records: impl Iterator<Item = Given>) -> Batch {
         let upserts = records.map(|record| (record.id, record.payload, record.vector)).collect();
-        let stored = Stored { upserts, ..Stored::default() };
-        let bytes = postcard::to_stdvec(&stored).expect("writing to memory can't fail");
-        Batch { bytes: bytes.into(), has_upserts: !stored.upserts.is_empty() }
+        Stored { upserts, ..Stored::default() }.into()
     }
 
     /// The changes in a stored batch. Of two upserts of one id, the later wins.
     pub(super) fn decode(bytes: &[u8]) -> Result<impl Iterator<Item = Change> + use<>> {
-        let Stored { upserts, deletes } = postcard::from_bytes(bytes)
+        let Stored { upserts, deletes, patches } = postcard::from_bytes(bytes)
             .map_err(|_| Error::Damaged("a logged change doesn't parse".into()))?;
         let upsert = |(id, payload, vector)| Change::Upsert(Given { id, payload, vector });
-        Ok(upserts.into_iter().map(upsert).chain(deletes.into_iter().map(Change::Delete)))
+        let patches = patches.into_iter().map(|(id, payload)| Change::Patch { id, payload });
+        Ok(upserts
+            .into_iter()
+            .map(upsert)
+            .chain(patches)
+            .chain(deletes.into_iter().map(Change::Delete)))
     }
 }
 

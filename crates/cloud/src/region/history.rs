@@ -20,8 +20,12 @@ pub(crate) enum Change {
     Upsert(Given),
     /// A capture joined the region. Its `Logged` comes after it.
     Share(Given),
-    /// The back office or a device deleted an id. A device's own `Logged` comes before it.
+    /// The back office gave a record a new payload. It does nothing if the region lacks the id.
+    Patch { id: String, payload: String },
+    /// The back office deleted an id.
     Delete(String),
+    /// A device deleted one of its ids. Its `Logged` comes before it.
+    DeviceDelete(String),
     /// A device's stream is logged this far. Held captures show only as this.
     Logged { device: String, upto: Position, shared: bool },
     /// The back office wrote every record of these staged parts.
@@ -31,8 +35,20 @@ pub(crate) enum Change {
     /// An operator declared this history the true one. Versions jump past any issued before.
     Restore,
     /// The region was deleted, and with it every record.
-    #[allow(dead_code)]
     Clear,
+    /// The back office undid its writes since this version.
+    Rollback { to: u64 },
+}
+
+impl Change {
+    /// The one record that it changes, if it is such a change.
+    pub fn id(&self) -> Option<&str> {
+        match self {
+            Change::Upsert(record) | Change::Share(record) => Some(&record.id),
+            Change::Patch { id, .. } | Change::Delete(id) | Change::DeviceDelete(id) => Some(id),
+            _ => None,
+        }
+    }
 }
 
 /// What one slot of the log did.
@@ -40,8 +56,8 @@ pub(crate) enum Change {
 pub(crate) struct Commit {
     pub slot: u64,
     /// Each change with the version that it belongs to. That is the version that its write made
-    /// or, for a `Logged` of held captures, the next. `Import`, `Epoch` and `Restore` are each
-    /// alone in their commit.
+    /// or, for a `Logged` of held captures, the next. A change to the whole region is
+    /// alone in its commit.
     pub changes: Vec<(u64, Change)>,
     /// The region's version after it.
     pub version: u64,

@@ -216,9 +216,5 @@ impl Wanted {
 
 /// The id that a change gives a record or takes one from.
 fn written_id(change: &Change) -> Option<&str> {
-    match change {
-        Change::Upsert(given) | Change::Share(given) => Some(&given.id),
-        Change::Delete(id) => Some(id),
-        _ => None,
-    }
+    change.id().filter(|_| !matches!(change, Change::Patch { .. }))
 }

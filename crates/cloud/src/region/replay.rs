@@ -89,6 +89,7 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
             Op::Import { parts, .. } => changes.push(Change::Import { parts: parts.clone() }),
             Op::Epoch(epoch) => changes.push(Change::Epoch(*epoch)),
             Op::Restore { .. } => changes.push(Change::Restore),
+            Op::Rollback { to, .. } => changes.push(Change::Rollback { to: *to }),
             Op::Delete { .. } => changes.push(Change::Clear),
             Op::Settings(_) | Op::Archive { .. } | Op::Pad | Op::Fence { .. } => {}
         }
@@ -111,7 +112,7 @@ pub(super) fn run_changes(device: &str, shared: bool, run: &Run, adds: Vec<Given
     let (mut changes, mut next) = (Vec::new(), run.first);
     for (seq, key) in &run.deletes {
         changes.extend(adds.by_ref().take((seq - next) as usize));
-        changes.extend([logged(*seq), Change::Delete(capture_id(device, key))]);
+        changes.extend([logged(*seq), Change::DeviceDelete(capture_id(device, key))]);
         next = seq + 1;
     }
     if next <= run.last {

@@ -74,6 +74,11 @@ pub(crate) enum Op {
         /// The slots before this one had been collected.
         floor: u64,
     },
+    /// The back office's writes after version `to` are undone.
+    Rollback {
+        request: Digest,
+        to: u64,
+    },
 }
 
 /// What was new in a device's upload.
@@ -137,7 +142,11 @@ impl Op {
                 let LoggedUpload { shared, runs, .. } = upload;
                 version + u64::from(*shared || runs.iter().any(|run| !run.deletes.is_empty()))
             }
-            Op::Change { .. } | Op::Import { .. } | Op::Epoch(_) | Op::Delete { .. } => version + 1,
+            Op::Change { .. }
+            | Op::Import { .. }
+            | Op::Epoch(_)
+            | Op::Delete { .. }
+            | Op::Rollback { .. } => version + 1,
             Op::Restore { version } => *version,
             Op::Settings(_) | Op::Archive { .. } | Op::Pad | Op::Fence { .. } => version,
         }
@@ -255,7 +264,9 @@ impl RegionState {
                 let periods = std::mem::take(&mut self.upload_periods).into_iter();
                 self.upload_periods = periods.filter(|(_, slots)| *slots.end() >= floor).collect();
             }
-            Op::Change { request, .. } | Op::Import { request, .. } => {
+            Op::Change { request, .. }
+            | Op::Import { request, .. }
+            | Op::Rollback { request, .. } => {
                 self.requests.push_back(Answered {
                     request: *request,
                     slot,

@@ -35,6 +35,10 @@ pub(crate) enum Write {
         parts: Vec<Digest>,
         checked_at: Option<u64>,
     },
+    Rollback {
+        ticket: Ticket,
+        to: u64,
+    },
     Epoch(u32),
     /// Jumps to this version, or further.
     Restore {
@@ -84,6 +88,7 @@ impl Write {
         matches!(
             self,
             Write::Import { .. }
+                | Write::Rollback { .. }
                 | Write::Epoch(_)
                 | Write::Restore { .. }
                 | Write::Promote(_)
@@ -95,6 +100,7 @@ impl Write {
     pub(super) fn decide(&self, state: &RegionState, body: &mut Body) -> Result<Decision> {
         if let Write::Change(ticket, _)
         | Write::Import { ticket, .. }
+        | Write::Rollback { ticket, .. }
         | Write::Delete { ticket, .. } = self
         {
             if let Some(version) = state.answer_to(ticket.request) {
@@ -118,6 +124,10 @@ impl Write {
             Write::Import { ticket, parts, .. } => {
                 Op::Import { request: ticket.request, parts: parts.clone() }
             }
+            Write::Rollback { .. } if state.is_deleted() => {
+                return Err(Error::NotFound("the region has been deleted".into()));
+            }
+            &Write::Rollback { ticket, to } => Op::Rollback { request: ticket.request, to },
             Write::Epoch(epoch) if *epoch <= state.epoch => return Ok(nothing),
             Write::Epoch(epoch) => Op::Epoch(*epoch),
             Write::Restore { at_least } => match (state.version + RESTORE_JUMP).max(*at_least) {

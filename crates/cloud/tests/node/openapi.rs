@@ -70,7 +70,7 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
             let described = &operation["requestBody"];
             let body = match described["content"]["application/json"].get("example") {
                 Some(example) => example.to_string().into(),
-                None if path.ends_with("import") => {
+                None if path.contains("/import") => {
                     json!({"parts": [staged["part"]]}).to_string().into()
                 }
                 None if path.ends_with("parts") => part.clone(),

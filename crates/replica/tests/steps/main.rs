@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use cellsync_host::{Fault, MemoryDisk};
 use cellsync_protocol::{Step, WireError};
 use cellsync_replica::{Bundle, Error, Replica, Result, Source};
+use futures::TryStreamExt;
 use futures::executor::block_on;
 use origin::{Origin, collection, space};
 
@@ -172,8 +173,10 @@ fn a_bundle_seeds_an_empty_or_older_replica_unless_it_is_cut_or_damaged() {
     let mut origin = Origin::new(0..200);
     let (_, older) = in_step_with(&origin);
     origin.publish(0..50, 200..260, true);
-    let mut file = Vec::new();
-    block_on(Bundle::write(&mut file, &collection(), "r", &origin.manifest, &origin)).unwrap();
+    let origin = Arc::new(origin);
+    let sections =
+        Bundle::sections(collection(), "r".into(), origin.manifest.clone(), origin.clone());
+    let file = block_on(sections.try_collect::<Vec<_>>()).unwrap().concat();
 
     let bundle = Bundle::open(file.clone().into()).unwrap();
     for mut replica in [open(&MemoryDisk::new(2)), older] {

@@ -28,7 +28,12 @@ impl Client {
         self.post(&region_path(region, "/import"), import).await
     }
 
-    /// The same under a request id of the caller's, which gets the first answer again if it is reused.
+    /// Counts what an import would change, and changes nothing.
+    pub async fn preview_import(&self, region: &str, import: &Import) -> Result<ImportPreview> {
+        self.post(&region_path(region, "/import/preview"), import).await
+    }
+
+    /// [`Client::import`] under a request id of the caller's, which gets the first answer again if it is reused.
     pub async fn import_as(&self, region: &str, import: &Import, id: &str) -> Result<Imported> {
         let (path, body) = (region_path(region, "/import"), serde_json::to_vec(import)?);
         decode(self.send_as(id, Method::POST, &path, body.into()).await?).await

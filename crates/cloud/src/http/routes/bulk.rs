@@ -3,14 +3,16 @@
 use axum::routing::{get, post};
 
 use super::{ADMIN, READ, Serve, Table};
-use crate::http::bulk;
+use crate::http::{bulk, streams};
 
 pub(super) fn table(serve: &Serve) -> Table {
     vec![
         ("/v1/regions/{region}/parts", serve.here(ADMIN, post(bulk::stage))),
         ("/v1/regions/{region}/parts/{digest}", serve.here(ADMIN, get(bulk::staged))),
         ("/v1/regions/{region}/import", serve.once(post(bulk::import))),
-        ("/v1/regions/{region}/bundle", serve.here(READ, get(bulk::bundle))),
-        ("/v1/regions/{region}/export", serve.here(READ, get(bulk::export))),
+        ("/v1/regions/{region}/import/preview", serve.at_writer(ADMIN, post(bulk::preview))),
+        ("/v1/regions/{region}/rollback", serve.once(post(bulk::rollback))),
+        ("/v1/regions/{region}/bundle", serve.here(READ, get(streams::bundle))),
+        ("/v1/regions/{region}/export", serve.here(READ, get(streams::export))),
     ]
 }

@@ -1,16 +1,27 @@
 //! The routes by which devices download.
 
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 
 use super::{Need, Serve, Table};
-use crate::http::{download, sync};
+use crate::http::{download, hold, relay, sync};
 
 pub(super) fn table(serve: &Serve) -> Table {
-    let poll = serve.at_writer(Need::Token, post(sync::poll));
+    let cloud = || serve.0.clone();
+    let poll = serve
+        .here(Need::Token, post(sync::poll))
+        .route_layer(from_fn_with_state(cloud(), hold::hold))
+        .route_layer(from_fn_with_state((cloud(), Need::Token), relay::relay))
+        .route_layer(from_fn_with_state(cloud(), hold::keep_alive));
     let fetch = serve.here(Need::Token, post(download::fetch));
-    vec![
+    let routes = [
         ("/sync/v1/regions/{region}/poll", serve.naming_writer(poll)),
         ("/sync/v1/regions/{region}/fetch", serve.naming_writer(fetch)),
         ("/sync/v1/regions/{region}/packs/{digest}", serve.here(Need::Token, get(download::pack))),
-    ]
+        (
+            "/sync/v1/regions/{region}/records/{name}",
+            serve.here(Need::Token, get(download::records)),
+        ),
+    ];
+    routes.map(|(path, route)| (path, route.route_layer(from_fn(sync::name_features)))).into()
 }

@@ -20,7 +20,6 @@ const PHASES: u32 = 10;
 impl Cloud {
     /// Returns once `is_news` holds for what this node has seen, or the node is leaving, and else
     /// within `hold`.
-    #[allow(dead_code)]
     pub async fn wait_for_news(
         &self,
         region: &str,

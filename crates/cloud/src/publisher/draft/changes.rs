@@ -2,110 +2,159 @@
 
 use std::collections::BTreeMap;
 
-use cellsync_protocol::{Digest, Receipt};
+use bytes::Bytes;
+use cellsync_codec::Record;
+use cellsync_protocol::Receipt;
 
 use super::Draft;
 use crate::Result;
-use crate::publisher::edition::{Coded, IdHash, Original, Place};
-use crate::publisher::import::{Parts, Staged};
-use crate::publisher::storage::{Entry, RunWriter, decode, encode};
-use crate::region::history::{Change, Commit};
+use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Original};
+use crate::publisher::storage::{Entry, decode, encode};
+use crate::region::history::{Change, Commit, History};
 
-/// About the largest record, for sizing batches of them.
-const LARGE_RECORD_BYTES: usize = 4096;
+/// What some changes to one id come to.
+#[derive(Clone, Copy)]
+pub(super) enum NetChange<'a> {
+    Put(Original<'a>),
+    /// A new payload, if the region has the record.
+    Patch(&'a str),
+    Delete,
+}
 
-impl Draft {
-    /// Takes in `commits`, which end at its version.
-    pub async fn apply(&mut self, commits: &[Commit], parts: &Parts) -> Result<()> {
-        let mut written = BTreeMap::new();
+/// The net change to each id.
+#[derive(Default)]
+pub(super) struct NetChanges<'a>(pub BTreeMap<IdHash, NetChange<'a>>);
+
+impl<'a> NetChanges<'a> {
+    /// Takes in the next change. It ignores any but a change to one record.
+    pub fn add(&mut self, change: &'a Change) {
+        let Some(id) = change.id().map(IdHash::of) else { return };
+        let net = match (change, self.0.get(&id)) {
+            (Change::Upsert(record) | Change::Share(record), _) => NetChange::Put(record.into()),
+            (Change::Patch { payload, .. }, Some(&NetChange::Put(original))) => {
+                NetChange::Put(Original { payload, ..original })
+            }
+            (Change::Patch { payload, .. }, None | Some(NetChange::Patch(_))) => {
+                NetChange::Patch(payload)
+            }
+            _ => NetChange::Delete,
+        };
+        self.0.insert(id, net);
+    }
+}
+
+impl Draft<'_> {
+    /// Takes in `commits` of `history`, which end at its version.
+    pub async fn apply(&mut self, commits: &[Commit], history: &dyn History) -> Result<()> {
+        let mut net = NetChanges::default();
         for (version, change) in commits.iter().flat_map(|commit| &commit.changes) {
+            net.add(change);
             match change {
-                Change::Share(given) => {
-                    written.insert(IdHash::of(&given.id), Some(given));
-                }
-                Change::Upsert(given) => {
-                    self.postings.touched(&given.id, self.version);
-                    written.insert(IdHash::of(&given.id), Some(given));
-                }
-                Change::Delete(id) => {
-                    self.postings.touched(id, self.version);
-                    written.insert(IdHash::of(id), None);
+                Change::Share(_) | Change::Patch { .. } => {}
+                Change::Upsert(record) => self.receipts.touched(&record.id, self.version),
+                Change::Delete(id) | Change::DeviceDelete(id) => {
+                    self.receipts.touched(id, self.version);
                 }
                 &Change::Logged { ref device, upto, shared } => {
                     // No device stops between published versions, but a held capture's is later.
                     let version = self.version.max(*version);
-                    self.postings.logged(device, version, Receipt::Logged { upto, shared });
+                    self.receipts.logged(device, version, Receipt::Logged { upto, shared });
                 }
-                Change::Import { parts: names } => self.import(parts, names).await?,
-                Change::Epoch(epoch) => self.regroup(*epoch).await?,
+                Change::Import { parts } => self.import(parts).await?,
+                Change::Epoch(epoch) => self.repartition(*epoch).await?,
+                Change::Rollback { to } => self.roll_back(*to, history).await?,
                 Change::Clear => self.clear().await?,
-                Change::Restore => self.edition.restored_at = self.version,
+                Change::Restore => self.snapshot.restored_at = self.version,
             }
         }
-        self.delete(&Vec::from_iter(written.keys().map(|id| id.0))).await?;
+        self.write(net).await?;
+        self.snapshot.slot = commits.last().map_or(self.snapshot.slot, |commit| commit.slot);
+        if self.version > self.snapshot.manifest.version {
+            self.check_recall().await
+        } else {
+            Ok(())
+        }
+    }
 
-        let originals = written.into_values().flatten().map(|given| encode(&Original::from(given)));
-        let originals: Vec<Entry> = (self.edition.next_serial.into()..).zip(originals).collect();
-        if !originals.is_empty() {
-            self.edition.next_serial += originals.len() as u64;
-            self.edits
-                .originals
-                .extend(originals.iter().map(|(key, value)| (*key, Some(value.clone()))));
-            let arrivals = self.route(originals).await?;
+    /// Makes `changes` to what the trees hold. A record that stays as it is costs devices nothing,
+    /// and one that keeps its vector keeps its code.
+    pub(super) async fn write(&mut self, changes: NetChanges<'_>) -> Result<()> {
+        let kept = changes.0.iter().filter(|(_, change)| !matches!(change, NetChange::Delete));
+        let stored = self.originals_of(&Vec::from_iter(kept.map(|(id, _)| id.0))).await?;
+        let (mut removed, mut patched, mut fresh) = (Vec::new(), BTreeMap::new(), Vec::new());
+        for (id, change) in changes.0 {
+            let old = stored.get(&id).map(|old| decode::<Original>(old)).transpose()?;
+            let new = match change {
+                NetChange::Put(new) => Some(new),
+                NetChange::Patch(payload) => old.map(|old| Original { payload, ..old }),
+                NetChange::Delete => None,
+            };
+            match (old, new) {
+                (Some(old), Some(new)) if old == new => continue,
+                (Some(old), Some(new)) if old.vector == new.vector => drop(patched.insert(id, new)),
+                (_, new) => fresh.extend(new.map(|new| encode(&new))),
+            }
+            removed.push(id.0);
+        }
+        self.delete(&removed, &patched).await?;
+
+        let fresh: Vec<Entry> =
+            fresh.into_iter().map(|one| (self.add_original(one.clone()).into(), one)).collect();
+        if !fresh.is_empty() {
+            let arrivals = self.route(fresh).await?;
             self.encode(arrivals).await?;
         }
-        self.edition.slot = commits.last().map_or(self.edition.slot, |commit| commit.slot);
-        if self.version > self.edition.manifest.version { self.audit().await } else { Ok(()) }
+        Ok(())
     }
 
-    /// Staged parts are runs already, so they become the originals as they lie.
-    async fn import(&mut self, parts: &Parts, names: &[Digest]) -> Result<()> {
-        let Some(staged) = parts.load(&self.edition, names).await? else {
-            // Stopping here would stop the region for good. The importer has long given up.
-            tracing::error!(
-                version = self.version,
-                "an import's parts expired before it was logged"
-            );
-            return Ok(());
-        };
-        // No id occurs twice, as the import was checked before it was logged.
-        let mut ids: Vec<u128> = staged.iter().flat_map(|part| &part.ids).map(|id| id.0).collect();
-        ids.sort_unstable();
-        self.delete(&ids).await?;
-        drop(ids);
-
-        let mut joined = RunWriter::default();
-        for Staged { run, .. } in staged {
-            joined.adopt(&self.blobs, &run, self.edition.next_serial.into()).await?;
-            self.edition.next_serial += run.entries;
+    /// The encoded originals of whichever of these rising [`IdHash`]es the region has.
+    async fn originals_of(&self, ids: &[u128]) -> Result<BTreeMap<IdHash, Bytes>> {
+        let trees = &self.snapshot.trees;
+        let mut by_serial = BTreeMap::new();
+        for (id, entry) in trees.catalog.get_many(&self.blobs, ids).await? {
+            by_serial.insert(u128::from(decode::<CatalogEntry>(&entry)?.serial), IdHash(id));
         }
-        let Some(run) = joined.finish(&mut self.writer) else { return Ok(()) };
-        self.edition.trees.originals.push(&mut self.writer, run).await?;
-        self.writer.hand_over().await?;
-
-        if self.is_due_an_audit(run.entries) {
-            self.survey = Some(self.survey_before(run.first as u64).await?);
-        }
-        let arrivals = self.route_all(Some(run).into(), true).await?;
-        self.encode(arrivals).await
+        let serials = Vec::from_iter(by_serial.keys().copied());
+        let originals = trees.originals.get_many(&self.blobs, &serials).await?;
+        Ok(originals.into_iter().map(|(serial, original)| (by_serial[&serial], original)).collect())
     }
 
-    /// Removes whichever of these rising [`IdHash`]es the region has.
-    async fn delete(&mut self, ids: &[u128]) -> Result<()> {
-        let at_once = self.blobs.shared.tuning.batch_bytes.div_ceil(LARGE_RECORD_BYTES);
+    /// Stores an encoded [`Original`] under the next serial number, and returns that.
+    fn add_original(&mut self, original: Bytes) -> u64 {
+        let serial = self.snapshot.next_serial;
+        self.snapshot.next_serial += 1;
+        self.edits.originals.insert(serial.into(), Some(original));
+        serial
+    }
+
+    /// Removes whichever of these rising [`IdHash`]es the region has. Those that are `patched` come
+    /// back with their codes.
+    pub(super) async fn delete(
+        &mut self,
+        ids: &[u128],
+        patched: &BTreeMap<IdHash, Original<'_>>,
+    ) -> Result<()> {
+        let (catalog, cells) = (&self.snapshot.trees.catalog, self.snapshot.trees.cells.clone());
         let mut keys = Vec::new();
-        for ids in ids.chunks(at_once) {
-            for (id, place) in self.edition.trees.catalog.get_many(&self.blobs, ids).await? {
-                keys.push(IdHash(id).within(decode::<Place>(&place)?.cell));
+        for ids in catalog.batches(&self.blobs, ids).await? {
+            for (id, entry) in catalog.get_many(&self.blobs, ids).await? {
+                keys.push(IdHash(id).within(decode::<CatalogEntry>(&entry)?.cell));
             }
         }
         keys.sort_unstable();
-        for keys in keys.chunks(at_once) {
-            for (key, coded) in self.edition.trees.cells.get_many(&self.blobs, keys).await? {
+        for keys in cells.batches(&self.blobs, &keys).await? {
+            for (key, coded) in cells.get_many(&self.blobs, keys).await? {
                 let ((cell, id), Coded { serial, record }) = (IdHash::split(key), decode(&coded)?);
                 self.remove(cell, id, &record);
                 self.edits.originals.insert(serial.into(), None);
-                self.edition.unerased = Some(self.version);
+                self.snapshot.unerased = Some(self.version);
+                if let Some(new) = patched.get(&id) {
+                    let serial = self.add_original(encode(new));
+                    // The next recall check is due after so many new vectors, and this is none.
+                    self.snapshot.codes.measured_at += 1;
+                    let record = Record { payload: new.payload, ..record };
+                    self.insert(cell, id, encode(&Coded { serial, record }))?;
+                }
             }
             self.flush_if_large().await?;
         }

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Draft;
 use super::route::Arrivals;
-use crate::publisher::edition::{Coded, IdHash, Original};
-use crate::publisher::outline::{Router, points, project};
-use crate::publisher::storage::{Entry, Piece, decode, decode_each, encode};
+use crate::publisher::metadata::{Router, points, project};
+use crate::publisher::snapshot::{Coded, IdHash, Original};
+use crate::publisher::storage::{Blobs, Chunk, Entry, decode, decode_each, encode};
 use crate::{Error, Result};
 
 /// The most fresh records in a batch. However short one is, it takes some hundreds of bytes.
@@ -43,10 +43,17 @@ struct Arrival {
 
 /// Spilled records that fit in memory.
 struct Batch {
-    pieces: Vec<Piece>,
+    chunks: Vec<Chunk>,
     /// The cells that its groups may pool.
     cells: Range<usize>,
     /// Its last cell goes on in the next batch.
+    is_cut: bool,
+}
+
+/// A [`Batch`] in memory.
+struct Loaded {
+    fresh: BTreeMap<Cell, Vec<Arrival>>,
+    cells: Range<usize>,
     is_cut: bool,
 }
 
@@ -60,23 +67,18 @@ struct Group {
     encoded: Option<Encoded>,
 }
 
-impl Draft {
+impl Draft<'_> {
     /// Inserts the [`Fresh`] records that `arrivals` has spilled.
     pub(super) async fn encode(&mut self, arrivals: Arrivals) -> Result<()> {
         let budget = Budget {
-            records: self.outline.count() + arrivals.count,
-            extra_bits: self.edition.codes.extra_bits,
+            records: self.metadata.count() + arrivals.count,
+            extra_bits: self.snapshot.codes.extra_bits,
         };
-        let shared = self.blobs.shared.clone();
-        let router = self.router().await?;
-        let batches = self.batches(shared.offload(|| arrivals.spill.finish()).await?);
-        let mut batches = batches.into_iter();
-        let mut load_next = || {
-            let batch = batches.next();
-            shared.offload(move || batch.map(|batch| Ok((load(&batch.pieces)?, batch))).transpose())
-        };
+        let (blobs, router) = (self.blobs.clone(), self.router().await?);
+        let mut batches = self.batches(arrivals.spill.finish().await?).into_iter();
+        let mut load_next = || load(&blobs, batches.next());
         let (mut encoded, mut next) = (Vec::new(), load_next().await?);
-        while let Some((fresh, Batch { cells, is_cut, .. })) = next {
+        while let Some(Loaded { fresh, cells, is_cut }) = next {
             let groups = self.groups(&router, cells, fresh).await?;
             let encoding = self.encode_groups(groups, budget);
             let mut groups;
@@ -93,29 +95,29 @@ impl Draft {
         self.take_in(encoded).await
     }
 
-    fn batches(&self, pieces: Vec<Piece>) -> Vec<Batch> {
-        let (tuning, table) = (&self.blobs.shared.tuning, &self.outline.table);
-        let mean_bytes = self.edition.record_bytes / self.edition.manifest.count.max(1);
-        let (mut pieces, mut first_cell) = (pieces.into_iter().peekable(), 0);
+    fn batches(&self, chunks: Vec<Chunk>) -> Vec<Batch> {
+        let (tuning, table) = (&self.shared.tuning, &self.metadata.table);
+        let mean_bytes = self.snapshot.record_bytes / self.snapshot.manifest.count.max(1);
+        let (mut chunks, mut first_cell) = (chunks.into_iter().peekable(), 0);
         let mut batches = Vec::new();
-        while pieces.peek().is_some() {
-            let (mut batch, mut bytes) = (Vec::<Piece>::new(), 0);
+        while chunks.peek().is_some() {
+            let (mut batch, mut bytes) = (Vec::<Chunk>::new(), 0);
             // A cell is cut in two only if it is larger than a batch.
-            while let Some(piece) = pieces.next_if(|piece| {
-                let continues = batch.last().is_some_and(|last| last.cell == piece.cell);
+            while let Some(chunk) = chunks.next_if(|chunk| {
+                let continues = batch.last().is_some_and(|last| last.cell == chunk.cell);
                 bytes < tuning.batch_bytes * if continues { 2 } else { 1 }
             }) {
-                if batch.last().is_none_or(|last| last.cell != piece.cell) {
-                    let settled = table[usize::from(piece.cell)].sum.count as usize;
+                if batch.last().is_none_or(|last| last.cell != chunk.cell) {
+                    let settled = table[usize::from(chunk.cell)].sum.count as usize;
                     bytes += settled.max(tuning.group_records) * mean_bytes as usize;
                 }
-                bytes += piece.len.max(piece.count * tuning.batch_bytes / BATCH_RECORDS);
-                batch.push(piece);
+                bytes += chunk.len.max(chunk.count * tuning.batch_bytes / BATCH_RECORDS);
+                batch.push(chunk);
             }
-            let next_cell = pieces.peek().map_or(table.len(), |piece| piece.cell.into());
-            let last_cell = batch.last().map_or(0, |piece| usize::from(piece.cell));
+            let next_cell = chunks.peek().map_or(table.len(), |chunk| chunk.cell.into());
+            let last_cell = batch.last().map_or(0, |chunk| usize::from(chunk.cell));
             let cells = std::mem::replace(&mut first_cell, next_cell)..next_cell.max(last_cell + 1);
-            batches.push(Batch { pieces: batch, cells, is_cut: next_cell == last_cell });
+            batches.push(Batch { chunks: batch, cells, is_cut: next_cell == last_cell });
         }
         batches
     }
@@ -128,12 +130,12 @@ impl Draft {
         mut fresh: BTreeMap<Cell, Vec<Arrival>>,
     ) -> Result<Vec<Group>> {
         let size = |cell: Cell| {
-            self.outline.table[usize::from(cell)].sum.count as usize
+            self.metadata.table[usize::from(cell)].sum.count as usize
                 + fresh.get(&cell).map_or(0, Vec::len)
         };
         let sizes =
             cells.map(|cell| (cell as Cell, size(cell as Cell))).filter(|&(_, size)| size > 0);
-        let least = self.blobs.shared.tuning.group_records;
+        let least = self.shared.tuning.group_records;
         let group_of = pool(router, sizes.collect(), fresh.keys().copied(), least);
 
         let count = group_of.values().max().map_or(0, |last| last + 1);
@@ -142,7 +144,7 @@ impl Draft {
             groups[group].fresh.extend(fresh.remove(cell).unwrap_or_default());
         }
         let ranges = group_of.keys().map(|&cell| IdHash::range(cell)).collect();
-        for (key, coded) in self.edition.trees.cells.read(&self.blobs, ranges).await? {
+        for (key, coded) in self.snapshot.trees.cells.read(&self.blobs, ranges).await? {
             if !self.edits.cells.contains_key(&key) {
                 groups[group_of[&IdHash::split(key).0]].settled.push((key, coded));
             }
@@ -154,7 +156,7 @@ impl Draft {
     async fn take_in(&mut self, groups: Vec<Group>) -> Result<()> {
         for Group { fresh, encoded, .. } in groups {
             let mut encoded = encoded.unwrap_or_default();
-            encoded.renumber(self.edition.next_anchor);
+            encoded.renumber(self.snapshot.next_anchor);
             for (id, anchor) in encoded.anchors {
                 self.add_anchor(id, anchor)?;
             }
@@ -172,8 +174,8 @@ impl Draft {
         mut groups: Vec<Group>,
         budget: Budget,
     ) -> impl Future<Output = Result<Vec<Group>>> + use<> {
-        let (shared, anchors) = (self.blobs.shared.clone(), self.outline.anchors.clone());
-        let first_free = self.edition.next_anchor;
+        let (shared, anchors) = (self.shared.clone(), self.metadata.anchors.clone());
+        let first_free = self.snapshot.next_anchor;
         let work = move || {
             let mut due = Vec::from_iter(groups.iter_mut().filter(|group| group.encoded.is_none()));
             // The largest first, so that no core is left to finish one alone.
@@ -201,7 +203,7 @@ impl Draft {
             }
         }
         let serials = Vec::from_iter(coarse.keys().copied());
-        let originals = self.edition.trees.originals.get_many(&self.blobs, &serials).await?;
+        let originals = self.snapshot.trees.originals.get_many(&self.blobs, &serials).await?;
         if originals.len() != serials.len() {
             return Err(Error::Damaged("a published record has no original".into()));
         }
@@ -226,16 +228,21 @@ impl Group {
     }
 }
 
-fn load(pieces: &[Piece]) -> Result<BTreeMap<Cell, Vec<Arrival>>> {
-    let mut arrivals = BTreeMap::<Cell, Vec<Arrival>>::new();
-    for (cell, bytes) in Piece::load(pieces)? {
-        for fresh in decode_each(&bytes) {
-            let Fresh { id, serial, original } = fresh?;
-            let original = bytes.slice_ref(original);
-            arrivals.entry(cell).or_default().push(Arrival { cell, id, serial, original });
+async fn load(blobs: &Blobs, batch: Option<Batch>) -> Result<Option<Loaded>> {
+    let Some(Batch { chunks, cells, is_cut }) = batch else { return Ok(None) };
+    let chunks = Chunk::load(blobs, chunks).await?;
+    let parse = move || {
+        let mut fresh = BTreeMap::<Cell, Vec<Arrival>>::new();
+        for (cell, bytes) in chunks {
+            for one in decode_each(&bytes) {
+                let Fresh { id, serial, original } = one?;
+                let original = bytes.slice_ref(original);
+                fresh.entry(cell).or_default().push(Arrival { cell, id, serial, original });
+            }
         }
-    }
-    Ok(arrivals)
+        Ok(Some(Loaded { fresh, cells, is_cut }))
+    };
+    blobs.context.host.offload(parse).await
 }
 
 /// Numbers the group of each cell that takes part: the `touched` ones, and enough of their nearest

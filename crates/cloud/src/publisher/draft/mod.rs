@@ -1,15 +1,17 @@
-//! Making a region's next edition from its newest.
+//! Making a region's next snapshot from its newest.
 //!
-//! A draft writes only new blobs, which nothing refers to until its edition is committed. So it can
+//! A draft writes only new blobs, which nothing refers to until its snapshot is committed. So it can
 //! be dropped, killed or beaten by another node at any point.
 
-mod audit;
 mod changes;
 mod encode;
+mod ground_truth;
+mod import;
 mod pack;
-mod regroup;
+mod recall_check;
+mod repartition;
+mod rollback;
 mod route;
-mod survey;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,56 +20,62 @@ use bytes::Bytes;
 use cellsync_codec::{AnchorId, Anchors, Cell, CellSum, Record};
 use cellsync_protocol::{CellState, Manifest, content_digest};
 
+use self::ground_truth::GroundTruth;
 use self::pack::PackDraft;
-use self::survey::Survey;
-use super::edition::{CodeQuality, Coded, Edition, IdHash, Link, Place, Trees};
-use super::ledger::Postings;
-use super::outline::{Outline, malformed};
-use super::storage::{BlobWriter, Blobs, Edits, Tree, decode, encode};
+use super::metadata::{RegionMetadata, malformed};
+use super::receipts::NewReceipts;
+use super::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Link, Snapshot, Trees};
+use super::storage::{BlobWriter, Blobs, Edits, Spill, Tree, decode, encode};
+use super::{Publication, Shared};
 use crate::Result;
 
 /// About what an edit takes in memory, besides its value.
 const EDIT_BYTES: usize = 96;
 
-/// An edition in the making.
-pub struct Draft {
+/// A snapshot in the making.
+pub struct Draft<'a> {
+    region: &'a Publication,
+    shared: &'a Arc<Shared>,
     blobs: Blobs,
     writer: BlobWriter,
     /// Its manifest is still the parent's.
-    pub edition: Edition,
+    pub snapshot: Snapshot,
     /// The version that it publishes, which may be the parent's.
     version: u64,
     epoch: u32,
-    outline: Outline,
+    metadata: RegionMetadata,
     /// What its trees don't have yet.
     pub edits: Trees<Edits>,
     edit_bytes: usize,
     /// How many more records need each anchor.
     anchor_uses: BTreeMap<AnchorId, i64>,
-    postings: Postings,
+    receipts: NewReceipts,
     pack: PackDraft,
-    /// What an import has found out for the audit on its way.
-    survey: Option<Survey>,
+    /// What an import has found out for the recall check on its way.
+    truth: Option<GroundTruth>,
 }
 
-impl Draft {
-    /// Starts the edition that follows `parent`, and publishes `version`.
-    pub async fn new(blobs: &Blobs, parent: &Edition, version: u64) -> Result<Draft> {
-        let edition = Edition { number: parent.number + 1, ..parent.clone() };
-        let writer = BlobWriter::for_edition(blobs, edition.number);
+impl<'a> Draft<'a> {
+    /// Starts the snapshot that follows `parent`, and publishes `version`.
+    pub async fn new(region: &'a Publication, parent: &Snapshot, version: u64) -> Result<Self> {
+        let Publication { shared, blobs, .. } = region;
+        let snapshot = Snapshot { number: parent.number + 1, ..parent.clone() };
+        let writer = BlobWriter::for_snapshot(blobs, snapshot.number);
         Ok(Draft {
+            region,
+            shared,
             blobs: writer.blobs().clone(),
             writer,
             version,
             epoch: parent.manifest.epoch,
-            outline: Outline::load(blobs, parent).await?,
-            edition,
+            metadata: RegionMetadata::load(&shared.space, blobs, parent).await?,
+            snapshot,
             edits: Trees::default(),
             edit_bytes: 0,
             anchor_uses: BTreeMap::new(),
-            postings: Postings::default(),
-            pack: PackDraft::new(blobs.shared.tuning.pack_bytes),
-            survey: None,
+            receipts: NewReceipts::default(),
+            pack: PackDraft::new(blobs.tuning.pack_bytes),
+            truth: None,
         })
     }
 
@@ -75,9 +83,9 @@ impl Draft {
     fn insert(&mut self, cell: Cell, id: IdHash, coded: Bytes) -> Result<()> {
         let Coded { serial, record } = decode(&coded)?;
         self.count(cell, &record, 1);
-        self.pack.insert(id.within(cell), &coded);
+        self.pack.insert(id.within(cell), &coded, record.code);
         self.edit_bytes += coded.len();
-        self.edits.catalog.insert(id.0, Some(encode(&Place { cell, serial })));
+        self.edits.catalog.insert(id.0, Some(encode(&CatalogEntry { cell, serial })));
         self.edits.cells.insert(id.within(cell), Some(coded));
         Ok(())
     }
@@ -85,118 +93,124 @@ impl Draft {
     /// Removes a record, but not its original.
     fn remove(&mut self, cell: Cell, id: IdHash, record: &Record) {
         self.count(cell, record, -1);
-        self.pack.remove(id.within(cell));
+        self.pack.remove(id.within(cell), record.code);
         self.edits.catalog.insert(id.0, None);
         self.edits.cells.insert(id.within(cell), None);
     }
 
     /// Counts a record in or out of its cell's sum and its anchors' uses.
     fn count(&mut self, cell: Cell, record: &Record, sign: i64) {
-        let state = &mut Arc::make_mut(&mut self.outline.table)[usize::from(cell)];
+        let state = &mut Arc::make_mut(&mut self.metadata.table)[usize::from(cell)];
         state.version = self.version;
         if sign > 0 {
             state.sum.add(record.digest());
         } else {
             state.sum.remove(record.digest());
         }
-        for anchor in self.outline.anchors.needed_by(record.code) {
+        for anchor in self.metadata.anchors.needed_by(record.code) {
             *self.anchor_uses.entry(anchor).or_default() += sign;
         }
         let bytes = (record.id.len() + record.payload.len() + record.code.len()) as i64;
-        self.edition.record_bytes = self.edition.record_bytes.wrapping_add_signed(sign * bytes);
+        self.snapshot.record_bytes = self.snapshot.record_bytes.wrapping_add_signed(sign * bytes);
         self.edit_bytes += 2 * EDIT_BYTES;
     }
 
     fn add_anchor(&mut self, id: AnchorId, anchor: Bytes) -> Result<()> {
-        self.outline.anchors.insert(id, anchor.clone()).map_err(malformed)?;
+        self.metadata.anchors.insert(id, anchor.clone()).map_err(malformed)?;
         self.anchor_uses.insert(id, 0);
         self.pack.add_anchor(id, &anchor);
         self.edits.anchors.insert(id.into(), Some(anchor));
-        self.edition.next_anchor = id + 1;
+        self.snapshot.next_anchor = self.snapshot.next_anchor.max(id + 1);
         Ok(())
+    }
+
+    fn new_spill(&self) -> Spill {
+        let overflow = BlobWriter::for_snapshot(&self.blobs, self.snapshot.number);
+        Spill::new(self.shared.dir.clone(), overflow)
     }
 
     /// Forgets every code and anchor. Devices compare cells to reach this version.
     fn drop_codes(&mut self) {
-        let trees = &mut self.edition.trees;
+        let trees = &mut self.snapshot.trees;
         for tree in
             [&mut trees.catalog, &mut trees.cells, &mut trees.anchors, &mut trees.anchor_uses]
         {
             *tree = Tree::default();
         }
         let emptied = CellState { version: self.version, sum: CellSum::default() };
-        Arc::make_mut(&mut self.outline.table).fill(emptied);
-        self.outline.anchors = Anchors::new(self.blobs.shared.space.clone());
+        Arc::make_mut(&mut self.metadata.table).fill(emptied);
+        self.metadata.anchors = Anchors::new(self.shared.space.clone());
         self.anchor_uses.clear();
-        self.edition.record_bytes = 0;
+        self.snapshot.record_bytes = 0;
         self.pack = PackDraft::default();
     }
 
     /// Removes every record. What is left is written anew, so that it keeps no older blob alive.
     async fn clear(&mut self) -> Result<()> {
         self.drop_codes();
-        let edition = &mut self.edition;
-        edition.trees.originals = Tree::default();
-        edition.forget_packs_before(self.version);
-        edition.codes = CodeQuality { measured_at: edition.next_serial, ..CodeQuality::default() };
-        edition.unerased = None;
-        self.rewrite(&Edition::default(), &Edition::default()).await
+        let snapshot = &mut self.snapshot;
+        snapshot.trees.originals = Tree::default();
+        snapshot.forget_packs_before(self.version);
+        snapshot.codes =
+            CodeQuality { measured_at: snapshot.next_serial, ..CodeQuality::default() };
+        snapshot.unerased = None;
+        self.rewrite(&Snapshot::default(), &Snapshot::default()).await
     }
 
     /// Writes out the edits so far, which frees their memory and lets the trees be read.
     async fn flush(&mut self) -> Result<()> {
-        for (tree, edits) in self.edition.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
+        for (tree, edits) in self.snapshot.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
             if !edits.is_empty() {
                 tree.append(&mut self.writer, std::mem::take(edits)).await?;
             }
         }
         self.edit_bytes = 0;
-        self.writer.hand_over().await
+        self.writer.upload_all().await
     }
 
     async fn flush_if_large(&mut self) -> Result<()> {
-        let is_large = self.edit_bytes >= self.blobs.shared.tuning.batch_bytes / 4;
+        let is_large = self.edit_bytes >= self.shared.tuning.batch_bytes / 4;
         if is_large { self.flush().await } else { Ok(()) }
     }
 
-    /// Writes every tree anew, with what it can use of the rewritten `copy` of an `earlier` edition.
-    pub async fn rewrite(&mut self, earlier: &Edition, copy: &Edition) -> Result<()> {
+    /// Writes every tree anew, with what it can use of the rewritten `copy` of an `earlier` snapshot.
+    pub async fn rewrite(&mut self, earlier: &Snapshot, copy: &Snapshot) -> Result<()> {
         let (earlier, copy, none) = (earlier.every_tree(), copy.every_tree(), Tree::default());
-        for (name, tree) in self.edition.every_tree_mut() {
+        for (name, tree) in self.snapshot.every_tree_mut() {
             let [earlier, copy] =
                 [&earlier, &copy].map(|trees| trees.get(&name).map_or(&none, |t| t));
             tree.rewrite_since(&mut self.writer, earlier, copy).await?;
         }
-        if let Some(extent) = &mut self.edition.centroids {
+        if let Some(extent) = &mut self.snapshot.centroids {
             *extent = self.writer.add(&self.blobs.read_one(*extent).await?);
         }
-        self.writer.hand_over().await
+        self.writer.upload_all().await
     }
 
-    /// Stores all but the edition itself, which the caller commits.
-    pub async fn finish(mut self) -> Result<(Edition, Outline)> {
-        let postings = std::mem::take(&mut self.postings);
-        postings.post(&self.blobs, &self.edition.trees.ledger, &mut self.edits.ledger).await?;
-        if self.version > self.edition.manifest.version {
+    /// Stores all but the snapshot itself, which the caller commits.
+    pub async fn finish(mut self) -> Result<(Snapshot, RegionMetadata)> {
+        let receipts = std::mem::take(&mut self.receipts);
+        receipts.post(&self.blobs, &self.snapshot.trees.receipts, &mut self.edits.receipts).await?;
+        if self.version > self.snapshot.manifest.version {
             self.drop_unused_anchors().await?;
             self.add_version()?;
         }
-        for (tree, edits) in self.edition.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
+        for (tree, edits) in self.snapshot.trees.each_mut().into_iter().zip(self.edits.each_mut()) {
             tree.update(&mut self.writer, std::mem::take(edits)).await?;
         }
         self.writer.flush().await?;
-        Ok((self.edition, self.outline))
+        Ok((self.snapshot, self.metadata))
     }
 
     async fn drop_unused_anchors(&mut self) -> Result<()> {
         let ids: Vec<u128> = self.anchor_uses.keys().map(|&id| id.into()).collect();
-        for (id, uses) in self.edition.trees.anchor_uses.get_many(&self.blobs, &ids).await? {
+        for (id, uses) in self.snapshot.trees.anchor_uses.get_many(&self.blobs, &ids).await? {
             *self.anchor_uses.entry(id as AnchorId).or_default() += decode::<i64>(&uses)?;
         }
         for (id, uses) in std::mem::take(&mut self.anchor_uses) {
             self.edits.anchor_uses.insert(id.into(), (uses > 0).then(|| encode(&uses)));
             if uses == 0 {
-                self.outline.anchors.remove(id);
+                self.metadata.anchors.remove(id);
                 self.pack.drop_anchor(id);
                 self.edits.anchors.insert(id.into(), None);
             }
@@ -206,51 +220,51 @@ impl Draft {
 
     /// Writes the new version's manifest, and the way to it from the one before.
     fn add_version(&mut self) -> Result<()> {
-        let (edition, edits, context) =
-            (&mut self.edition, &mut self.edits, &self.blobs.shared.context);
-        let (from, to, table) = (edition.manifest.version, self.version, &self.outline.table);
+        let (snapshot, edits, context) =
+            (&mut self.snapshot, &mut self.edits, &self.shared.context);
+        let (from, to, table) = (snapshot.manifest.version, self.version, &self.metadata.table);
         for (cell, state) in (0..).zip(table.iter()).filter(|(_, state)| state.version == to) {
             edits.table.insert(cell, Some(encode(state)));
         }
         let target = Manifest {
             version: to,
             epoch: self.epoch,
-            count: self.outline.count(),
-            content: content_digest(table.iter().copied(), self.outline.anchors.digest()),
-            parent: edition.manifest.digest(),
+            count: self.metadata.count(),
+            content: content_digest(table.iter().copied(), self.metadata.anchors.digest()),
+            parent: snapshot.manifest.digest(),
             writer: context.name.clone(),
             unix_ms: context.host.clock.unix_ms(),
         };
-        let regroups = target.epoch != edition.manifest.epoch;
-        edition.largest_cell.1 = table.iter().map(|state| state.sum.count).max().unwrap_or(0);
-        if regroups {
-            edition.largest_cell.0 = edition.largest_cell.1;
+        let begins_epoch = target.epoch != snapshot.manifest.epoch;
+        snapshot.largest_cell.1 = table.iter().map(|state| state.sum.count).max().unwrap_or(0);
+        if begins_epoch {
+            snapshot.largest_cell.0 = snapshot.largest_cell.1;
         }
         if from == 0 {
-            edition.rewritten_unix_ms = target.unix_ms;
+            snapshot.rewritten_unix_ms = target.unix_ms;
         }
 
-        let before = edition.odometer;
+        let before = snapshot.pack_offset;
         match self.pack.seal(from, to)? {
             Some(pack) => {
-                edition.odometer += pack.len() as u64;
+                snapshot.pack_offset += pack.len() as u64;
                 edits.packs.insert(from.into(), Some(pack));
             }
-            None => edition.forget_packs_before(to),
+            None => snapshot.forget_packs_before(to),
         }
         edits.digests.insert(to.into(), Some(encode(&target.digest())));
-        let (after, milestone) = (edition.odometer, self.blobs.shared.tuning.milestone_bytes());
-        let is_milestone = regroups || before / milestone < after / milestone;
-        let is_shared = std::mem::replace(&mut edition.is_milestone, is_milestone);
-        edition.recent_pack_bytes =
-            edition.faded_pack_bytes(target.unix_ms) + (after - before) as f64;
-        edition.manifest = target.clone();
+        let (after, milestone) = (snapshot.pack_offset, self.shared.tuning.milestone_bytes());
+        let is_milestone = begins_epoch || before / milestone < after / milestone;
+        let is_shared = std::mem::replace(&mut snapshot.is_milestone, is_milestone);
+        snapshot.recent_pack_bytes =
+            snapshot.faded_pack_bytes(target.unix_ms) + (after - before) as f64;
+        snapshot.manifest = target.clone();
         let link = Link {
-            edition: edition.number - 1,
+            snapshot: snapshot.number - 1,
             target,
-            odometer: (before, after),
+            pack_offset: (before, after),
             is_shared,
-            regroups,
+            begins_epoch,
         };
         edits.links.insert(from.into(), Some(encode(&link)));
         Ok(())

@@ -5,18 +5,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Cell, Key};
 use cellsync_protocol::{Anchor, CellDelta, Moves, Pack, seal};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
-use crate::publisher::edition::{Coded, IdHash};
+use crate::publisher::snapshot::{Coded, IdHash};
 use crate::publisher::storage::decode;
+use crate::publisher::stored_pack::StoredPack;
 
 /// Records are named by their keys in the tree of cells.
 #[derive(Default)]
 pub struct PackDraft {
     /// None once the pack has grown too large to be worth keeping.
     room_bytes: Option<usize>,
-    removed: BTreeSet<u128>,
-    inserted: BTreeMap<u128, Bytes>,
+    /// Each with the hash of its code.
+    removed: BTreeMap<u128, u64>,
+    inserted: BTreeMap<u128, (Bytes, u64)>,
+    /// Cells that gained a record and lost it again, and so have a new version all the same.
+    unchanged: BTreeSet<Cell>,
     new_anchors: BTreeMap<AnchorId, Bytes>,
     dropped_anchors: Vec<AnchorId>,
     pub moves: Option<Moves>,
@@ -27,15 +32,20 @@ impl PackDraft {
         PackDraft { room_bytes: Some(most_bytes), ..PackDraft::default() }
     }
 
-    pub fn insert(&mut self, key: u128, coded: &Bytes) {
+    pub fn insert(&mut self, key: u128, coded: &Bytes, code: &[u8]) {
         if self.has_room(coded.len()) {
-            self.inserted.insert(key, coded.clone());
+            self.inserted.insert(key, (coded.clone(), xxh3_64(code)));
         }
     }
 
-    pub fn remove(&mut self, key: u128) {
-        if self.has_room(size_of::<Key>()) && self.inserted.remove(&key).is_none() {
-            self.removed.insert(key);
+    pub fn remove(&mut self, key: u128, code: &[u8]) {
+        if !self.has_room(size_of::<Key>()) {
+            return;
+        }
+        if self.inserted.remove(&key).is_some() {
+            self.unchanged.insert(IdHash::split(key).0);
+        } else {
+            self.removed.insert(key, xxh3_64(code));
         }
     }
 
@@ -64,14 +74,18 @@ impl PackDraft {
         if self.room_bytes.is_none() {
             return Ok(None);
         }
-        let mut cells = BTreeMap::<Cell, CellDelta>::new();
-        for (cell, id) in self.removed.iter().map(|&key| IdHash::split(key)) {
+        let unchanged = self.unchanged.iter().map(|&cell| (cell, CellDelta::default()));
+        let mut cells = BTreeMap::from_iter(unchanged);
+        for (cell, id) in self.removed.keys().map(|&key| IdHash::split(key)) {
             cells.entry(cell).or_default().removed.push(id.key());
         }
-        for (&key, coded) in &self.inserted {
-            let delta = cells.entry(IdHash::split(key).0).or_default();
-            delta.inserted.push(decode::<Coded>(coded)?.record);
+        let mut same_codes = Vec::new();
+        for (key, (coded, code)) in &self.inserted {
+            let (cell, id) = IdHash::split(*key);
+            cells.entry(cell).or_default().inserted.push(decode::<Coded>(coded)?.record);
+            same_codes.extend((self.removed.get(key) == Some(code)).then(|| id.key()));
         }
+        same_codes.sort_unstable();
         let pack = Pack {
             from,
             to,
@@ -80,6 +94,6 @@ impl PackDraft {
             moves: self.moves.clone(),
             cells: cells.into_iter().map(|(cell, delta)| CellDelta { cell, ..delta }).collect(),
         };
-        Ok(Some(seal(&pack).into()))
+        Ok(Some(seal(&StoredPack { pack, same_codes }).into()))
     }
 }

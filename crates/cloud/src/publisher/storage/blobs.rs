@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Cache;
-use crate::publisher::Shared;
+use crate::context::Context;
+use crate::publisher::PublishTuning;
 use crate::store::stored;
 use crate::{Error, Result};
 
@@ -25,10 +26,10 @@ const REQUEST_BYTES: u32 = 4 << 20;
 /// Names a blob. No name is used twice, so deleting one can't race with writing it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BlobId {
-    /// Written for the edition with this number. Once that number is taken, no other edition can
+    /// Written for the snapshot with this number. Once that number is taken, no other snapshot can
     /// be the first to refer to it.
-    Edition { number: u64, nonce: [u8; 8] },
-    /// Staged before its edition was known: a part of an import, or of an erasure.
+    Snapshot { number: u64, nonce: [u8; 8] },
+    /// Staged before its snapshot was known: a part of an import, or of an erasure.
     Part(Digest),
 }
 
@@ -36,7 +37,7 @@ impl BlobId {
     /// The name of a writer's next blob.
     pub(super) fn next(mut self) -> BlobId {
         let nonce = match &mut self {
-            BlobId::Edition { nonce, .. } => nonce,
+            BlobId::Snapshot { nonce, .. } => nonce,
             BlobId::Part(part) => part.0.last_chunk_mut().expect("it has 16 bytes"),
         };
         *nonce = u64::from_be_bytes(*nonce).wrapping_add(1).to_be_bytes();
@@ -45,7 +46,7 @@ impl BlobId {
 
     fn name(self) -> String {
         match self {
-            BlobId::Edition { number, nonce } => {
+            BlobId::Snapshot { number, nonce } => {
                 format!("{:016x}-{number}", u64::from_be_bytes(nonce))
             }
             BlobId::Part(part) => format!("{part}-part"),
@@ -55,7 +56,7 @@ impl BlobId {
     fn parse(name: &str) -> Option<BlobId> {
         Some(match name.split_once('-')? {
             (part, "part") => BlobId::Part(part.parse().ok()?),
-            (nonce, number) => BlobId::Edition {
+            (nonce, number) => BlobId::Snapshot {
                 number: number.parse().ok()?,
                 nonce: u64::from_str_radix(nonce, 16).ok()?.to_be_bytes(),
             },
@@ -92,7 +93,8 @@ impl Extent {
 /// One region's blobs.
 #[derive(Clone)]
 pub struct Blobs {
-    pub shared: Arc<Shared>,
+    pub context: Arc<Context>,
+    pub tuning: Arc<PublishTuning>,
     pub cache: Arc<Cache>,
     pub(super) folder: Path,
     /// One writer's blobs that are on their way to the store.
@@ -100,13 +102,18 @@ pub struct Blobs {
 }
 
 impl Blobs {
-    pub fn new(shared: Arc<Shared>, folder: Path) -> Blobs {
-        Blobs { cache: shared.cache.clone(), shared, folder, unstored: Arc::default() }
+    pub fn new(
+        context: Arc<Context>,
+        tuning: Arc<PublishTuning>,
+        cache: Arc<Cache>,
+        folder: Path,
+    ) -> Blobs {
+        Blobs { context, tuning, cache, folder, unstored: Arc::default() }
     }
 
     /// The same blobs, with nothing in memory that could hide what the store has lost.
-    pub fn unremembered(&self) -> Blobs {
-        Blobs { cache: Arc::new(Cache::new(self.shared.tuning.batch_bytes)), ..self.clone() }
+    pub fn uncached(&self) -> Blobs {
+        Blobs { cache: Arc::new(Cache::new(self.tuning.batch_bytes)), ..self.clone() }
     }
 
     pub fn path(&self, blob: BlobId) -> Path {
@@ -115,7 +122,7 @@ impl Blobs {
 
     /// Every blob in the store.
     pub async fn list(&self) -> Result<Vec<BlobId>> {
-        let objects = self.shared.context.store.list(&self.folder).await?;
+        let objects = self.context.store.list(&self.folder).await?;
         Ok(objects.iter().filter_map(|meta| BlobId::parse(meta.location.filename()?)).collect())
     }
 
@@ -140,18 +147,32 @@ impl Blobs {
             (a.blob, a.offset / REQUEST_BYTES) == (b.blob, b.offset / REQUEST_BYTES)
                 && b.range().start <= a.range().end + u64::from(a.len)
         };
-        let fetches: Vec<_> = missing.chunk_by(adjoins).map(|span| self.fetch(span)).collect();
+        let spans = missing.chunk_by(adjoins);
+        let fetches: Vec<_> = spans.map(|span| self.fetch_and_keep(span, keep)).collect();
         let mut fetches = stream::iter(fetches).buffered(TRANSFERS);
         while let Some(fetched) = fetches.try_next().await? {
             for (place, bytes) in fetched {
-                if keep {
-                    // A copy, as a slice would pin all that was fetched with it.
-                    cache.insert(&extents[place], Bytes::copy_from_slice(&bytes), bytes.len());
-                }
                 found[place] = bytes;
             }
         }
         Ok(found)
+    }
+
+    /// [`Blobs::fetch`], and then caches the extents if `keep`.
+    async fn fetch_and_keep(&self, span: &[Wanted], keep: bool) -> Result<Vec<(usize, Bytes)>> {
+        // A copy, as a slice would pin all that was fetched with it.
+        let kept = |bytes: &Bytes| (Bytes::copy_from_slice(bytes), bytes.len());
+        if keep && let &[(place, extent)] = span {
+            // After a takeover, all of a region's polls want the same few blocks at once.
+            let load = async { Ok(kept(&self.fetch(span).await?[0].1)) };
+            return Ok(vec![(place, self.cache.get_or_load(&extent, load).await?)]);
+        }
+        let fetched = self.fetch(span).await?;
+        for ((_, extent), (_, bytes)) in span.iter().zip(&fetched).filter(|_| keep) {
+            let (bytes, len) = kept(bytes);
+            self.cache.insert(extent, bytes, len);
+        }
+        Ok(fetched)
     }
 
     /// Reads neighbouring extents of one blob in one request.
@@ -161,7 +182,7 @@ impl Blobs {
         let unstored = self.unstored.lock().get(&first.blob).cloned();
         let whole = match unstored {
             Some(blob) => Some(blob.slice(range.start as usize..)),
-            None => self.shared.context.store.get_range(&path, range).await?,
+            None => self.context.store.get_range(&path, range).await?,
         };
         let whole = whole.ok_or_else(|| Error::Gone(format!("{path} is no longer kept")))?;
         let cut = |&(place, extent): &Wanted| {

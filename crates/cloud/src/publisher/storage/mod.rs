@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::blobs::{BlobId, Blobs, Extent};
 pub(super) use self::cache::Cache;
-pub(super) use self::run::{Run, RunWriter};
-pub(super) use self::spill::{Piece, Spill};
+pub(super) use self::run::{RunWriter, SortedRun};
+pub(super) use self::spill::{Chunk, Spill};
 pub(super) use self::tree::{Edits, Entry, Scan, Tree};
 pub(super) use self::writer::BlobWriter;
 use crate::{Error, Result};

@@ -7,14 +7,18 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{BlobWriter, Blobs, Extent, decode, decode_each, encode, encode_onto};
 use crate::Result;
 
+/// How many runs' indexes are read ahead.
+const PARALLEL_INDEXES: usize = 32;
+
 /// A run with one entry at least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run {
+pub struct SortedRun {
     pub first: u128,
     pub last: u128,
     /// The size of its blocks.
@@ -33,14 +37,14 @@ pub struct Block {
     pub extent: Extent,
 }
 
-impl Run {
+impl SortedRun {
     pub async fn blocks(&self, blobs: &Blobs) -> Result<Arc<[Block]>> {
-        if let Some(blocks) = blobs.cache.get(&self.index) {
-            return Ok(blocks);
-        }
-        let blocks: Arc<[Block]> = decode(&blobs.read_one(self.index).await?)?;
-        blobs.cache.insert(&self.index, blocks.clone(), size_of_val(&*blocks));
-        Ok(blocks)
+        let load = async {
+            let blocks: Arc<[Block]> = decode(&blobs.read_one(self.index).await?)?;
+            let bytes = size_of_val(&*blocks);
+            Ok((blocks, bytes))
+        };
+        blobs.cache.get_or_load(&self.index, load).await
     }
 }
 
@@ -94,18 +98,35 @@ impl RunWriter {
         self.keys.1 = key;
         self.entries += 1;
         self.tombstones += u64::from(value.is_none());
-        if self.open.len() >= writer.blobs().shared.tuning.block_bytes {
+        if self.open.len() >= writer.blobs().tuning.block_bytes {
             self.close_block(writer);
         }
     }
 
     /// Takes in a whole run's blocks as they are, with `shift` added to its keys.
-    pub async fn adopt(&mut self, blobs: &Blobs, run: &Run, shift: u128) -> Result<()> {
+    pub async fn adopt(&mut self, blobs: &Blobs, run: &SortedRun, shift: u128) -> Result<()> {
         debug_assert!(self.open.is_empty(), "runs are adopted between blocks");
         let shifted = |b: &Block| Block { first: b.first + shift, last: b.last + shift, ..*b };
         self.blocks.extend(run.blocks(blobs).await?.iter().map(shifted));
         self.entries += run.entries;
         self.tombstones += run.tombstones;
+        Ok(())
+    }
+
+    /// The same for runs whose keys each count from 0, so that theirs count on from `next`.
+    pub async fn adopt_in_sequence(
+        &mut self,
+        blobs: &Blobs,
+        runs: Vec<SortedRun>,
+        next: &mut u64,
+    ) -> Result<()> {
+        for runs in runs.chunks(PARALLEL_INDEXES) {
+            try_join_all(runs.iter().map(|run| run.blocks(blobs))).await?;
+            for run in runs {
+                self.adopt(blobs, run, (*next).into()).await?;
+                *next += run.entries;
+            }
+        }
         Ok(())
     }
 
@@ -118,9 +139,9 @@ impl RunWriter {
     }
 
     /// The run, unless it would be empty.
-    pub fn finish(mut self, writer: &mut BlobWriter) -> Option<Run> {
+    pub fn finish(mut self, writer: &mut BlobWriter) -> Option<SortedRun> {
         self.close_block(writer);
-        Some(Run {
+        Some(SortedRun {
             first: self.blocks.first()?.first,
             last: self.blocks.last()?.last,
             bytes: self.blocks.iter().map(|block| u64::from(block.extent.len)).sum(),

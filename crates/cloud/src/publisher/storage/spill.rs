@@ -1,134 +1,175 @@
 //! Groups more records by cell than memory holds.
+//!
+//! They spill to a file in the cache folder. If that has no room, they spill to the object store,
+//! so that any node can publish whatever a region's log holds.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use cellsync_codec::Cell;
-use cellsync_host::{File, Host};
+use cellsync_host::File;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::encode_onto;
+use super::{BlobWriter, Blobs, Extent, encode_onto};
 use crate::Result;
-use crate::publisher::Shared;
+
+/// A spill leaves this many batches of room on the disk for the node's other files.
+const SPARE_BATCHES: u64 = 2;
 
 /// Some of one cell's values, for [`super::decode_each`].
-pub struct Piece {
+pub struct Chunk {
     pub cell: Cell,
     pub len: usize,
     /// How many values it has.
     pub count: usize,
-    place: Place,
+    location: Location,
 }
 
-enum Place {
+enum Location {
     Memory(Bytes),
     Disk { file: Arc<dyn File>, offset: u64, checksum: u64 },
+    Store(Extent),
 }
 
-impl Piece {
-    /// Each piece's cell and bytes. This may block on the disk.
-    pub fn load(pieces: &[Piece]) -> Result<Vec<(Cell, Bytes)>> {
-        let mut all = BytesMut::zeroed(pieces.iter().map(|piece| piece.len).sum());
-        let load = |piece: &Piece| match &piece.place {
-            Place::Memory(bytes) => Ok((piece.cell, bytes.clone())),
-            Place::Disk { file, offset, checksum } => {
-                let mut bytes = all.split_to(piece.len);
-                file.read_at(*offset, &mut bytes)?;
-                if xxh3_64(&bytes) != *checksum {
-                    return Err(std::io::Error::other("a scratch file is damaged").into());
-                }
-                Ok((piece.cell, bytes.freeze()))
-            }
+impl Chunk {
+    /// Each chunk's cell and bytes.
+    pub async fn load(blobs: &Blobs, chunks: Vec<Chunk>) -> Result<Vec<(Cell, Bytes)>> {
+        let extent = |chunk: &Chunk| match chunk.location {
+            Location::Store(extent) => Some(extent),
+            _ => None,
         };
-        pieces.iter().map(load).collect()
+        let extents = Vec::from_iter(chunks.iter().filter_map(extent));
+        let mut stored = blobs.read(&extents, false).await?.into_iter();
+        let read = move || {
+            let on_disk = chunks.iter().filter(|c| matches!(c.location, Location::Disk { .. }));
+            let mut room = BytesMut::zeroed(on_disk.map(|chunk| chunk.len).sum());
+            let load = |chunk: Chunk| match chunk.location {
+                Location::Memory(bytes) => Ok((chunk.cell, bytes)),
+                Location::Store(_) => Ok((chunk.cell, stored.next().expect("it was read"))),
+                Location::Disk { file, offset, checksum } => {
+                    let mut bytes = room.split_to(chunk.len);
+                    file.read_at(offset, &mut bytes)?;
+                    if xxh3_64(&bytes) != checksum {
+                        return Err(std::io::Error::other("a scratch file is damaged").into());
+                    }
+                    Ok((chunk.cell, bytes.freeze()))
+                }
+            };
+            chunks.into_iter().map(load).collect()
+        };
+        blobs.context.host.offload(read).await
     }
 }
 
-/// Holds values in memory, and past a batch of them in a nameless file in the cache folder.
+/// Values on their way into [`Chunk`]s.
 ///
 /// Its buffers are few and large, so that freeing them returns their memory to the system. A buffer
 /// for each cell would stay with the allocator's arena of whichever thread had filled it.
 pub struct Spill {
-    shared: Arc<Shared>,
+    /// For what the disk has no room for. No snapshot will refer to its blobs, so they are collected.
+    overflow: BlobWriter,
+    dir: PathBuf,
     buffer: Vec<u8>,
     /// Each buffered value's cell and place.
     values: Vec<(Cell, Range<usize>)>,
     file: Option<Arc<dyn File>>,
     file_bytes: u64,
-    pieces: Vec<Piece>,
+    chunks: Vec<Chunk>,
 }
 
 impl Spill {
-    pub fn new(shared: Arc<Shared>) -> Spill {
-        let (buffer, values, pieces) = Default::default();
-        Spill { shared, buffer, values, file: None, file_bytes: 0, pieces }
+    /// Spills to a file in `dir`, or else to `overflow`.
+    pub fn new(dir: PathBuf, overflow: BlobWriter) -> Spill {
+        let (buffer, values, chunks) = Default::default();
+        Spill { overflow, dir, buffer, values, file: None, file_bytes: 0, chunks }
     }
 
-    /// Adds a value to a cell. This may block on the disk.
-    pub fn push(&mut self, cell: Cell, value: &impl Serialize) -> Result<()> {
+    /// Adds a value to a cell, in memory.
+    pub fn push(&mut self, cell: Cell, value: &impl Serialize) {
         let start = self.buffer.len();
         encode_onto(&mut self.buffer, value);
         self.values.push((cell, start..self.buffer.len()));
-        if self.buffer.len() >= self.shared.tuning.batch_bytes {
-            self.write_out()?;
-        }
-        Ok(())
     }
 
-    fn write_out(&mut self) -> Result<()> {
-        let file = match &self.file {
-            Some(file) => file,
-            None => self.file.insert(nameless_file(&self.shared.context.host, &self.shared.dir)?),
+    /// Frees the memory of what was added, once that is most of a batch.
+    pub async fn flush_if_large(self) -> Result<Spill> {
+        let is_large = self.buffer.len() >= self.overflow.blobs().tuning.batch_bytes * 3 / 4;
+        if is_large { self.flush().await } else { Ok(self) }
+    }
+
+    /// All that was added, by rising cell.
+    pub async fn finish(mut self) -> Result<Vec<Chunk>> {
+        if self.chunks.is_empty() {
+            self = self.cut(|_, bytes| Location::Memory(bytes.into())).await;
+        } else {
+            self = self.flush().await?;
+            self.overflow.flush().await?;
+        }
+        self.chunks.sort_by_key(|chunk| chunk.cell);
+        Ok(self.chunks)
+    }
+
+    async fn flush(self) -> Result<Spill> {
+        let mut has_room = None;
+        let write = move |spill: &mut Spill, bytes: Vec<u8>| {
+            let has_room = has_room.get_or_insert_with(|| spill.has_room().unwrap_or(false));
+            let on_disk = has_room.then(|| spill.write_to_disk(&bytes).ok()).flatten();
+            *has_room = on_disk.is_some();
+            on_disk.unwrap_or_else(|| Location::Store(spill.overflow.add(&bytes)))
         };
-        for (cell, count, bytes) in by_cell(&self.buffer, &mut self.values) {
-            let offset = self.file_bytes;
-            file.write_at(offset, &bytes)?;
-            let place = Place::Disk { file: file.clone(), offset, checksum: xxh3_64(&bytes) };
-            self.pieces.push(Piece { cell, len: bytes.len(), count, place });
-            self.file_bytes += bytes.len() as u64;
-        }
-        self.buffer.clear();
-        self.values.clear();
-        Ok(())
+        let mut spill = self.cut(write).await;
+        spill.overflow.upload_full().await?;
+        Ok(spill)
     }
 
-    /// All that was added, by rising cell. This may block on the disk.
-    pub fn finish(mut self) -> Result<Vec<Piece>> {
-        if self.file.is_some() {
-            self.write_out()?;
-        }
-        for (cell, count, bytes) in by_cell(&self.buffer, &mut self.values) {
-            self.pieces.push(Piece {
-                cell,
-                len: bytes.len(),
-                count,
-                place: Place::Memory(bytes.into()),
-            });
-        }
-        self.pieces.sort_by_key(|piece| piece.cell);
-        Ok(self.pieces)
+    /// Cuts the buffer into a chunk for each cell, which goes where `put` puts it.
+    async fn cut(
+        mut self,
+        mut put: impl FnMut(&mut Spill, Vec<u8>) -> Location + Send + 'static,
+    ) -> Spill {
+        let context = self.overflow.blobs().context.clone();
+        let work = move || {
+            let mut values = std::mem::take(&mut self.values);
+            values.sort_by_key(|value| value.0);
+            for values in values.chunk_by(|a, b| a.0 == b.0) {
+                let bytes = values.iter().map(|(_, place)| &self.buffer[place.clone()]);
+                let bytes = Vec::from_iter(bytes).concat();
+                let (len, location) = (bytes.len(), put(&mut self, bytes));
+                self.chunks.push(Chunk { cell: values[0].0, len, count: values.len(), location });
+            }
+            self.buffer.clear();
+            self
+        };
+        context.host.offload(work).await
     }
-}
 
-/// Each cell's count of `values`, and them end to end.
-fn by_cell(
-    buffer: &[u8],
-    values: &mut [(Cell, Range<usize>)],
-) -> impl Iterator<Item = (Cell, usize, Vec<u8>)> {
-    values.sort_by_key(|value| value.0);
-    values.chunk_by(|a, b| a.0 == b.0).map(|values| {
-        let bytes = values.iter().map(|(_, place)| &buffer[place.clone()]);
-        (values[0].0, values.len(), Vec::from_iter(bytes).concat())
-    })
-}
+    fn has_room(&self) -> std::io::Result<bool> {
+        let Blobs { context, tuning, .. } = self.overflow.blobs();
+        context.host.disk.create_dir_all(&self.dir)?;
+        let needed = self.buffer.len() as u64 + SPARE_BATCHES * tuning.batch_bytes as u64;
+        Ok(context.host.disk.free_bytes(&self.dir)? >= needed)
+    }
 
-/// A file whose room comes back when it is closed, however the process ends.
-fn nameless_file(host: &Host, dir: &std::path::Path) -> Result<Arc<dyn File>> {
-    let path = dir.join(format!("{:016x}", u64::from_le_bytes(host.random())));
-    host.disk.create_dir_all(dir)?;
-    let file = host.disk.create(&path)?;
-    host.disk.remove_file(&path)?;
-    Ok(file)
+    fn write_to_disk(&mut self, bytes: &[u8]) -> std::io::Result<Location> {
+        let file = match &self.file {
+            Some(file) => file.clone(),
+            None => self.file.insert(self.nameless_file()?).clone(),
+        };
+        let offset = self.file_bytes;
+        file.write_at(offset, bytes)?;
+        self.file_bytes += bytes.len() as u64;
+        Ok(Location::Disk { file, offset, checksum: xxh3_64(bytes) })
+    }
+
+    /// A file whose room comes back when it is closed, however the process ends.
+    fn nameless_file(&self) -> std::io::Result<Arc<dyn File>> {
+        let host = &self.overflow.blobs().context.host;
+        let path = self.dir.join(format!("{:016x}", u64::from_le_bytes(host.random())));
+        let file = host.disk.create(&path)?;
+        host.disk.remove_file(&path)?;
+        Ok(file)
+    }
 }

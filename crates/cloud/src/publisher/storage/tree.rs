@@ -9,13 +9,15 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::run::Block;
-use super::{BlobId, BlobWriter, Blobs, Run, RunWriter};
+use super::{BlobId, BlobWriter, Blobs, RunWriter, SortedRun};
 use crate::Result;
 
 /// A run is merged with the newer ones once they weigh this fraction of it.
 const MERGE_RATIO: u64 = 4;
 /// A run of this many blocks is worth keeping as it is, though that keeps its blobs alive.
 const LARGE_RUN_BLOCKS: u64 = 16;
+/// The most keys that are looked up at once. Each takes about 100 bytes on its way.
+const BATCH_KEYS: usize = 1 << 16;
 
 /// A key and its value.
 pub type Entry = (u128, Bytes);
@@ -26,13 +28,13 @@ pub type Edits = BTreeMap<u128, Option<Bytes>>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tree {
     /// Oldest first.
-    runs: Vec<Run>,
+    runs: Vec<SortedRun>,
     /// Keys below it are dropped whenever their run is rewritten.
     floor: u128,
 }
 
-impl From<Option<Run>> for Tree {
-    fn from(run: Option<Run>) -> Tree {
+impl From<Option<SortedRun>> for Tree {
+    fn from(run: Option<SortedRun>) -> Tree {
         Tree { runs: run.into_iter().collect(), floor: 0 }
     }
 }
@@ -49,13 +51,41 @@ impl Tree {
 
     /// The entries with these keys, which rise. Values are copied, so any number may be asked for.
     pub async fn get_many(&self, blobs: &Blobs, keys: &[u128]) -> Result<Vec<Entry>> {
-        let tuning = &blobs.shared.tuning;
         let mut found = Vec::new();
-        for keys in keys.chunks(tuning.batch_bytes.div_ceil(tuning.block_bytes)) {
+        for keys in self.batches(blobs, keys).await? {
             let entries = self.read(blobs, keys.iter().map(|&key| key..=key).collect()).await?;
             found.extend(entries.iter().map(|(key, value)| (*key, Bytes::copy_from_slice(value))));
         }
         Ok(found)
+    }
+
+    /// Cuts rising `keys` into batches that each lie in few enough blocks to be read at once.
+    pub async fn batches<'k>(&self, blobs: &Blobs, keys: &'k [u128]) -> Result<Vec<&'k [u128]>> {
+        let most_blocks = blobs.tuning.batch_bytes.div_ceil(4 * blobs.tuning.block_bytes);
+        if keys.len() <= most_blocks {
+            return Ok(vec![keys]);
+        }
+        let ranges = self.block_ranges(blobs).await?;
+        let range_of = |key| ranges.partition_point(|range| *range.start() <= key);
+        let (mut batches, mut start, mut blocks) = (Vec::new(), 0, 1);
+        for (end, pair) in (1..).zip(keys.windows(2)) {
+            blocks += usize::from(range_of(pair[0]) != range_of(pair[1]));
+            if blocks > most_blocks || end - start == BATCH_KEYS {
+                batches.push(&keys[start..end]);
+                (start, blocks) = (end, 1);
+            }
+        }
+        batches.push(&keys[start..]);
+        Ok(batches)
+    }
+
+    /// The entry with the highest key up to `key`, in a tree that never removes one.
+    pub async fn last_up_to(&self, blobs: &Blobs, key: u128) -> Result<Option<Entry>> {
+        let ranges = self.block_ranges(blobs).await?;
+        let Some(range) = ranges.iter().rfind(|range| *range.start() <= key) else {
+            return Ok(None);
+        };
+        Ok(self.read(blobs, vec![*range.start()..=key]).await?.pop())
     }
 
     pub async fn get(&self, blobs: &Blobs, key: u128) -> Result<Option<Bytes>> {
@@ -67,6 +97,13 @@ impl Tree {
         Scan { runs: self.runs.clone(), start: Some(start), last: u128::MAX, bytes }
     }
 
+    /// Reads it and `other` side by side, about `bytes` at a time.
+    pub fn scan_beside(&self, other: &Tree, bytes: usize) -> PairScan {
+        let runs = [self.runs(), other.runs()].concat();
+        let both = Scan { runs, start: Some(0), last: u128::MAX, bytes };
+        PairScan { trees: [self.clone(), other.clone()], both }
+    }
+
     /// Cuts all keys into rising ranges, of which each starts where a block of some run does.
     pub async fn block_ranges(&self, blobs: &Blobs) -> Result<Vec<RangeInclusive<u128>>> {
         let indexes = indexes(blobs, &self.runs).await?;
@@ -76,7 +113,7 @@ impl Tree {
         Ok(starts.iter().zip(ends).map(|(&start, end)| start..=end).collect())
     }
 
-    pub fn runs(&self) -> &[Run] {
+    pub fn runs(&self) -> &[SortedRun] {
         &self.runs
     }
 
@@ -90,15 +127,15 @@ impl Tree {
     pub async fn update(&mut self, writer: &mut BlobWriter, edits: Edits) -> Result<()> {
         // A tombstone weighs as much as what it frees.
         let mean_bytes = self.runs.first().map_or(0, |run| run.bytes / run.entries);
-        let weight = |run: &Run| run.bytes + run.tombstones * mean_bytes;
+        let weight = |run: &SortedRun| run.bytes + run.tombstones * mean_bytes;
         let edited =
             edits.values().map(|edit| edit.as_ref().map_or(mean_bytes, |v| v.len() as u64));
         // A run that is smaller than this costs more to name than to rewrite.
-        let trifle = writer.blobs().shared.tuning.block_bytes as u64 / 16;
+        let negligible = writer.blobs().tuning.block_bytes as u64 / 16;
         let (mut kept, mut newer) = (self.runs.len(), edited.sum::<u64>());
         for (place, run) in self.runs.iter().enumerate().rev() {
             let has_newer = !edits.is_empty() || place + 1 < self.runs.len();
-            if has_newer && weight(run) <= trifle.max(newer * MERGE_RATIO) {
+            if has_newer && weight(run) <= negligible.max(newer * MERGE_RATIO) {
                 kept = place;
             }
             newer += weight(run);
@@ -115,12 +152,12 @@ impl Tree {
     }
 
     /// Adds a newest run. A large one is joined to a run that it can simply follow.
-    pub async fn push(&mut self, writer: &mut BlobWriter, run: Run) -> Result<()> {
-        let large = LARGE_RUN_BLOCKS * writer.blobs().shared.tuning.block_bytes as u64;
+    pub async fn push(&mut self, writer: &mut BlobWriter, run: SortedRun) -> Result<()> {
+        let large = LARGE_RUN_BLOCKS * writer.blobs().tuning.block_bytes as u64;
         let passed = self.runs.iter_mut().rev().take_while(|older| older.last < run.first);
         match passed.filter(|older| older.bytes.min(run.bytes) >= large).last() {
             Some(older) => {
-                writer.hand_over().await?;
+                writer.upload_all().await?;
                 let mut joined = RunWriter::default();
                 joined.adopt(writer.blobs(), older, 0).await?;
                 joined.adopt(writer.blobs(), &run, 0).await?;
@@ -157,9 +194,9 @@ impl Tree {
         writer: &mut BlobWriter,
         kept: usize,
         mut edits: Edits,
-    ) -> Result<Option<Run>> {
+    ) -> Result<Option<SortedRun>> {
         let blobs = writer.blobs().clone();
-        let (runs, bytes) = (self.runs[kept..].to_vec(), blobs.shared.tuning.blob_bytes);
+        let (runs, bytes) = (self.runs[kept..].to_vec(), blobs.tuning.blob_bytes);
         let mut scan = Scan { runs, start: Some(self.floor), last: u128::MAX, bytes };
         let mut merged = RunWriter::default();
         while let Some(mut entries) = scan.next_with_tombstones(&blobs).await? {
@@ -170,13 +207,13 @@ impl Tree {
                     merged.push(writer, key, value.as_deref());
                 }
             }
-            writer.relieve().await?;
+            writer.upload_full().await?;
         }
         Ok(merged.finish(writer))
     }
 }
 
-impl Run {
+impl SortedRun {
     /// Adds the blobs that it needs.
     pub async fn blobs(&self, blobs: &Blobs, needed: &mut BTreeSet<BlobId>) -> Result<()> {
         needed.insert(self.index.blob);
@@ -187,7 +224,7 @@ impl Run {
 
 /// Reads a tree in order, in bounded memory.
 pub struct Scan {
-    runs: Vec<Run>,
+    runs: Vec<SortedRun>,
     /// None at the end.
     start: Option<u128>,
     last: u128,
@@ -209,6 +246,12 @@ impl Scan {
         &mut self,
         blobs: &Blobs,
     ) -> Result<Option<Vec<(u128, Option<Bytes>)>>> {
+        let Some(range) = self.next_range(blobs).await? else { return Ok(None) };
+        select(blobs, &self.runs, vec![range]).await.map(Some)
+    }
+
+    /// The next keys whose blocks fit.
+    async fn next_range(&mut self, blobs: &Blobs) -> Result<Option<RangeInclusive<u128>>> {
         let Some(start) = self.start else { return Ok(None) };
         let mut ahead = Vec::new();
         for blocks in indexes(blobs, &self.runs).await? {
@@ -218,10 +261,31 @@ impl Scan {
         ahead.sort_by_key(|block| block.first);
         let next = ahead.get(fitting(&ahead, self.bytes)).map(|block| block.first);
         let next = next.filter(|&next| next <= self.last);
-        let range = start..=next.map_or(self.last, |next| next - 1);
-        let entries = select(blobs, &self.runs, vec![range]).await?;
         self.start = next;
-        Ok(Some(entries))
+        Ok(Some(start..=next.map_or(self.last, |next| next - 1)))
+    }
+}
+
+/// Reads two trees in order, in bounded memory.
+pub struct PairScan {
+    trees: [Tree; 2],
+    both: Scan,
+}
+
+impl PairScan {
+    /// The next keys that either has, with their values in each.
+    pub async fn next(
+        &mut self,
+        blobs: &Blobs,
+    ) -> Result<Option<BTreeMap<u128, [Option<Bytes>; 2]>>> {
+        let Some(range) = self.both.next_range(blobs).await? else { return Ok(None) };
+        let mut pairs = BTreeMap::<u128, [Option<Bytes>; 2]>::new();
+        for (side, tree) in self.trees.iter().enumerate() {
+            for (key, value) in tree.read(blobs, vec![range.clone()]).await? {
+                pairs.entry(key).or_default()[side] = Some(value);
+            }
+        }
+        Ok(Some(pairs))
     }
 }
 
@@ -234,21 +298,22 @@ fn fitting(blocks: &[Block], bytes: usize) -> usize {
     blocks.iter().scan(bytes, take).count()
 }
 
-async fn indexes(blobs: &Blobs, runs: &[Run]) -> Result<Vec<Arc<[Block]>>> {
+async fn indexes(blobs: &Blobs, runs: &[SortedRun]) -> Result<Vec<Arc<[Block]>>> {
     try_join_all(runs.iter().map(|run| run.blocks(blobs))).await
 }
 
 /// The newest entry of `runs` for each key in `ranges`.
 async fn select(
     blobs: &Blobs,
-    runs: &[Run],
+    runs: &[SortedRun],
     ranges: Vec<RangeInclusive<u128>>,
 ) -> Result<Vec<(u128, Option<Bytes>)>> {
     let meets = |first: u128, last: u128| {
         let next = ranges.get(ranges.partition_point(|range| *range.end() < first));
         next.is_some_and(|range| *range.start() <= last)
     };
-    let runs: Vec<Run> = runs.iter().copied().filter(|run| meets(run.first, run.last)).collect();
+    let runs: Vec<SortedRun> =
+        runs.iter().copied().filter(|run| meets(run.first, run.last)).collect();
     let mut blocks = Vec::new();
     for index in indexes(blobs, &runs).await? {
         let mut rest = &index[..];
@@ -265,7 +330,7 @@ async fn select(
     let extents: Vec<_> = blocks.iter().map(|block| block.extent).collect();
     // A large read is a job passing through, and would push out what polls and small changes need.
     let bytes: usize = extents.iter().map(|extent| extent.len as usize).sum();
-    let contents = blobs.read(&extents, bytes <= blobs.shared.tuning.blob_bytes / 2).await?;
+    let contents = blobs.read(&extents, bytes <= blobs.tuning.blob_bytes / 2).await?;
     let parse = move || {
         let mut selected = Vec::new();
         for (block, bytes) in blocks.iter().zip(&contents) {
@@ -273,7 +338,7 @@ async fn select(
         }
         Ok(newest_of_each(selected))
     };
-    blobs.shared.offload(parse).await
+    blobs.context.host.offload(parse).await
 }
 
 /// Sorts entries that are listed oldest first, and keeps the last of each key.

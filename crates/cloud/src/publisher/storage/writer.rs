@@ -30,13 +30,13 @@ pub struct BlobWriter {
 }
 
 impl BlobWriter {
-    /// Writes for the edition with this number.
-    pub fn for_edition(blobs: &Blobs, number: u64) -> BlobWriter {
-        let nonce = blobs.shared.context.host.random();
-        BlobWriter::new(blobs, BlobId::Edition { number, nonce })
+    /// Writes for the snapshot with this number.
+    pub fn for_snapshot(blobs: &Blobs, number: u64) -> BlobWriter {
+        let nonce = blobs.context.host.random();
+        BlobWriter::new(blobs, BlobId::Snapshot { number, nonce })
     }
 
-    /// Writes for any later edition that still accepts `part`.
+    /// Writes for any later snapshot that still accepts `part`.
     pub fn for_later(blobs: &Blobs, part: Digest) -> BlobWriter {
         BlobWriter::new(blobs, BlobId::Part(part))
     }
@@ -49,11 +49,11 @@ impl BlobWriter {
     fn new(blobs: &Blobs, id: BlobId) -> BlobWriter {
         let (closed, under_way, unstored) = Default::default();
         let blobs = Blobs { unstored, ..blobs.clone() };
-        let (open, blob_bytes) = (HEADER.to_vec(), blobs.shared.tuning.blob_bytes);
+        let (open, blob_bytes) = (HEADER.to_vec(), blobs.tuning.blob_bytes);
         BlobWriter { blobs, id, blob_bytes, open, closed, under_way, written_bytes: 0 }
     }
 
-    /// These can also read what was [handed over](BlobWriter::hand_over), and is not yet stored.
+    /// These can also read what was [handed over](BlobWriter::upload_all), and is not yet stored.
     pub fn blobs(&self) -> &Blobs {
         &self.blobs
     }
@@ -62,7 +62,7 @@ impl BlobWriter {
         let extent = Extent::new(self.id, self.open.len(), bytes);
         self.open.extend_from_slice(bytes);
         self.written_bytes += bytes.len();
-        if matches!(self.id, BlobId::Edition { .. }) && self.written_bytes <= REMEMBERED_BYTES {
+        if matches!(self.id, BlobId::Snapshot { .. }) && self.written_bytes <= REMEMBERED_BYTES {
             self.blobs.cache.insert(&extent, Bytes::copy_from_slice(bytes), bytes.len());
         }
         if self.open.len() >= self.blob_bytes {
@@ -79,11 +79,11 @@ impl BlobWriter {
     }
 
     /// Starts storing the full blobs, and waits only if many are under way.
-    pub async fn relieve(&mut self) -> Result<()> {
+    pub async fn upload_full(&mut self) -> Result<()> {
         for (id, bytes) in std::mem::take(&mut self.closed) {
             self.wait_until(UNDER_WAY - 1).await?;
             self.blobs.unstored.lock().insert(id, bytes.clone());
-            let (context, path) = (&self.blobs.shared.context, self.blobs.path(id));
+            let (context, path) = (&self.blobs.context, self.blobs.path(id));
             let (store, (sender, stored)) = (context.store.clone(), oneshot::channel());
             context.spawn(async move { _ = sender.send(store.put(&path, bytes).await) });
             self.under_way.push_back((id, stored));
@@ -92,14 +92,14 @@ impl BlobWriter {
     }
 
     /// Starts storing all that was added.
-    pub async fn hand_over(&mut self) -> Result<()> {
+    pub async fn upload_all(&mut self) -> Result<()> {
         self.close();
-        self.relieve().await
+        self.upload_full().await
     }
 
     /// Stores all that was added.
     pub async fn flush(&mut self) -> Result<()> {
-        self.hand_over().await?;
+        self.upload_all().await?;
         self.wait_until(0).await
     }
 

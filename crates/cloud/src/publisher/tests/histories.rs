@@ -14,14 +14,14 @@ type Seen = BTreeMap<&'static str, usize>;
 #[tokio::test(start_paused = true)]
 async fn every_version_that_a_tablet_reaches_is_the_logs() {
     let seeds =
-        std::env::var("CELLSYNC_PUBLISHER_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+        std::env::var("CELLSYNC_PUBLISHER_SEeditions").map_or(40, |seeds| seeds.parse().unwrap());
     let mut seen = Seen::new();
     for seed in 0..seeds {
         println!("seed {seed}");
         run(seed, &mut seen).await;
     }
     println!("{seen:?}");
-    for event in ["pack", "compare", "epoch", "jump", "gone", "wait"] {
+    for event in ["pack", "compare", "epoch", "jump", "gone", "wait", "rollback"] {
         assert!(seen.contains_key(event), "no history had a {event}");
     }
 }
@@ -30,6 +30,7 @@ async fn run(seed: u64, seen: &mut Seen) {
     let mut world = World::new(seed, PublishTuning::tiny());
     let mut nodes = [world.node(), world.node()];
     let mut tablets = TABLETS.map(|name| (Tablet::new(name), None));
+    tablets[seed as usize % TABLETS.len()].0.features = Features::default();
     for seq in 1..=250 {
         let which = world.rng.random_range(0..2);
         let (node, other) = (&nodes[which], &nodes[1 - which]);
@@ -38,15 +39,17 @@ async fn run(seed: u64, seen: &mut Seen) {
             35..37 => {
                 let (first, count) =
                     (world.rng.random_range(0..200), world.rng.random_range(1..150));
-                let records = world.records(first..first + count);
+                let records = (first..first + count).map(|id| revision(&mut world, id)).collect();
                 world.import(node, records).await;
             }
             37..42 => drop(world.retrain(node).await),
             42..52 => drop(world.publish(node).await),
             52..57 => {
                 let (region, other) = (node.region(REGION), other.region(REGION));
-                let racing =
-                    (region.publish(&world.model, u64::MAX), other.publish(&world.model, u64::MAX));
+                let racing = (
+                    region.publish(&world.model, Goal::Slot(u64::MAX)),
+                    other.publish(&world.model, Goal::Slot(u64::MAX)),
+                );
                 tokio::try_join!(biased; racing.0, racing.1).unwrap();
             }
             57..62 => {
@@ -59,6 +62,16 @@ async fn run(seed: u64, seen: &mut Seen) {
                 tokio::time::advance(Duration::from_secs(world.rng.random_range(0..200))).await
             }
             70..72 => check_reads(&world, node).await,
+            72..75 => {
+                let to =
+                    world.publish(node).await.version.saturating_sub(world.rng.random_range(0..12));
+                if node.region(REGION).check_rollback(to, &world.model).await.is_ok() {
+                    world.log([Change::Rollback { to }]);
+                    world.publish(other).await;
+                    *seen.entry("rollback").or_default() += 1;
+                }
+            }
+            75 if seq % 4 == 0 => world.log([Change::Clear]),
             _ => {
                 // The last tablet is seldom online, and a step is taken some time after its poll.
                 let (tablet, planned) =
@@ -99,22 +112,33 @@ fn write(world: &mut World, seq: u64) {
     let changes = match world.rng.random_range(0..8) {
         0 | 1 => vec![logged(device, stream, seq, false)],
         2 => vec![Change::Share(world.record(key)), logged(device, stream, seq, true)],
-        3 => vec![logged(device, stream, seq, true), Change::Delete(key)],
+        3 => vec![logged(device, stream, seq, true), Change::DeviceDelete(key)],
+        4 if seq.is_multiple_of(2) => vec![Change::Delete(key)],
         4 => vec![Change::Upsert(world.record(key))],
         _ => {
             let count = world.rng.random_range(1..20);
             let change = |_| {
-                let id = world.rng.random_range(0..300).to_string();
-                if world.rng.random_bool(0.4) {
-                    Change::Delete(id)
-                } else {
-                    Change::Upsert(world.record(id))
+                let id: u32 = world.rng.random_range(0..300);
+                match world.rng.random_range(0..10) {
+                    0..3 => Change::Delete(id.to_string()),
+                    3..5 => Change::Patch { id: id.to_string(), payload: seq.to_string() },
+                    _ => Change::Upsert(revision(world, id)),
                 }
             };
             (0..count).map(change).collect()
         }
     };
     world.log(changes);
+}
+
+/// A record for `id`, which may have the vector that the region has, and its payload too.
+fn revision(world: &mut World, id: u32) -> Given {
+    let (new, likeness) = (world.record(id.to_string()), world.rng.random_range(0..8));
+    match world.model.lock().records.get(&new.id) {
+        Some(old) if likeness == 0 => old.clone(),
+        Some(old) if likeness == 1 => Given { vector: old.vector.clone(), ..new },
+        _ => new,
+    }
 }
 
 /// Checks all that the back office can read.

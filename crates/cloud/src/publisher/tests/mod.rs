@@ -3,6 +3,7 @@
 mod histories;
 mod scenarios;
 mod trees;
+mod undo;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,7 +12,8 @@ use std::sync::Arc;
 use cellsync_codec::{Key, Metric};
 use cellsync_host::{Host, MemoryDisk};
 use cellsync_protocol::{
-    Collection, Dtype, Manifest, Next, Poll, Position, Receipt, Resource, Route, Step, StreamId,
+    Collection, Dtype, Features, Manifest, Next, Poll, Position, Receipt, Resource, Route, Step,
+    StreamId,
 };
 use cellsync_replica::{Replica, Sink, Source};
 use object_store::ObjectStore;
@@ -20,7 +22,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{ImportPart, Publication, PublishTuning, Publisher, Question, Training};
+use super::{Goal, ImportPart, Publication, PublishTuning, Publisher, Question, Training};
 use crate::context::Context;
 use crate::region::history::{Change, Commit, Given, History};
 use crate::{Error, Result, Tuning};
@@ -62,7 +64,12 @@ impl Model {
                     self.records.insert(given.id.clone(), given);
                 }
                 Change::Share(given) => drop(self.records.insert(given.id.clone(), given)),
-                Change::Delete(id) => {
+                Change::Patch { id, payload } => {
+                    self.records.entry(id).and_modify(|record| record.payload = payload);
+                }
+                Change::Rollback { to } => self.roll_back(to),
+                Change::Clear => self.records.clear(),
+                Change::Delete(id) | Change::DeviceDelete(id) => {
                     self.touch(&id, version);
                     self.records.remove(&id);
                 }
@@ -80,6 +87,19 @@ impl Model {
         let changes = changes.into_iter().map(|change| (version, change)).collect();
         let slot = self.commits.len() as u64 + 1;
         self.commits.push(Commit { slot, changes, version: self.version });
+    }
+
+    fn roll_back(&mut self, to: u64) {
+        self.records =
+            self.versions.range(..=to).next_back().map(|v| v.1.clone()).unwrap_or_default();
+        let changes = self.commits.iter().flat_map(|commit| &commit.changes);
+        for (_, change) in changes.filter(|(version, _)| *version > to) {
+            match change {
+                Change::Share(given) => self.records.insert(given.id.clone(), given.clone()),
+                Change::DeviceDelete(id) => self.records.remove(id),
+                _ => None,
+            };
+        }
     }
 
     fn touch(&mut self, id: &str, version: u64) {
@@ -112,7 +132,11 @@ impl World {
 
     /// A node with an empty cache.
     fn node(&mut self) -> Publisher {
-        let host = Host { disk: MemoryDisk::new(0), ..self.host.clone() };
+        self.node_on(MemoryDisk::new(0))
+    }
+
+    fn node_on(&mut self, disk: Arc<MemoryDisk>) -> Publisher {
+        let host = Host { disk, ..self.host.clone() };
         let context = Context::new("node", host, self.objects.clone(), Tuning::default());
         Publisher::new(context, "/cache".into(), &collection(), self.tuning.clone()).unwrap()
     }
@@ -139,7 +163,7 @@ impl World {
     }
 
     async fn publish(&self, node: &Publisher) -> Manifest {
-        node.region(REGION).publish(&self.model, self.head()).await.unwrap().manifest
+        node.region(REGION).publish(&self.model, Goal::Version(self.head())).await.unwrap().manifest
     }
 
     async fn import(&self, node: &Publisher, records: Vec<Given>) {
@@ -175,12 +199,15 @@ fn logged(device: &str, stream: u8, seq: u64, shared: bool) -> Change {
 
 struct Tablet {
     name: String,
+    features: Features,
     replica: Replica,
     receipts: Vec<Receipt>,
     receipts_through: u64,
+    downloaded: usize,
 }
 
-struct Link<'a>(&'a Publication, &'a str);
+/// A region, the device that asks, and the bytes that it has got.
+struct Link<'a>(&'a Publication, &'a str, Mutex<&'a mut usize>);
 
 #[async_trait::async_trait]
 impl Source for Link<'_> {
@@ -192,7 +219,11 @@ impl Source for Link<'_> {
     ) -> cellsync_replica::Result<()> {
         match self.0.resource(self.1, resource).await {
             Err(Error::Gone(_)) => Err(cellsync_replica::Error::Gone),
-            envelope => sink(&envelope.unwrap()),
+            envelope => {
+                let envelope = envelope.unwrap();
+                **self.2.lock() += envelope.len();
+                sink(&envelope)
+            }
         }
     }
 }
@@ -201,7 +232,14 @@ impl Tablet {
     fn new(name: &str) -> Tablet {
         let space = collection().space().unwrap();
         let replica = Replica::open(MemoryDisk::new(0), Path::new("/region"), space).unwrap();
-        Tablet { name: name.into(), replica, receipts: Vec::new(), receipts_through: 0 }
+        Tablet {
+            name: name.into(),
+            features: Features::ALL,
+            replica,
+            receipts: Vec::new(),
+            receipts_through: 0,
+            downloaded: 0,
+        }
     }
 
     fn poll(&self) -> Poll {
@@ -210,14 +248,19 @@ impl Tablet {
     }
 
     async fn next(&self, world: &World, node: &Publisher) -> Next {
-        node.region(REGION).next(&self.name, &self.poll(), world.head()).await.unwrap()
+        node.region(REGION)
+            .next(&self.name, &self.poll(), self.features, world.head())
+            .await
+            .unwrap()
     }
 
     /// Takes a step, and checks all that it then holds. It fails if the step is no longer kept.
     async fn take(&mut self, world: &World, node: &Publisher, step: &Step) -> bool {
-        let mut download = self.replica.begin(step.clone()).unwrap();
+        let (region, mut download) =
+            (node.region(REGION), self.replica.begin(step.clone()).unwrap());
         loop {
-            let part = match download.next(&Link(&node.region(REGION), &self.name)).await {
+            let link = Link(&region, &self.name, Mutex::new(&mut self.downloaded));
+            let part = match download.next(&link).await {
                 Err(cellsync_replica::Error::Gone) => return false,
                 part => part.unwrap(),
             };

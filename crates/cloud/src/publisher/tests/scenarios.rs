@@ -9,7 +9,7 @@ use super::*;
 use crate::publisher::draft::Draft;
 
 /// Default thresholds, but for a region of thousands of short records.
-fn small() -> PublishTuning {
+pub(super) fn small() -> PublishTuning {
     PublishTuning {
         block_bytes: 2048,
         step_bytes: 1 << 20,
@@ -20,7 +20,7 @@ fn small() -> PublishTuning {
 }
 
 /// A world whose region has `count` imported records, and a tablet that is in step with it.
-async fn started(tuning: PublishTuning, count: u32) -> (World, Publisher, Tablet) {
+pub(super) async fn started(tuning: PublishTuning, count: u32) -> (World, Publisher, Tablet) {
     let mut world = World::new(1, tuning);
     let (node, records) = (world.node(), world.records(0..count));
     world.import(&node, records).await;
@@ -39,7 +39,7 @@ impl World {
         self.stored().await.iter().map(|object| object.size).sum()
     }
 
-    async fn stores(&self, text: &str) -> bool {
+    pub(super) async fn stores(&self, text: &str) -> bool {
         for object in self.stored().await {
             let bytes = self.objects.get(&object.location).await.unwrap().bytes().await.unwrap();
             if bytes.windows(text.len()).any(|window| window == text.as_bytes()) {
@@ -50,14 +50,14 @@ impl World {
     }
 
     /// Replaces the record `old` by `new`, and publishes that.
-    async fn churn(&mut self, node: &Publisher, old: u32, new: u32) {
+    pub(super) async fn churn(&mut self, node: &Publisher, old: u32, new: u32) {
         let new = self.record(new.to_string());
         self.log([Change::Delete(old.to_string()), Change::Upsert(new)]);
         self.publish(node).await;
     }
 
     /// Lets `days` pass, with a collection on each.
-    async fn age(&self, node: &Publisher, days: u32) {
+    pub(super) async fn age(&self, node: &Publisher, days: u32) {
         for _ in 0..days {
             tokio::time::advance(Duration::from_secs(86_400)).await;
             node.region(REGION).collect().await.unwrap();
@@ -129,7 +129,10 @@ async fn a_lost_history_is_left_only_after_a_restore() {
 
     // First the tablet is ahead of the backup, and then its version is used again.
     let node = backup.node();
-    assert_eq!(node.region(REGION).next("bo", &wiped, backup.head()).await.unwrap(), Next::Forked);
+    assert_eq!(
+        node.region(REGION).next("bo", &wiped, Features::ALL, backup.head()).await.unwrap(),
+        Next::Forked
+    );
     for number in 10..13 {
         assert_eq!(late.next(&backup, &node).await, Next::Forked);
         backup.churn(&node, number, 100 + number).await;
@@ -139,10 +142,14 @@ async fn a_lost_history_is_left_only_after_a_restore() {
     backup.publish(&node).await;
 
     let is_restored = |next| matches!(next, Next::Step(Step { restored: true, .. }));
-    assert!(is_restored(node.region(REGION).next("bo", &wiped, backup.head()).await.unwrap()));
+    assert!(is_restored(
+        node.region(REGION).next("bo", &wiped, Features::ALL, backup.head()).await.unwrap()
+    ));
     assert!(is_restored(late.next(&backup, &node).await));
     let reseeded = Poll { receipts_through: backup.head(), ..late.poll() };
-    assert!(is_restored(node.region(REGION).next("bo", &reseeded, backup.head()).await.unwrap()));
+    assert!(is_restored(
+        node.region(REGION).next("bo", &reseeded, Features::ALL, backup.head()).await.unwrap()
+    ));
     assert!(!is_restored(early.next(&backup, &node).await));
     assert_eq!(late.sync(&backup, &node).await, [Route::Compare]);
     early.sync(&backup, &node).await;
@@ -158,7 +165,7 @@ async fn a_stale_node_never_says_in_step_or_forked() {
     world.publish(&other).await;
     tablet.sync(&world, &other).await;
     assert_eq!(
-        stale.region(REGION).next("ada", &tablet.poll(), old_head).await.unwrap(),
+        stale.region(REGION).next("ada", &tablet.poll(), Features::ALL, old_head).await.unwrap(),
         Next::InStep
     );
 }
@@ -168,9 +175,10 @@ async fn damage_is_repaired_at_the_tablets_own_version_while_that_is_kept() {
     let (mut world, node, tablet) = started(small(), 50).await;
     let (held, poll) = (world.head(), Poll { damaged: true, ..tablet.poll() });
     world.churn(&node, 0, 50).await;
-    for (days, version) in [(0, held), (2, world.head())] {
+    for (days, version) in [(0, held), (9, world.head())] {
         world.age(&node, days).await;
-        let Ok(Next::Step(step)) = node.region(REGION).next("ada", &poll, world.head()).await
+        let Ok(Next::Step(step)) =
+            node.region(REGION).next("ada", &poll, Features::ALL, world.head()).await
         else {
             panic!()
         };
@@ -182,7 +190,7 @@ async fn damage_is_repaired_at_the_tablets_own_version_while_that_is_kept() {
 async fn receipts_alone_need_no_download_of_the_region() {
     let (world, node, mut tablet) = started(small(), 50).await;
     world.log([logged("ada", 1, 5, false)]);
-    node.region(REGION).publish(&world.model, u64::MAX).await.unwrap();
+    node.region(REGION).publish(&world.model, Goal::Slot(u64::MAX)).await.unwrap();
     assert_eq!(tablet.next(&world, &node).await, Next::InStep);
     world.log([Change::Delete("ada/held".into())]);
     world.publish(&node).await;
@@ -267,7 +275,7 @@ async fn parts_that_are_never_imported_are_collected() {
     let part = region.stage(part_of(&[record])).await.unwrap();
     world.age(&node, 1).await;
     assert!(region.is_staged(part).await.unwrap());
-    world.age(&node, 4).await;
+    world.age(&node, 32).await;
     assert!(!world.stores("abandoned").await && !region.is_staged(part).await.unwrap());
     assert!(matches!(region.check_import(&[part], true).await, Err(Error::Invalid(_))));
 
@@ -291,12 +299,34 @@ async fn a_search_that_scans_the_store_finds_what_the_copy_does() {
             let hits = region.search(question).await.unwrap().1;
             Vec::from_iter(hits.into_iter().map(|hit| (hit.id, hit.distance)))
         };
-        let turn = region.blobs.shared.copying.acquire().await;
+        let turn = region.shared.copying.acquire().await;
         let scanned = search().await;
         drop(turn);
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert!(scanned.len() == 10 && region.copy(0).at(world.head()).is_some());
         assert_eq!(search().await, scanned);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_no_room_on_its_disk_publishes_imports_and_epochs() {
+    for capacity in [0, 40 << 10] {
+        let (mut world, disk) = (World::new(1, PublishTuning::tiny()), MemoryDisk::new(0));
+        disk.set_capacity(Some(capacity));
+        let (node, records) = (world.node_on(disk), world.records(0..3000));
+        world.import(&node, records).await;
+        world.publish(&node).await;
+        world.retrain(&node).await;
+        assert_eq!(world.publish(&node).await.epoch, 2);
+        Tablet::new("ada").sync(&world, &node).await;
+
+        let (region, point) =
+            (node.region(REGION), vec![0.0; collection().space().unwrap().width()]);
+        assert_eq!(
+            region.search(Question { point, k: 10, filter: None }).await.unwrap().1.len(),
+            10
+        );
+        assert_eq!(region.verify().await.unwrap(), [""; 0]);
     }
 }
 
@@ -394,7 +424,7 @@ async fn new_regions_get_centroids_even_at_the_canarys_cost() {
         let mut records = world.records(0..900);
         records.iter_mut().for_each(|record| record.vector[place] += 100.0);
         other.lock().log(records.into_iter().map(Change::Upsert).collect(), Vec::new());
-        node.region(&name).publish(&other, 1).await.unwrap();
+        node.region(&name).publish(&other, Goal::Version(1)).await.unwrap();
         regions.push(name);
     }
     let training = node.train(&regions).await.unwrap();
@@ -433,16 +463,16 @@ async fn a_publisher_that_was_paused_past_a_collection_commits_nothing() {
     world.log([Change::Delete("0".into())]);
     let (parent, commit) =
         (region.refresh().await.unwrap(), world.model.lock().commits.last().cloned().unwrap());
-    let mut draft = Draft::new(&region.blobs, &parent, commit.version).await.unwrap();
-    draft.apply(&[commit], &region.parts).await.unwrap();
+    let mut draft = Draft::new(&region, &parent, commit.version).await.unwrap();
+    draft.apply(&[commit], &world.model).await.unwrap();
 
     for number in 1..4 {
         world.churn(&other, number, 500 + number).await;
     }
-    world.age(&other, 2).await;
+    world.age(&other, 9).await;
     assert!(!matches!(region.commit(&parent, draft).await, Ok(Some(_))));
     world.churn(&paused, 4, 504).await;
-    world.age(&other, 2).await;
+    world.age(&other, 9).await;
     tablet.sync(&world, &paused).await;
     assert_eq!(region.verify().await.unwrap(), [""; 0]);
 }

@@ -42,7 +42,7 @@ async fn check(operations: Vec<Operation>) {
     let (mut tree, mut model, mut floor) = (Tree::default(), Edits::new(), 0);
     let mut states = vec![(Tree::default(), 0, Vec::new())];
     for operation in operations {
-        let mut writer = BlobWriter::for_edition(&blobs, 1);
+        let mut writer = BlobWriter::for_snapshot(&blobs, 1);
         if let Operation::Update(edits) | Operation::Append(edits) = &operation {
             model.extend(edits.clone());
         }
@@ -66,7 +66,7 @@ async fn check(operations: Vec<Operation>) {
     }
 
     // Every state is still readable, and from the store alone.
-    let blobs = blobs.unremembered();
+    let blobs = blobs.uncached();
     for (tree, floor, live) in states {
         let (mut scan, mut scanned) = (tree.scan(floor, 700), Vec::new());
         while let Some(entries) = scan.next(&blobs).await.unwrap() {

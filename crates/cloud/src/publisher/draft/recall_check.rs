@@ -8,38 +8,38 @@ use std::collections::BTreeSet;
 use cellsync_codec::Reading;
 
 use super::Draft;
-use super::survey::Survey;
+use super::ground_truth::GroundTruth;
 use crate::Result;
-use crate::publisher::edition::{Coded, IdHash, Original, Place};
-use crate::publisher::outline::points_of;
+use crate::publisher::metadata::points_of;
+use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Original};
 use crate::publisher::storage::decode;
 
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 4;
 const MOST_EXTRA_BITS: u8 = 4;
 
-impl Draft {
+impl Draft<'_> {
     /// Whether enough of the region is new to measure it, once it has `arriving` more records.
-    pub(super) fn is_due_an_audit(&self, arriving: u64) -> bool {
-        let added = self.edition.next_serial - self.edition.codes.measured_at;
-        let count = self.outline.count() + arriving;
-        added >= (count / RENEWAL).max(self.blobs.shared.tuning.cell_records)
+    pub(super) fn is_recall_check_due(&self, arriving: u64) -> bool {
+        let added = self.snapshot.next_serial - self.snapshot.codes.measured_at;
+        let count = self.metadata.count() + arriving;
+        added >= (count / RENEWAL).max(self.shared.tuning.cell_records)
     }
 
     /// Measures the region if that is due, and corrects it in this same version.
-    pub(super) async fn audit(&mut self) -> Result<()> {
-        if !self.is_due_an_audit(0) {
+    pub(super) async fn check_recall(&mut self) -> Result<()> {
+        if !self.is_recall_check_due(0) {
             return Ok(());
         }
-        self.edition.codes.measured_at = self.edition.next_serial;
-        let most_loss = self.blobs.shared.tuning.most_code_loss;
-        let survey = match self.survey.take() {
-            Some(survey) => survey,
-            None => self.survey_before(self.edition.next_serial).await?,
+        self.snapshot.codes.measured_at = self.snapshot.next_serial;
+        let most_loss = self.shared.tuning.most_code_loss;
+        let truth = match self.truth.take() {
+            Some(truth) => truth,
+            None => self.ground_truth_before(self.snapshot.next_serial).await?,
         };
         loop {
-            let loss = self.measure(&survey).await?;
-            let codes = &mut self.edition.codes;
+            let loss = self.measure(&truth).await?;
+            let codes = &mut self.snapshot.codes;
             codes.loss = Some(loss);
             // A bit halves a loss that is due to the codes. One that it didn't is due to the data.
             let is_stubborn =
@@ -56,27 +56,28 @@ impl Draft {
         }
     }
 
-    /// A survey of the whole region, which has seen the originals below `serial` so far.
-    pub(super) async fn survey_before(&mut self, serial: u64) -> Result<Survey> {
+    /// A ground truth of the whole region, which has seen the originals below `serial` so far.
+    pub(super) async fn ground_truth_before(&mut self, serial: u64) -> Result<GroundTruth> {
         self.flush().await?;
-        Survey::new(&self.blobs, &self.edition.trees.originals, serial).await
+        GroundTruth::new(self.shared, &self.blobs, &self.snapshot.trees.originals, serial).await
     }
 
-    async fn measure(&mut self, survey: &Survey) -> Result<f32> {
+    async fn measure(&mut self, truth: &GroundTruth) -> Result<f32> {
         self.flush().await?;
-        let (blobs, trees, shared) = (&self.blobs, &self.edition.trees, &self.blobs.shared);
-        let queries = survey.queries.clone();
-        let originals = trees.originals.get_many(blobs, &survey.serials()).await?;
+        let (blobs, trees, shared) = (&self.blobs, &self.snapshot.trees, &self.shared);
+        let queries = truth.queries.clone();
+        let originals = trees.originals.get_many(blobs, &truth.serials()).await?;
         let ids = originals
             .iter()
             .map(|(_, original)| Ok(IdHash::of(decode::<Original>(original)?.id).0));
         let ids: BTreeSet<u128> = ids.collect::<Result<_>>()?;
         let places = trees.catalog.get_many(blobs, &Vec::from_iter(ids)).await?;
-        let keys =
-            places.iter().map(|(id, place)| Ok(IdHash(*id).within(decode::<Place>(place)?.cell)));
+        let keys = places
+            .iter()
+            .map(|(id, place)| Ok(IdHash(*id).within(decode::<CatalogEntry>(place)?.cell)));
         let keys: BTreeSet<u128> = keys.collect::<Result<_>>()?;
         let coded = trees.cells.get_many(blobs, &Vec::from_iter(keys)).await?;
-        let anchors = self.outline.anchors.clone();
+        let anchors = self.metadata.anchors.clone();
         let read = move || {
             let mut coded: Vec<Coded> =
                 coded.iter().map(|(_, coded)| decode(coded)).collect::<Result<_>>()?;
@@ -91,7 +92,7 @@ impl Draft {
     /// Replaces every code and anchor. Devices compare cells to reach this version.
     async fn encode_anew(&mut self) -> Result<()> {
         self.drop_codes();
-        let arrivals = self.route_all(self.edition.trees.originals.clone(), false).await?;
+        let arrivals = self.route_all(self.snapshot.trees.originals.clone(), false).await?;
         self.encode(arrivals).await
     }
 }

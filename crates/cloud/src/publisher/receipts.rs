@@ -24,14 +24,14 @@ fn span(device: &str, after: u64, through: u64) -> RangeInclusive<u128> {
 /// A device's receipts of the versions above `after`, up to `through`.
 pub async fn read(
     blobs: &Blobs,
-    ledger: &Tree,
+    tree: &Tree,
     device: &str,
     after: u64,
     through: u64,
 ) -> Result<Vec<Receipt>> {
     let mut receipts = Vec::new();
     if after < through {
-        for (_, entry) in ledger.read(blobs, vec![span(device, after, through)]).await? {
+        for (_, entry) in tree.read(blobs, vec![span(device, after, through)]).await? {
             decode::<Vec<Receipt>>(&entry)?.into_iter().for_each(|one| append(&mut receipts, one));
         }
     }
@@ -54,15 +54,15 @@ fn subsumes(later: &Receipt, earlier: &Receipt) -> bool {
     )
 }
 
-/// The receipts of one edition.
+/// The receipts of one snapshot.
 #[derive(Default)]
-pub struct Postings {
+pub struct NewReceipts {
     receipts: BTreeMap<(Key, u64), Vec<Receipt>>,
     /// The devices that have a `Logged` among them.
     writers: BTreeSet<Key>,
 }
 
-impl Postings {
+impl NewReceipts {
     pub fn logged(&mut self, device: &str, version: u64, receipt: Receipt) {
         let device = Key::of(device);
         self.writers.insert(device);
@@ -78,10 +78,10 @@ impl Postings {
     }
 
     /// Adds them to `edits`, but only for devices that have logged writes.
-    pub async fn post(self, blobs: &Blobs, ledger: &Tree, edits: &mut Edits) -> Result<()> {
+    pub async fn post(self, blobs: &Blobs, tree: &Tree, edits: &mut Edits) -> Result<()> {
         let entries = |&(device, version)| [entry(device, KNOWN), entry(device, version)];
         let keys: BTreeSet<u128> = self.receipts.keys().flat_map(entries).collect();
-        let stored = ledger.get_many(blobs, &Vec::from_iter(keys)).await?;
+        let stored = tree.get_many(blobs, &Vec::from_iter(keys)).await?;
         let stored = BTreeMap::from_iter(stored);
         for ((device, version), later) in self.receipts {
             if !stored.contains_key(&entry(device, KNOWN)) {
@@ -102,8 +102,8 @@ impl Postings {
 
 /// Removes the entries up to `through` that only say less than the entry after them. That delays
 /// a receipt to a later version, so no step may still lead to a version below `through`.
-pub async fn condense(blobs: &Blobs, ledger: &Tree, through: u64, edits: &mut Edits) -> Result<()> {
-    let mut scan = ledger.scan(0, blobs.shared.tuning.blob_bytes);
+pub async fn condense(blobs: &Blobs, tree: &Tree, through: u64, edits: &mut Edits) -> Result<()> {
+    let mut scan = tree.scan(0, blobs.tuning.blob_bytes);
     let mut previous: Option<(u128, Receipt)> = None;
     while let Some(entries) = scan.next(blobs).await? {
         for (key, value) in entries {

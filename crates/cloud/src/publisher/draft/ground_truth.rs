@@ -1,4 +1,4 @@
-//! The exact nearest neighbours of a few of a region's own records, for its audit.
+//! The exact nearest neighbours of a few of a region's own records, for its recall check.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::sync::Arc;
 use cellsync_codec::Space;
 use rayon::prelude::*;
 
-use crate::publisher::outline::{POINTS_PER_TASK, points_of};
+use crate::publisher::Shared;
+use crate::publisher::metadata::{POINTS_PER_TASK, points_of};
 use crate::publisher::storage::{Blobs, Entry, Tree};
 use crate::{Error, Result};
 
@@ -17,19 +18,24 @@ const NEIGHBOURS: usize = 33;
 /// For each query, the distances and serial numbers of its nearest originals so far.
 pub type Nearest = Vec<Vec<(f32, u128)>>;
 
-pub struct Survey {
+pub struct GroundTruth {
     /// Points, end to end.
     pub queries: Arc<[f32]>,
     nearest: Nearest,
 }
 
-impl Survey {
+impl GroundTruth {
     /// Chooses its queries among all `originals`, and searches those below the serial number `end`.
-    pub async fn new(blobs: &Blobs, originals: &Tree, end: u64) -> Result<Survey> {
-        let (shared, blocks) = (&blobs.shared, originals.block_ranges(blobs).await?);
+    pub async fn new(
+        shared: &Shared,
+        blobs: &Blobs,
+        originals: &Tree,
+        end: u64,
+    ) -> Result<GroundTruth> {
+        let blocks = originals.block_ranges(blobs).await?;
         let sample = originals.read(blobs, spread(&blocks, QUERIES)).await?;
         let queries: Arc<[f32]> = points_of(&shared.space, &spread(&sample, QUERIES))?.into();
-        let mut survey = Survey { queries, nearest: Nearest::new() };
+        let mut truth = GroundTruth { queries, nearest: Nearest::new() };
         drop(sample);
 
         let mut scan = originals.scan(0, shared.tuning.batch_bytes / 2).before(end.into());
@@ -37,17 +43,17 @@ impl Survey {
         while let Some(originals) = next {
             let space = shared.space.clone();
             let search = move || {
-                let search = |some| Ok(survey.search(&space, &points_of(&space, some)?, some));
+                let search = |some| Ok(truth.search(&space, &points_of(&space, some)?, some));
                 let tasks = originals.par_chunks(POINTS_PER_TASK).map(search);
-                tasks.collect::<Result<Vec<_>>>()?.into_iter().for_each(|more| survey.add(more));
-                Ok::<_, Error>(survey)
+                tasks.collect::<Result<Vec<_>>>()?.into_iter().for_each(|more| truth.add(more));
+                Ok::<_, Error>(truth)
             };
-            (survey, next) = tokio::try_join!(biased; shared.offload(search), scan.next(blobs))?;
+            (truth, next) = tokio::try_join!(biased; shared.offload(search), scan.next(blobs))?;
         }
-        Ok(survey)
+        Ok(truth)
     }
 
-    /// Those of some `originals`, which have these `points`, that are worth an [`Survey::add`].
+    /// Those of some `originals`, which have these `points`, that are worth an [`GroundTruth::add`].
     pub fn search(&self, space: &Space, points: &[f32], originals: &[Entry]) -> Nearest {
         let nearest = |(number, query): (usize, &[f32])| {
             let found = self.nearest.get(number).filter(|found| found.len() == NEIGHBOURS);

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_host::Disk;
-use cellsync_index::Snapshot;
-use cellsync_protocol::{Next, Poll, Resource, Route, Step};
+use cellsync_protocol::{Features, Next, Poll, Resource, Route, Step};
 use cellsync_replica::{Replica, Sink, Source, View};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -24,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const NO_DEVICE: &str = "";
 
 /// The copy of one region.
-pub(super) struct Copy {
+pub(super) struct SearchReplica {
     region: String,
     dir: PathBuf,
     disk: Arc<dyn Disk>,
@@ -35,27 +34,28 @@ pub(super) struct Copy {
 #[derive(Default)]
 struct State {
     /// The last whole version that it reached.
-    ready: Option<(u64, Snapshot)>,
+    ready: Option<(u64, cellsync_index::Snapshot)>,
     /// The newest version that a search has asked for.
     wanted: u64,
     /// While it is open and nobody tends it.
     replica: Option<Replica>,
-    is_tended: bool,
+    has_task: bool,
     is_evicted: bool,
 }
 
-impl Copy {
+impl SearchReplica {
     /// Its version and records, if it has reached `version`.
-    pub fn at(&self, version: u64) -> Option<(u64, Snapshot)> {
-        let usable = |ready: &(u64, Snapshot)| ready.0 >= version && !ready.1.is_damaged();
+    pub fn at(&self, version: u64) -> Option<(u64, cellsync_index::Snapshot)> {
+        let usable =
+            |ready: &(u64, cellsync_index::Snapshot)| ready.0 >= version && !ready.1.is_damaged();
         self.state.lock().ready.clone().filter(usable)
     }
 }
 
 impl Publication {
     /// This region's place among the copies. Those searched longest ago make room for it.
-    pub(super) fn copy(&self, record_bytes: u64) -> Arc<Copy> {
-        let shared = &self.blobs.shared;
+    pub(super) fn copy(&self, record_bytes: u64) -> Arc<SearchReplica> {
+        let shared = &self.shared;
         let mut copies = shared.copies.lock();
         let copy = match copies.iter().position(|(copy, _)| copy.region == self.name) {
             Some(place) => copies.remove(place).0,
@@ -64,7 +64,7 @@ impl Publication {
                 let dir = shared.dir.join("search").join(name);
                 let disk = shared.context.host.disk.clone();
                 let (state, changed) = Default::default();
-                Arc::new(Copy { region: self.name.clone(), dir, disk, state, changed })
+                Arc::new(SearchReplica { region: self.name.clone(), dir, disk, state, changed })
             }
         };
         let mut bytes = 0;
@@ -82,19 +82,19 @@ impl Publication {
     }
 
     /// Sets `copy` on its way to `version`, and waits a moment if that is likely to do.
-    pub(super) async fn hasten(self: &Arc<Self>, copy: &Arc<Copy>, version: u64) {
+    pub(super) async fn advance_replica(self: &Arc<Self>, copy: &Arc<SearchReplica>, version: u64) {
         if copy.at(version).is_some() {
             return;
         }
-        let was_tended = {
+        let had_task = {
             let mut state = copy.state.lock();
             state.wanted = state.wanted.max(version);
-            std::mem::replace(&mut state.is_tended, true)
+            std::mem::replace(&mut state.has_task, true)
         };
-        if !was_tended {
+        if !had_task {
             let (this, copy) = (self.clone(), copy.clone());
-            self.blobs.shared.context.spawn(async move {
-                if let Err(error) = this.tend(&copy).await {
+            self.shared.context.spawn(async move {
+                if let Err(error) = this.keep_in_step(&copy).await {
                     tracing::warn!(region = this.name, %error, "dropped a region's searchable copy");
                     *copy.state.lock() = State::default();
                     copy.changed.notify_waiters();
@@ -114,20 +114,20 @@ impl Publication {
     }
 
     /// Takes steps up to the wanted version, and does upkeep between them, until neither is left.
-    async fn tend(&self, copy: &Copy) -> Result<()> {
+    async fn keep_in_step(&self, copy: &SearchReplica) -> Result<()> {
         let idle = copy.state.lock().replica.take();
         let mut replica = match idle {
             Some(replica) => replica,
             None => {
                 let (disk, dir) = (copy.disk.clone(), copy.dir.clone());
-                let space = self.blobs.shared.space.clone();
+                let space = self.shared.space.clone();
                 let open =
                     move || disk.remove_dir_all(&dir).map(|()| Replica::open(disk, &dir, space));
-                self.blobs.shared.offload(open).await?.map_err(broken)?
+                self.shared.offload(open).await?.map_err(broken)?
             }
         };
         loop {
-            let (View { snapshot, manifest, complete }, is_busy) =
+            let (View { snapshot: records, manifest, complete }, is_busy) =
                 (replica.view(), replica.is_busy());
             let holds = manifest.map(|manifest| manifest.held());
             if holds.is_some() && !complete {
@@ -135,11 +135,11 @@ impl Publication {
             }
             let lacks = {
                 let mut state = copy.state.lock();
-                state.ready = holds.map(|held| (held.version, snapshot));
+                state.ready = holds.map(|held| (held.version, records));
                 copy.changed.notify_waiters();
                 let lacks = holds.is_none_or(|held| held.version < state.wanted);
                 if state.is_evicted || !(lacks || is_busy) {
-                    (state.replica, state.is_tended) = (Some(replica), false);
+                    (state.replica, state.has_task) = (Some(replica), false);
                     return Ok(());
                 }
                 lacks.then_some(state.wanted)
@@ -148,18 +148,20 @@ impl Publication {
                 (replica, ()) = self.with(replica, Replica::maintain).await?;
                 continue;
             };
-            replica =
-                match self.next(NO_DEVICE, &Poll { holds, ..Poll::default() }, version).await? {
-                    Next::Step(step) => self.take(copy, replica, step).await?,
-                    next => return Err(broken(format!("it can't follow the region: {next:?}"))),
-                };
+            replica = match self
+                .next(NO_DEVICE, &Poll { holds, ..Poll::default() }, Features::ALL, version)
+                .await?
+            {
+                Next::Step(step) => self.take(copy, replica, step).await?,
+                next => return Err(broken(format!("it can't follow the region: {next:?}"))),
+            };
         }
     }
 
     /// Takes one step, unless that has been collected or the copy is evicted meanwhile.
-    async fn take(&self, copy: &Copy, replica: Replica, step: Step) -> Result<Replica> {
+    async fn take(&self, copy: &SearchReplica, replica: Replica, step: Step) -> Result<Replica> {
         let _turn = match step.route {
-            Route::Compare => self.blobs.shared.copying.acquire().await.ok(),
+            Route::Compare => self.shared.copying.acquire().await.ok(),
             _ => None,
         };
         let (mut replica, mut download) = self.with(replica, |replica| replica.begin(step)).await?;
@@ -167,10 +169,7 @@ impl Publication {
             let part = match download.next(self).await {
                 Ok(part) => part,
                 Err(cellsync_replica::Error::Gone) => break,
-                Err(cellsync_replica::Error::Source(error)) => {
-                    return Err(error.downcast().map_or_else(broken, |error| *error));
-                }
-                Err(error) => return Err(broken(error)),
+                Err(error) => return Err(error.into()),
             };
             let is_last = part.is_last();
             (replica, ()) = self.with(replica, |replica| replica.install(part)).await?;
@@ -187,11 +186,11 @@ impl Publication {
         work: impl FnOnce(&mut Replica) -> cellsync_replica::Result<T> + Send + 'static,
     ) -> Result<(Replica, T)> {
         let work = move || work(&mut replica).map(|outcome| (replica, outcome));
-        self.blobs.shared.offload(work).await.map_err(broken)
+        self.shared.offload(work).await.map_err(broken)
     }
 }
 
-impl Drop for Copy {
+impl Drop for SearchReplica {
     fn drop(&mut self) {
         *self.state.get_mut() = State::default();
         // Searches that are under way keep their mapped files. The next start clears what is left.
@@ -211,6 +210,18 @@ impl Source for Publication {
             Ok(envelope) => sink(envelope.get(offset as usize..).unwrap_or_default()),
             Err(Error::Gone(_)) => Err(cellsync_replica::Error::Gone),
             Err(error) => Err(cellsync_replica::Error::Source(error.into())),
+        }
+    }
+}
+
+impl From<cellsync_replica::Error> for Error {
+    fn from(error: cellsync_replica::Error) -> Error {
+        match error {
+            cellsync_replica::Error::Source(error) => {
+                error.downcast().map_or_else(broken, |error| *error)
+            }
+            cellsync_replica::Error::Gone => Error::Gone(error.to_string()),
+            error => broken(error),
         }
     }
 }

@@ -16,7 +16,7 @@ const FADE_MS: f64 = 6.0 * 3_600_000.0;
 /// One entry of a region's chain of publications. Most add a version; some only take in held
 /// captures' receipts, or tidy up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Edition {
+pub struct Snapshot {
     /// Its slot in the chain.
     pub number: u64,
     /// The last slot of the region's log that it has taken in.
@@ -34,8 +34,8 @@ pub struct Edition {
     pub largest_cell: (u32, u32),
     pub codes: CodeQuality,
     /// The size of all packs that were ever published.
-    pub odometer: u64,
-    /// Whether this version passed a milestone of the odometer, or began an epoch.
+    pub pack_offset: u64,
+    /// Whether this version passed a milestone of the pack offset, or began an epoch.
     pub is_milestone: bool,
     /// The packs' sizes, each faded by its age over [`FADE_MS`] as of the manifest's time.
     pub recent_pack_bytes: f64,
@@ -47,7 +47,7 @@ pub struct Edition {
     pub restored_at: u64,
     /// The catalog at the end of each recent epoch, by its version.
     pub epoch_ends: Vec<(u64, Tree)>,
-    /// Parts that were staged before this edition can no longer be imported.
+    /// Parts that were staged before this snapshot can no longer be imported.
     pub parts_from: u64,
     /// When the trees were last written anew, or else first written.
     pub rewritten_unix_ms: u64,
@@ -60,7 +60,7 @@ pub struct Edition {
 pub struct CodeQuality {
     /// The share of the true top ten that they miss, when that was last measured.
     pub loss: Option<f32>,
-    /// [`Edition::next_serial`] at that time.
+    /// [`Snapshot::next_serial`] at that time.
     pub measured_at: u64,
     /// Bits that each value gets beyond the usual.
     pub extra_bits: u8,
@@ -68,8 +68,8 @@ pub struct CodeQuality {
     pub corrected_loss: Option<f32>,
 }
 
-impl Edition {
-    /// [`Edition::recent_pack_bytes`] as of a later time.
+impl Snapshot {
+    /// [`Snapshot::recent_pack_bytes`] as of a later time.
     pub fn faded_pack_bytes(&self, unix_ms: u64) -> f64 {
         let age_ms = unix_ms.saturating_sub(self.manifest.unix_ms);
         self.recent_pack_bytes * (-(age_ms as f64) / FADE_MS).exp()
@@ -99,18 +99,18 @@ impl Edition {
     }
 }
 
-impl State for Edition {
-    type Entry = Edition;
+impl State for Snapshot {
+    type Entry = Snapshot;
 
-    fn apply(&mut self, _: u64, entry: &Edition) {
+    fn apply(&mut self, _: u64, entry: &Snapshot) {
         self.clone_from(entry);
     }
 }
 
-/// An edition's sorted maps, or something for each of them.
+/// A snapshot's sorted maps, or something for each of them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trees<T = Tree> {
-    /// [`IdHash`] to [`Place`].
+    /// [`IdHash`] to [`CatalogEntry`].
     pub catalog: T,
     /// [`IdHash::within`] a cell to [`Coded`].
     pub cells: T,
@@ -129,7 +129,7 @@ pub struct Trees<T = Tree> {
     /// Recent version to the sealed pack that leads on from it.
     pub packs: T,
     /// Device and version to receipts.
-    pub ledger: T,
+    pub receipts: T,
 }
 
 impl<T> Trees<T> {
@@ -144,9 +144,9 @@ impl<T> Trees<T> {
             digests,
             links,
             packs,
-            ledger,
+            receipts,
         } = self;
-        [catalog, cells, originals, table, anchors, anchor_uses, digests, links, packs, ledger]
+        [catalog, cells, originals, table, anchors, anchor_uses, digests, links, packs, receipts]
     }
 
     pub fn each_mut(&mut self) -> [&mut T; 10] {
@@ -160,24 +160,24 @@ impl<T> Trees<T> {
             digests,
             links,
             packs,
-            ledger,
+            receipts,
         } = self;
-        [catalog, cells, originals, table, anchors, anchor_uses, digests, links, packs, ledger]
+        [catalog, cells, originals, table, anchors, anchor_uses, digests, links, packs, receipts]
     }
 }
 
 /// From one published version to the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Link {
-    /// The last edition that had the earlier version.
-    pub edition: u64,
+    /// The last snapshot that had the earlier version.
+    pub snapshot: u64,
     pub target: Manifest,
-    /// [`Edition::odometer`] before and after.
-    pub odometer: (u64, u64),
+    /// [`Snapshot::pack_offset`] before and after.
+    pub pack_offset: (u64, u64),
     /// Whether the earlier version was a milestone.
     pub is_shared: bool,
     /// Whether the target is the first version of an epoch.
-    pub regroups: bool,
+    pub begins_epoch: bool,
 }
 
 /// Stands for an id: its [`Key`], and 48 more bits that tell apart ids with one key.
@@ -219,7 +219,7 @@ impl IdHash {
 
 /// Where a record is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
+pub struct CatalogEntry {
     pub cell: Cell,
     /// Its original's.
     pub serial: u64,
@@ -235,7 +235,7 @@ pub struct Coded<'a> {
 }
 
 /// A record as it was given.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Original<'a> {
     pub id: &'a str,
     pub payload: &'a str,

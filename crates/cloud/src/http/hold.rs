@@ -1,0 +1,113 @@
+//! Holding a poll open until there is something to say.
+//!
+//! The wait comes before the poll's checks. So it takes no admission slot, and the answer is as
+//! fresh as any other: the token is checked, and the log is read, only once the wait is over.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::HeaderMap;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use cellsync_protocol::routes::{self, KEEP_ALIVE_INTERVAL};
+use cellsync_protocol::{self as protocol, Poll, PollReply, Token, open};
+use cellsync_server::{bearer, read_body};
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+
+use super::auth::{Access, Need};
+use super::relay::MAX_SYNC_BYTES;
+use super::sync::{Freshness, answer, features, reply};
+use super::{Answer, RegionName, Shared};
+use crate::cluster::PEER_KEY;
+use crate::control::Control;
+use crate::node::Cloud;
+use crate::region::RegionState;
+
+/// How many of one device's polls a node holds at once: one for each of its regions, and those that
+/// it lost to a cut.
+const MAX_HELD_POLLS: usize = 64;
+
+/// For how long a poll asks to be held.
+fn asked_hold(headers: &HeaderMap) -> Option<Duration> {
+    let seconds: u64 = headers.get(routes::HOLD_HEADER)?.to_str().ok()?.parse().ok()?;
+    features(headers).hold.then(|| Duration::from_secs(seconds.min(routes::MAX_HOLD_SECONDS)))
+}
+
+/// Lets a poll go on once memory no longer says that its device is in step, or its hold is over.
+pub(super) async fn hold(
+    State(cloud): Shared,
+    RegionName(region): RegionName,
+    request: Request,
+    next: Next,
+) -> Answer<Response> {
+    let Some(hold) = asked_hold(request.headers()) else { return Ok(next.run(request).await) };
+    let (parts, body) = request.into_parts();
+    let body = read_body(body, MAX_SYNC_BYTES).await?;
+    // Boxed, so that a poll that only waits carries no room for it.
+    if let Some(idle) = Box::pin(Idle::check(&cloud, &region, &parts.headers, &body)).await
+        && let Some(_held) = cloud.held_polls.enter(&idle.token.device, MAX_HELD_POLLS)
+    {
+        cloud.wait_for_news(&region, hold, |state, control| idle.is_over(state, control)).await;
+    }
+    Ok(next.run(Request::from_parts(parts, body.into())).await)
+}
+
+/// What a device that has nothing to do knows already.
+struct Idle {
+    token: Token,
+    assigned: Vec<String>,
+    version: u64,
+    keep_captures: u64,
+}
+
+impl Idle {
+    /// There is none unless, as far as this node has seen, the poll's answer would tell nothing new.
+    async fn check(cloud: &Cloud, region: &str, headers: &HeaderMap, body: &[u8]) -> Option<Idle> {
+        let access = Access::likely(cloud, Need::Token, headers).await.ok()?;
+        let token = bearer(headers).ok()?.parse().ok()?;
+        let poll: Poll = open(body).ok()?;
+        let reply = answer(cloud, &access, region, headers, poll, Freshness::Seen).await.ok()?;
+        let settings = headers.get(routes::SETTINGS_HEADER);
+        let knows_settings = settings.is_none_or(|tag| *tag == reply.settings_tag());
+        let is_idle = reply.next == protocol::Next::InStep && !reply.lost_writes && knows_settings;
+        let PollReply { assigned, head: version, keep_captures, .. } = reply;
+        is_idle.then_some(Idle { token, assigned, version, keep_captures })
+    }
+
+    fn is_over(&self, state: &RegionState, control: &Control) -> bool {
+        (state.version, state.keep_captures) != (self.version, self.keep_captures)
+            || control.holder(&self.token).is_none_or(|device| device.regions != self.assigned)
+    }
+}
+
+/// Keeps the connection of a long hold from looking idle. It runs on the node that has the device's
+/// connection, because a relayed reply arrives whole.
+pub(super) async fn keep_alive(State(cloud): Shared, request: Request, next: Next) -> Response {
+    let is_long = asked_hold(request.headers()).is_some_and(|hold| hold > KEEP_ALIVE_INTERVAL);
+    if !is_long || request.headers().contains_key(PEER_KEY) {
+        return next.run(request).await;
+    }
+    let mut answering = Box::pin(next.run(request));
+    if let Ok(response) = timeout(KEEP_ALIVE_INTERVAL, &mut answering).await {
+        return response;
+    }
+    let zero = || Bytes::from_static(&[0]);
+    let rest = stream::unfold(
+        Some(Box::pin(cloud.context.until_killed(answering))),
+        move |answering| async move {
+            let mut answering = answering?;
+            let Ok(response) = timeout(KEEP_ALIVE_INTERVAL, &mut answering).await else {
+                return Some((zero(), Some(answering)));
+            };
+            let message = response.filter(|response| response.status().is_success())?.into_body();
+            Some((to_bytes(message, MAX_SYNC_BYTES).await.ok()?, None))
+        },
+    );
+    let body = stream::iter([zero()]).chain(rest).map(Ok::<_, Infallible>);
+    // Without this header, nginx would keep the zeros to itself.
+    ([("x-accel-buffering", "no")], reply(Body::from_stream(body))).into_response()
+}

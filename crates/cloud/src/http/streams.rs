@@ -1,0 +1,163 @@
+//! Whole regions out, as exports and bundles.
+//!
+//! A task makes each stream, and passes it on in small chunks. It gives up on a reader that takes
+//! nothing, which then holds only a few chunks of the node's memory.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use cellsync_replica::Bundle;
+use cellsync_server::ApiError;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use serde::Deserialize;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::auth::Access;
+use super::regions::existing;
+use super::{Answer, RegionName, Shared};
+use crate::api::{CHECKED_END_HEADER, Record, VERSION_HEADER, stream_end};
+use crate::node::{Cloud, Served};
+use crate::publisher::Published;
+use crate::region::history::Given;
+use crate::{Error, Result};
+
+/// How many streams a node makes at once. Each takes about 40 MB.
+const MAX_STREAMS: usize = 16;
+const CHUNK_BYTES: usize = 64 << 10;
+/// How long a reader may take for one chunk.
+const READER_PATIENCE: Duration = Duration::from_secs(60);
+
+pub(super) async fn export(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    headers: HeaderMap,
+) -> Answer<Response> {
+    let lines = match existing(&cloud, access.control(), &region)? {
+        None => stream::empty().boxed(),
+        Some(served) => {
+            caught_up(&served, &region).await?;
+            let host = cloud.context.host.clone();
+            let lines = move |records| {
+                let host = host.clone();
+                async move { host.offload(|| json_lines(records)).await }
+            };
+            served.publication.clone().export().and_then(lines).boxed()
+        }
+    };
+    Ok(([(CONTENT_TYPE, "application/jsonl")], send(&cloud, &headers, lines)?).into_response())
+}
+
+fn json_lines(records: Vec<Given>) -> Result<Bytes> {
+    let mut lines = Vec::new();
+    for record in records {
+        serde_json::to_writer(&mut lines, &Record::from(record))
+            .map_err(|error| Error::Damaged(format!("a stored payload is not JSON: {error}")))?;
+        lines.push(b'\n');
+    }
+    Ok(lines.into())
+}
+
+/// Where a bundle's download was cut.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Resume {
+    version: Option<u64>,
+    #[serde(default)]
+    offset: u64,
+}
+
+pub(super) async fn bundle(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    resume: std::result::Result<Query<Resume>, QueryRejection>,
+    headers: HeaderMap,
+) -> Answer<Response> {
+    let Query(Resume { version, mut offset }) = resume?;
+    let empty = || ApiError::conflict("the collection has no records yet");
+    let served = existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
+    let newest = caught_up(&served, &region).await?.manifest;
+    let manifest = match version {
+        Some(version) => served.publication.manifest(version).await?,
+        None if offset == 0 => newest,
+        None => return Err(ApiError::invalid("an offset needs the version that it is in")),
+    };
+    let version = manifest.version;
+    let collection = served.replay.collection.clone();
+    let sections = Bundle::sections(collection, region, manifest, served.publication.clone());
+    // A version's bundle is always the same bytes, so resuming is only skipping some.
+    let rest = sections.map_err(Error::from).map_ok(move |section| {
+        let skipped = offset.min(section.len() as u64);
+        offset -= skipped;
+        section.slice(skipped as usize..)
+    });
+    let described = [
+        (CONTENT_TYPE.as_str(), "application/octet-stream"),
+        (VERSION_HEADER, &version.to_string()),
+    ];
+    Ok((described, send(&cloud, &headers, rest.boxed())?).into_response())
+}
+
+async fn caught_up(served: &Arc<Served>, region: &str) -> Answer<Published> {
+    let (head, published) = served.catch_up().await?;
+    match head.state.is_deleted() {
+        true => Err(ApiError::not_found(format!("there is no region {region}"))),
+        false => Ok(published),
+    }
+}
+
+/// A reply of `content`, which breaks off if that fails, and else ends as the request asked.
+fn send(
+    cloud: &Cloud,
+    asked: &HeaderMap,
+    mut content: BoxStream<'static, Result<Bytes>>,
+) -> Answer<Response> {
+    let busy = || {
+        ApiError::overloaded(format!(
+            "this node is sending {MAX_STREAMS} exports and bundles already"
+        ))
+    };
+    let turn = cloud.streams.enter("", MAX_STREAMS).ok_or_else(busy)?;
+    let is_checked = asked.contains_key(CHECKED_END_HEADER);
+    // `None` is the end. Without it the stream was cut.
+    let (sender, receiver) = mpsc::channel::<Option<Bytes>>(2);
+    cloud.context.spawn(async move {
+        let pass = async |chunk| timeout(READER_PATIENCE, sender.send(chunk)).await.ok()?.ok();
+        let all = async {
+            let mut len = 0;
+            while let Some(bytes) = content.next().await {
+                let bytes =
+                    bytes.inspect_err(|error| tracing::warn!(%error, "broke off a stream")).ok()?;
+                // Copies, as a slice would pin the whole.
+                for chunk in bytes.chunks(CHUNK_BYTES) {
+                    pass(Some(Bytes::copy_from_slice(chunk))).await?;
+                }
+                len += bytes.len() as u64;
+            }
+            if is_checked {
+                pass(Some(Bytes::copy_from_slice(&stream_end(len)))).await?;
+            }
+            pass(None).await
+        };
+        all.await;
+        drop(turn);
+    });
+    let chunks = stream::try_unfold(receiver, |mut receiver| async move {
+        let chunk = receiver.recv().await.ok_or(std::io::Error::from(ErrorKind::UnexpectedEof))?;
+        Ok::<_, std::io::Error>(chunk.map(|chunk| (chunk, receiver)))
+    });
+    let confirmed = is_checked.then_some([(CHECKED_END_HEADER, "1")]);
+    Ok((confirmed, Body::from_stream(chunks.fuse())).into_response())
+}

@@ -1,0 +1,96 @@
+//! Logging the back office's changes, no faster than they can be published.
+//!
+//! A read waits until every write confirmed before it is published. Logging is far quicker than
+//! publishing, so without a limit a bulk load would hold up reads and syncs for minutes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, RwLock, RwLockWriteGuard, Semaphore};
+use tokio::time::timeout;
+
+use super::{Cloud, Served};
+use crate::control::Control;
+use crate::publisher::Goal;
+use crate::region::{Batch, Ticket, Write, fault};
+use crate::{Error, Result};
+
+/// How long a write waits for its turn before it is refused. Proxies give up after a minute.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The changes that this node has logged in one region, and that are not yet published.
+pub(super) struct Backlog {
+    /// A permit for each record that may still join them.
+    room: Arc<Semaphore>,
+    /// The most that one write takes, so that the next can be logged while it is published.
+    half: u32,
+    /// Writes share it while they are logged.
+    open: RwLock<()>,
+}
+
+impl Backlog {
+    pub fn new(records: u32) -> Backlog {
+        let room = Arc::new(Semaphore::new(records as usize));
+        Backlog { room, half: records.div_ceil(2), open: RwLock::default() }
+    }
+
+    /// Waits for the writes under way, and holds back all others.
+    pub async fn pause(&self) -> RwLockWriteGuard<'_, ()> {
+        self.open.write().await
+    }
+}
+
+impl Cloud {
+    /// Logs `batch` in a region that `control` has, and returns its version once that is durable.
+    pub async fn change(
+        &self,
+        control: &Control,
+        region: &str,
+        ticket: Ticket,
+        batch: Batch,
+    ) -> Result<u64> {
+        if control.collection().is_none() && batch.patched.is_empty() {
+            return self.region(region).write(Write::Change(ticket, batch)).await;
+        }
+        let served = self.served(control, region)?;
+        if !batch.patched.is_empty() {
+            served.catch_up().await?;
+            if let Some(at) = served.publication.first_absent(&batch.patched).await? {
+                let absent =
+                    fault("patch", at, &batch.patched[at], "the region has no such record");
+                // The record may have been deleted after an earlier copy of this very request.
+                let answer = served.log().head().await?.state.answer_to(ticket.request);
+                return answer.ok_or(Error::NotFound(absent.to_string()));
+            }
+            self.require_current_format().await?;
+        }
+        served.log_in_turn(ticket, batch).await
+    }
+}
+
+impl Served {
+    async fn log_in_turn(self: &Arc<Self>, ticket: Ticket, batch: Batch) -> Result<u64> {
+        let backlog = &self.backlog;
+        let records = backlog.half.min(batch.count as u32);
+        let turn = async {
+            let room = backlog.room.clone().acquire_many_owned(records).await;
+            (room.expect("it is never closed"), backlog.open.read().await)
+        };
+        let busy =
+            |_| Error::Overloaded("the region's earlier writes are still being published".into());
+        let (room, _open) = timeout(PATIENCE, turn).await.map_err(busy)?;
+        let version = self.log().write(Write::Change(ticket, batch)).await?;
+        self.context.spawn(self.clone().free_once_published(version, room));
+        Ok(version)
+    }
+
+    /// If publishing fails, the room is freed all the same: confirming a write needs the log alone.
+    async fn free_once_published(self: Arc<Self>, version: u64, _room: OwnedSemaphorePermit) {
+        // While the next write has room, this one can be published together with later ones.
+        if self.backlog.room.available_permits() >= self.backlog.half as usize {
+            let published = self.publication.until_reached(Goal::Version(version));
+            _ = timeout(self.context.tuning.publish_interval, published).await;
+        }
+        _ = self.publish(version).await;
+    }
+}

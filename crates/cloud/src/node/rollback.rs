@@ -1,0 +1,40 @@
+//! Rolling a region back to an earlier version.
+
+use super::Cloud;
+use crate::control::Control;
+use crate::region::{Ticket, Write};
+use crate::{Error, Result};
+
+impl Cloud {
+    /// Undoes the back office's writes after version `to`, and returns the new version once devices
+    /// can sync it.
+    pub async fn roll_back(
+        &self,
+        control: &Control,
+        region: &str,
+        ticket: Ticket,
+        to: u64,
+    ) -> Result<u64> {
+        let served = self.served(control, region)?;
+        let (publication, history) = (&served.publication, &served.replay);
+        let _turn = publication.turn_for_whole_region().await?;
+        let (head, _) = served.catch_up().await?;
+        if to > head.state.version {
+            let newest = head.state.version;
+            return Err(Error::Invalid(format!(
+                "{region} has no version {to}: its newest is {newest}"
+            )));
+        }
+        if head.state.answer_to(ticket.request).is_none() {
+            publication.check_rollback(to, history).await?;
+            self.require_current_format().await?;
+        }
+        let version = served.log().write(Write::Rollback { ticket, to }).await?;
+        // The log holds only the version's number, so a rollback is confirmed by its publication.
+        served.publish(version).await?;
+        if !publication.keeps(to, history).await? {
+            return Err(Error::Unavailable(format!("version {to} expired meanwhile")));
+        }
+        Ok(version)
+    }
+}

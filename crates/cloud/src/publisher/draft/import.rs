@@ -1,0 +1,107 @@
+//! Taking an import's staged parts into a draft.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cellsync_protocol::Digest;
+use futures::TryStreamExt;
+
+use super::Draft;
+use super::changes::{NetChange, NetChanges};
+use crate::Result;
+use crate::publisher::diff::{Difference, differences};
+use crate::publisher::import::{Staged, read_staged};
+use crate::publisher::snapshot::{IdHash, Original};
+use crate::publisher::storage::{RunWriter, SortedRun, decode};
+
+/// About the largest record, for sizing a batch of them.
+const LARGE_RECORD_BYTES: usize = 4096;
+
+impl Draft<'_> {
+    pub(super) async fn import(&mut self, names: &[Digest]) -> Result<()> {
+        let Some(staged) = self.region.parts.load(&self.snapshot, names).await? else {
+            // Stopping here would stop the region for good. The importer has long given up.
+            tracing::error!(
+                version = self.version,
+                "an import's parts expired before it was logged"
+            );
+            return Ok(());
+        };
+        let mut rows = differences(&self.blobs, &self.snapshot, &staged).await?;
+        // More than a batch of new payloads fit in no pack, so devices would fetch the codes anyway.
+        let is_patch = |row: &&mut Difference| **row == Difference::Payload;
+        if rows.iter_mut().filter(is_patch).count()
+            > self.shared.tuning.batch_bytes / LARGE_RECORD_BYTES
+        {
+            rows.iter_mut().filter(is_patch).for_each(|row| *row = Difference::Vector);
+        }
+
+        // No id occurs twice, as the import was checked before it was logged.
+        let ids = staged.iter().flat_map(|part| &part.ids).zip(&rows);
+        let mut replaced =
+            Vec::from_iter(ids.filter(|id| *id.1 == Difference::Vector).map(|id| id.0.0));
+        replaced.sort_unstable();
+        self.delete(&replaced, &BTreeMap::new()).await?;
+        drop(replaced);
+
+        let adopts = rows.iter().all(|row| matches!(row, Difference::Added | Difference::Vector));
+        let (run, patches) = match adopts {
+            true => (self.adopt(&staged).await?, Vec::new()),
+            false => self.copy_differences(&staged, &rows).await?,
+        };
+        drop((staged, rows));
+        if !patches.is_empty() {
+            let put = |original| {
+                decode(original).map(|new: Original| (IdHash::of(new.id), NetChange::Put(new)))
+            };
+            let patches = patches.iter().map(|original| put(original)).collect::<Result<_>>()?;
+            self.write(NetChanges(patches)).await?;
+            self.flush().await?;
+        }
+        let Some(run) = run else { return Ok(()) };
+        self.snapshot.trees.originals.push(&mut self.writer, run).await?;
+        self.writer.upload_all().await?;
+
+        if self.is_recall_check_due(run.entries) {
+            self.truth = Some(self.ground_truth_before(run.first as u64).await?);
+        }
+        let arrivals = self.route_all(Some(run).into(), adopts).await?;
+        self.encode(arrivals).await
+    }
+
+    /// Staged parts are sorted runs already, so they become originals as they lie.
+    async fn adopt(&mut self, staged: &[Staged]) -> Result<Option<SortedRun>> {
+        let (mut joined, runs) = (RunWriter::default(), staged.iter().map(|part| part.run));
+        joined
+            .adopt_in_sequence(&self.blobs, runs.collect(), &mut self.snapshot.next_serial)
+            .await?;
+        Ok(joined.finish(&mut self.writer))
+    }
+
+    /// A run of the originals that need a code, and those that only have a new payload.
+    async fn copy_differences(
+        &mut self,
+        staged: &[Staged],
+        rows: &[Difference],
+    ) -> Result<(Option<SortedRun>, Vec<Bytes>)> {
+        let (blobs, mut rows) = (self.blobs.clone(), rows.iter());
+        let (mut run, mut patches) = (RunWriter::default(), Vec::new());
+        let mut parts = read_staged(&blobs, staged);
+        while let Some(originals) = parts.try_next().await? {
+            for ((_, original), row) in originals.iter().zip(&mut rows) {
+                self.receipts.touched(decode::<Original>(original)?.id, self.version);
+                match row {
+                    Difference::Same => {}
+                    Difference::Payload => patches.push(Bytes::copy_from_slice(original)),
+                    Difference::Added | Difference::Vector => {
+                        let serial = self.snapshot.next_serial.into();
+                        run.push(&mut self.writer, serial, Some(original));
+                        self.snapshot.next_serial += 1;
+                    }
+                }
+            }
+            self.writer.upload_full().await?;
+        }
+        Ok((run.finish(&mut self.writer), patches))
+    }
+}

@@ -1,0 +1,172 @@
+//! Undoing the back office's writes since an earlier version.
+//!
+//! The result is what the region would hold had only devices written since. Records come back with
+//! the very codes that they had, so a tablet that never took the undone versions downloads none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellsync_codec::{AnchorId, Anchors};
+
+use super::Draft;
+use super::changes::NetChanges;
+use crate::publisher::metadata::RegionMetadata;
+use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Snapshot};
+use crate::publisher::storage::{Entry, decode};
+use crate::region::history::{Change, History};
+use crate::{Error, Result};
+
+/// What the log holds after the snapshot that a rollback starts from.
+#[derive(Default)]
+struct Since {
+    /// The changes that lead on to the wanted version, which may never have been published alone.
+    /// They are less than one snapshot's worth.
+    up_to_version: Vec<Change>,
+    /// Each id that a device wrote after that version, with the slot of its last such write.
+    by_devices: BTreeMap<IdHash, u64>,
+}
+
+impl Draft<'_> {
+    pub(super) async fn roll_back(&mut self, to: u64, history: &dyn History) -> Result<()> {
+        if to >= self.snapshot.manifest.version {
+            return Ok(());
+        }
+        let base = match self.region.rollback_base(&self.snapshot, to, history).await {
+            Err(Error::Gone(cause)) => {
+                // Stopping here would stop the region for good. The caller is not told of success.
+                tracing::error!(version = self.version, cause, "a rollback was logged too late");
+                return Ok(());
+            }
+            base => base?.0,
+        };
+        let Since { up_to_version, by_devices } = self.read_since(&base, to, history).await?;
+        self.restore(&base, &by_devices).await?;
+
+        let mut net = NetChanges::default();
+        up_to_version.iter().for_each(|change| net.add(change));
+        net.0.retain(|id, _| !by_devices.contains_key(id));
+        self.flush().await?;
+        self.write(net).await?;
+        self.write_again(&by_devices, history).await
+    }
+
+    async fn read_since(&self, base: &Snapshot, to: u64, history: &dyn History) -> Result<Since> {
+        let (mut since, mut slot) = (Since::default(), base.slot);
+        while slot < self.snapshot.slot {
+            for commit in history.after(slot).await? {
+                slot = commit.slot;
+                let changes = commit.changes.into_iter().filter(|_| slot <= self.snapshot.slot);
+                for (version, change) in changes {
+                    if version <= to {
+                        since.up_to_version.push(change);
+                    } else if let Some(id) = written_by_device(&change) {
+                        since.by_devices.insert(id, slot);
+                    }
+                }
+            }
+        }
+        Ok(since)
+    }
+
+    /// Gives every id but those `spared` the record that it has in `base`, or none.
+    async fn restore(&mut self, base: &Snapshot, spared: &BTreeMap<IdHash, u64>) -> Result<()> {
+        let (blobs, bytes) = (self.blobs.clone(), self.shared.tuning.blob_bytes);
+        let (mut removed, mut keys, mut serials) = (Vec::new(), Vec::new(), Vec::new());
+        let catalogs = [&self.snapshot.trees.catalog, &base.trees.catalog];
+        let mut scan = catalogs[0].scan_beside(catalogs[1], bytes);
+        while let Some(pairs) = scan.next(&blobs).await? {
+            for (id, pair) in pairs.into_iter().filter(|(id, _)| !spared.contains_key(&IdHash(*id)))
+            {
+                let [now, then] =
+                    pair.map(|entry| entry.map(|e| decode::<CatalogEntry>(&e)).transpose());
+                let (now, then) = (now?, then?);
+                // A serial number stands for one content, for good.
+                if now.map(|now| now.serial) != then.map(|then| then.serial) {
+                    removed.extend(now.map(|_| id));
+                    keys.extend(then.map(|then| IdHash(id).within(then.cell)));
+                    serials.extend(then.map(|then| u128::from(then.serial)));
+                }
+            }
+        }
+        self.delete(&removed, &BTreeMap::new()).await?;
+
+        keys.sort_unstable();
+        let anchors = RegionMetadata::load(&self.shared.space, &blobs, base).await?.anchors;
+        for keys in base.trees.cells.batches(&blobs, &keys).await? {
+            let mut entries = base.trees.cells.get_many(&blobs, keys).await?;
+            if base.manifest.epoch != self.epoch {
+                entries = self.in_current_cells(&anchors, entries).await?;
+            }
+            self.restore_codes(&anchors, entries)?;
+            self.flush_if_large().await?;
+        }
+        serials.sort_unstable();
+        for serials in base.trees.originals.batches(&blobs, &serials).await? {
+            for (serial, original) in base.trees.originals.get_many(&blobs, serials).await? {
+                self.edit_bytes += original.len();
+                self.edits.originals.insert(serial, Some(original));
+            }
+            self.flush_if_large().await?;
+        }
+        Ok(())
+    }
+
+    /// Inserts `entries` of the tree of cells, and those of their `anchors` that have been dropped.
+    fn restore_codes(&mut self, anchors: &Anchors, entries: Vec<Entry>) -> Result<()> {
+        let mut needed = BTreeSet::<AnchorId>::new();
+        for (_, coded) in &entries {
+            needed.extend(anchors.needed_by(decode::<Coded>(coded)?.record.code));
+        }
+        for id in needed {
+            if self.metadata.anchors.get(id).is_none() {
+                let lost = || Error::Damaged("a kept version lacks an anchor".into());
+                self.add_anchor(id, anchors.get(id).ok_or_else(lost)?.clone())?;
+            }
+        }
+        entries.into_iter().try_for_each(|(key, coded)| {
+            let (cell, id) = IdHash::split(key);
+            self.insert(cell, id, coded)
+        })
+    }
+
+    /// The same entries of an older epoch's tree of cells, under their keys in this epoch.
+    async fn in_current_cells(&self, anchors: &Anchors, entries: Vec<Entry>) -> Result<Vec<Entry>> {
+        let (router, anchors) = (self.router().await?, anchors.clone());
+        let route = move || {
+            let cells = router.cells_of_codes(&anchors, &entries)?;
+            let moved =
+                |((key, coded), cell): (Entry, _)| (IdHash::split(key).1.within(cell), coded);
+            Ok(entries.into_iter().zip(cells).map(moved).collect())
+        };
+        self.shared.offload(route).await
+    }
+
+    /// Repeats the last write that a device made to each id, given its slot. That changes nothing
+    /// unless the back office wrote the id afterwards.
+    async fn write_again(
+        &mut self,
+        last: &BTreeMap<IdHash, u64>,
+        history: &dyn History,
+    ) -> Result<()> {
+        let mut slots: BTreeSet<u64> = last.values().copied().collect();
+        while let Some(&first) = slots.first() {
+            let (commits, mut net) = (history.after(first - 1).await?, NetChanges::default());
+            for commit in commits.iter().filter(|commit| slots.remove(&commit.slot)) {
+                for (_, change) in &commit.changes {
+                    if written_by_device(change)
+                        .is_some_and(|id| last.get(&id) == Some(&commit.slot))
+                    {
+                        net.add(change);
+                    }
+                }
+            }
+            self.flush().await?;
+            self.write(net).await?;
+        }
+        Ok(())
+    }
+}
+
+fn written_by_device(change: &Change) -> Option<IdHash> {
+    let is_devices = matches!(change, Change::Share(_) | Change::DeviceDelete(_));
+    change.id().filter(|_| is_devices).map(IdHash::of)
+}

@@ -1,0 +1,55 @@
+//! Which earlier versions a region can be rolled back to.
+
+use super::Publication;
+use super::snapshot::{Link, Snapshot};
+use super::storage::decode;
+use crate::region::history::History;
+use crate::{Error, Result};
+
+impl Publication {
+    /// Checks that the region could be rolled back to `version`, which is published.
+    pub async fn check_rollback(&self, version: u64, history: &dyn History) -> Result<()> {
+        let newest = self.refresh().await?;
+        if version >= newest.manifest.version {
+            return Ok(());
+        }
+        let window = self.shared.tuning.rollback_window;
+        match self.rollback_base(&newest, version, history).await {
+            Ok((_, superseded_ms)) if !self.has_lasted(superseded_ms, window) => Ok(()),
+            Ok(_) | Err(Error::Gone(_)) => Err(Error::Gone(format!(
+                "version {version} is no longer kept: a region can be rolled back by {} days at most",
+                window.as_secs() / 86_400
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether all that a rollback to `version` reads is still kept. Then no rollback to it so far
+    /// can have been skipped.
+    pub async fn keeps(&self, version: u64, history: &dyn History) -> Result<bool> {
+        match self.rollback_base(&*self.refresh().await?, version, history).await {
+            Err(Error::Gone(_)) => Ok(false),
+            base => base.map(|_| true),
+        }
+    }
+
+    /// The last snapshot at or before `version`, which is below `newest`'s, and when it was
+    /// superseded. It is [`Error::Gone`] if that, or the log after it, has been collected.
+    pub(super) async fn rollback_base(
+        &self,
+        newest: &Snapshot,
+        version: u64,
+        history: &dyn History,
+    ) -> Result<(Snapshot, u64)> {
+        let gone = || Error::Gone(format!("version {version} is not kept"));
+        let (from, link) =
+            newest.trees.links.last_up_to(&self.blobs, version.into()).await?.ok_or_else(gone)?;
+        let link: Link = decode(&link)?;
+        if link.snapshot.max(1) < self.chain.floor().await? {
+            return Err(gone());
+        }
+        let base = self.snapshot_at(newest, from as u64).await?;
+        history.after(base.slot).await?;
+        Ok((base, link.target.unix_ms))
+    }
+}

@@ -1,0 +1,129 @@
+//! What patches, repeated writes and rollbacks cost a tablet, and what they leave in the store.
+
+use super::scenarios::{small, started};
+use super::*;
+
+const RECORDS: u32 = 2000;
+
+/// The bytes that a tablet downloads to get in step.
+async fn cost(tablet: &mut Tablet, world: &World, node: &Publisher) -> usize {
+    world.publish(node).await;
+    let before = tablet.downloaded;
+    tablet.sync(world, node).await;
+    tablet.downloaded - before
+}
+
+fn all_records(world: &World) -> Vec<Given> {
+    world.model.lock().records.values().cloned().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_payload_comes_without_its_code_to_a_tablet_that_can_take_that() {
+    let (mut world, node, mut new) = started(small(), RECORDS).await;
+    let mut old = Tablet { features: Features::default(), ..Tablet::new("bo") };
+    old.sync(&world, &node).await;
+    let held = new.replica.view().snapshot;
+    let code_bytes: usize = (0..100).map(|id| held.get(&id.to_string()).unwrap().code.len()).sum();
+    let with_payload = |id: u32| Given {
+        payload: "1".into(),
+        ..world.model.lock().records[&id.to_string()].clone()
+    };
+
+    // By each kind of write, in versions that are merged into one step.
+    let (upserts, imports) =
+        (Vec::from_iter((0..30).map(with_payload)), (30..60).map(with_payload).collect());
+    world.log(upserts.into_iter().map(Change::Upsert));
+    world.publish(&node).await;
+    let part = node.region(REGION).stage(part_of(&imports as &Vec<_>)).await.unwrap();
+    world.model.lock().log(vec![Change::Import { parts: vec![part] }], imports);
+    world.log((50..101).map(|id| Change::Patch { id: id.to_string(), payload: "2".into() }));
+    world.publish(&node).await;
+    let moved = world.record("100".into());
+    world.log([Change::Upsert(moved)]);
+
+    let (slim, whole) = (cost(&mut new, &world, &node).await, cost(&mut old, &world, &node).await);
+    assert_eq!(whole - slim, code_bytes);
+    assert_eq!(new.replica.view().manifest, old.replica.view().manifest);
+    assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writing_what_is_there_already_sends_nothing() {
+    let (mut world, node, mut tablet) = started(small(), RECORDS).await;
+    let mut same = all_records(&world);
+    world.log(same[..500].iter().cloned().map(Change::Upsert));
+    assert!(cost(&mut tablet, &world, &node).await < 30);
+    same.reverse();
+    world.import(&node, same.clone()).await;
+    assert!(cost(&mut tablet, &world, &node).await < 30);
+
+    same[7].payload = "7".into();
+    same[8].vector[0] += 1.0;
+    same.extend(world.records(RECORDS..RECORDS + 3));
+    let region = node.region(REGION);
+    let preview =
+        region.preview_import(&[region.stage(part_of(&same)).await.unwrap()]).await.unwrap();
+    assert_eq!((preview.added, preview.changed, preview.unchanged), (3, 2, u64::from(RECORDS) - 2));
+    world.import(&node, same).await;
+    assert!(cost(&mut tablet, &world, &node).await < 1000);
+    assert_eq!(region.verify().await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_missed_a_bad_import_downloads_no_record_after_its_rollback() {
+    let tuning = PublishTuning { pack_bytes: 16 << 10, ..small() };
+    let (mut world, node, mut offline) = started(tuning, RECORDS).await;
+    let (good, whole, mut online) = (world.head(), offline.downloaded, Tablet::new("bo"));
+    let bad = world.records(0..RECORDS + 500);
+    world.import(&node, bad).await;
+    cost(&mut online, &world, &node).await;
+    world.retrain(&node).await;
+    world.log([Change::Rollback { to: good }]);
+
+    let members = 8 * RECORDS as usize;
+    assert!(cost(&mut offline, &world, &node).await < members + whole / 20);
+    cost(&mut online, &world, &node).await;
+    world.log([Change::Rollback { to: good }]);
+    assert!(cost(&mut online, &world, &node).await < 30);
+    assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_can_be_rolled_back_to_for_seven_days() {
+    let (mut world, node, mut tablet) = started(small(), 50).await;
+    let (region, good) = (node.region(REGION), world.head());
+    world.age(&node, 30).await;
+    world.churn(&node, 0, 50).await;
+    world.age(&node, 6).await;
+    region.check_rollback(good, &world.model).await.unwrap();
+    world.age(&node, 1).await;
+    assert!(matches!(region.check_rollback(good, &world.model).await, Err(Error::Gone(_))));
+    assert!(region.keeps(good, &world.model).await.unwrap());
+
+    // A node that was paused for days may still log it, which must not stop the region.
+    world.age(&node, 2).await;
+    assert!(!region.keeps(good, &world.model).await.unwrap());
+    let head = world.head();
+    world.log([Change::Rollback { to: head }]);
+    world.model.lock().commits.last_mut().unwrap().changes[0].1 = Change::Rollback { to: good };
+    cost(&mut tablet, &world, &node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_rollback_a_patch_or_a_deletion_of_the_region_removes_is_erased() {
+    for undo in [
+        Change::Rollback { to: 2 },
+        Change::Patch { id: "secret".into(), payload: String::new() },
+        Change::Clear,
+    ] {
+        let (mut world, node, mut tablet) = started(small(), 500).await;
+        let secret = Given { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
+        world.import(&node, vec![secret]).await;
+        cost(&mut tablet, &world, &node).await;
+        world.log([undo.clone()]);
+        cost(&mut tablet, &world, &node).await;
+        world.age(&node, 46).await;
+        assert!(!world.stores("top secret").await, "{undo:?}");
+        assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
+    }
+}

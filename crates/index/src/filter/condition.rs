@@ -1,70 +1,68 @@
-//! What a filter asks of one field.
+//! What a filter asks of one field, answered from a payload or from the field index.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use serde_json::{Map, Value};
-
-use super::term::{Number, Scalar, Term};
-use super::{FilterError, MAX_FILTER_VALUES};
+use crate::records::segments::{Circle, Kind, Matches, Payload, Shard, Value, for_each_value};
 
 #[derive(Clone, Debug)]
-pub(super) enum Condition {
-    AnyOf(BTreeSet<Scalar<'static>>),
-    Within(RangeInclusive<Number>),
+pub(super) struct Condition {
+    pub field: String,
+    pub test: Test,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Test {
+    AnyOf(BTreeMap<Kind, BTreeSet<Vec<u8>>>),
+    /// A range of numbers or of strings, or a prefix.
+    Within(Kind, Range<Vec<u8>>),
+    Near(Circle),
+}
+
+impl Test {
+    fn accepts(&self, value: Value<'_>) -> bool {
+        match (self, value) {
+            (Test::AnyOf(keys), Value::Key(kind, key)) => {
+                keys.get(&kind).is_some_and(|keys| keys.contains(key))
+            }
+            (Test::Within(wanted, keys), Value::Key(kind, key)) => {
+                kind == *wanted && (&keys.start[..]..&keys.end[..]).contains(&key)
+            }
+            (Test::Near(circle), Value::Place(place)) => circle.contains(place),
+            _ => false,
+        }
+    }
 }
 
 impl Condition {
-    pub fn parse(field: &str, json: &Value) -> Result<Condition, FilterError> {
-        let values = match json {
-            Value::Object(limits) => {
-                let range = parse_range(limits).map(Condition::Within);
-                return range.ok_or_else(|| FilterError::BadRange(field.to_owned()));
-            }
-            Value::Array(values) if values.len() > MAX_FILTER_VALUES => {
-                return Err(FilterError::TooManyValues(field.to_owned()));
-            }
-            Value::Array(values) => values,
-            value => std::slice::from_ref(value),
-        };
-        let values: Option<_> = values.iter().map(Scalar::new).collect();
-        values.map(Condition::AnyOf).ok_or_else(|| FilterError::NestedValue(field.to_owned()))
-    }
-
-    pub fn accepts(&self, value: &Scalar<'_>) -> bool {
-        match (self, value) {
-            (Condition::AnyOf(values), _) => values.contains(value),
-            (Condition::Within(range), Scalar::Number(number)) => range.contains(number),
-            (Condition::Within(_), _) => false,
+    pub fn accepts<'a>(&'a self, payload: &Payload<'a>) -> bool {
+        let mut is_met = false;
+        if let Some(json) = payload.get(&self.field) {
+            for_each_value(json, |value| is_met = is_met || self.test.accepts(value));
         }
+        is_met
     }
 
-    /// The terms that it accepts, sorted.
-    pub fn terms(&self, field: &str) -> Vec<RangeInclusive<Term>> {
-        let term = |value: &Scalar<'_>| Term::new(field, value);
-        match self {
-            Condition::AnyOf(values) => {
-                let sorted: BTreeSet<Term> = values.iter().map(term).collect();
-                sorted.into_iter().map(|one| one..=one).collect()
+    /// Marks the rows of a shard that meet it.
+    pub fn mark(&self, shard: &Shard, matches: &mut Matches) {
+        match &self.test {
+            Test::AnyOf(keys) => {
+                for (&kind, keys) in keys {
+                    if let Some(dictionary) = shard.dictionary(kind, &self.field) {
+                        dictionary.mark_keys(keys.iter().map(Vec::as_slice), matches);
+                    }
+                }
             }
-            Condition::Within(range) => {
-                vec![term(&Scalar::Number(*range.start()))..=term(&Scalar::Number(*range.end()))]
+            Test::Within(kind, keys) => {
+                if let Some(dictionary) = shard.dictionary(*kind, &self.field) {
+                    dictionary.mark_range(&keys.start..&keys.end, matches);
+                }
+            }
+            Test::Near(circle) => {
+                if let Some(places) = shard.places(&self.field) {
+                    places.mark(circle, matches);
+                }
             }
         }
     }
-}
-
-fn parse_range(limits: &Map<String, Value>) -> Option<RangeInclusive<Number>> {
-    let (mut least, mut most) = (Number::MIN, Number::MAX);
-    for (name, json) in limits {
-        let number = Number::new(json.as_number()?)?;
-        match name.as_str() {
-            "gt" => least = least.max(number.step(1)),
-            "gte" => least = least.max(number),
-            "lt" => most = most.min(number.step(-1)),
-            "lte" => most = most.min(number),
-            _ => return None,
-        }
-    }
-    (!limits.is_empty()).then_some(least..=most)
 }

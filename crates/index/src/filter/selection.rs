@@ -1,15 +1,14 @@
 //! The rows that match a filter, as a bitmap that is worked out once for each search.
 
-use std::ops::RangeInclusive;
-
+use cellsync_codec::Record;
 use cellsync_kernels::{Isa, signs};
 
-use super::term::Term;
-use super::{Filter, SEGMENT_ROWS, Segment};
-use crate::records::{Records, Row, count_set};
+use super::{Expression, Filter};
+use crate::records::segments::{Bitmap, Kind, Matches, Payload, Shard};
+use crate::records::{Records, Row, count_set, is_set};
 
-/// The live rows that match. It errs only where hashes collide or the disk has flipped a bit, so
-/// [`Filter::accepts`] has the last word on each hit.
+/// The live rows that match. The field index has no hashes, so it is exact unless the disk has
+/// flipped a bit. For that case [`Filter::accepts`] has the last word on each hit.
 pub(crate) struct Selection {
     bits: Vec<u64>,
     count: usize,
@@ -17,27 +16,26 @@ pub(crate) struct Selection {
 
 impl Selection {
     pub(super) fn new(filter: &Filter, records: &Records) -> Selection {
-        let conditions = filter.conditions.iter();
-        let mut wanted: Vec<Vec<RangeInclusive<Term>>> =
-            conditions.map(|(field, condition)| condition.terms(field)).collect();
-        wanted.extend(Term::of_owner(&filter.id_prefix).map(|term| vec![term..=term]));
-
         let mut bits = Vec::with_capacity(records.live_words().len() + 1);
         bits.extend(records.live_words());
-        let (segments, unindexed) = records.segments();
-        for (rows, segment) in segments {
-            let Some(words) = bits.get_mut(rows.start as usize / 64..) else { break };
-            let len = words.len().min(rows.len() / 64);
-            keep_matches(&mut words[..len], &wanted, &segment);
-        }
-        for row in unindexed.filter(|&row| records.is_live(row)) {
-            if !records.checked(row).is_some_and(|record| filter.accepts(record.as_record())) {
-                bits[row as usize / 64] &= !(1 << (row % 64));
+        if !filter.is_empty() {
+            for shard in records.shards() {
+                let word = |row: Row| records.live_words().len().min(row as usize / 64);
+                let words = &mut bits[word(shard.rows().start)..word(shard.rows().end)];
+                Evaluator { records, shard }.apply(filter, words);
             }
+            records.unindexed_rows().for_each(|row| bits[row as usize / 64] &= !(1 << (row % 64)));
+            records.visit(records.unindexed_rows(), |row, record| {
+                bits[row as usize / 64] |= u64::from(filter.accepts(record)) << (row % 64);
+            });
         }
         // Any row that damage has put past the end is looked up here.
         bits.push(0);
         Selection { count: count_set(&bits), bits }
+    }
+
+    pub fn contains(&self, row: Row) -> bool {
+        is_set(&self.bits, row)
     }
 
     /// Appends a word for each block of `rows`, with a bit for each row that it contains.
@@ -62,16 +60,64 @@ impl Selection {
     }
 }
 
-/// Clears the bits of rows that lack a term from one of the `wanted` lists.
-fn keep_matches(words: &mut [u64], wanted: &[Vec<RangeInclusive<Term>>], segment: &Segment<'_>) {
-    for ranges in wanted {
+/// Works on one shard, whose bitmaps fit the processor's nearest cache. Each method is given the
+/// bits of the rows that are still in question, and clears those of the rows that fail.
+#[derive(Clone, Copy)]
+struct Evaluator<'a> {
+    records: &'a Records,
+    shard: &'a Shard,
+}
+
+impl Evaluator<'_> {
+    fn apply(self, filter: &Filter, words: &mut [u64]) {
+        if let Some(owner) = &filter.owner {
+            let mut matches = Matches::default();
+            if let Some(owners) = self.shard.dictionary(Kind::Owner, "") {
+                owners.mark_keys([owner.as_bytes()].into_iter(), &mut matches);
+            }
+            self.keep(&mut matches, |record| filter.accepts(record), words);
+        }
+        self.narrow(&filter.expression, words);
+    }
+
+    fn narrow(self, expression: &Expression, words: &mut [u64]) {
         if words.iter().all(|&word| word == 0) {
             return;
         }
-        let mut marks = [0u64; SEGMENT_ROWS / 64];
-        segment.mark(ranges, bytemuck::cast_mut(&mut marks));
-        let (spanned, beyond) = words.split_at_mut(words.len().min(marks.len()));
-        spanned.iter_mut().zip(marks).for_each(|(word, marks)| *word &= marks);
-        beyond.fill(0);
+        match expression {
+            Expression::Condition(condition) => {
+                let mut matches = Matches::default();
+                condition.mark(self.shard, &mut matches);
+                let accepts =
+                    |record: Record<'_>| condition.accepts(&Payload::parse(record.payload));
+                self.keep(&mut matches, accepts, words);
+            }
+            Expression::All(parts) => parts.iter().for_each(|part| self.narrow(part, words)),
+            Expression::Not(part) => subtract(words, |passed| self.narrow(part, passed)),
+            // What remains once each part's matches are taken away is what fails them all.
+            Expression::Any(parts) => subtract(words, |failed| {
+                parts.iter().for_each(|part| subtract(failed, |passed| self.narrow(part, passed)));
+            }),
+        }
     }
+
+    fn keep(self, matches: &mut Matches, accepts: impl Fn(Record<'_>) -> bool, words: &mut [u64]) {
+        let (Matches { sure, unsure }, first) = (matches, self.shard.rows().start);
+        unsure.retain(|&row| is_set(words, row.into()) && !is_set(sure, row.into()));
+        unsure.sort_unstable();
+        unsure.dedup();
+        self.records.visit(unsure.iter().map(|&row| first + Row::from(row)), |row, record| {
+            sure[(row - first) as usize / 64] |= u64::from(accepts(record)) << (row % 64);
+        });
+        words.iter_mut().zip(sure).for_each(|(word, sure)| *word &= *sure);
+    }
+}
+
+/// Clears the bits that `narrow` leaves in a copy of `words`.
+fn subtract(words: &mut [u64], narrow: impl FnOnce(&mut [u64])) {
+    let mut copy: Bitmap = [0; _];
+    let copy = &mut copy[..words.len()];
+    copy.copy_from_slice(words);
+    narrow(copy);
+    words.iter_mut().zip(copy).for_each(|(word, left)| *word &= !*left);
 }

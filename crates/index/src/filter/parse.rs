@@ -1,0 +1,195 @@
+//! Turns a filter's JSON into an expression, within limits that bound what a search can cost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::{Map, Value as Json};
+
+use super::Expression;
+use super::condition::{Condition, Test};
+use crate::records::segments::{Circle, Kind, Place, Value, for_each_value};
+
+/// The most fields in one object of a filter.
+pub const MAX_FILTER_FIELDS: usize = 16;
+/// The most values in one field's list.
+pub const MAX_FILTER_VALUES: usize = 1024;
+/// The most conditions in a whole filter. An empty object counts as one.
+pub const MAX_FILTER_CONDITIONS: usize = 64;
+/// How deep `$or`, `$and` and `$not` may nest.
+pub const MAX_FILTER_DEPTH: usize = 8;
+
+/// Above any number's key, and any text.
+const ABOVE_ALL: [u8; 11] = [0xff; _];
+
+/// Why some JSON is no filter.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FilterError {
+    /// It is not an object.
+    #[error("a filter must be a JSON object")]
+    NotAnObject,
+    /// An object has over [`MAX_FILTER_FIELDS`] fields.
+    #[error("the filter has {0} fields, and the limit is {MAX_FILTER_FIELDS}")]
+    TooManyFields(usize),
+    /// A list has over [`MAX_FILTER_VALUES`] values.
+    #[error("filter field {0:?} lists over {MAX_FILTER_VALUES} values")]
+    TooManyValues(String),
+    /// It has over [`MAX_FILTER_CONDITIONS`] conditions.
+    #[error(
+        "the filter has over {MAX_FILTER_CONDITIONS} conditions: a list of one field's values \
+         counts as one"
+    )]
+    TooManyConditions,
+    /// It nests deeper than [`MAX_FILTER_DEPTH`].
+    #[error("the filter nests $or, $and and $not over {MAX_FILTER_DEPTH} deep")]
+    TooDeep,
+    /// `$or`, `$and` or `$not` has something else than filters.
+    #[error("in a filter, $or and $and take a list of objects, and $not takes one object")]
+    BadOperand,
+    /// A field is written as an operator would be, but there is no such operator.
+    #[error(
+        "filters have no operator {0:?}: they have $or, $and and $not, and for a field a value, a \
+         list of values, gt, gte, lt, lte, prefix, and near with km"
+    )]
+    UnknownOperator(String),
+    /// A list holds a list or an object.
+    #[error("filter field {0:?} may list only strings, numbers, booleans and null")]
+    NestedValue(String),
+    /// An object is no range.
+    #[error(
+        "filter field {0:?} is no range: give some of gt, gte, lt and lte, as all numbers or all \
+         strings, or give prefix as a string"
+    )]
+    BadRange(String),
+    /// `near` or `km` is missing or wrong.
+    #[error(
+        "filter field {0:?} must be {{\"near\": {{\"lat\": -90 to 90, \"lon\": -180 to 180}}, \
+         \"km\": 0 or more}}"
+    )]
+    BadPlace(String),
+}
+
+type Result<T> = std::result::Result<T, FilterError>;
+
+pub(super) fn parse(filter: &Map<String, Json>) -> Result<Expression> {
+    Parser { conditions: 0 }.object(filter, 0)
+}
+
+struct Parser {
+    conditions: usize,
+}
+
+impl Parser {
+    fn object(&mut self, filter: &Map<String, Json>, depth: usize) -> Result<Expression> {
+        match filter.len() {
+            _ if depth > MAX_FILTER_DEPTH => return Err(FilterError::TooDeep),
+            fields if fields > MAX_FILTER_FIELDS => return Err(FilterError::TooManyFields(fields)),
+            0 => self.count_condition()?,
+            _ => {}
+        }
+        let parts = filter.iter().map(|(name, json)| self.field(name, json, depth));
+        Ok(Expression::All(parts.collect::<Result<_>>()?))
+    }
+
+    fn field(&mut self, name: &str, json: &Json, depth: usize) -> Result<Expression> {
+        Ok(match name {
+            "$or" => Expression::Any(self.operands(json, depth)?),
+            "$and" => Expression::All(self.operands(json, depth)?),
+            "$not" => Expression::Not(Box::new(self.operand(json, depth)?)),
+            _ => {
+                self.count_condition()?;
+                let test = parse_test(name, json).map_err(|error| match error {
+                    FilterError::NestedValue(name) if name.starts_with('$') => {
+                        FilterError::UnknownOperator(name)
+                    }
+                    other => other,
+                })?;
+                Expression::Condition(Condition { field: name.to_owned(), test })
+            }
+        })
+    }
+
+    fn operand(&mut self, json: &Json, depth: usize) -> Result<Expression> {
+        self.object(json.as_object().ok_or(FilterError::BadOperand)?, depth + 1)
+    }
+
+    fn operands(&mut self, json: &Json, depth: usize) -> Result<Vec<Expression>> {
+        let list = json.as_array().ok_or(FilterError::BadOperand)?;
+        if list.is_empty() {
+            self.count_condition()?;
+        }
+        list.iter().map(|json| self.operand(json, depth)).collect()
+    }
+
+    fn count_condition(&mut self) -> Result<()> {
+        self.conditions += 1;
+        (self.conditions <= MAX_FILTER_CONDITIONS)
+            .then_some(())
+            .ok_or(FilterError::TooManyConditions)
+    }
+}
+
+fn parse_test(field: &str, json: &Json) -> Result<Test> {
+    let values = match json {
+        Json::Object(object) if object.contains_key("near") || object.contains_key("km") => {
+            return parse_circle(object).ok_or_else(|| FilterError::BadPlace(field.to_owned()));
+        }
+        Json::Object(limits) => return parse_range(field, limits),
+        Json::Array(values) if values.len() > MAX_FILTER_VALUES => {
+            return Err(FilterError::TooManyValues(field.to_owned()));
+        }
+        Json::Array(values) => values,
+        value => std::slice::from_ref(value),
+    };
+    let mut keys = BTreeMap::<_, BTreeSet<_>>::new();
+    for value in values {
+        let (kind, key) =
+            key_of(value).ok_or_else(|| FilterError::NestedValue(field.to_owned()))?;
+        keys.entry(kind).or_default().insert(key);
+    }
+    Ok(Test::AnyOf(keys))
+}
+
+/// The key of anything but a list or an object. It is made as a payload's is, so the two agree.
+fn key_of(json: &Json) -> Option<(Kind, Vec<u8>)> {
+    let mut found = None;
+    if !json.is_array() && !json.is_object() {
+        for_each_value(&json.to_string(), |value| {
+            if let Value::Key(kind, key) = value {
+                found = Some((kind, key.to_vec()));
+            }
+        });
+    }
+    found
+}
+
+fn parse_range(field: &str, limits: &Map<String, Json>) -> Result<Test> {
+    let bad_range = || FilterError::BadRange(field.to_owned());
+    let (mut keys, mut kinds) = (Vec::new()..ABOVE_ALL.to_vec(), BTreeSet::new());
+    for (name, json) in limits {
+        if !["gt", "gte", "lt", "lte", "prefix"].contains(&&name[..]) {
+            return Err(FilterError::UnknownOperator(name.clone()));
+        }
+        let (kind, key) = key_of(json).ok_or_else(bad_range)?;
+        // No key lies between one and itself with a zero added, and no text has the byte 0xff.
+        let [next, past_prefix] = [0, 0xff].map(|byte| [&key[..], &[byte]].concat());
+        let (start, end) = match (&name[..], kind) {
+            (_, Kind::Constant) | ("prefix", Kind::Number) => return Err(bad_range()),
+            ("gt", _) => (next, ABOVE_ALL.to_vec()),
+            ("gte", _) => (key, ABOVE_ALL.to_vec()),
+            ("lt", _) => (Vec::new(), key),
+            ("lte", _) => (Vec::new(), next),
+            _ => (key, past_prefix),
+        };
+        keys = keys.start.max(start)..keys.end.min(end);
+        kinds.insert(kind);
+    }
+    let kind = kinds.pop_first().filter(|_| kinds.is_empty()).ok_or_else(bad_range)?;
+    Ok(Test::Within(kind, keys))
+}
+
+fn parse_circle(object: &Map<String, Json>) -> Option<Test> {
+    let (near, km) = (object.get("near")?.as_object()?, object.get("km")?.as_f64()?);
+    let (lat, lon) = (near.get("lat")?.as_f64()?, near.get("lon")?.as_f64()?);
+    let has_no_more = object.len() == 2 && near.len() == 2;
+    let is_valid = has_no_more && lat.abs() <= 90.0 && lon.abs() <= 180.0 && km >= 0.0;
+    is_valid.then(|| Test::Near(Circle::new(Place { lat, lon }, km)))
+}

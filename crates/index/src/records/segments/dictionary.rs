@@ -1,0 +1,279 @@
+//! A column of keys: a sorted dictionary, which turns a key into positions in the postings.
+//!
+//! Keys are front-coded in *blocks*: each is stored without the bytes that it shares with the one
+//! before, and a block's first is stored whole. A long, rare key, such as a note, is *truncated* a
+//! few bytes after it has become unique. Only a search key that starts with all of those bytes
+//! can't be compared with it, and then the payload decides.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use cellsync_kernels::{prefetch, prefetch_start};
+use serde::{Deserialize, Serialize};
+
+use super::postings::{Matches, Postings, PostingsWriter};
+
+const BLOCK_KEYS: usize = 32;
+/// A key is whole if its bytes, after it has become unique, are this many for each of its rows.
+const WHOLE_BYTES_PER_ROW: usize = 8;
+/// What a truncated key keeps after it has become unique.
+const TRUNCATED_BYTES: usize = 4;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Block {
+    /// Its first entry's [`lead`], so that finding a block seldom reads an entry.
+    lead: u64,
+    offset: u32,
+    position: u32,
+}
+
+/// One key. As stored it is the varints `shared`, `4 * suffix length + flags` and, unless it is 1,
+/// `positions`; and then the suffix.
+struct Entry<'a> {
+    shared: usize,
+    suffix: &'a [u8],
+    is_truncated: bool,
+    positions: usize,
+}
+
+impl<'a> Entry<'a> {
+    const HAS_POSITIONS: usize = 1;
+    const TRUNCATED: usize = 2;
+
+    #[inline]
+    fn take(bytes: &mut &'a [u8]) -> Option<Entry<'a>> {
+        let (shared, flags) = (take_varint(bytes)?, take_varint(bytes)?);
+        let positions = if flags & Entry::HAS_POSITIONS == 0 { 1 } else { take_varint(bytes)? };
+        let (suffix, is_truncated) = (bytes.split_off(..flags / 4)?, flags & Entry::TRUNCATED != 0);
+        Some(Entry { shared, suffix, is_truncated, positions })
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        let positions = (self.positions != 1).then_some(self.positions);
+        let flags = positions.map_or(0, |_| Entry::HAS_POSITIONS)
+            | if self.is_truncated { Entry::TRUNCATED } else { 0 };
+        for varint in [self.shared, 4 * self.suffix.len() + flags].into_iter().chain(positions) {
+            out.extend(&*postcard::to_slice(&(varint as u32), &mut [0; 5]).expect("it has room"));
+        }
+        out.extend(self.suffix);
+    }
+}
+
+#[inline]
+fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
+    let value: u32;
+    (value, *bytes) = match bytes.split_first()? {
+        (&short @ ..0x80, rest) => (short.into(), rest),
+        _ => postcard::take_from_bytes(bytes).ok()?,
+    };
+    Some(value as usize)
+}
+
+/// The first entry that is not known to be below a search key.
+struct Found {
+    positions: Range<usize>,
+    /// How it compares with the search key, unless it is truncated too soon to tell.
+    order: Option<Ordering>,
+}
+
+/// A view of stored bytes, which may hold flipped bits.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Dictionary<'a> {
+    /// What all of its keys start with.
+    common: &'a [u8],
+    blocks: &'a [u8],
+    #[serde(borrow)]
+    postings: Postings<'a>,
+    entries: &'a [u8],
+}
+
+impl Dictionary<'_> {
+    /// Marks the rows that have one of `keys`, which rise.
+    pub fn mark_keys<'k>(&self, keys: impl Iterator<Item = &'k [u8]>, matches: &mut Matches) {
+        // Finding all the blocks first lets the processor load them at once.
+        let mut last = None;
+        let keys = Vec::from_iter(keys.map(|key| (key, *last.insert(self.find_block(key, last)))));
+        let mut ranges = Vec::new();
+        for (key, block) in keys {
+            let Found { positions, order } = self.find_in(block, key);
+            match order {
+                Some(Ordering::Equal) => {
+                    prefetch_start(self.postings.stored(positions.clone()));
+                    ranges.push(positions);
+                }
+                Some(_) => {}
+                None => matches.unsure.extend(self.postings.rows(positions)),
+            }
+        }
+        self.postings.mark(&ranges, &mut matches.sure);
+    }
+
+    /// Marks the rows that have a key in `keys`.
+    pub fn mark_range(&self, keys: Range<&[u8]>, matches: &mut Matches) {
+        if keys.is_empty() {
+            return;
+        }
+        let ends = [keys.start, keys.end].map(|key| (key, self.find_block(key, None)));
+        let [from, to] = ends.map(|(key, block)| self.find_in(block, key));
+        for unsure in [&from, &to].into_iter().filter(|found| found.order.is_none()) {
+            matches.unsure.extend(self.postings.rows(unsure.positions.clone()));
+        }
+        let start = if from.order.is_some() { from.positions.start } else { from.positions.end };
+        self.postings.mark(std::slice::from_ref(&(start..to.positions.start)), &mut matches.sure);
+    }
+
+    fn blocks(&self) -> &[Block] {
+        bytemuck::try_cast_slice(self.blocks).unwrap_or_default()
+    }
+
+    fn entries_from(&self, block: &Block) -> &[u8] {
+        self.entries.get(block.offset as usize..).unwrap_or_default()
+    }
+
+    /// The block that `key` would be in, which it starts to load. `last` is that of a lower key.
+    fn find_block(&self, key: &[u8], last: Option<usize>) -> usize {
+        let blocks = self.blocks();
+        let Some(lead) = key.strip_prefix(self.common).map(lead) else {
+            return if key < self.common { 0 } else { blocks.len().saturating_sub(1) };
+        };
+        let is_reached = |block: &Block| match { block.lead } == lead {
+            true => Entry::take(&mut self.entries_from(block)).is_some_and(|one| one.suffix <= key),
+            false => ({ block.lead } < lead),
+        };
+        let (mut start, mut stride) = last.map_or((0, blocks.len()), |last| (last, 8));
+        while blocks.get(start + stride).is_some_and(is_reached) {
+            (start, stride) = (start + stride, 4 * stride);
+        }
+        let later = blocks.get(start + 1..blocks.len().min(start + stride)).unwrap_or_default();
+        let number = start + later.partition_point(is_reached);
+        if let [block, next, ..] = blocks.get(number..).unwrap_or_default() {
+            prefetch(
+                self.entries.get(block.offset as usize..next.offset as usize).unwrap_or_default(),
+            );
+        }
+        number
+    }
+
+    fn find_in(&self, block: usize, key: &[u8]) -> Found {
+        let block = self.blocks().get(block);
+        let mut bytes = block.map(|block| self.entries_from(block)).unwrap_or_default();
+        let mut position = block.map_or(0, |block| block.position as usize);
+        // How many bytes `key` shares with the previous entry, which was below it.
+        let mut matched = 0;
+        for entry in std::iter::from_fn(|| Entry::take(&mut bytes)).take(BLOCK_KEYS) {
+            let order = match entry.shared.cmp(&matched) {
+                Ordering::Greater => Some(Ordering::Less),
+                Ordering::Less => Some(Ordering::Greater),
+                Ordering::Equal => {
+                    let rest = &key[matched..];
+                    let common = common_prefix(entry.suffix, rest);
+                    matched += common;
+                    match (entry.suffix.get(common), rest.get(common)) {
+                        (None, Some(_)) if entry.is_truncated => None,
+                        (None, None) if entry.is_truncated => Some(Ordering::Greater),
+                        (own, other) => Some(own.cmp(&other)),
+                    }
+                }
+            };
+            if order != Some(Ordering::Less) {
+                return Found { positions: position..position + entry.positions, order };
+            }
+            position += entry.positions;
+        }
+        Found { positions: position..position, order: Some(Ordering::Greater) }
+    }
+}
+
+/// The first eight bytes of a key, as an integer that sorts as they do.
+fn lead(key: &[u8]) -> u64 {
+    key.iter().zip((0..8).rev()).map(|(&byte, place)| u64::from(byte) << (8 * place)).sum()
+}
+
+fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}
+
+/// A column of keys in the making.
+#[derive(Default)]
+pub(super) struct DictionaryWriter {
+    bytes: Vec<u8>,
+    /// In the order of their rows.
+    keys: Vec<StoredKey>,
+}
+
+#[derive(Clone, Copy)]
+struct StoredKey {
+    offset: u32,
+    len: u16,
+    row: u16,
+}
+
+impl DictionaryWriter {
+    /// Returns the bytes of heap that it took.
+    pub fn push(&mut self, row: u16, key: &[u8]) -> usize {
+        self.keys.push(StoredKey { offset: self.bytes.len() as u32, len: key.len() as u16, row });
+        self.bytes.extend(key);
+        size_of::<StoredKey>() + key.len()
+    }
+
+    fn key(&self, stored: &StoredKey) -> &[u8] {
+        &self.bytes[stored.offset as usize..][..stored.len.into()]
+    }
+
+    /// What all of its keys start with.
+    fn common(&self) -> &[u8] {
+        let keys = self.keys.iter().map(|stored| self.key(stored));
+        keys.reduce(|common, key| &common[..common_prefix(common, key)]).unwrap_or_default()
+    }
+
+    /// By key, and then by row. Most are put in order by their leads alone.
+    fn sorted(&self, common: usize) -> Vec<StoredKey> {
+        let with_lead = |stored: &StoredKey| (lead(&self.key(stored)[common..]), *stored);
+        let mut keys: Vec<_> = self.keys.iter().map(with_lead).collect();
+        keys.sort_by_key(|&(lead, _)| lead);
+        for ties in keys.chunk_by_mut(|a, b| a.0 == b.0) {
+            ties.sort_by_key(|(_, stored)| self.key(stored));
+        }
+        keys.into_iter().map(|(_, stored)| stored).collect()
+    }
+
+    pub fn finish(&self, shard_rows: usize, out: Vec<u8>) -> Vec<u8> {
+        let (mut blocks, mut entries) = (Vec::new(), Vec::new());
+        let (mut postings, mut rows) = (PostingsWriter::new(shard_rows), Vec::new());
+        let common = self.common();
+        let sorted = self.sorted(common.len());
+        let mut groups = sorted.chunk_by(|a, b| self.key(a) == self.key(b)).enumerate().peekable();
+        let mut shared = 0;
+        while let Some((number, group)) = groups.next() {
+            let (key, position) = (self.key(&group[0]), postings.len());
+            rows.clear();
+            rows.extend(group.iter().map(|stored| stored.row));
+            rows.dedup();
+            let is_frequent = postings.is_frequent(rows.len());
+            if is_frequent {
+                postings.push_frequent(&rows);
+            } else {
+                rows.iter().for_each(|&row| postings.push(row));
+            }
+            let next = groups.peek().map_or(&[][..], |(_, group)| self.key(&group[0]));
+            let shared_with_next = common_prefix(key, next);
+            let unique = shared.max(shared_with_next).max(common.len()) + 1;
+            let is_truncated =
+                !is_frequent && key.len() > unique + WHOLE_BYTES_PER_ROW * rows.len();
+            let kept = if is_truncated { &key[..unique + TRUNCATED_BYTES] } else { key };
+            if number % BLOCK_KEYS == 0 {
+                let (lead, offset) = (lead(&kept[common.len()..]), entries.len() as u32);
+                blocks.push(Block { lead, offset, position: position as u32 });
+                shared = 0;
+            }
+            let positions = postings.len() - position;
+            Entry { shared, suffix: &kept[shared..], is_truncated, positions }.write(&mut entries);
+            shared = shared_with_next;
+        }
+        let (blocks, postings) = (bytemuck::cast_slice(&blocks), postings.finish());
+        let dictionary = Dictionary { common, blocks, postings, entries: &entries };
+        postcard::to_extend(&dictionary, out).expect("plain data")
+    }
+}

@@ -1,0 +1,131 @@
+//! The *field index*: an inverted index of the top-level fields of payloads, for filters.
+//!
+//! It is cut into *shards* of consecutive rows, each one blob. A shard is never edited or merged:
+//! it is made again from the records. Rows that no shard covers are filtered by their payloads.
+//! Those are the last few, which wait until there are enough, and any whose shard can't be read,
+//! as 0.1.0's can't, until upkeep has indexed them again.
+
+mod dictionary;
+mod places;
+mod postings;
+mod shard;
+mod value;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::{Records, Row, kind};
+use crate::Result;
+use crate::blob_store::{BlobId, BlobStore};
+pub(crate) use places::Circle;
+pub(crate) use postings::{Bitmap, Matches};
+use shard::ShardWriter;
+pub(crate) use shard::{SHARD_ROWS as SEGMENT_ROWS, Shard};
+pub(crate) use value::{Kind, Payload, Place, Value, for_each_value};
+
+/// Shards start and end on words of the liveness bitmap.
+const WORD_ROWS: Row = 64;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Segments {
+    /// In order. Each one's first row is also its blob's number.
+    shards: Vec<Shard>,
+    /// The rows from here on are not indexed.
+    pub end: Row,
+}
+
+impl Segments {
+    pub fn load(store: &BlobStore, end: Row) -> Segments {
+        let shards = store.list(kind::SEGMENT).into_iter();
+        Segments { shards: shards.map(|(first, bytes)| Shard::new(first, bytes)).collect(), end }
+    }
+
+    pub fn moved(&mut self, first: Row, bytes: Bytes) {
+        let shard = Shard::new(first, bytes);
+        match self.shards.binary_search_by_key(&first, |shard| shard.rows().start) {
+            Ok(position) => self.shards[position] = shard,
+            Err(position) => self.shards.insert(position, shard),
+        }
+    }
+
+    fn readable(&self) -> impl Iterator<Item = &Shard> + Clone {
+        self.shards.iter().filter(|shard| !shard.rows().is_empty())
+    }
+
+    /// The stretches of rows before `end` that no shard covers.
+    fn gaps(&self, end: Row) -> impl Iterator<Item = Range<Row>> {
+        let starts = [0].into_iter().chain(self.readable().map(|shard| shard.rows().end));
+        let ends = self.readable().map(|shard| shard.rows().start).chain([end]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty())
+    }
+}
+
+impl Records {
+    /// The field index's shards, in order.
+    pub fn shards(&self) -> impl Iterator<Item = &Shard> {
+        self.segments.readable()
+    }
+
+    /// The live rows that no shard covers, in order.
+    pub fn unindexed_rows(&self) -> impl Iterator<Item = Row> {
+        self.segments.gaps(self.end()).flat_map(|gap| self.live_among(gap))
+    }
+
+    /// Indexes the new rows, together with the last shards that are not much longer.
+    pub(super) fn index_new_rows(&mut self, store: &mut BlobStore) -> Result<()> {
+        let (mut start, end) = (self.segments.end, self.end() / WORD_ROWS * WORD_ROWS);
+        for shard in self.segments.shards.iter().rev().take_while(|shard| !shard.is_full()) {
+            let rows = shard.rows();
+            let fits = (end - rows.start) as usize <= SEGMENT_ROWS;
+            if rows.end == start && start - rows.start <= 2 * (end - start) && fits {
+                start = rows.start;
+            }
+        }
+        self.segments.end = end;
+        self.index(start..end, store)
+    }
+
+    /// A shard's worth of rows to index again: ones that have no shard, or ones whose shard has
+    /// lost a quarter of its records.
+    pub(super) fn stale_segment(&self) -> Option<Range<Row>> {
+        let is_stale = |shard: &&Shard| self.count_among(shard.rows()) < shard.records() * 3 / 4;
+        let gap = self.segments.gaps(self.segments.end).next().map(first_shard_of);
+        gap.or_else(|| self.shards().find(is_stale).map(Shard::rows))
+    }
+
+    pub(super) fn index_damaged_segments(&mut self, store: &mut BlobStore) -> Result<()> {
+        let firsts: Vec<_> = self.segments.shards.iter().map(|shard| shard.rows().start).collect();
+        let nexts = firsts.iter().copied().skip(1).chain([self.segments.end]);
+        for (&first, next) in firsts.iter().zip(nexts) {
+            if store.is_damaged(BlobId { kind: kind::SEGMENT, number: first }) {
+                self.index(first..next, store)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the shards that start in `rows`.
+    pub(super) fn index(&mut self, mut rows: Range<Row>, store: &mut BlobStore) -> Result<()> {
+        let is_replaced = |shard: &mut Shard| rows.contains(&shard.rows().start);
+        for shard in self.segments.shards.extract_if(.., is_replaced) {
+            store.remove(BlobId { kind: kind::SEGMENT, number: shard.rows().start });
+        }
+        while !rows.is_empty() {
+            let Range { start: first, end } = first_shard_of(rows.clone());
+            let mut shard = ShardWriter::default();
+            while rows.start < end && !shard.is_full() {
+                let live = self.live_among(rows.start..rows.start + WORD_ROWS);
+                self.visit(live, |row, record| shard.push((row - first) as u16, record));
+                rows.start += WORD_ROWS;
+            }
+            let id = BlobId { kind: kind::SEGMENT, number: first };
+            self.segments.moved(first, store.put(id, &shard.finish(rows.start - first))?);
+        }
+        Ok(())
+    }
+}
+
+fn first_shard_of(rows: Range<Row>) -> Range<Row> {
+    rows.start..rows.end.min(rows.start.saturating_add(SEGMENT_ROWS as Row))
+}

@@ -1,0 +1,170 @@
+//! The field index of consecutive rows, in one blob.
+//!
+//! After a header comes the offset of each *column*, in order of kind and field. A column is its
+//! kind, its field's name and then its dictionary or its places, in postcard.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
+use cellsync_codec::Record;
+use serde::Deserialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::dictionary::{Dictionary, DictionaryWriter};
+use super::places::{Places, PlacesWriter};
+use super::value::{Kind, Payload, Value, for_each_value};
+use crate::records::Row;
+
+/// The most rows that a shard spans.
+pub(crate) const SHARD_ROWS: usize = 1 << 16;
+/// A shard of payloads with very many values ends early, once they take this much heap.
+const MOST_HEAP_BYTES: usize = 20 << 20;
+/// About the heap that an empty column takes.
+const COLUMN_BYTES: usize = 768;
+
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    /// Of the rest of the header. It also tells a shard from one of 0.1.0's.
+    checksum: u64,
+    rows: u32,
+    /// How many rows were live when it was written.
+    records: u32,
+    columns: u32,
+    /// 1 if it ended early.
+    is_full: u32,
+}
+
+impl Header {
+    fn true_checksum(&self) -> u64 {
+        xxh3_64(&bytemuck::bytes_of(self)[size_of::<u64>()..])
+    }
+}
+
+/// Stored bytes, which past the header may hold flipped bits.
+#[derive(Clone, Debug)]
+pub(crate) struct Shard {
+    first: Row,
+    header: Header,
+    bytes: Bytes,
+}
+
+impl Shard {
+    /// One whose header can't be read has no rows.
+    pub(super) fn new(first: Row, bytes: Bytes) -> Shard {
+        let header = bytes.get(..size_of::<Header>()).map(bytemuck::pod_read_unaligned::<Header>);
+        let header = header.filter(|header| header.checksum == header.true_checksum());
+        Shard { first, header: header.unwrap_or_default(), bytes }
+    }
+
+    pub fn rows(&self) -> Range<Row> {
+        self.first..self.first + self.header.rows
+    }
+
+    pub(super) fn records(&self) -> usize {
+        self.header.records as usize
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.header.is_full == 1
+    }
+
+    /// A field's keys of one kind, if it has any.
+    pub fn dictionary(&self, kind: Kind, field: &str) -> Option<Dictionary<'_>> {
+        self.column(kind, field)
+    }
+
+    /// A field's places, if it has any.
+    pub fn places(&self, field: &str) -> Option<Places<'_>> {
+        self.column(Kind::Place, field)
+    }
+
+    fn column<'a, T: Deserialize<'a>>(&'a self, kind: Kind, field: &str) -> Option<T> {
+        let offsets = self.bytes.get(size_of::<Header>()..)?.as_chunks().0;
+        let offsets = offsets.get(..self.header.columns as usize)?;
+        let named = |offset: &[u8; 4]| {
+            let bytes = self.bytes.get(u32::from_le_bytes(*offset) as usize..)?;
+            postcard::take_from_bytes::<(Kind, &[u8])>(bytes).ok()
+        };
+        let name = |offset| named(offset).map(|(name, _)| name);
+        let at = offsets.binary_search_by_key(&Some((kind, field.as_bytes())), name).ok()?;
+        postcard::from_bytes(named(&offsets[at])?.1).ok()
+    }
+}
+
+/// A shard in the making.
+#[derive(Default)]
+pub(super) struct ShardWriter {
+    fields: BTreeMap<String, FieldWriter>,
+    records: u32,
+    heap_bytes: usize,
+}
+
+#[derive(Default)]
+struct FieldWriter {
+    keys: BTreeMap<Kind, DictionaryWriter>,
+    places: Option<PlacesWriter>,
+}
+
+impl FieldWriter {
+    fn push(&mut self, row: u16, value: Value<'_>) -> usize {
+        match value {
+            Value::Key(kind, key) => self.keys.entry(kind).or_default().push(row, key),
+            Value::Place(place) => self.places.get_or_insert_default().push(row, place),
+        }
+    }
+}
+
+impl ShardWriter {
+    pub fn push(&mut self, row: u16, record: Record<'_>) {
+        for (name, json) in Payload::parse(record.payload).fields() {
+            for_each_value(json, |value| self.push_value(row, name, value));
+        }
+        if let Some((owner, _)) = record.id.split_once('/') {
+            self.push_value(row, "", Value::Key(Kind::Owner, owner.as_bytes()));
+        }
+        self.records += 1;
+    }
+
+    fn push_value(&mut self, row: u16, name: &str, value: Value<'_>) {
+        self.heap_bytes += match self.fields.get_mut(name) {
+            Some(field) => field.push(row, value),
+            None => {
+                let field = self.fields.entry(name.to_owned()).or_default();
+                COLUMN_BYTES + name.len() + field.push(row, value)
+            }
+        };
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.heap_bytes >= MOST_HEAP_BYTES
+    }
+
+    pub fn finish(self, rows: Row) -> Vec<u8> {
+        let (records, is_full) = (self.records, self.is_full().into());
+        let mut columns = BTreeMap::new();
+        for (field, FieldWriter { keys, places }) in self.fields {
+            let name = |kind: Kind| postcard::to_stdvec(&(kind, &field)).expect("plain data");
+            for (kind, keys) in keys {
+                columns.insert((kind, field.clone()), keys.finish(rows as usize, name(kind)));
+            }
+            if let Some(places) = places {
+                let column = places.finish(rows as usize, name(Kind::Place));
+                columns.insert((Kind::Place, field), column);
+            }
+        }
+        let header = Header { checksum: 0, rows, records, columns: columns.len() as u32, is_full };
+        let mut shard =
+            bytemuck::bytes_of(&Header { checksum: header.true_checksum(), ..header }).to_vec();
+        let mut offset = shard.len() + size_of::<u32>() * columns.len();
+        for column in columns.values() {
+            shard.extend((offset as u32).to_le_bytes());
+            offset += column.len();
+        }
+        shard.reserve_exact(offset - shard.len());
+        columns.into_values().for_each(|column| shard.extend(column));
+        shard
+    }
+}

@@ -1,0 +1,102 @@
+//! The values in a payload that a filter can test, as keys that sort by their bytes.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+/// The type of a value. Each field has a column for each. The order is part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    /// Null, false and true.
+    Constant,
+    Number,
+    Text,
+    Place,
+    /// What comes before an id's first slash, which for a capture is its device.
+    Owner,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Value<'a> {
+    /// Keys of one kind sort as their values do, and equal values have equal keys.
+    Key(Kind, &'a [u8]),
+    Place(Place),
+}
+
+/// In degrees.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) struct Place {
+    pub lat: f64,
+    pub lon: f64,
+}
+
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// A payload's top-level fields. Of two with one name, the last counts.
+#[derive(Default)]
+pub(crate) struct Payload<'a>(BTreeMap<Text<'a>, &'a RawValue>);
+
+impl<'a> Payload<'a> {
+    /// Anything but an object has no fields.
+    pub fn parse(json: &'a str) -> Payload<'a> {
+        let fields = (!json.is_empty()).then(|| serde_json::from_str(json).ok());
+        Payload(fields.flatten().unwrap_or_default())
+    }
+
+    /// Each field's name and JSON text.
+    pub fn fields(&self) -> impl Iterator<Item = (&str, &'a str)> {
+        self.0.iter().map(|(Text(name), json)| (&name[..], json.get()))
+    }
+
+    /// A field's JSON text.
+    pub fn get(&self, name: &'a str) -> Option<&'a str> {
+        self.0.get(&Text(name.into())).map(|json| json.get())
+    }
+}
+
+/// Visits the value that `json` is, or each that it lists. A list inside a list holds none.
+pub(crate) fn for_each_value(json: &str, mut visit: impl FnMut(Value<'_>)) {
+    if json.starts_with('[') {
+        let items: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
+        items.iter().for_each(|item| _ = visit_one(item.get(), &mut visit));
+    } else {
+        visit_one(json, &mut visit);
+    }
+}
+
+fn visit_one(json: &str, visit: &mut impl FnMut(Value<'_>)) -> Option<()> {
+    match json.as_bytes() {
+        [b'[', ..] => {}
+        [b'{', ..] => {
+            let place: Place = serde_json::from_str(json).ok()?;
+            (place.lat.abs() <= 90.0).then(|| visit(Value::Place(place)))?;
+        }
+        [b'"', ..] => {
+            let Text(text) = serde_json::from_str(json).ok()?;
+            visit(Value::Key(Kind::Text, text.as_bytes()));
+        }
+        constant @ (b"null" | b"false" | b"true") => visit(Value::Key(Kind::Constant, constant)),
+        _ => {
+            let key = number_key(&serde_json::from_str(json).ok()?)?;
+            let len = key.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            visit(Value::Key(Kind::Number, &key[..len]));
+        }
+    }
+    Some(())
+}
+
+/// The float at or below a number, and then what an integer has beyond that float, so that 64-bit
+/// ids and times in nanoseconds stay distinct. Cutting off trailing zeros keeps the order.
+fn number_key(number: &serde_json::Number) -> Option<[u8; 10]> {
+    let (mut float, mut rest) = (number.as_f64()?, 0);
+    if let Some(exact) = number.as_i128() {
+        float = if float as i128 > exact { float.next_down() } else { float };
+        rest = exact - float as i128;
+    }
+    let (zero, size) = (1u64 << 63, float.abs().to_bits());
+    let ordered = if float < 0.0 { zero - size } else { zero + size };
+    (u128::from(ordered) << 16 | rest as u128).to_be_bytes().last_chunk().copied()
+}

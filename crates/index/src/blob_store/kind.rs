@@ -20,7 +20,7 @@ pub const CELLS: u8 = 18;
 pub const LIVE: u8 = 19;
 pub const SUMS: u8 = 20;
 pub const BURIED: u8 = 21;
-pub const SEGMENT: u8 = 22;
+pub const SHARD: u8 = 22;
 pub const OWNERS: u8 = 23;
 pub(super) const FIRST_OF_LEAVES: u8 = 32;
 
@@ -55,7 +55,7 @@ impl Stream {
             ANCHORS | OFFSETS | DICTIONARY => Stream::Anchors,
             TEXTS | SPARE_DICTIONARY => Stream::Texts,
             KEYS..=BURIED => Stream::Tables,
-            SEGMENT..FIRST_OF_LEAVES => Stream::Filters,
+            SHARD..FIRST_OF_LEAVES => Stream::Filters,
             FIRST_OF_LEAVES..64 => Stream::Leaves,
             _ => Stream::Brief,
         }

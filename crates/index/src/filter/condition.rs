@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::records::segments::{Circle, Kind, Matches, Payload, Shard, Value, for_each_value};
+use crate::records::field_index::{Circle, Kind, Matches, Payload, Shard, Value, for_each_value};
 
 #[derive(Clone, Debug)]
 pub(super) struct Condition {
@@ -43,25 +43,39 @@ impl Condition {
         is_met
     }
 
-    /// Marks the rows of a shard that meet it.
-    pub fn mark(&self, shard: &Shard, matches: &mut Matches) {
+    /// Starts reading from the disk what [`Condition::mark`] will need.
+    pub fn fetch(&self, shard: &Shard) {
+        let dictionary = |kind| shard.dictionary(kind, &self.field);
         match &self.test {
             Test::AnyOf(keys) => {
                 for (&kind, keys) in keys {
-                    if let Some(dictionary) = shard.dictionary(kind, &self.field) {
-                        dictionary.mark_keys(keys.iter().map(Vec::as_slice), matches);
-                    }
+                    dictionary(kind).inspect(|one| one.fetch_keys(keys.iter().map(Vec::as_slice)));
                 }
             }
             Test::Within(kind, keys) => {
-                if let Some(dictionary) = shard.dictionary(*kind, &self.field) {
-                    dictionary.mark_range(&keys.start..&keys.end, matches);
-                }
+                dictionary(*kind).inspect(|one| one.fetch_range(&keys.start..&keys.end));
             }
             Test::Near(circle) => {
-                if let Some(places) = shard.places(&self.field) {
-                    places.mark(circle, matches);
+                shard.places(&self.field).inspect(|one| one.fetch(circle));
+            }
+        }
+    }
+
+    /// Marks the rows of a shard that meet it.
+    pub fn mark(&self, shard: &Shard, matches: &mut Matches) {
+        let dictionary = |kind| shard.dictionary(kind, &self.field);
+        match &self.test {
+            Test::AnyOf(keys) => {
+                for (&kind, keys) in keys {
+                    dictionary(kind)
+                        .inspect(|one| one.mark_keys(keys.iter().map(Vec::as_slice), matches));
                 }
+            }
+            Test::Within(kind, keys) => {
+                dictionary(*kind).inspect(|one| one.mark_range(&keys.start..&keys.end, matches));
+            }
+            Test::Near(circle) => {
+                shard.places(&self.field).inspect(|one| one.mark(circle, matches));
             }
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::records::Records;
-use crate::records::segments::Payload;
+use crate::records::field_index::Payload;
 use condition::Condition;
 pub use parse::{
     FilterError, MAX_FILTER_CONDITIONS, MAX_FILTER_DEPTH, MAX_FILTER_FIELDS, MAX_FILTER_VALUES,

@@ -6,7 +6,7 @@ use serde_json::{Map, Value as Json};
 
 use super::Expression;
 use super::condition::{Condition, Test};
-use crate::records::segments::{Circle, Kind, Place, Value, for_each_value};
+use crate::records::field_index::{Circle, Kind, Place, Value, for_each_value};
 
 /// The most fields in one object of a filter.
 pub const MAX_FILTER_FIELDS: usize = 16;

@@ -1,11 +1,18 @@
 //! The rows that match a filter, as a bitmap that is worked out once for each search.
 
+use std::cell::RefCell;
+
 use cellsync_codec::Record;
+use cellsync_host::Paging;
 use cellsync_kernels::{Isa, signs};
 
 use super::{Expression, Filter};
-use crate::records::segments::{Bitmap, Kind, Matches, Payload, Shard};
+use crate::records::field_index::{Bitmap, Kind, Matches, Payload, Shard};
 use crate::records::{Records, Row, count_set, is_set};
+
+thread_local! {
+    static PAGING: RefCell<Paging> = RefCell::default();
+}
 
 /// The live rows that match. The field index has no hashes, so it is exact unless the disk has
 /// flipped a bit. For that case [`Filter::accepts`] has the last word on each hit.
@@ -19,11 +26,9 @@ impl Selection {
         let mut bits = Vec::with_capacity(records.live_words().len() + 1);
         bits.extend(records.live_words());
         if !filter.is_empty() {
-            for shard in records.shards() {
-                let word = |row: Row| records.live_words().len().min(row as usize / 64);
-                let words = &mut bits[word(shard.rows().start)..word(shard.rows().end)];
-                Evaluator { records, shard }.apply(filter, words);
-            }
+            PAGING.with_borrow_mut(|paging| {
+                paging.apart(|is_paging| apply_to_shards(filter, records, is_paging, &mut bits));
+            });
             records.unindexed_rows().for_each(|row| bits[row as usize / 64] &= !(1 << (row % 64)));
             records.visit(records.unindexed_rows(), |row, record| {
                 bits[row as usize / 64] |= u64::from(filter.accepts(record)) << (row % 64);
@@ -57,6 +62,28 @@ impl Selection {
                 std::iter::successors(Some(word), clear_lowest).take_while(|&rest| rest != 0);
             rests.map(move |rest| first + rest.trailing_zeros())
         })
+    }
+}
+
+fn apply_to_shards(filter: &Filter, records: &Records, is_paging: bool, bits: &mut [u64]) {
+    // Asking for all the pages at once spares a wait for the disk in each shard.
+    if is_paging {
+        records.shards().for_each(|shard| fetch(&filter.expression, shard));
+    }
+    for shard in records.shards() {
+        let [start, end] =
+            [shard.rows().start, shard.rows().end].map(|row| bits.len().min(row as usize / 64));
+        Evaluator { records, shard }.apply(filter, &mut bits[start..end]);
+    }
+}
+
+fn fetch(expression: &Expression, shard: &Shard) {
+    match expression {
+        Expression::Condition(condition) => condition.fetch(shard),
+        Expression::All(parts) | Expression::Any(parts) => {
+            parts.iter().for_each(|part| fetch(part, shard))
+        }
+        Expression::Not(part) => fetch(part, shard),
     }
 }
 

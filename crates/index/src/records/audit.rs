@@ -55,7 +55,7 @@ impl Draft {
             buried.push(rows.filter(is_buried).count() as u16);
         }
         self.records.pages.mend_dictionaries(store)?;
-        self.records.index_damaged_segments(store)?;
+        self.records.index_damaged_shards(store)?;
         self.records.live.reset(self.records.live.to_vec());
         self.records.sums.reset(sums);
         self.records.buried.reset(buried);

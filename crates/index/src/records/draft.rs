@@ -9,9 +9,9 @@ use bytes::Bytes;
 use cellsync_codec::{AnchorId, Cell, CellSum, Key, Member, Record};
 use cellsync_host::fetch_all;
 
+use super::field_index::SHARD_ROWS;
 use super::keys::Entry;
 use super::pages::{BLOCK_ROWS, PageWriter, block_rows};
-use super::segments::SEGMENT_ROWS;
 use super::{FETCH_GAP_BYTES, Records, Row, anchors, is_set};
 use crate::blob_store::{BlobId, BlobStore, kind};
 use crate::error::damaged_since_check;
@@ -101,7 +101,7 @@ impl Draft {
         if (row + 1).is_multiple_of(BLOCK_ROWS) {
             self.flush_rows(store)?;
             // In a huge commit, index the pages while they are still in the cache.
-            if (row + 1 - self.records.segments.end) as usize >= SEGMENT_ROWS {
+            if (row + 1 - self.records.field_index.end) as usize >= SHARD_ROWS {
                 self.records.index_new_rows(store)?;
             }
         }

@@ -9,11 +9,11 @@ mod audit;
 mod cells;
 mod column;
 mod draft;
+pub(crate) mod field_index;
 mod keys;
 mod pages;
 mod read;
 mod reclaim;
-pub(crate) mod segments;
 mod stored;
 
 use std::collections::BTreeSet;
@@ -31,9 +31,9 @@ use crate::{Error, Result};
 use cells::Cells;
 use column::Column;
 pub(crate) use draft::Draft;
+use field_index::FieldIndex;
 use keys::{Entry, Keys};
 use pages::{BLOCK_ROWS, Pages};
-use segments::Segments;
 pub use stored::StoredRecord;
 
 /// A record's number on this device. It never changes and is never reused.
@@ -70,7 +70,7 @@ pub(crate) struct Records {
     cells: Cells,
     sums: Column<CellSum, { kind::SUMS }>,
     keys: Keys,
-    segments: Segments,
+    field_index: FieldIndex,
     /// For each block, how many dead rows still take up space in it.
     buried: Column<u16, { kind::BURIED }>,
     /// A bit for the hash of what comes before the first slash of each id.
@@ -108,7 +108,7 @@ impl Records {
             cells: Cells::load(store),
             sums: Column::load(store, &mut is_intact),
             keys: Keys::load(store),
-            segments: Segments::load(store, head.indexed_end),
+            field_index: FieldIndex::load(store, head.indexed_end),
             buried: Column::load(store, &mut is_intact),
             owners: Column::load(store, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
@@ -126,7 +126,7 @@ impl Records {
             dim: self.anchors.space().dim(),
             metric: self.anchors.space().metric(),
             end: self.end(),
-            indexed_end: self.segments.end,
+            indexed_end: self.field_index.end,
             is_damaged: self.is_damaged(),
             anchors_swept_at: self.anchors_swept_at,
         };
@@ -139,7 +139,7 @@ impl Records {
         match id.kind {
             _ if pages::block_of(id).is_some() => self.pages.moved(id, blob.unchecked().clone()),
             kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),
-            kind::SEGMENT => self.segments.moved(id.number, blob.unchecked().clone()),
+            kind::SHARD => self.field_index.moved(id.number, blob.unchecked().clone()),
             kind::KEYS => self.keys.moved(id.number, blob),
             kind::CELLS => self.cells.set(id.number, Some(blob)),
             _ => {}
@@ -215,7 +215,6 @@ impl Records {
     }
 
     /// The live rows whose keys are `from` or more, in key order. It reads only as far as it is taken.
-    #[allow(dead_code)]
     pub fn rows_by_key(&self, from: Key) -> impl Iterator<Item = (Key, Row)> {
         self.live_entries_from(from).map(|entry| (Key(entry.key), entry.row))
     }

@@ -1,4 +1,4 @@
-//! Frees the space that removed records still take in pages, keys, segments and anchors.
+//! Frees the space that removed records still take in pages, keys, shards and anchors.
 
 use std::collections::BTreeSet;
 
@@ -51,7 +51,7 @@ impl Records {
 
     /// Whether [`Draft::purge`] has anything to do.
     pub fn needs_purge(&self) -> bool {
-        self.should_purge_keys() || self.should_sweep_anchors() || self.stale_segment().is_some()
+        self.should_purge_keys() || self.should_sweep_anchors() || self.stale_shard().is_some()
     }
 }
 
@@ -64,7 +64,7 @@ impl Draft {
             let Records { keys, live, .. } = &mut self.records;
             let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), store)?;
             if is_intact { Ok(()) } else { self.audit(store) }
-        } else if let Some(rows) = self.records.stale_segment() {
+        } else if let Some(rows) = self.records.stale_shard() {
             self.records.index(rows, store)
         } else {
             self.sweep_anchors(store)

@@ -21,24 +21,24 @@ use crate::blob_store::{BlobId, BlobStore};
 pub(crate) use places::Circle;
 pub(crate) use postings::{Bitmap, Matches};
 use shard::ShardWriter;
-pub(crate) use shard::{SHARD_ROWS as SEGMENT_ROWS, Shard};
+pub(crate) use shard::{SHARD_ROWS, Shard};
 pub(crate) use value::{Kind, Payload, Place, Value, for_each_value};
 
 /// Shards start and end on words of the liveness bitmap.
 const WORD_ROWS: Row = 64;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Segments {
+pub(super) struct FieldIndex {
     /// In order. Each one's first row is also its blob's number.
     shards: Vec<Shard>,
     /// The rows from here on are not indexed.
     pub end: Row,
 }
 
-impl Segments {
-    pub fn load(store: &BlobStore, end: Row) -> Segments {
-        let shards = store.list(kind::SEGMENT).into_iter();
-        Segments { shards: shards.map(|(first, bytes)| Shard::new(first, bytes)).collect(), end }
+impl FieldIndex {
+    pub fn load(store: &BlobStore, end: Row) -> FieldIndex {
+        let shards = store.list(kind::SHARD).into_iter();
+        FieldIndex { shards: shards.map(|(first, bytes)| Shard::new(first, bytes)).collect(), end }
     }
 
     pub fn moved(&mut self, first: Row, bytes: Bytes) {
@@ -64,41 +64,42 @@ impl Segments {
 impl Records {
     /// The field index's shards, in order.
     pub fn shards(&self) -> impl Iterator<Item = &Shard> {
-        self.segments.readable()
+        self.field_index.readable()
     }
 
     /// The live rows that no shard covers, in order.
     pub fn unindexed_rows(&self) -> impl Iterator<Item = Row> {
-        self.segments.gaps(self.end()).flat_map(|gap| self.live_among(gap))
+        self.field_index.gaps(self.end()).flat_map(|gap| self.live_among(gap))
     }
 
     /// Indexes the new rows, together with the last shards that are not much longer.
     pub(super) fn index_new_rows(&mut self, store: &mut BlobStore) -> Result<()> {
-        let (mut start, end) = (self.segments.end, self.end() / WORD_ROWS * WORD_ROWS);
-        for shard in self.segments.shards.iter().rev().take_while(|shard| !shard.is_full()) {
+        let (mut start, end) = (self.field_index.end, self.end() / WORD_ROWS * WORD_ROWS);
+        for shard in self.field_index.shards.iter().rev().take_while(|shard| !shard.is_full()) {
             let rows = shard.rows();
-            let fits = (end - rows.start) as usize <= SEGMENT_ROWS;
+            let fits = (end - rows.start) as usize <= SHARD_ROWS;
             if rows.end == start && start - rows.start <= 2 * (end - start) && fits {
                 start = rows.start;
             }
         }
-        self.segments.end = end;
+        self.field_index.end = end;
         self.index(start..end, store)
     }
 
     /// A shard's worth of rows to index again: ones that have no shard, or ones whose shard has
     /// lost a quarter of its records.
-    pub(super) fn stale_segment(&self) -> Option<Range<Row>> {
+    pub(super) fn stale_shard(&self) -> Option<Range<Row>> {
         let is_stale = |shard: &&Shard| self.count_among(shard.rows()) < shard.records() * 3 / 4;
-        let gap = self.segments.gaps(self.segments.end).next().map(first_shard_of);
+        let gap = self.field_index.gaps(self.field_index.end).next().map(first_shard_of);
         gap.or_else(|| self.shards().find(is_stale).map(Shard::rows))
     }
 
-    pub(super) fn index_damaged_segments(&mut self, store: &mut BlobStore) -> Result<()> {
-        let firsts: Vec<_> = self.segments.shards.iter().map(|shard| shard.rows().start).collect();
-        let nexts = firsts.iter().copied().skip(1).chain([self.segments.end]);
+    pub(super) fn index_damaged_shards(&mut self, store: &mut BlobStore) -> Result<()> {
+        let firsts: Vec<_> =
+            self.field_index.shards.iter().map(|shard| shard.rows().start).collect();
+        let nexts = firsts.iter().copied().skip(1).chain([self.field_index.end]);
         for (&first, next) in firsts.iter().zip(nexts) {
-            if store.is_damaged(BlobId { kind: kind::SEGMENT, number: first }) {
+            if store.is_damaged(BlobId { kind: kind::SHARD, number: first }) {
                 self.index(first..next, store)?;
             }
         }
@@ -108,8 +109,8 @@ impl Records {
     /// Replaces the shards that start in `rows`.
     pub(super) fn index(&mut self, mut rows: Range<Row>, store: &mut BlobStore) -> Result<()> {
         let is_replaced = |shard: &mut Shard| rows.contains(&shard.rows().start);
-        for shard in self.segments.shards.extract_if(.., is_replaced) {
-            store.remove(BlobId { kind: kind::SEGMENT, number: shard.rows().start });
+        for shard in self.field_index.shards.extract_if(.., is_replaced) {
+            store.remove(BlobId { kind: kind::SHARD, number: shard.rows().start });
         }
         while !rows.is_empty() {
             let Range { start: first, end } = first_shard_of(rows.clone());
@@ -119,13 +120,13 @@ impl Records {
                 self.visit(live, |row, record| shard.push((row - first) as u16, record));
                 rows.start += WORD_ROWS;
             }
-            let id = BlobId { kind: kind::SEGMENT, number: first };
-            self.segments.moved(first, store.put(id, &shard.finish(rows.start - first))?);
+            let id = BlobId { kind: kind::SHARD, number: first };
+            self.field_index.moved(first, store.put(id, &shard.finish(rows.start - first))?);
         }
         Ok(())
     }
 }
 
 fn first_shard_of(rows: Range<Row>) -> Range<Row> {
-    rows.start..rows.end.min(rows.start.saturating_add(SEGMENT_ROWS as Row))
+    rows.start..rows.end.min(rows.start.saturating_add(SHARD_ROWS as Row))
 }

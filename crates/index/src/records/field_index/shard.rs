@@ -1,7 +1,8 @@
 //! The field index of consecutive rows, in one blob.
 //!
-//! After a header comes the offset of each *column*, in order of kind and field. A column is its
-//! kind, its field's name and then its dictionary or its places, in postcard.
+//! After a header comes the offset of each *column's* label, in order of kind and field. A label
+//! is that kind, that field and the column's offset. A column is a dictionary or places. Labels and
+//! columns are in postcard.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +10,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cellsync_codec::Record;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::dictionary::{Dictionary, DictionaryWriter};
@@ -41,6 +42,14 @@ impl Header {
     fn true_checksum(&self) -> u64 {
         xxh3_64(&bytemuck::bytes_of(self)[size_of::<u64>()..])
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Label<'a> {
+    kind: Kind,
+    field: &'a [u8],
+    /// Where its column starts.
+    bytes_from_end: u32,
 }
 
 /// Stored bytes, which past the header may hold flipped bits.
@@ -84,13 +93,16 @@ impl Shard {
     fn column<'a, T: Deserialize<'a>>(&'a self, kind: Kind, field: &str) -> Option<T> {
         let offsets = self.bytes.get(size_of::<Header>()..)?.as_chunks().0;
         let offsets = offsets.get(..self.header.columns as usize)?;
-        let named = |offset: &[u8; 4]| {
-            let bytes = self.bytes.get(u32::from_le_bytes(*offset) as usize..)?;
-            postcard::take_from_bytes::<(Kind, &[u8])>(bytes).ok()
+        let label = |offset: &[u8; 4]| {
+            postcard::from_bytes::<Label<'_>>(
+                self.bytes.get(u32::from_le_bytes(*offset) as usize..)?,
+            )
+            .ok()
         };
-        let name = |offset| named(offset).map(|(name, _)| name);
+        let name = |offset| label(offset).map(|label| (label.kind, label.field));
         let at = offsets.binary_search_by_key(&Some((kind, field.as_bytes())), name).ok()?;
-        postcard::from_bytes(named(&offsets[at])?.1).ok()
+        let start = self.bytes.len().checked_sub(label(&offsets[at])?.bytes_from_end as usize)?;
+        postcard::from_bytes(&self.bytes[start..]).ok()
     }
 }
 
@@ -146,25 +158,25 @@ impl ShardWriter {
         let (records, is_full) = (self.records, self.is_full().into());
         let mut columns = BTreeMap::new();
         for (field, FieldWriter { keys, places }) in self.fields {
-            let name = |kind: Kind| postcard::to_stdvec(&(kind, &field)).expect("plain data");
             for (kind, keys) in keys {
-                columns.insert((kind, field.clone()), keys.finish(rows as usize, name(kind)));
+                columns.insert((kind, field.clone()), keys.finish(rows as usize));
             }
-            if let Some(places) = places {
-                let column = places.finish(rows as usize, name(Kind::Place));
-                columns.insert((Kind::Place, field), column);
-            }
+            columns
+                .extend(places.map(|places| ((Kind::Place, field), places.finish(rows as usize))));
         }
-        let header = Header { checksum: 0, rows, records, columns: columns.len() as u32, is_full };
-        let mut shard =
-            bytemuck::bytes_of(&Header { checksum: header.true_checksum(), ..header }).to_vec();
-        let mut offset = shard.len() + size_of::<u32>() * columns.len();
-        for column in columns.values() {
-            shard.extend((offset as u32).to_le_bytes());
-            offset += column.len();
+        let mut header =
+            Header { checksum: 0, rows, records, columns: columns.len() as u32, is_full };
+        header.checksum = header.true_checksum();
+        let labels_start = size_of::<Header>() + size_of::<u32>() * columns.len();
+        let (mut offsets, mut labels) = (Vec::new(), Vec::new());
+        let mut bytes_from_end = columns.values().map(|column| column.len() as u32).sum();
+        for ((kind, field), column) in &columns {
+            offsets.push((labels_start + labels.len()) as u32);
+            let label = Label { kind: *kind, field: field.as_bytes(), bytes_from_end };
+            labels = postcard::to_extend(&label, labels).expect("plain data");
+            bytes_from_end -= column.len() as u32;
         }
-        shard.reserve_exact(offset - shard.len());
-        columns.into_values().for_each(|column| shard.extend(column));
-        shard
+        let directory = [bytemuck::bytes_of(&header), bytemuck::cast_slice(&offsets), &labels];
+        Vec::from_iter(directory.into_iter().chain(columns.values().map(Vec::as_slice))).concat()
     }
 }

@@ -10,6 +10,7 @@ use std::f64::consts::PI;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use cellsync_host::fetch;
 use cellsync_kernels::prefetch;
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +110,32 @@ pub(crate) struct Places<'a> {
 }
 
 impl Places<'_> {
+    /// Starts reading from the disk what marking `circle` will need.
+    pub fn fetch(&self, circle: &Circle) {
+        let groups: &[Ball] = bytemuck::try_cast_slice(self.groups).unwrap_or_default();
+        let verdicts = Vec::from_iter(groups.iter().map(|group| circle.contains_ball(group)));
+        let rows = self.postings.stored(0..self.postings.len()).as_flattened();
+        let mut end = 0;
+        for alike in verdicts.chunk_by(|a, b| a == b) {
+            let start = end;
+            end += alike.len() * GROUP_BUCKETS;
+            let fetch_part = |bytes: &[u8], per_bucket: usize| {
+                fetch(
+                    bytes
+                        .get(start * per_bucket..bytes.len().min(end * per_bucket))
+                        .unwrap_or_default(),
+                );
+            };
+            if alike[0] != Some(false) {
+                fetch_part(rows, size_of::<u16>() * BUCKET_POINTS);
+            }
+            if alike[0].is_none() {
+                fetch_part(self.buckets, size_of::<Ball>());
+                fetch_part(self.offsets, size_of::<Offsets>());
+            }
+        }
+    }
+
     /// Marks the rows that have a place in `circle`.
     pub fn mark(&self, circle: &Circle, matches: &mut Matches) {
         let [groups, buckets]: [&[Ball]; 2] = [self.groups, self.buckets]
@@ -188,7 +215,7 @@ impl PlacesWriter {
         size_of::<(Point, u16)>()
     }
 
-    pub fn finish(mut self, shard_rows: usize, out: Vec<u8>) -> Vec<u8> {
+    pub fn finish(mut self, shard_rows: usize) -> Vec<u8> {
         sort_as_tree(&mut self.0);
         let balls = |points: usize| Vec::from_iter(self.0.chunks(points).map(Ball::around));
         let (groups, buckets) = (balls(BUCKET_POINTS * GROUP_BUCKETS), balls(BUCKET_POINTS));
@@ -208,7 +235,7 @@ impl PlacesWriter {
             postings: postings.finish(),
             offsets: bytemuck::cast_slice(&offsets),
         };
-        postcard::to_extend(&places, out).expect("plain data")
+        postcard::to_stdvec(&places).expect("plain data")
     }
 }
 

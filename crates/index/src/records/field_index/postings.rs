@@ -8,6 +8,7 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use cellsync_host::fetch;
 use serde::{Deserialize, Serialize};
 
 use super::shard::SHARD_ROWS;
@@ -67,6 +68,22 @@ impl<'a> Postings<'a> {
 
     pub fn stored(&self, positions: Range<usize>) -> &'a [[u8; 2]] {
         self.rows.as_chunks().0.get(positions).unwrap_or_default()
+    }
+
+    /// Starts reading from the disk what marking about these `positions` will need: the rows near
+    /// its ends, and the bitmaps between.
+    pub fn fetch(&self, Range { start, end }: Range<usize>) {
+        const REACH: usize = CHUNK_POSTINGS_PER_WORD * SHARD_ROWS / 64 / 2;
+        if end.saturating_sub(start) <= REACH {
+            return fetch(self.stored(start..end).as_flattened());
+        }
+        for edge in [start, end] {
+            fetch(
+                self.stored(edge.saturating_sub(REACH)..self.len().min(edge + REACH))
+                    .as_flattened(),
+            );
+        }
+        fetch(self.bitmaps);
     }
 
     /// Sets the bits of the rows at `ranges` of positions, which rise and don't overlap.

@@ -9,12 +9,14 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use cellsync_host::fetch;
 use cellsync_kernels::{prefetch, prefetch_start};
 use serde::{Deserialize, Serialize};
 
 use super::postings::{Matches, Postings, PostingsWriter};
 
 const BLOCK_KEYS: usize = 32;
+const PAGE_BYTES: usize = 4096;
 /// A key is whole if its bytes, after it has become unique, are this many for each of its rows.
 const WHOLE_BYTES_PER_ROW: usize = 8;
 /// What a truncated key keeps after it has become unique.
@@ -124,12 +126,36 @@ impl Dictionary<'_> {
         self.postings.mark(std::slice::from_ref(&(start..to.positions.start)), &mut matches.sure);
     }
 
+    /// Starts reading from the disk what marking one of `keys` will need.
+    pub fn fetch_keys<'k>(&self, keys: impl ExactSizeIterator<Item = &'k [u8]>) {
+        if keys.len() * PAGE_BYTES >= self.entries.len() {
+            [self.entries, self.postings.stored(0..self.postings.len()).as_flattened()]
+                .into_iter()
+                .for_each(fetch);
+            return;
+        }
+        keys.for_each(|key| fetch(self.entries_of(self.find_block(key, None))));
+    }
+
+    /// Starts reading from the disk what marking `keys` will need.
+    pub fn fetch_range(&self, keys: Range<&[u8]>) {
+        let numbers = [keys.start, keys.end].map(|key| self.find_block(key, None));
+        numbers.iter().for_each(|&number| fetch(self.entries_of(number)));
+        let position = |number: usize| {
+            self.blocks().get(number).map_or(self.postings.len(), |block| block.position as usize)
+        };
+        self.postings.fetch(position(numbers[0])..position(numbers[1] + 1));
+    }
+
     fn blocks(&self) -> &[Block] {
         bytemuck::try_cast_slice(self.blocks).unwrap_or_default()
     }
 
-    fn entries_from(&self, block: &Block) -> &[u8] {
-        self.entries.get(block.offset as usize..).unwrap_or_default()
+    fn entries_of(&self, number: usize) -> &[u8] {
+        let offset = |number: usize| {
+            self.blocks().get(number).map_or(self.entries.len(), |block| block.offset as usize)
+        };
+        self.entries.get(offset(number)..offset(number + 1)).unwrap_or_default()
     }
 
     /// The block that `key` would be in, which it starts to load. `last` is that of a lower key.
@@ -138,9 +164,10 @@ impl Dictionary<'_> {
         let Some(lead) = key.strip_prefix(self.common).map(lead) else {
             return if key < self.common { 0 } else { blocks.len().saturating_sub(1) };
         };
-        let is_reached = |block: &Block| match { block.lead } == lead {
-            true => Entry::take(&mut self.entries_from(block)).is_some_and(|one| one.suffix <= key),
-            false => ({ block.lead } < lead),
+        let is_reached = |block: &Block| {
+            let first = || Entry::take(&mut self.entries.get(block.offset as usize..)?);
+            let own = block.lead;
+            if own == lead { first().is_some_and(|first| first.suffix <= key) } else { own < lead }
         };
         let (mut start, mut stride) = last.map_or((0, blocks.len()), |last| (last, 8));
         while blocks.get(start + stride).is_some_and(is_reached) {
@@ -148,21 +175,16 @@ impl Dictionary<'_> {
         }
         let later = blocks.get(start + 1..blocks.len().min(start + stride)).unwrap_or_default();
         let number = start + later.partition_point(is_reached);
-        if let [block, next, ..] = blocks.get(number..).unwrap_or_default() {
-            prefetch(
-                self.entries.get(block.offset as usize..next.offset as usize).unwrap_or_default(),
-            );
-        }
+        prefetch(self.entries_of(number));
         number
     }
 
     fn find_in(&self, block: usize, key: &[u8]) -> Found {
-        let block = self.blocks().get(block);
-        let mut bytes = block.map(|block| self.entries_from(block)).unwrap_or_default();
-        let mut position = block.map_or(0, |block| block.position as usize);
+        let mut bytes = self.entries_of(block);
+        let mut position = self.blocks().get(block).map_or(0, |block| block.position as usize);
         // How many bytes `key` shares with the previous entry, which was below it.
         let mut matched = 0;
-        for entry in std::iter::from_fn(|| Entry::take(&mut bytes)).take(BLOCK_KEYS) {
+        while let Some(entry) = Entry::take(&mut bytes) {
             let order = match entry.shared.cmp(&matched) {
                 Ordering::Greater => Some(Ordering::Less),
                 Ordering::Less => Some(Ordering::Greater),
@@ -239,7 +261,7 @@ impl DictionaryWriter {
         keys.into_iter().map(|(_, stored)| stored).collect()
     }
 
-    pub fn finish(&self, shard_rows: usize, out: Vec<u8>) -> Vec<u8> {
+    pub fn finish(&self, shard_rows: usize) -> Vec<u8> {
         let (mut blocks, mut entries) = (Vec::new(), Vec::new());
         let (mut postings, mut rows) = (PostingsWriter::new(shard_rows), Vec::new());
         let common = self.common();
@@ -274,6 +296,6 @@ impl DictionaryWriter {
         }
         let (blocks, postings) = (bytemuck::cast_slice(&blocks), postings.finish());
         let dictionary = Dictionary { common, blocks, postings, entries: &entries };
-        postcard::to_extend(&dictionary, out).expect("plain data")
+        postcard::to_stdvec(&dictionary).expect("plain data")
     }
 }

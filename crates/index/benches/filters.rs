@@ -15,6 +15,7 @@ use cellsync_host::Host;
 use cellsync_index::{Filter, Index, Snapshot};
 use clap::Parser;
 use rand::seq::IndexedRandom;
+use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -140,6 +141,7 @@ fn time_filters(snapshot: &Snapshot, repeats: usize) {
         ("all but one asset", &|rng| json!({"$not": {"asset": asset(rng)}})),
         ("30 assets", &|rng| json!({"asset": assets(rng, 30)})),
         ("1,000 assets", &|rng| json!({"asset": assets(rng, 1000)})),
+        ("30 crews, 30%", &|rng| json!({"crew": sample(rng, 100, 30).into_vec()})),
         ("a prefix, 0.05%", &|rng| json!({"asset": {"prefix": asset(rng)[..7]}})),
         ("a prefix, 25%", &|rng| json!({"asset": {"prefix": asset(rng)[..4]}})),
         ("a note", &|rng| json!({"note": payload(rng)["note"]})),

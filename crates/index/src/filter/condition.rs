@@ -1,6 +1,6 @@
 //! What a filter asks of one field, answered from a payload or from the field index.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::records::field_index::{Circle, Kind, Matches, Payload, Shard, Value, for_each_value};
@@ -13,7 +13,8 @@ pub(super) struct Condition {
 
 #[derive(Clone, Debug)]
 pub(super) enum Test {
-    AnyOf(BTreeMap<Kind, BTreeSet<Vec<u8>>>),
+    /// Each kind's keys rise.
+    AnyOf(BTreeMap<Kind, Vec<Vec<u8>>>),
     /// A range of numbers or of strings, or a prefix.
     Within(Kind, Range<Vec<u8>>),
     Near(Circle),
@@ -22,9 +23,9 @@ pub(super) enum Test {
 impl Test {
     fn accepts(&self, value: Value<'_>) -> bool {
         match (self, value) {
-            (Test::AnyOf(keys), Value::Key(kind, key)) => {
-                keys.get(&kind).is_some_and(|keys| keys.contains(key))
-            }
+            (Test::AnyOf(keys), Value::Key(kind, key)) => keys
+                .get(&kind)
+                .is_some_and(|keys| keys.binary_search_by_key(&key, Vec::as_slice).is_ok()),
             (Test::Within(wanted, keys), Value::Key(kind, key)) => {
                 kind == *wanted && (&keys.start[..]..&keys.end[..]).contains(&key)
             }
@@ -49,7 +50,7 @@ impl Condition {
         match &self.test {
             Test::AnyOf(keys) => {
                 for (&kind, keys) in keys {
-                    dictionary(kind).inspect(|one| one.fetch_keys(keys.iter().map(Vec::as_slice)));
+                    dictionary(kind).inspect(|one| one.fetch_keys(keys));
                 }
             }
             Test::Within(kind, keys) => {
@@ -67,8 +68,7 @@ impl Condition {
         match &self.test {
             Test::AnyOf(keys) => {
                 for (&kind, keys) in keys {
-                    dictionary(kind)
-                        .inspect(|one| one.mark_keys(keys.iter().map(Vec::as_slice), matches));
+                    dictionary(kind).inspect(|one| one.mark_keys(keys, matches));
                 }
             }
             Test::Within(kind, keys) => {

@@ -145,7 +145,7 @@ fn parse_test(field: &str, json: &Json) -> Result<Test> {
             key_of(value).ok_or_else(|| FilterError::NestedValue(field.to_owned()))?;
         keys.entry(kind).or_default().insert(key);
     }
-    Ok(Test::AnyOf(keys))
+    Ok(Test::AnyOf(keys.into_iter().map(|(kind, keys)| (kind, Vec::from_iter(keys))).collect()))
 }
 
 /// The key of anything but a list or an object. It is made as a payload's is, so the two agree.

@@ -100,7 +100,7 @@ impl Evaluator<'_> {
         if let Some(owner) = &filter.owner {
             let mut matches = Matches::default();
             if let Some(owners) = self.shard.dictionary(Kind::Owner, "") {
-                owners.mark_keys([owner.as_bytes()].into_iter(), &mut matches);
+                owners.mark_keys(&[owner.as_bytes().to_vec()], &mut matches);
             }
             self.keep(&mut matches, |record| filter.accepts(record), words);
         }

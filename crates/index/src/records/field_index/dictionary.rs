@@ -3,7 +3,8 @@
 //! Keys are front-coded in *blocks*: each is stored without the bytes that it shares with the one
 //! before, and a block's first is stored whole. A long, rare key, such as a note, is *truncated* a
 //! few bytes after it has become unique. Only a search key that starts with all of those bytes
-//! can't be compared with it, and then the payload decides.
+//! can't be compared with it, and then the payload decides. A Bloom filter spares most searches for
+//! a key that the shard lacks, as most shards lack any one asset.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -12,10 +13,13 @@ use bytemuck::{Pod, Zeroable};
 use cellsync_host::fetch;
 use cellsync_kernels::{prefetch, prefetch_start};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::postings::{Matches, Postings, PostingsWriter};
 
 const BLOCK_KEYS: usize = 32;
+/// A byte for each key lets about 3% of absent keys through.
+const BLOOM_KEYS_PER_WORD: usize = 8;
 const PAGE_BYTES: usize = 4096;
 /// A key is whole if its bytes, after it has become unique, are this many for each of its rows.
 const WHOLE_BYTES_PER_ROW: usize = 8;
@@ -52,6 +56,22 @@ impl<'a> Entry<'a> {
         Some(Entry { shared, suffix, is_truncated, positions })
     }
 
+    /// Compares it with `key`, unless it is truncated too soon to tell. The entry before it was
+    /// below `key`, and shared `matched` bytes with it.
+    #[inline]
+    fn compare(&self, key: &[u8], matched: &mut usize) -> Option<Ordering> {
+        if self.shared != *matched {
+            return Some((*matched).cmp(&self.shared));
+        }
+        let common = common_prefix(self.suffix, &key[*matched..]);
+        *matched += common;
+        match (self.suffix.get(common), key.get(*matched)) {
+            (None, Some(_)) if self.is_truncated => None,
+            (None, None) if self.is_truncated => Some(Ordering::Greater),
+            (own, other) => Some(own.cmp(&other)),
+        }
+    }
+
     fn write(&self, out: &mut Vec<u8>) {
         let positions = (self.positions != 1).then_some(self.positions);
         let flags = positions.map_or(0, |_| Entry::HAS_POSITIONS)
@@ -85,6 +105,7 @@ struct Found {
 pub(crate) struct Dictionary<'a> {
     /// What all of its keys start with.
     common: &'a [u8],
+    bloom: &'a [u8],
     blocks: &'a [u8],
     #[serde(borrow)]
     postings: Postings<'a>,
@@ -93,13 +114,16 @@ pub(crate) struct Dictionary<'a> {
 
 impl Dictionary<'_> {
     /// Marks the rows that have one of `keys`, which rise.
-    pub fn mark_keys<'k>(&self, keys: impl Iterator<Item = &'k [u8]>, matches: &mut Matches) {
+    pub fn mark_keys(&self, keys: &[Vec<u8>], matches: &mut Matches) {
         // Finding all the blocks first lets the processor load them at once.
         let mut last = None;
+        let keys = self.plausible(keys).into_iter();
         let keys = Vec::from_iter(keys.map(|key| (key, *last.insert(self.find_block(key, last)))));
-        let mut ranges = Vec::new();
+        let (mut ranges, mut cursor) = (Vec::new(), None::<Cursor<'_>>);
         for (key, block) in keys {
-            let Found { positions, order } = self.find_in(block, key);
+            cursor.take_if(|cursor| cursor.block != block);
+            let Found { positions, order } =
+                cursor.get_or_insert_with(|| self.cursor(block)).seek(key);
             match order {
                 Some(Ordering::Equal) => {
                     prefetch_start(self.postings.stored(positions.clone()));
@@ -118,7 +142,7 @@ impl Dictionary<'_> {
             return;
         }
         let ends = [keys.start, keys.end].map(|key| (key, self.find_block(key, None)));
-        let [from, to] = ends.map(|(key, block)| self.find_in(block, key));
+        let [from, to] = ends.map(|(key, block)| self.cursor(block).seek(key));
         for unsure in [&from, &to].into_iter().filter(|found| found.order.is_none()) {
             matches.unsure.extend(self.postings.rows(unsure.positions.clone()));
         }
@@ -127,14 +151,15 @@ impl Dictionary<'_> {
     }
 
     /// Starts reading from the disk what marking one of `keys` will need.
-    pub fn fetch_keys<'k>(&self, keys: impl ExactSizeIterator<Item = &'k [u8]>) {
+    pub fn fetch_keys(&self, keys: &[Vec<u8>]) {
+        let keys = self.plausible(keys);
         if keys.len() * PAGE_BYTES >= self.entries.len() {
             [self.entries, self.postings.stored(0..self.postings.len()).as_flattened()]
                 .into_iter()
                 .for_each(fetch);
             return;
         }
-        keys.for_each(|key| fetch(self.entries_of(self.find_block(key, None))));
+        keys.iter().for_each(|key| fetch(self.entries_of(self.find_block(key, None))));
     }
 
     /// Starts reading from the disk what marking `keys` will need.
@@ -145,6 +170,22 @@ impl Dictionary<'_> {
             self.blocks().get(number).map_or(self.postings.len(), |block| block.position as usize)
         };
         self.postings.fetch(position(numbers[0])..position(numbers[1] + 1));
+    }
+
+    /// Those that pass the Bloom filter.
+    fn plausible<'k>(&self, keys: &'k [Vec<u8>]) -> Vec<&'k [u8]> {
+        let words = self.bloom.as_chunks().0;
+        let (mut passed, mut count) = (vec![&[][..]; keys.len()], 0);
+        // With no branch on what it loads, the loads overlap.
+        for key in keys {
+            let (word, bits) = bloom_bits(key, words.len());
+            passed[count] = key;
+            count += usize::from(
+                words.get(word).map_or(0, |&word| u64::from_le_bytes(word)) & bits == bits,
+            );
+        }
+        passed.truncate(count);
+        passed
     }
 
     fn blocks(&self) -> &[Block] {
@@ -179,38 +220,52 @@ impl Dictionary<'_> {
         number
     }
 
-    fn find_in(&self, block: usize, key: &[u8]) -> Found {
-        let mut bytes = self.entries_of(block);
-        let mut position = self.blocks().get(block).map_or(0, |block| block.position as usize);
-        // How many bytes `key` shares with the previous entry, which was below it.
-        let mut matched = 0;
-        while let Some(entry) = Entry::take(&mut bytes) {
-            let order = match entry.shared.cmp(&matched) {
-                Ordering::Greater => Some(Ordering::Less),
-                Ordering::Less => Some(Ordering::Greater),
-                Ordering::Equal => {
-                    let rest = &key[matched..];
-                    let common = common_prefix(entry.suffix, rest);
-                    matched += common;
-                    match (entry.suffix.get(common), rest.get(common)) {
-                        (None, Some(_)) if entry.is_truncated => None,
-                        (None, None) if entry.is_truncated => Some(Ordering::Greater),
-                        (own, other) => Some(own.cmp(&other)),
-                    }
-                }
+    fn cursor(&self, block: usize) -> Cursor<'_> {
+        let position = self.blocks().get(block).map_or(0, |block| block.position as usize);
+        Cursor { block, entries: self.entries_of(block), position, passed: &[] }
+    }
+}
+
+/// A place in a block. It compares entries with rising keys, and never spells an entry out.
+struct Cursor<'a> {
+    block: usize,
+    entries: &'a [u8],
+    position: usize,
+    /// What the last entry that it passed shares with the key that it was below.
+    passed: &'a [u8],
+}
+
+impl<'a> Cursor<'a> {
+    fn seek(&mut self, key: &'a [u8]) -> Found {
+        let mut matched = common_prefix(self.passed, key);
+        let (mut rest, mut position) = (self.entries, self.position);
+        loop {
+            let (before, passed) = (rest, &key[..matched]);
+            let (positions, order) = match Entry::take(&mut rest) {
+                None => (0, Some(Ordering::Greater)),
+                Some(entry) => (entry.positions, entry.compare(key, &mut matched)),
             };
             if order != Some(Ordering::Less) {
-                return Found { positions: position..position + entry.positions, order };
+                *self = Cursor { block: self.block, entries: before, position, passed };
+                return Found { positions: position..position + positions, order };
             }
-            position += entry.positions;
+            position += positions;
         }
-        Found { positions: position..position, order: Some(Ordering::Greater) }
     }
+}
+
+/// A key's word in a Bloom filter, and four bits of that word.
+fn bloom_bits(key: &[u8], words: usize) -> (usize, u64) {
+    let hash = xxh3_64(key);
+    let bits = (0..4).fold(0, |bits, nth| bits | 1 << ((hash >> (6 * nth)) % 64));
+    ((((hash >> 32) * words as u64) >> 32) as usize, bits)
 }
 
 /// The first eight bytes of a key, as an integer that sorts as they do.
 fn lead(key: &[u8]) -> u64 {
-    key.iter().zip((0..8).rev()).map(|(&byte, place)| u64::from(byte) << (8 * place)).sum()
+    let short =
+        || key.iter().zip((0..8).rev()).map(|(&byte, at)| u64::from(byte) << (8 * at)).sum();
+    key.first_chunk().copied().map_or_else(short, u64::from_be_bytes)
 }
 
 fn common_prefix(a: &[u8], b: &[u8]) -> usize {
@@ -266,10 +321,13 @@ impl DictionaryWriter {
         let (mut postings, mut rows) = (PostingsWriter::new(shard_rows), Vec::new());
         let common = self.common();
         let sorted = self.sorted(common.len());
-        let mut groups = sorted.chunk_by(|a, b| self.key(a) == self.key(b)).enumerate().peekable();
+        let groups = Vec::from_iter(sorted.chunk_by(|a, b| self.key(a) == self.key(b)));
+        let mut bloom = vec![0u64; groups.len().div_ceil(BLOOM_KEYS_PER_WORD)];
         let mut shared = 0;
-        while let Some((number, group)) = groups.next() {
+        for (number, group) in groups.iter().enumerate() {
             let (key, position) = (self.key(&group[0]), postings.len());
+            let (word, bits) = bloom_bits(key, bloom.len());
+            bloom[word] |= bits;
             rows.clear();
             rows.extend(group.iter().map(|stored| stored.row));
             rows.dedup();
@@ -279,7 +337,7 @@ impl DictionaryWriter {
             } else {
                 rows.iter().for_each(|&row| postings.push(row));
             }
-            let next = groups.peek().map_or(&[][..], |(_, group)| self.key(&group[0]));
+            let next = groups.get(number + 1).map_or(&[][..], |group| self.key(&group[0]));
             let shared_with_next = common_prefix(key, next);
             let unique = shared.max(shared_with_next).max(common.len()) + 1;
             let is_truncated =
@@ -295,7 +353,8 @@ impl DictionaryWriter {
             shared = shared_with_next;
         }
         let (blocks, postings) = (bytemuck::cast_slice(&blocks), postings.finish());
-        let dictionary = Dictionary { common, blocks, postings, entries: &entries };
+        let bloom = bytemuck::cast_slice(&bloom);
+        let dictionary = Dictionary { common, bloom, blocks, postings, entries: &entries };
         postcard::to_stdvec(&dictionary).expect("plain data")
     }
 }

@@ -5,7 +5,8 @@ info:
   description: |
     The admin API. Any node takes any request, and every answer covers every write that was
     confirmed before the request arrived. After a 4xx nothing has changed; after a 5xx the outcome
-    is unknown. 429 and 503 come with `Retry-After`.
+    is unknown. 429 and 503 come with `Retry-After`. An empty body where one is expected, an unknown
+    field and an unknown query parameter are refused with 400.
 
     Devices use a binary protocol under `/sync/v1`, which is not described here.
 servers:
@@ -16,13 +17,17 @@ security:
 paths:
   /healthz:
     get:
-      summary: Answers once the node is ready
+      summary: Answers 200 while the node can reach the store, and 503 while it can't
       security: []
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/collection:
     put:
       summary: Sets the collection's settings, which the first write or enrolment fixes
+      description: |
+        `captures` can change at any time, and a body with nothing else changes nothing else. In any
+        other body an absent `metric`, `model` or `dtype` stands for its default.
       requestBody:
         content:
           application/json:
@@ -70,11 +75,22 @@ paths:
                   captures: {$ref: "#/components/schemas/CaptureMode"}
                   keep_captures: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Deletes a region and its records
+      description: |
+        It is 409 while a device that is not revoked is assigned to it, or while it has held captures
+        that are not acknowledged. If the name is used again, its versions go on from where they were.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/changes:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Upserts, patches and deletes records, all or none
-      description: No id may be in two lists. Of two upserts of one id, the later wins.
+      description: |
+        No id may be in two lists. Of two upserts of one id, the later wins. Only an upsert makes a
+        region; without one, an unknown region is 404.
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
@@ -114,8 +130,8 @@ paths:
       summary: Every confirmed add once, in order, deleted since or not
       description: |
         A cursor answers 410 if captures after it have passed their retention, or if the cloud was
-        put back to a backup from before it. Held captures are kept until an admin key has asked for
-        a page after them.
+        put back to a backup from before it. Reading releases nothing: held captures are kept until they
+        are acknowledged. A page may be shorter than `limit` anywhere, and is empty only at the end.
       security: [{key: [read_only]}]
       parameters:
         - {name: after, in: query, schema: {type: string}, description: An earlier page's `next`.}
@@ -137,10 +153,62 @@ paths:
                   captures:
                     type: array
                     items:
-                      anyOf:
-                        - {$ref: "#/components/schemas/Record"}
-                        - {type: object, properties: {vector: {type: string, contentEncoding: base64}}}
+                      type: object
+                      additionalProperties: false
+                      required: [id, vector, payload, time]
+                      properties:
+                        id: {type: string}
+                        vector:
+                          anyOf: [{$ref: "#/components/schemas/Vector"}, {type: string, contentEncoding: base64}]
+                        payload: {}
+                        time: {type: string, format: date-time, description: When the cloud logged it.}
                   next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/captures/ack:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Lets the captures before a cursor expire, once they have passed their retention
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [cursor]
+              properties: {cursor: {type: string, description: A page's `next`.}}
+            example: {cursor: 0-0-00000000}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/promote:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Makes records of those held captures that are live at that point in the log
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ids]
+              properties: {ids: {type: array, maxItems: 10000, items: {type: string}}}
+            example: {ids: [tablet-1/photo-17]}
+      responses:
+        "200":
+          description: An id is skipped if it is deleted, expired, unknown or a record already.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, promoted, skipped]
+                properties:
+                  version: {type: integer}
+                  promoted: {type: array, items: {type: string}}
+                  skipped: {type: array, items: {type: string}}
+        "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/records/{id}:
     parameters:
@@ -169,7 +237,7 @@ paths:
               properties:
                 vector: {$ref: "#/components/schemas/Vector"}
                 k: {type: integer, minimum: 1, maximum: 1000, default: 10}
-                filter: {type: object, description: Top-level payload fields that must all match.}
+                filter: {type: object, description: "Any of the forms in filters.md."}
             example: {vector: [0.1, 0.7, 0.2, 0.4], k: 5, filter: {kind: [photo, note]}}
       responses:
         "200":
@@ -223,7 +291,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Makes stored parts one version of the region
-      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       requestBody:
         content:
           application/json:
@@ -244,6 +312,7 @@ paths:
                 additionalProperties: false
                 required: [version, count]
                 properties: {version: {type: integer}, count: {type: integer}}
+        "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/export:
     parameters: [{$ref: "#/components/parameters/region"}]
@@ -307,6 +376,9 @@ paths:
   /v1/devices:
     post:
       summary: Enrols devices or replaces their tokens, all or none
+      description: |
+        A new device may name a region that doesn't exist yet. For one that was enrolled before, a
+        region that neither exists nor is its own already is 404.
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
@@ -343,6 +415,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}]
     put:
       summary: Reassigns a device, which can still upload what it captured for earlier regions
+      description: A region that neither exists nor is the device's already is 404.
       requestBody:
         content:
           application/json:
@@ -353,8 +426,21 @@ paths:
           description: Its regions now.
           content: {application/json: {schema: {$ref: "#/components/schemas/Assignment"}}}
         default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: The device's line of the status
+      security: [{key: [read_only]}]
+      responses:
+        "200":
+          description: The device.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Device"}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Revokes a device's token, on every node at once
+      parameters:
+        - name: wipe
+          in: query
+          schema: {type: boolean, default: false}
+          description: At its next contact, the tablet erases all but its unconfirmed captures.
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -369,8 +455,10 @@ paths:
               type: object
               additionalProperties: false
               required: [role]
-              properties: {role: {$ref: "#/components/schemas/Role"}}
-            example: {role: read_only}
+              properties:
+                role: {$ref: "#/components/schemas/Role"}
+                name: {type: string, minLength: 1, maxLength: 64, description: For the audit. No two working keys share one.}
+            example: {role: read_only, name: prometheus}
       responses:
         "200":
           description: The cloud keeps only its hash.
@@ -402,19 +490,40 @@ paths:
                       required: [id, role, current]
                       properties:
                         id: {type: string}
+                        name: {type: [string, "null"]}
                         role: {$ref: "#/components/schemas/Role"}
                         current: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/keys/{key_id}:
-    parameters: [{name: key_id, in: path, required: true, schema: {type: string}}]
+    parameters: [{name: key_id, in: path, required: true, schema: {type: string}, description: Its id or its name.}]
     delete:
       summary: Revokes any key but the one that asks, on every node at once
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      summary: Each admin write once, oldest first
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: An earlier page's `next`.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: At the end, an empty list and the same cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [entries, next]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/retrain:
     post:
       summary: Trains a new epoch, and answers once every region has published it
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       responses:
         "200":
           description: Only `published` has changed anything.
@@ -431,10 +540,15 @@ paths:
                   needed: {type: integer}
                   canary: {type: string}
                   factor: {type: number}
+        "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/restore:
     post:
       summary: Makes devices follow a store that was put back from a backup
+      description: |
+        It is 409 without `accept_loss`. To carry over what was revoked and deleted after the backup,
+        run `cellsync restore --store NEW --lost-store OLD` instead.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       requestBody:
         content:
           application/json:
@@ -443,7 +557,11 @@ paths:
               additionalProperties: false
               properties:
                 above: {type: integer, description: "A version to pass, if a clock was wrong."}
-            example: {}
+                accept_loss:
+                  type: boolean
+                  default: false
+                  description: Accepts that later revocations and deletes are undone.
+            example: {accept_loss: true}
       responses:
         "200":
           description: Each region's new version.
@@ -454,10 +572,12 @@ paths:
                 additionalProperties: false
                 required: [versions]
                 properties: {versions: {$ref: "#/components/schemas/Versions"}}
+        "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/verify:
     get:
       summary: Reads and checks the whole store
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       responses:
         "200":
           description: A sound store has no faults.
@@ -471,6 +591,7 @@ paths:
                   regions: {type: integer}
                   slots: {type: integer}
                   faults: {type: array, items: {type: string}}
+        "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -478,7 +599,7 @@ paths:
       security: [{key: [read_only]}]
       responses:
         "200":
-          description: What a device told another node shows within a few seconds.
+          description: It covers what devices have told any node.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
@@ -509,7 +630,15 @@ components:
         Random text. The same request with the same text gets the first one's answer and changes
         nothing more. A region remembers its last 1,024 writes.
       schema: {type: string}
+    prefer:
+      name: Prefer
+      in: header
+      description: With an `Idempotency-Key`, this asks for 202 while the command runs.
+      schema: {enum: [respond-async]}
   responses:
+    Running:
+      description: The command goes on. Send the same request again, with the same `Idempotency-Key`.
+      content: {application/json: {schema: {type: object, properties: {state: {enum: [running]}}}}}
     Done:
       description: Done.
       content: {application/json: {schema: {type: object}}}
@@ -563,6 +692,7 @@ components:
         metric: {enum: [cosine, l2, dot], default: cosine}
         model: {type: [string, "null"]}
         dtype: {enum: [f32, f16], default: f32}
+        captures: {$ref: "#/components/schemas/CaptureMode", description: The mode of new regions. Absent until it is set.}
     RegionSettings:
       type: object
       additionalProperties: false
@@ -577,6 +707,7 @@ components:
         id: {type: string, description: 1 to 128 bytes.}
         vector: {$ref: "#/components/schemas/Vector"}
         payload: {description: "Any JSON of up to 4,096 bytes."}
+        time: {type: string, format: date-time, description: "Ignored, so that an entry of the feed can be upserted as it is."}
     Status:
       type: object
       additionalProperties: false
@@ -611,19 +742,36 @@ components:
               confirmed_captures: {type: integer}
               download_bytes_per_s: {type: integer}
               devices: {type: integer}
-        devices:
-          type: array
-          items:
-            type: object
-            additionalProperties: false
-            properties:
-              name: {type: string}
-              regions: {$ref: "#/components/schemas/Regions"}
-              condition: {enum: [failing, short_of_space, silent, behind, never_seen, in_step, revoked]}
-              reason: {type: string}
-              versions: {$ref: "#/components/schemas/Versions"}
-              last_seen_unix_ms: {type: [integer, "null"]}
-              pending: {type: [integer, "null"]}
-              backlog_bytes: {type: [integer, "null"]}
-              free_bytes: {type: [integer, "null"]}
-              build: {type: [string, "null"]}
+        devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    Device:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        regions: {$ref: "#/components/schemas/Regions"}
+        condition:
+          enum: [refused, failing, short_of_space, silent, behind, never_seen, in_step, revoked]
+          description: operations.md says what each means.
+        reason: {type: string}
+        shared_token: {type: boolean, description: Two or more tablets have lately taken turns with its token.}
+        versions: {$ref: "#/components/schemas/Versions"}
+        last_seen_unix_ms: {type: [integer, "null"]}
+        pending: {type: [integer, "null"]}
+        backlog_bytes: {type: [integer, "null"]}
+        free_bytes: {type: [integer, "null"]}
+        build: {type: [string, "null"]}
+    AuditEntry:
+      type: object
+      additionalProperties: false
+      required: [time, key, key_id, action, region, subject]
+      properties:
+        time: {type: string, format: date-time}
+        key:
+          type: [string, "null"]
+          description: The key's name, or else its id. Null for a command that worked on the store, or a 0.1.0 node.
+        key_id: {type: [string, "null"]}
+        action:
+          enum: [change, import, promote, ack, rollback, set_region, delete_region, set_collection, enroll,
+                 reassign, revoke, wipe, create_key, revoke_key, retrain, restore, set_device]
+        region: {type: [string, "null"], description: "The region written to, or the device's first."}
+        subject: {type: [string, "null"], description: "The device's name, or the id of the key made or revoked."}

@@ -1,5 +1,7 @@
 //! The `cellsync` command. Results go to stdout; progress, logs and errors go to stderr.
 
+#![allow(clippy::disallowed_methods, reason = "the command line runs on real threads and clocks")]
+
 mod admin;
 mod cloud;
 mod cluster;

@@ -8,7 +8,7 @@ use cellsync_cloud::{StoreAt, api};
 use tokio::task::spawn_blocking;
 
 use crate::connect::Connection;
-use crate::console::{Progress, print, table, waiting};
+use crate::console::{Progress, note, print, table, waiting};
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct StoreAccess {
@@ -90,6 +90,12 @@ pub struct Restore {
     /// The store, if no node is running on it yet [default: the running cloud's]
     #[arg(long, value_name = "DIR_OR_URL")]
     store: Option<String>,
+    /// The store that went on after the backup; its revocations and deletes are carried over
+    #[arg(long, value_name = "DIR_OR_URL", requires = "store")]
+    lost_store: Option<String>,
+    /// Accept that revoked tokens and keys work again, and that deleted records return
+    #[arg(long)]
+    accept_loss: bool,
     /// Make every version higher than this too; needed only if a node's clock was wrong
     #[arg(long, value_name = "VERSION", default_value_t = 0)]
     above: u64,
@@ -101,11 +107,26 @@ pub struct Restore {
 
 impl Restore {
     pub async fn run(self) -> Result<()> {
-        let request = api::Restore { above: self.above };
-        let restored = match &self.store {
-            Some(store) => waiting("restoring", self.access.at(store).restore(request)).await?,
-            None => waiting("restoring", self.cloud.client()?.restore(request)).await?,
+        let request = api::Restore { above: self.above, accept_loss: self.accept_loss };
+        let restore = async {
+            anyhow::Ok(match (&self.store, &self.lost_store) {
+                (Some(store), Some(lost)) => {
+                    self.access.at(store).restore_after(self.access.at(lost), request).await?
+                }
+                (Some(store), None) => self.access.at(store).restore(request).await?,
+                (None, _) => self.cloud.client()?.restore(request).await?,
+            })
         };
+        let restored = waiting("restoring", restore).await?;
+        if let Some(api::Carried { devices, keys, deletes, deleted_regions, faults }) =
+            restored.carried
+        {
+            faults.iter().for_each(|fault| note(format_args!("warning: {fault}")));
+            note(format_args!(
+                "carried over: changes to {devices} devices and {keys} keys, {deletes} deleted ids, \
+                 {deleted_regions} deleted regions"
+            ));
+        }
         let rows = restored.versions.into_iter().map(|(name, version)| [name, version.to_string()]);
         print(table(["REGION", "VERSION"], rows))
     }

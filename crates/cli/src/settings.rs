@@ -9,7 +9,7 @@ use crate::connect::{Connection, ask};
 use crate::console::{parse_word, print_json};
 
 #[derive(clap::Args)]
-#[command(after_help = "The first write or enrolment fixes these settings.")]
+#[command(after_help = "The first write or enrolment fixes all of these but --captures.")]
 pub struct Collection {
     /// Values in a vector; otherwise the first write sets it
     #[arg(long, value_name = "N")]
@@ -23,6 +23,9 @@ pub struct Collection {
     /// f32, so that captures arrive bit for bit, or f16, which halves uploads
     #[arg(long, value_parser = parse_word::<Dtype>)]
     dtype: Option<Dtype>,
+    /// What new regions do with captures: share or hold
+    #[arg(long, value_name = "MODE", value_parser = parse_word::<CaptureMode>)]
+    captures: Option<CaptureMode>,
     #[command(flatten)]
     cloud: Connection,
 }
@@ -36,6 +39,7 @@ impl Collection {
             metric: self.metric.unwrap_or(old.metric),
             model: self.model.or(old.model.clone()),
             dtype: self.dtype.unwrap_or(old.dtype),
+            captures: self.captures.or(old.captures),
         };
         if new != old {
             ask(cloud.put_collection(&new)).await?;

@@ -38,6 +38,15 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the request was turned down, so that nothing has changed.
+    pub(crate) fn is_refusal(&self) -> bool {
+        matches!(self, Error::Invalid(_) | Error::NotFound(_) | Error::Conflict(_) | Error::Gone(_))
+    }
+
+    pub(crate) fn no_region(name: &str) -> Error {
+        Error::NotFound(format!("there is no region {name}"))
+    }
+
     /// A wrong request, with `cause` as the message.
     pub(crate) fn invalid(cause: impl ToString) -> Error {
         Error::Invalid(cause.to_string())

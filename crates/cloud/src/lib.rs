@@ -16,7 +16,6 @@
 
 mod admission;
 pub mod api;
-#[allow(dead_code)]
 mod audit;
 mod cluster;
 mod context;

@@ -204,7 +204,8 @@ async fn a_backup_taken_under_load_is_whole_and_a_device_refills_what_it_lacks()
     let lost = block_in_place(|| sync(&node.url, &[capture])).versions["north"];
     node.stop().await;
 
-    assert!(copy.at().restore(Restore::default()).await.unwrap().versions["north"] > lost);
+    let restore = Restore { accept_loss: true, ..Restore::default() };
+    assert!(copy.at().restore(restore).await.unwrap().versions["north"] > lost);
     let node = copy.start("a", Tls::Auto).await;
     let status = block_in_place(|| sync(&node.url, &[]));
     assert!(status.versions["north"] > lost && status.count > 20);

@@ -1,5 +1,7 @@
 //! The binary as its users meet it: real processes, files and sockets.
 
+#![allow(clippy::disallowed_methods, reason = "the command line runs on real threads and clocks")]
+
 mod cloud;
 mod device;
 mod harness;

@@ -39,6 +39,8 @@ pub enum Action {
     Retrain,
     /// Started a restore, or carried a lost store's tokens and keys over.
     Restore,
+    /// Enrolled or reassigned a device through a 0.1.0 node, which doesn't record which.
+    SetDevice,
 }
 
 /// One admin write.

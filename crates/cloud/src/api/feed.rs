@@ -1,16 +1,30 @@
 //! The captures feed.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use cellsync_server::Vector;
+use cellsync_server::{Payload, Vector};
+use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use super::Record;
+/// A device's add, as the cloud confirmed it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Capture<V = Vector> {
+    /// `DEVICE/KEY`.
+    pub id: String,
+    /// Its embedding.
+    pub vector: V,
+    /// Any JSON.
+    #[serde(default)]
+    pub payload: Payload,
+    /// When the cloud logged it. A 0.1.0 cloud doesn't say.
+    pub time: Option<DateTime<Utc>>,
+}
 
 /// A page of a region's confirmed adds, in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Captures<V = Vector> {
     /// Empty only at the end.
-    pub captures: Vec<Record<V>>,
+    pub captures: Vec<Capture<V>>,
     /// The cursor to go on from.
     pub next: String,
 }
@@ -18,10 +32,41 @@ pub struct Captures<V = Vector> {
 impl<V> Captures<V> {
     /// The same page, with its vectors in another encoding.
     pub(crate) fn map<W>(self, encode: impl Fn(V) -> W) -> Captures<W> {
-        let record =
-            |Record { id, vector, payload }| Record { id, vector: encode(vector), payload };
-        Captures { captures: self.captures.into_iter().map(record).collect(), next: self.next }
+        let capture = |Capture { id, vector, payload, time }| Capture {
+            id,
+            vector: encode(vector),
+            payload,
+            time,
+        };
+        Captures { captures: self.captures.into_iter().map(capture).collect(), next: self.next }
     }
+}
+
+/// Says that the back office has every capture before a cursor, so that they may expire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Acknowledgement {
+    /// A page's [`Captures::next`].
+    pub cursor: String,
+}
+
+/// Makes records of held captures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Promote {
+    /// Their ids, as the feed gives them.
+    pub ids: Vec<String>,
+}
+
+/// The answer to a [`Promote`]. Each id is in one of the lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promoted {
+    /// The first version that has the new records.
+    pub version: u64,
+    /// The ids that became records.
+    pub promoted: Vec<String>,
+    /// Those that are no live held capture: deleted, expired, unknown or a record already.
+    pub skipped: Vec<String>,
 }
 
 /// A vector as base64 of its little-endian floats: half as long as decimals, and far quicker.

@@ -13,11 +13,14 @@ pub enum Role {
 }
 
 /// Asks for a new key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeyRequest {
     /// What it allows.
     pub role: Role,
+    /// Who or what holds it, for the audit. No two working keys have the same name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
 }
 
 /// A key that works.
@@ -25,6 +28,8 @@ pub struct KeyRequest {
 pub struct KeyInfo {
     /// Names it, and is no secret.
     pub id: String,
+    /// The name that it was given.
+    pub name: Option<String>,
     /// What it allows.
     pub role: Role,
     /// Whether it is the one that asked.

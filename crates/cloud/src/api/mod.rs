@@ -26,3 +26,8 @@ pub use stream::*;
 
 /// The header that makes a write safe to send again: a repeat gets the first one's answer.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// With the value [`RESPOND_ASYNC`], a long command answers 202 for as long as it runs. The client
+/// then sends the same request again, with the same [`IDEMPOTENCY_KEY`].
+pub const PREFER: &str = "prefer";
+/// See [`PREFER`].
+pub const RESPOND_ASYNC: &str = "respond-async";

@@ -33,6 +33,10 @@ pub enum Retrained {
 pub struct Restore {
     /// Makes every version higher than this too. It is needed only if a node's clock was wrong.
     pub above: u64,
+    /// Accepts that whatever was revoked or deleted after the backup is undone, except as far as it is
+    /// carried over from the lost store.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub accept_loss: bool,
 }
 
 /// The answer to a [`Restore`].
@@ -40,6 +44,24 @@ pub struct Restore {
 pub struct Restored {
     /// Each region's new version.
     pub versions: std::collections::BTreeMap<String, u64>,
+    /// What came from the lost store, if one was given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub carried: Option<Carried>,
+}
+
+/// What a restore carried over from the lost store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carried {
+    /// Devices that were enrolled, reassigned, given a new token or revoked.
+    pub devices: u64,
+    /// Keys that were made or revoked.
+    pub keys: u64,
+    /// Ids that were deleted.
+    pub deletes: u64,
+    /// Regions that were deleted.
+    pub deleted_regions: u64,
+    /// What could not be read, and was accepted as lost.
+    pub faults: Vec<String>,
 }
 
 /// What a check of the whole store found.

@@ -3,17 +3,24 @@
 use cellsync_server::{Payload, Vector};
 use serde::{Deserialize, Serialize};
 
-/// A record as it was given.
+use super::Capture;
+
+/// A record as it was given. An entry of the feed reads as one, so that it can be upserted as it is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(from = "Capture<V>")]
 pub struct Record<V = Vector> {
     /// Unique in its region.
     pub id: String,
     /// Its embedding.
     pub vector: V,
     /// Any JSON.
-    #[serde(default)]
     pub payload: Payload,
+}
+
+impl<V> From<Capture<V>> for Record<V> {
+    fn from(Capture { id, vector, payload, .. }: Capture<V>) -> Record<V> {
+        Record { id, vector, payload }
+    }
 }
 
 /// Writes that take effect together, or not at all.

@@ -16,6 +16,9 @@ pub struct CollectionSettings {
     pub model: Option<String>,
     /// The precision of uploads.
     pub dtype: Dtype,
+    /// What new regions do with captures. Unlike the others, it can change at any time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub captures: Option<CaptureMode>,
 }
 
 /// What a region does with its devices' captures.

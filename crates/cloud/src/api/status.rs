@@ -65,20 +65,50 @@ pub struct RegionStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
+    /// The token that it has doesn't work, though the device is not revoked.
+    Refused,
     /// It reported an error, or holds a version that the cloud has lost.
     Failing,
     /// Its disk is nearly full.
     ShortOfSpace,
     /// It hasn't polled for longer than a tablet is expected to be offline.
     Silent,
-    /// At its last poll it had versions to download or writes to upload.
+    /// It lacks the newest version of one of its regions, or has writes to upload.
     Behind,
     /// It has never polled.
     NeverSeen,
-    /// At its last poll it had nothing to do.
+    /// It holds the newest version of each of its regions, and had nothing to upload.
     InStep,
-    /// Its token no longer works.
+    /// An operator has revoked its token.
     Revoked,
+}
+
+impl Condition {
+    /// Every condition, the most urgent first.
+    pub const ALL: [Condition; 8] = {
+        use Condition::*;
+        [Refused, Failing, ShortOfSpace, Silent, Behind, NeverSeen, InStep, Revoked]
+    };
+
+    /// What it means, in a sentence for operators.
+    pub fn meaning(self) -> &'static str {
+        match self {
+            Condition::Refused => {
+                "Its token doesn't work, so it can't sync. Give it the current one."
+            }
+            Condition::Failing => {
+                "It reported an error, or holds a version that the cloud has lost."
+            }
+            Condition::ShortOfSpace => "It has under 256 MB of free disk.",
+            Condition::Silent => "It hasn't polled for over 4 days.",
+            Condition::Behind => "It lacks a region's newest version, or has writes to upload.",
+            Condition::NeverSeen => "It is enrolled, and has never polled.",
+            Condition::InStep => {
+                "It has the newest versions, and had nothing to upload at its last poll."
+            }
+            Condition::Revoked => "An operator has revoked its token.",
+        }
+    }
 }
 
 /// One device, as of its last poll.
@@ -92,6 +122,9 @@ pub struct DeviceStatus {
     pub condition: Condition,
     /// Why, in words. It is empty if all is well.
     pub reason: String,
+    /// Whether two or more tablets have lately taken turns with its token.
+    #[serde(default)]
+    pub shared_token: bool,
     /// The version that it holds of each region.
     pub versions: BTreeMap<String, u64>,
     /// When it last polled.

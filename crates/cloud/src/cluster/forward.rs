@@ -4,11 +4,13 @@
 //! that makes it busier. So a request waits for as long as the writer shows any sign of life.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use axum::http::{HeaderValue, Request, Response};
 use bytes::Bytes;
 use cellsync_protocol::Digest;
-use tokio::time::{Instant, sleep};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cluster, Peer};
 
@@ -17,6 +19,8 @@ pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
 
 /// A node that still beats is out of reach once it has answered nothing at all for this long.
 pub(super) const BEATS_OF_SILENCE: u32 = 7;
+/// How long a question to all the nodes waits for each.
+const BEATS_TO_ANSWER: u32 = 3;
 
 /// Carries requests to the other nodes of a cluster.
 #[async_trait::async_trait]
@@ -69,6 +73,17 @@ impl Cluster {
             .await
             .answer
             .is_some_and(|answer| answer.status().is_success())
+    }
+
+    /// The answers to a `GET` of `path`, from those of the other nodes that give one promptly.
+    pub async fn ask_all(&self, path: &'static str) -> Vec<Bytes> {
+        let ask = |peer: Arc<Peer>| async move {
+            let request = Request::get(path).body(Bytes::new()).expect("the request is fixed");
+            let answer = timeout(self.beats(BEATS_TO_ANSWER), self.send(&peer, request)).await;
+            Some(answer.ok()?.ok().filter(|answer| answer.status().is_success())?.into_body())
+        };
+        let able = self.peers().into_iter().filter(|peer| peer.is_alive());
+        join_all(able.map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Whether a request's [`PEER_KEY`] is this node's.

@@ -67,7 +67,7 @@ impl Default for Tuning {
             publish_interval: Duration::from_secs(5),
             retrain_interval: Duration::from_secs(7 * 24 * 3600),
             heartbeat_interval: Duration::from_millis(500),
-            health_interval: Duration::from_secs(2),
+            health_interval: Duration::from_secs(20),
             recent_streams: 8,
             recent_requests: 1024,
             pace: Duration::from_millis(20),

@@ -12,7 +12,8 @@ use cellsync_server::{ApiError, bearer};
 
 use super::{Answer, refuse};
 use crate::admission::{Gate, Pass, Throttle};
-use crate::api::Role;
+use crate::api::{Action, Role};
+use crate::audit::{Author, KeyId};
 use crate::cluster::PEER_KEY;
 use crate::control::{Control, Device};
 use crate::log::Tip;
@@ -41,14 +42,18 @@ pub(super) struct Access {
     tip: Arc<Tip<Control>>,
     /// The name of the device that asks, or else empty.
     pub device: String,
-    /// The role of the key that asks, if one does.
-    pub role: Option<Role>,
+    key: KeyId,
 }
 
 impl Access {
     /// The control log's state when the request was let in.
     pub fn control(&self) -> &Control {
         &self.tip.state
+    }
+
+    /// The key that asks, as the author of a write.
+    pub fn author(&self, action: Action) -> Author {
+        Author { key: self.key, action }
     }
 
     /// The record of the device that asks.
@@ -92,19 +97,19 @@ impl Access {
         need: Need,
         headers: &HeaderMap,
     ) -> Answer<Access> {
-        let (device, role) = match need {
-            Need::Peer => check_peer(headers).map(|()| (String::new(), None))?,
-            Need::Role(needed) => match role(cloud, &tip.state, key_hash(headers)?) {
-                Some(role) if role >= needed => (String::new(), Some(role)),
+        let (device, key) = match need {
+            Need::Peer => check_peer(headers).map(|()| Default::default())?,
+            Need::Role(needed) => match tip.state.role(key_hash(headers)?, cloud.startup_key) {
+                Some(role) if role >= needed => (String::new(), KeyId::of_request(headers)),
                 Some(_) => return Err(ApiError::forbidden("this key is read-only")),
                 None => return Err(ApiError::unauthorized("the key is wrong or revoked")),
             },
             Need::Token => match bearer(headers)?.parse::<Token>() {
-                Ok(token) if tip.state.holder(&token).is_some() => (token.device, None),
+                Ok(token) if tip.state.holder(&token).is_some() => (token.device, KeyId::default()),
                 _ => return Err(ApiError::unauthorized("the token is wrong, replaced or revoked")),
             },
         };
-        Ok(Access { tip, device, role })
+        Ok(Access { tip, device, key })
     }
 }
 
@@ -127,8 +132,11 @@ pub(super) async fn guard(
 
 /// Bounds a request's first read of the store.
 pub(super) async fn promptly<T>(read: impl Future<Output = crate::Result<T>>) -> Answer<T> {
-    let cut_off = |_| ApiError::unavailable("this node can't reach the object store");
-    Ok(tokio::time::timeout(STORE_PATIENCE, read).await.map_err(cut_off)??)
+    Ok(tokio::time::timeout(STORE_PATIENCE, read).await.map_err(|_| cut_off())??)
+}
+
+pub(super) fn cut_off() -> ApiError {
+    ApiError::unavailable("this node can't reach the object store")
 }
 
 /// Refuses a request without the peer key. Its value was checked as the request entered.
@@ -140,9 +148,4 @@ pub(super) fn check_peer(headers: &HeaderMap) -> Answer<()> {
 /// The hash of a request's key.
 pub(super) fn key_hash(headers: &HeaderMap) -> Answer<Digest> {
     Ok(Digest::of(bearer(headers)?.as_bytes()))
-}
-
-/// What the key with this hash allows on this node.
-pub(super) fn role(cloud: &Cloud, control: &Control, hash: Digest) -> Option<Role> {
-    control.keys.get(&hash).copied().unwrap_or((hash == cloud.startup_key).then_some(Role::Admin))
 }

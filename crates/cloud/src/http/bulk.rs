@@ -14,7 +14,7 @@ use super::regions::existing;
 use super::relay::{admit, ticket};
 use super::{Answer, RegionName, Shared, refuse};
 use crate::ImportPart;
-use crate::api::{Import, ImportPreview, Imported, Rollback, Staged, Written};
+use crate::api::{Action, Import, ImportPreview, Imported, Rollback, Staged, Written};
 use crate::control::Control;
 
 fn part_digest(name: &str) -> Answer<Digest> {
@@ -57,8 +57,8 @@ pub(super) async fn stage(
     if control.collection().is_none() {
         let draft = cloud.draft(&control, Some(ImportPart::dim(&body)?)).expect("it has a dim");
         ImportPart::check(&body, &draft.space().map_err(ApiError::invalid)?)?;
-        let fix = |control: &Control| Ok(control.fix(&draft)?.map(|fix| vec![fix]));
-        control = cloud.control.update(fix).await?.state.clone();
+        let fix = |control: &Control| Ok(Vec::from_iter(control.fix(&draft)?));
+        control = cloud.edit(None, fix).await?;
     }
     let digest = cloud.served(&control, &region)?.stage(body).await?;
     Ok(Json(Staged { part: digest.to_string() }).into_response())
@@ -73,7 +73,8 @@ pub(super) async fn import(
 ) -> Answer<Json<Imported>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Import { parts, overwrite } = parse(&body)?;
-    let (parts, ticket) = (part_digests(&parts)?, ticket(&cloud, &headers, &body));
+    let parts = part_digests(&parts)?;
+    let ticket = ticket(&cloud, &headers, &body).for_action(Action::Import);
     Ok(Json(cloud.import(access.control(), &region, ticket, parts, overwrite).await?))
 }
 
@@ -99,7 +100,7 @@ pub(super) async fn rollback(
     let Rollback { version } = parse(&body)?;
     let empty = || ApiError::conflict("the collection has no records yet");
     existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
-    let ticket = ticket(&cloud, &headers, &body);
+    let ticket = ticket(&cloud, &headers, &body).for_action(Action::Rollback);
     Ok(Json(Written {
         version: cloud.roll_back(access.control(), &region, ticket, version).await?,
     }))

@@ -6,14 +6,15 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use cellsync_protocol::Digest;
-use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, bearer, parse, read_body};
+use cellsync_server::{Json, MAX_BODY_BYTES, bearer, parse, read_body};
 use serde_json::{Value, json};
 
-use super::auth::{Access, key_hash, role};
+use super::auth::{Access, key_hash};
 use super::relay::idempotency_key;
 use super::{Answer, Shared};
 use crate::Error;
-use crate::api::{KeyInfo, KeyRequest, Keys, NewKey};
+use crate::api::{Action, KeyInfo, KeyRequest, Keys, NewKey};
+use crate::audit::KeyId;
 use crate::control::{Control, Edit};
 use crate::node::Cloud;
 
@@ -31,10 +32,6 @@ pub(super) async fn secret_for(
     Ok(blake3::keyed_hash(&salt, &request.0).into())
 }
 
-fn key_id(hash: Digest) -> String {
-    hash.to_string()[..12].into()
-}
-
 /// The hashes of the keys that this node has heard of.
 fn hashes(cloud: &Cloud, control: &Control) -> Vec<Digest> {
     let mut hashes: Vec<Digest> = control.keys.keys().copied().chain([cloud.startup_key]).collect();
@@ -50,49 +47,54 @@ pub(super) async fn list(
 ) -> Answer<Json<Keys>> {
     let (control, own) = (access.control(), key_hash(&headers)?);
     let info = |hash| {
-        Some(KeyInfo { id: key_id(hash), role: role(&cloud, control, hash)?, current: hash == own })
+        let (id, role) = (KeyId::of_hash(hash), control.role(hash, cloud.startup_key)?);
+        let name = control.key_name(id).cloned();
+        Some(KeyInfo { id: id.to_string(), name, role, current: hash == own })
     };
     Ok(Json(Keys { keys: hashes(&cloud, control).into_iter().filter_map(info).collect() }))
 }
 
 pub(super) async fn create(
     State(cloud): Shared,
+    Extension(access): Extension<Access>,
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<NewKey>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
-    let KeyRequest { role } = parse(&body)?;
+    let asked: KeyRequest = parse(&body)?;
     let key = blake3::Hash::from(secret_for(&cloud, &headers, &body).await?).to_string();
-    let hash = Digest::of(key.as_bytes());
-    let add = |control: &Control| {
-        Ok((!control.keys.contains_key(&hash)).then(|| vec![Edit::Key(hash, Some(role))]))
-    };
-    cloud.control.update(add).await?;
-    tracing::info!(id = key_id(hash), ?role, "made a key");
-    Ok(Json(NewKey { id: key_id(hash), key }))
+    let (hash, author) = (Digest::of(key.as_bytes()), access.author(Action::CreateKey));
+    cloud.edit(Some(author), |control| control.create_key(hash, &asked)).await?;
+    let id = KeyId::of_hash(hash).to_string();
+    tracing::info!(id, role = ?asked.role, "made a key");
+    Ok(Json(NewKey { id, key }))
 }
 
 pub(super) async fn revoke(
     State(cloud): Shared,
+    Extension(access): Extension<Access>,
     path: Result<Path<String>, PathRejection>,
     headers: HeaderMap,
 ) -> Answer<Json<Value>> {
-    let (Path(id), own) = (path?, key_hash(&headers)?);
-    if id == key_id(own) {
-        return Err(ApiError::conflict(
-            "a key can't revoke itself: make another, and ask with that",
-        ));
-    }
+    let (Path(id_or_name), own) = (path?, key_hash(&headers)?);
     let revoke = |control: &Control| {
         // Two keys that revoked each other at once would leave none.
-        if role(&cloud, control, own).is_none() {
+        if control.role(own, cloud.startup_key).is_none() {
             return Err(Error::Conflict("the key that asks has just been revoked".into()));
         }
-        let hash = hashes(&cloud, control).into_iter().find(|&hash| key_id(hash) == id);
-        let hash = hash.ok_or_else(|| Error::NotFound(format!("no key has the id {id:?}")))?;
-        Ok(Some(vec![Edit::Key(hash, None)]))
+        let has_id = |hash: &Digest| KeyId::of_hash(*hash).to_string() == id_or_name;
+        let hash = hashes(&cloud, control).into_iter().find(has_id);
+        match hash.or_else(|| control.key_named(&id_or_name)) {
+            // It may be the key itself, given by mistake, so the message doesn't repeat it.
+            None => Err(Error::NotFound("no key has that id or name".into())),
+            Some(hash) if hash == own => Err(Error::Conflict(
+                "a key can't revoke itself: make another, and ask with that".into(),
+            )),
+            Some(hash) if control.keys.get(&hash) == Some(&None) => Ok(Vec::new()),
+            Some(hash) => Ok(vec![Edit::Key(hash, None)]),
+        }
     };
-    cloud.control.update(revoke).await?;
-    tracing::info!(id, "revoked a key");
+    cloud.edit(Some(access.author(Action::RevokeKey)), revoke).await?;
+    tracing::info!(key = id_or_name, "revoked a key");
     Ok(Json(json!({})))
 }

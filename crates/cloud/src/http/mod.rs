@@ -6,28 +6,33 @@ mod auth;
 mod bulk;
 mod devices;
 mod download;
+mod feed;
 mod hold;
+mod jobs;
 mod keys;
 mod operate;
 mod page;
 mod regions;
 mod relay;
+mod replies;
 mod routes;
 mod streams;
 mod sync;
 mod upload;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::{FromRequestParts, MatchedPath, RawPathParams, Request, State};
-use axum::http::StatusCode;
+use axum::http::header::CONNECTION;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use cellsync_protocol::check_name;
-use cellsync_server::{ApiError, discard, with_json_errors};
+use cellsync_protocol::{Digest, check_name};
+use cellsync_server::{ApiError, MAX_RECORDS, bearer, discard, with_json_errors};
 use tokio::time::Instant;
 
 use crate::admission::{QUERY_BYTES, Urgency};
@@ -35,6 +40,10 @@ use crate::cluster::PEER_KEY;
 use crate::context::stopped;
 use crate::node::Cloud;
 use crate::{Error, Node};
+
+const DEFAULT_PAGE: usize = 1000;
+/// A store that has answered nothing for this long counts as lost.
+const STORE_STALL: Duration = Duration::from_secs(2);
 
 /// A handler's result.
 type Answer<T> = Result<T, ApiError>;
@@ -73,6 +82,10 @@ async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
     tracing::debug!(route, status = status.as_u16(), seconds, "answered");
     metrics.request_seconds.get_or_create(&[("route", route.clone())]).observe(seconds);
     metrics.requests.get_or_create(&[("route", route), ("status", status.as_str().into())]).inc();
+    // Behind a balancer, a client gets to another node only on another connection.
+    if status == StatusCode::SERVICE_UNAVAILABLE && cloud.context.store.is_stalled(STORE_STALL) {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     if let Some(key) = peer_key {
         response.headers_mut().insert(PEER_KEY, key);
     }
@@ -95,6 +108,22 @@ fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
 async fn refuse(request: Request, error: ApiError) -> Response {
     discard(request.into_body()).await;
     error.into_response()
+}
+
+/// Names a request and its repeats: those with the same key, `Idempotency-Key`, path and body.
+fn request_id(cloud: &Cloud, headers: &HeaderMap, uri: &Uri, body: &[u8]) -> Digest {
+    let (key, idempotency_key) = (bearer(headers).ok(), relay::idempotency_key(cloud, headers));
+    Digest::of_value(&(key, idempotency_key.as_bytes(), uri.to_string(), Digest::of(body)))
+}
+
+/// The checked `limit` of a request for a page.
+fn page_size(limit: Option<usize>) -> Answer<usize> {
+    match limit.unwrap_or(DEFAULT_PAGE) {
+        limit @ 1..=MAX_RECORDS => Ok(limit),
+        limit => {
+            Err(ApiError::invalid(format!("limit is {limit}, but must be 1 to {MAX_RECORDS}")))
+        }
+    }
 }
 
 impl From<Error> for ApiError {

@@ -1,57 +1,97 @@
 //! The routes that concern the whole cloud.
 
+use std::collections::BTreeMap;
+
 use axum::Extension;
+use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use cellsync_server::Json;
+use cellsync_server::{Json, MAX_BODY_BYTES, parse, read_body};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
-use super::auth::{Access, check_peer};
-use super::{Answer, Shared};
-use crate::api::{CollectionSettings, Restore, Restored, Retrained, Verified};
+use super::auth::{Access, check_peer, cut_off};
+use super::jobs::JobId;
+use super::{Answer, Shared, page_size};
+use crate::api::{Action, Audit, CollectionSettings, Restore, Restored, Retrained, Verified};
 use crate::control::Control;
+use crate::node::Command;
 
-pub(super) async fn health() -> Json<serde_json::Value> {
-    Json(serde_json::json!({"status": "ok"}))
+/// A balancer should send nothing to a node that can't reach the store.
+pub(super) async fn health(State(cloud): Shared) -> Response {
+    match cloud.context.store.is_reachable().await {
+        true => Json(serde_json::json!({"status": "ok"})).into_response(),
+        false => ([(CONNECTION, "close")], cut_off()).into_response(),
+    }
 }
 
 pub(super) async fn status(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
 ) -> Answer<Response> {
+    let _turn = cloud.feed_pages.acquire().await;
     let status = cloud.status(access.control()).await?;
     Ok(cloud.context.host.offload(|| Json(status).into_response()).await)
 }
 
 pub(super) async fn collection(Extension(access): Extension<Access>) -> Json<CollectionSettings> {
-    Json(access.control().settings.clone())
+    Json(access.control().settings())
 }
 
 pub(super) async fn put_collection(
     State(cloud): Shared,
-    Json(settings): Json<CollectionSettings>,
+    Extension(access): Extension<Access>,
+    body: Body,
 ) -> Answer<Json<CollectionSettings>> {
-    let configure = |control: &Control| Ok(control.configure(&settings)?.map(|edit| vec![edit]));
-    Ok(Json(cloud.control.update(configure).await?.state.settings.clone()))
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let (settings, fields): (CollectionSettings, BTreeMap<String, IgnoredAny>) =
+        (parse(&body)?, parse(&body)?);
+    let configure = |control: &Control| match settings.captures {
+        // Otherwise the fields that are absent would go back to their defaults.
+        Some(mode) if fields.len() == 1 => {
+            control.configure(&CollectionSettings { captures: Some(mode), ..control.settings() })
+        }
+        _ => control.configure(&settings),
+    };
+    let control = cloud.edit(Some(access.author(Action::SetCollection)), configure).await?;
+    Ok(Json(control.settings()))
 }
 
 pub(super) async fn retrain(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
+    Extension(JobId(request)): Extension<JobId>,
 ) -> Answer<Json<Retrained>> {
-    let node = cloud.clone();
-    Ok(Json(cloud.context.detach(async move { node.retrain(access.control()).await }).await??))
+    let command = Command { request, author: access.author(Action::Retrain) };
+    Ok(Json(cloud.retrain_once(access.control(), command).await?))
 }
 
 pub(super) async fn restore(
     State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    Extension(JobId(request)): Extension<JobId>,
     Json(restore): Json<Restore>,
 ) -> Answer<Json<Restored>> {
-    let node = cloud.clone();
-    Ok(Json(cloud.context.detach(async move { node.restore(restore).await }).await??))
+    let command = Command { request, author: access.author(Action::Restore) };
+    Ok(Json(cloud.restore(restore, None, command).await?))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Page {
+    after: Option<String>,
+    limit: Option<usize>,
+}
+
+pub(super) async fn audit(
+    State(cloud): Shared,
+    page: Result<Query<Page>, QueryRejection>,
+) -> Answer<Json<Audit>> {
+    let Query(Page { after, limit }) = page?;
+    let after = after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
+    Ok(Json(cloud.audit_page(after.unwrap_or_default(), page_size(limit)?).await?))
 }
 
 pub(super) async fn verify(State(cloud): Shared) -> Answer<Json<Verified>> {
@@ -80,4 +120,10 @@ pub(super) async fn ping(
 ) -> Answer<StatusCode> {
     check_peer(&headers)?;
     Ok(cloud.cluster.answer_ping(ping?.new))
+}
+
+/// Another node is putting the status together.
+pub(super) async fn unsaved_health(State(cloud): Shared, headers: HeaderMap) -> Answer<Bytes> {
+    check_peer(&headers)?;
+    Ok(cloud.health.unsaved())
 }

@@ -5,41 +5,53 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderMap, Uri};
+use axum::response::Response;
 use cellsync_codec::Space;
 use cellsync_protocol::Manifest;
 use cellsync_server::{
-    ApiError, HitView, Json, MAX_BODY_BYTES, MAX_RECORDS, Payload, SearchRequest, Vector,
-    check_count, parse, read_body, search_response,
+    ApiError, HitView, Json, MAX_BODY_BYTES, Payload, SearchRequest, Vector, check_count, parse,
+    read_body, search_response,
 };
 use serde::Deserialize;
+use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::auth::Access;
 use super::relay::ticket;
-use super::{Answer, RegionName, Shared};
-use crate::api::{Base64, Captures, Changes, Record, RegionInfo, RegionSettings, Role, Written};
+use super::{Answer, RegionName, Shared, request_id};
+use crate::Error;
+use crate::api::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
 use crate::control::Control;
-use crate::node::{Cloud, Served};
+use crate::node::{Cloud, Command, Served};
 use crate::publisher::Question;
 use crate::region::history::Given;
-use crate::region::{Batch, Cursor, Write, fault};
+use crate::region::{Batch, Head, Write, fault};
 
-const DEFAULT_PAGE: usize = 1000;
-
-/// A region that exists. It has no publication until the collection is fixed.
+/// A region that has existed. It has no publication until the collection is fixed.
 pub(super) fn existing(
     cloud: &Cloud,
     control: &Control,
     region: &str,
 ) -> Answer<Option<Arc<Served>>> {
     if !control.regions.contains(region) {
-        return Err(ApiError::not_found(format!("there is no region {region}")));
+        return Err(Error::no_region(region).into());
     }
     Ok(control.collection().map(|_| cloud.served(control, region)).transpose()?)
+}
+
+/// A region that exists, with every confirmed write published.
+async fn caught_up(
+    cloud: &Cloud,
+    control: &Control,
+    region: &str,
+) -> Answer<(Head, Option<(Arc<Served>, Manifest)>)> {
+    let head = cloud.existing_region(control, region).await?;
+    let Some(served) = existing(cloud, control, region)? else { return Ok((head, None)) };
+    let manifest = served.publish(head.state.version).await?.manifest;
+    Ok((head, Some((served, manifest))))
 }
 
 pub(super) async fn info(
@@ -47,14 +59,10 @@ pub(super) async fn info(
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
 ) -> Answer<Json<RegionInfo>> {
-    let (head, manifest) = match existing(&cloud, access.control(), &region)? {
-        Some(served) => served.catch_up().await.map(|(head, newest)| (head, newest.manifest))?,
-        None => {
-            let head = cloud.region(&region).head().await?;
-            (head.clone(), Manifest { version: head.state.version, ..Manifest::default() })
-        }
-    };
-    let Manifest { version, epoch, count, .. } = manifest;
+    let (head, published) = caught_up(&cloud, access.control(), &region).await?;
+    let unpublished = Manifest { version: head.state.version, ..Manifest::default() };
+    let Manifest { version, epoch, count, .. } =
+        published.map_or(unpublished, |(_, newest)| newest);
     let (captures, keep_captures) = (head.state.mode, head.state.keep_captures);
     Ok(Json(RegionInfo { version, epoch, count, captures, keep_captures }))
 }
@@ -78,14 +86,54 @@ pub(super) async fn put(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    Json(settings): Json<RegionSettings>,
+    headers: HeaderMap,
+    uri: Uri,
+    body: Body,
 ) -> Answer<Json<RegionSettings>> {
-    cloud.prepare(access.control(), &region, None).await?;
-    let state = &cloud.region(&region).submit(Write::Settings(settings)).await?.head.state;
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let settings: RegionSettings = parse(&body)?;
+    let (control, log) = (access.control(), cloud.region(&region));
+    let set = async {
+        // It exists only once its settings are logged, so that no capture meets other ones.
+        let captures = settings.captures.or(control.default_captures);
+        log.write(Write::FirstSettings(RegionSettings { captures, ..settings })).await?;
+        cloud.prepare(control, &region, None).await?;
+        log.submit(Write::Settings(settings)).await
+    };
+    let request = request_id(&cloud, &headers, &uri, &body);
+    let command = Command { request, author: access.author(Action::SetRegion) };
+    let state = &cloud.audited(command, Some(&region), set).await?.head.state;
     Ok(Json(RegionSettings {
         captures: Some(state.mode),
         keep_captures: Some(state.keep_captures),
     }))
+}
+
+pub(super) async fn delete(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    headers: HeaderMap,
+) -> Answer<Json<Value>> {
+    let control = access.control();
+    let ticket = ticket(&cloud, &headers, b"delete").for_action(Action::DeleteRegion);
+    if let Err(error) = cloud.existing_region(control, &region).await {
+        // What deleted it may be an earlier copy of this very request.
+        let head = control.regions.contains(&region).then(|| cloud.region(&region).log().seen());
+        let deleted = head.flatten().and_then(|head| head.state.answer_to(ticket.request));
+        return deleted.map(|_| Json(json!({}))).ok_or(error.into());
+    }
+    let mut readers = control.devices.iter().filter(|(_, d)| !d.is_revoked() && d.reads(&region));
+    if let Some((name, _)) = readers.next() {
+        return Err(ApiError::conflict(format!(
+            "the region has tablets, {} in all, such as {name}: reassign or revoke them first",
+            1 + readers.count()
+        )));
+    }
+    cloud.require_current_format().await?;
+    cloud.region(&region).delete(ticket).await?;
+    tracing::info!(region, "deleted a region");
+    Ok(Json(json!({})))
 }
 
 pub(super) async fn change(
@@ -111,64 +159,13 @@ pub(super) async fn change(
         Ok((Batch::new(changes, space.as_ref())?, draft, ticket(&node, &headers, &body)))
     };
     let (batch, draft, ticket) = cloud.compute(check).await?;
-    if !batch.patched.is_empty() {
-        existing(&cloud, access.control(), &region)?;
+    // Only an upsert makes a region. A delete in a misspelt one must not seem to succeed.
+    if draft.is_none() || !batch.patched.is_empty() {
+        cloud.existing_region(access.control(), &region).await?;
     }
     let control = cloud.prepare(access.control(), &region, draft.as_ref()).await?;
     let version = cloud.change(&control, &region, ticket, batch).await?;
     Ok(Json(Written { version }))
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Page {
-    after: Option<String>,
-    limit: Option<usize>,
-    #[serde(default)]
-    encoding: Encoding,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Encoding {
-    #[default]
-    Float,
-    Base64,
-}
-
-pub(super) async fn captures(
-    State(cloud): Shared,
-    Extension(access): Extension<Access>,
-    RegionName(region): RegionName,
-    page: Result<Query<Page>, QueryRejection>,
-) -> Answer<Response> {
-    let Query(Page { after, limit, encoding }) = page?;
-    let limit = limit.unwrap_or(DEFAULT_PAGE);
-    if !(1..=MAX_RECORDS).contains(&limit) {
-        return Err(ApiError::invalid(format!("limit is {limit}, but must be 1 to {MAX_RECORDS}")));
-    }
-    let after: Option<Cursor> =
-        after.filter(|text| !text.is_empty()).map(|t| t.parse()).transpose()?;
-    let _turn = cloud.feed_pages.acquire().await;
-    let (page, next) = match existing(&cloud, access.control(), &region)? {
-        Some(served) => {
-            let page = served.replay.feed(after, limit).await?;
-            if let Some(cursor) = after.filter(|_| access.role == Some(Role::Admin))
-                && let Err(error) = served.replay.region.mark_read(cursor).await
-            {
-                tracing::warn!(region, %error, "the feed's bookmark stays until the next read");
-            }
-            page
-        }
-        None => (Vec::new(), after.unwrap_or_default()),
-    };
-    let captures =
-        Captures { captures: page.into_iter().map(Record::from).collect(), next: next.to_string() };
-    let encode = move || match encoding {
-        Encoding::Float => Json(captures).into_response(),
-        Encoding::Base64 => Json(captures.map(Base64)).into_response(),
-    };
-    Ok(cloud.compute(encode).await)
 }
 
 pub(super) async fn record(
@@ -178,8 +175,7 @@ pub(super) async fn record(
 ) -> Answer<Json<Record>> {
     let Path((region, id)) = path?;
     let absent = || ApiError::not_found(format!("{region} has no record {id:?}"));
-    let served = existing(&cloud, access.control(), &region)?.ok_or_else(absent)?;
-    served.catch_up().await?;
+    let (served, _) = caught_up(&cloud, access.control(), &region).await?.1.ok_or_else(absent)?;
     Ok(Json(served.publication.record(&id).await?.ok_or_else(absent)?.into()))
 }
 
@@ -192,15 +188,14 @@ pub(super) async fn search(
     if request.own_captures || request.region.as_ref().is_some_and(|other| *other != region) {
         return Err(ApiError::invalid("the cloud searches only the region in the path"));
     }
-    let Some(served) = existing(&cloud, access.control(), &region)? else {
-        let version = cloud.region(&region).head().await?.state.version;
-        let versions = BTreeMap::from([(&region, version)]);
+    let (head, published) = caught_up(&cloud, access.control(), &region).await?;
+    let Some((served, _)) = published else {
+        let versions = BTreeMap::from([(&region, head.state.version)]);
         return Ok(search_response([], &versions, true, Default::default()));
     };
     let space = cloud.vectors(access.control())?.space.clone();
     let mut point = vec![0.0; space.width()];
     space.project(&request.vector.0, &mut point).map_err(ApiError::invalid)?;
-    served.catch_up().await?;
     let (started, k) = (Instant::now(), request.k());
     let question = Question { point, k, filter: request.filter };
     let (version, hits) = served.publication.search(question).await?;

@@ -16,7 +16,8 @@ use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, read_body};
 use super::auth::{Access, Need, promptly};
 use super::{Answer, RegionName, Shared, refuse};
 use crate::admission::Share;
-use crate::api::{IDEMPOTENCY_KEY, Role};
+use crate::api::{Action, IDEMPOTENCY_KEY, Role};
+use crate::audit::{Author, KeyId};
 use crate::cluster::{Forwarded, PEER_KEY};
 use crate::node::Cloud;
 use crate::region::Ticket;
@@ -160,7 +161,8 @@ pub(super) async fn stamp(
 pub(super) fn ticket(cloud: &Cloud, headers: &HeaderMap, body: &[u8]) -> Ticket {
     let since_slot = headers.get(SINCE_SLOT).and_then(|value| value.to_str().ok()?.parse().ok());
     let request = Digest::of_value(&(idempotency_key(cloud, headers).as_bytes(), Digest::of(body)));
-    Ticket { request, since_slot: since_slot.unwrap_or(0) }
+    let author = Author { key: KeyId::of_request(headers), action: Action::Change };
+    Ticket { request, since_slot: since_slot.unwrap_or(0), author }
 }
 
 /// The client's own, or else a random one.

@@ -32,7 +32,6 @@ pub(super) fn features(headers: &HeaderMap) -> Features {
 }
 
 /// The order to wipe, as the answer to the poll in `body`, if its device would understand that.
-#[expect(dead_code)]
 pub(super) fn wipe_order(headers: &HeaderMap, body: &[u8]) -> Option<Response> {
     let Poll { nonce, .. } = open(body).ok().filter(|_| features(headers).wipe)?;
     Some(reply(seal(&WipeOrder { nonce })))

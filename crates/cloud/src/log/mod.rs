@@ -16,6 +16,7 @@ mod body;
 mod checkpoint;
 mod coalesce;
 mod floor;
+mod fork;
 mod slot;
 mod verify;
 mod watch;

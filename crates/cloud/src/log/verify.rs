@@ -32,12 +32,9 @@ impl<S: State> Log<S> {
         }
         // A view of its own has nothing in memory that could hide a loss.
         let log = &Log::<S>::new(self.context.clone(), self.folder.clone());
-        let listed = log.slots.list().await?.pop().unwrap_or(0);
+        log.check_end().await?;
         let tip = log.refresh().await?;
         let lacks = |number: u64| stored::damaged(&self.folder, &format!("lacks slot {number}"));
-        if listed > tip.slot {
-            return Err(lacks(tip.slot + 1));
-        }
         let room = &Semaphore::new(BODY_BYTES as usize);
         let check = |number| async move {
             let (slot, start) =

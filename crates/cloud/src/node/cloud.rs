@@ -1,9 +1,12 @@
 //! Everything that one node holds, and how the collection and its regions come to exist.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use axum::http::{Request, Response};
+use bytes::Bytes;
 use cellsync_protocol::{Collection, Digest};
 use cellsync_server::Key;
 use object_store::path::Path;
@@ -12,15 +15,17 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::Vectors;
-use super::health::HealthBoard;
+use super::health::HealthRecords;
 use crate::admission::{Budget, Gate, Outbox, Shedder, Throttle};
+use crate::api::RegionSettings;
+use crate::audit::{AuditLog, Author};
 use crate::cluster::Cluster;
 use crate::context::Context;
-use crate::control::{Control, Edit};
+use crate::control::{Control, Edit, Entry};
 use crate::log::Log;
-use crate::region::Region;
+use crate::region::{Head, Region, Write};
 use crate::uploads;
-use crate::{Peers, Result};
+use crate::{Error, Peers, Result};
 
 /// More would only take the processors from the commits and heartbeats.
 const COMPUTING_REQUESTS: usize = 8;
@@ -30,6 +35,7 @@ const FEED_PAGES: usize = 16;
 pub(crate) struct Cloud {
     pub context: Arc<Context>,
     pub control: Log<Control>,
+    pub audit: AuditLog,
     pub cluster: Cluster,
     /// For writes.
     pub budget: Arc<Budget>,
@@ -45,7 +51,7 @@ pub(crate) struct Cloud {
     pub shedder: Shedder,
     /// Turns to put together a page of a feed, which takes tens of megabytes.
     pub feed_pages: Semaphore,
-    pub health: HealthBoard,
+    pub health: HealthRecords,
     /// The hash of the admin key that the node was started with.
     pub startup_key: Digest,
     /// When this node last started a retrain unasked.
@@ -56,10 +62,21 @@ pub(crate) struct Cloud {
     pub(super) vectors: Mutex<Option<Arc<Vectors>>>,
 }
 
+/// Reaches no other node.
+struct NoPeers;
+
+#[async_trait::async_trait]
+impl Peers for NoPeers {
+    async fn send(&self, _: &str, _: Request<Bytes>) -> io::Result<Response<Bytes>> {
+        Err(io::ErrorKind::ConnectionRefused.into())
+    }
+}
+
 impl Cloud {
     pub fn new(context: Arc<Context>, cache: PathBuf, key: &Key, peers: Arc<dyn Peers>) -> Cloud {
         Cloud {
             control: Log::new(context.clone(), Path::from("control")),
+            audit: AuditLog::new(context.clone()),
             cluster: Cluster::new(context.clone(), peers),
             budget: Budget::new(context.tuning.write_buffer_bytes),
             outbox: Outbox::new(context.tuning.download_buffer_bytes),
@@ -71,7 +88,7 @@ impl Cloud {
             shedder: Shedder::default(),
             throttle: Throttle::default(),
             feed_pages: Semaphore::new(FEED_PAGES),
-            health: HealthBoard::new(context.clone()),
+            health: HealthRecords::new(context.clone()),
             startup_key: Digest::of(key.expose().as_bytes()),
             context,
             last_retrain: Mutex::default(),
@@ -80,6 +97,12 @@ impl Cloud {
             logs: Mutex::default(),
             vectors: Mutex::default(),
         }
+    }
+
+    /// A view of a store that joins no cluster, and that no key opens.
+    pub fn alone(context: Arc<Context>, cache: PathBuf) -> Cloud {
+        let key = Key::generate(&context.host);
+        Cloud::new(context, cache, &key, Arc::new(NoPeers))
     }
 
     /// Does a request's decoding, checking or searching, in turn with the others'.
@@ -94,6 +117,40 @@ impl Cloud {
         self.logs.lock().entry(name.into()).or_insert_with(new).clone()
     }
 
+    /// The head of a region, unless that doesn't exist.
+    pub async fn existing_region(&self, control: &Control, name: &str) -> Result<Head> {
+        if control.regions.contains(name) {
+            let head = self.region(name).head().await?;
+            if !head.state.is_deleted() {
+                return Ok(head);
+            }
+        }
+        Err(Error::no_region(name))
+    }
+
+    /// Logs the edits, if any, that `decide` makes of the newest control state, and returns the
+    /// state that results.
+    pub async fn edit(
+        &self,
+        author: Option<Author>,
+        decide: impl Fn(&Control) -> Result<Vec<Edit>>,
+    ) -> Result<Control> {
+        loop {
+            let mut must_switch = false;
+            let entry = |control: &Control| {
+                let edits = decide(control)?;
+                must_switch = edits.iter().any(Edit::needs_current_format)
+                    && !self.context.store.format().is_current();
+                Ok((!edits.is_empty() && !must_switch).then_some(Entry { edits, author }))
+            };
+            let tip = self.control.update(entry).await?;
+            if !must_switch {
+                return Ok(tip.state.clone());
+            }
+            self.require_current_format().await?;
+        }
+    }
+
     /// Readies `region` for a write whose vectors, if any, were checked against `draft`: it fixes
     /// the collection and creates the region if `control` shows that to be needed.
     pub async fn prepare(
@@ -105,13 +162,21 @@ impl Cloud {
         let edits = |control: &Control| {
             let fix = draft.map(|draft| control.fix(draft)).transpose()?.flatten();
             let create = (!control.regions.contains(region)).then(|| Edit::Region(region.into()));
-            let edits: Vec<Edit> = fix.into_iter().chain(create).collect();
-            Ok((!edits.is_empty()).then_some(edits))
+            Ok(Vec::from_iter(fix.into_iter().chain(create)))
         };
-        if edits(control)?.is_none() {
+        let is_ready = edits(control)?.is_empty();
+        // Before the region exists, so that no capture reaches it in the wrong mode.
+        if let Some(mode) = control.default_captures {
+            let log = self.region(region);
+            if !control.regions.contains(region) || log.seen().await?.state.is_deleted() {
+                let settings = RegionSettings { captures: Some(mode), keep_captures: None };
+                log.write(Write::FirstSettings(settings)).await?;
+            }
+        }
+        if is_ready {
             return Ok(control.clone());
         }
-        let control = self.control.update(edits).await?.state.clone();
+        let control = self.edit(None, edits).await?;
         // Now, so that a new region's version doesn't move by itself a moment later.
         self.follow_epoch(region, self.newest_epoch(&control).await?).await?;
         Ok(control)

@@ -1,17 +1,20 @@
 //! A node, apart from its sockets.
 
+mod audit;
 mod backup;
 mod changes;
 mod cloud;
 pub(crate) mod health;
 mod import;
-mod repair;
+mod jobs;
+mod restore;
 mod rollback;
 mod rollout;
 mod served;
 mod status;
 mod upkeep;
 mod vectors;
+mod verify;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -22,12 +25,15 @@ use cellsync_server::Key;
 use futures::FutureExt;
 use object_store::ObjectStore;
 
+use crate::api::{Restore, Restored};
 use crate::context::Context;
 use crate::store::probe;
 use crate::{Error, Peers, Result, Tuning};
 pub(crate) use backup::back_up;
 pub(crate) use cloud::Cloud;
+pub(crate) use jobs::Command;
 pub(crate) use served::Served;
+pub(crate) use upkeep::CLOUD_WIDE;
 pub(crate) use vectors::Vectors;
 
 /// What a [`Node`] is made of.
@@ -72,6 +78,7 @@ impl Node {
         cloud.control.refresh().await?;
         cloud.cluster.beat().await?;
         cloud.start_new_store_in_current_format().await?;
+        cloud.begin_audit().await?;
         Ok(Node { cloud, _cache_lock: Arc::new(lock) })
     }
 
@@ -93,6 +100,18 @@ impl Node {
             tokio::time::sleep(3 * self.cloud.context.tuning.heartbeat_interval).await;
         }
         self.cloud.health.save().await
+    }
+
+    /// Does to this node's store what [`StoreAt::restore_after`](crate::StoreAt::restore_after) does.
+    pub async fn restore_after(
+        &self,
+        lost: Arc<dyn ObjectStore>,
+        restore: Restore,
+    ) -> Result<Restored> {
+        let Context { host, tuning, .. } = &*self.cloud.context;
+        let context = Context::new("lost", host.clone(), lost, tuning.clone());
+        let lost = Cloud::alone(context, self.cloud.cache.with_file_name("lost"));
+        self.cloud.restore_without_key(restore, Some(&lost)).await
     }
 
     /// Stops every task and request of the node where it stands, as a crash would.

@@ -18,10 +18,12 @@ use crate::api::CaptureMode;
 use crate::control::Control;
 
 /// The duties that concern no one region go to the writer of this name, which no region can have.
-const CLOUD_WIDE: &str = "/";
+pub(crate) const CLOUD_WIDE: &str = "/";
 const PARALLEL_REGIONS: usize = 4;
 /// How long a log's held captures may wait to be taken in, in rounds of publishing.
 const ROUNDS_TO_FULL_PUBLISH: u32 = 12;
+/// The same for admin writes to be copied into the audit. Reading the audit copies them at once.
+const ROUNDS_TO_AUDIT: u32 = 120;
 
 impl Cloud {
     /// Never returns.
@@ -38,6 +40,12 @@ impl Cloud {
             self.every(tuning.health_interval, "save devices' health", || self.health.save()),
             self.every(publish, "publish", || self.publish_own()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),
+            self.every(publish * ROUNDS_TO_AUDIT, "update the audit", || async {
+                match self.cluster.writer(CLOUD_WIDE) {
+                    Some(_) => Ok(()),
+                    None => self.update_audit().await,
+                }
+            }),
             self.every(tuning.collect_interval, "collect", || self.collect_own()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "switch the store's format", || {
                 self.switch_format_when_due()
@@ -90,6 +98,7 @@ impl Cloud {
     }
 
     async fn collect_own(&self) -> Result<()> {
+        self.update_audit_unless_damaged().await?;
         let tip = self.control.refresh().await?;
         let control = &tip.state;
         // A region that an import was abandoned for has staged parts, and yet doesn't exist.
@@ -116,6 +125,8 @@ impl Cloud {
                 self.vectors(control)?.publisher.collect_epochs().await?;
                 self.collect_uploads().await?;
             }
+            self.collect_jobs().await?;
+            self.audit.collect().await?;
         }
         Ok(())
     }

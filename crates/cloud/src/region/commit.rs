@@ -161,11 +161,13 @@ impl Region {
             captures: state.captures,
             recent_requests: self.context.tuning.recent_requests,
             ops: Vec::new(),
+            authors: Vec::new(),
         };
         let decide = |write: &Write| match write.decide(&state, &mut body)? {
             Decision::Log(op) => {
                 state.apply_op(head.slot + 1, &op);
                 entry.ops.push(op);
+                entry.authors.extend(write.ticket().map(|ticket| ticket.author));
                 Ok(Some(state.version))
             }
             Decision::Done(version) => Ok(Some(version)),

@@ -24,7 +24,6 @@ type Slots = Vec<Arc<Slot<Entry>>>;
 /// A capture in the feed.
 pub(crate) struct FeedEntry {
     /// When the cloud confirmed it, by the clock of the node that logged it.
-    #[allow(dead_code)]
     pub logged_unix_ms: u64,
     pub record: Given,
 }
@@ -82,11 +81,6 @@ impl FromStr for Cursor {
 }
 
 impl Replay {
-    pub async fn feed(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<Given>, Cursor)> {
-        let (entries, next) = self.feed_entries(after, limit).await?;
-        Ok((entries.into_iter().map(|entry| entry.record).collect(), next))
-    }
-
     /// Up to `limit` captures, from the oldest that is kept or after a cursor, and the next cursor.
     /// There are none only at the end.
     pub async fn feed_entries(

@@ -7,6 +7,7 @@
 //! regions/REGION/ids/                                 an index of captures' ids, for promotions
 //! ```
 
+mod authors;
 mod batch;
 mod bodies;
 mod commit;
@@ -31,7 +32,8 @@ use crate::Result;
 use crate::context::Context;
 use crate::log::{Coalesced, Log, Tip};
 pub(crate) use batch::{Batch, fault};
-pub(crate) use feed::Cursor;
+pub(crate) use feed::{Cursor, FeedEntry};
+pub(crate) use promote::Promotion;
 pub(crate) use replay::Replay;
 pub(crate) use state::RegionState;
 pub(crate) use upload::{Checked, Reference, Upload};

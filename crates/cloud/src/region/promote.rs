@@ -22,7 +22,6 @@ use crate::{Error, Result};
 
 /// What a promotion did. Each id that was asked for is in one of the lists, once.
 #[derive(Debug)]
-#[allow(dead_code)]
 pub(crate) struct Promotion {
     pub version: u64,
     pub promoted: Vec<String>,
@@ -59,7 +58,6 @@ impl PendingPromotion {
 
 impl Replay {
     /// Makes records of those of `ids` that are live held captures, as one version.
-    #[allow(dead_code)]
     pub async fn promote(&self, ticket: Ticket, mut ids: Vec<String>) -> Result<Promotion> {
         let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
         let (head, found) = match self.look_up(&wanted).await {

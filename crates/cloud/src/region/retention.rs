@@ -64,13 +64,8 @@ impl Region {
         Ok(())
     }
 
-    pub async fn mark_read(&self, cursor: Cursor) -> Result<()> {
-        self.acknowledge(cursor).await
-    }
-
     /// Empties the region, and returns the version that does so. The store must have the current
     /// format.
-    #[allow(dead_code)]
     pub async fn delete(self: &Arc<Self>, ticket: Ticket) -> Result<u64> {
         assert!(self.context.store.format().is_current(), "the caller switches the format");
         for _ in 0..ATTEMPTS {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::bodies::Source;
 use super::id_index::Fingerprint;
 use crate::api::{CaptureMode, RegionSettings};
+use crate::audit::Author;
 use crate::log::{Piece, State};
 use crate::store::stored::appended;
 use crate::uploads::ObjectName;
@@ -28,6 +29,9 @@ pub(crate) struct Entry {
     /// How many request ids the state keeps from here on.
     pub recent_requests: usize,
     pub ops: Vec<Op>,
+    /// Who asked for each of the back office's writes among them. Release 0.1.0 ignores these bytes.
+    #[serde(deserialize_with = "appended")]
+    pub authors: Vec<Author>,
 }
 
 /// What one write did.
@@ -208,6 +212,9 @@ pub(crate) struct RegionState {
     /// For each period that kept slots refer to, the first and the last of them.
     #[serde(deserialize_with = "appended")]
     pub upload_periods: OrdMap<u64, RangeInclusive<u64>>,
+    /// Whether the log is empty. No checkpoint is.
+    #[serde(skip)]
+    pub is_new: bool,
 }
 
 /// How far one device's streams are logged.
@@ -243,6 +250,7 @@ impl Default for RegionState {
             is_deleted: false,
             uploads_fence: 0,
             upload_periods: OrdMap::new(),
+            is_new: true,
         }
     }
 }
@@ -250,7 +258,7 @@ impl Default for RegionState {
 impl RegionState {
     /// Takes in one write of the commit in `slot`.
     pub fn apply_op(&mut self, slot: u64, op: &Op) {
-        self.version = op.version_after(self.version);
+        (self.version, self.is_new) = (op.version_after(self.version), false);
         self.is_deleted &= !op.revives();
         match op {
             Op::Upload(upload) => self.apply_upload(upload),

@@ -8,7 +8,8 @@ use super::marks::Archive;
 use super::promote::PendingPromotion;
 use super::state::{Op, RegionState};
 use super::{Batch, Upload};
-use crate::api::RegionSettings;
+use crate::api::{Action, RegionSettings};
+use crate::audit::Author;
 use crate::log::Body;
 use crate::{Error, Result};
 
@@ -23,6 +24,14 @@ pub(crate) struct Ticket {
     pub request: Digest,
     /// The log's last slot when the request reached the cloud. No copy is at or before it.
     pub since_slot: u64,
+    pub author: Author,
+}
+
+impl Ticket {
+    /// The same, for a write that the audit lists as `action`.
+    pub fn for_action(self, action: Action) -> Ticket {
+        Ticket { author: Author { action, ..self.author }, ..self }
+    }
 }
 
 /// A write that waits for its commit.
@@ -45,6 +54,8 @@ pub(crate) enum Write {
         at_least: u64,
     },
     Settings(RegionSettings),
+    /// It does nothing unless the region is new or deleted.
+    FirstSettings(RegionSettings),
     Archive {
         device: String,
         slot: u64,
@@ -96,13 +107,20 @@ impl Write {
         )
     }
 
+    /// A back-office write's ticket.
+    pub(super) fn ticket(&self) -> Option<&Ticket> {
+        match self {
+            Write::Change(ticket, _)
+            | Write::Import { ticket, .. }
+            | Write::Rollback { ticket, .. }
+            | Write::Delete { ticket, .. } => Some(ticket),
+            _ => None,
+        }
+    }
+
     /// Decides what it does after `state`, and adds its bulk to `body` if that is anything.
     pub(super) fn decide(&self, state: &RegionState, body: &mut Body) -> Result<Decision> {
-        if let Write::Change(ticket, _)
-        | Write::Import { ticket, .. }
-        | Write::Rollback { ticket, .. }
-        | Write::Delete { ticket, .. } = self
-        {
+        if let Some(ticket) = self.ticket() {
             if let Some(version) = state.answer_to(ticket.request) {
                 return Ok(Decision::Done(version));
             }
@@ -134,7 +152,8 @@ impl Write {
                 version if version < MAX_VERSION - RESTORE_JUMP => Op::Restore { version },
                 version => return Err(Error::Invalid(format!("version {version} is too high"))),
             },
-            Write::Settings(settings) => Op::Settings(*settings),
+            Write::FirstSettings(_) if !state.is_new && !state.is_deleted() => return Ok(nothing),
+            Write::Settings(settings) | Write::FirstSettings(settings) => Op::Settings(*settings),
             Write::Archive { device, slot, moved } => {
                 if state.devices.get(device).is_none_or(|marks| marks.archive_slot >= *slot) {
                     return Ok(nothing);

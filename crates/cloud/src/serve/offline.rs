@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use cellsync_host::Host;
-use cellsync_server::Key;
 
-use super::sockets::HttpPeers;
 use super::stores;
 use crate::api::{Restore, Restored, Verified};
 use crate::context::Context;
@@ -30,9 +28,19 @@ impl StoreAt<'_> {
         back_up(&from, &Context::new("backup", Host::real(), to, Tuning::default()), progress).await
     }
 
-    /// Does what [`Client::restore`](crate::Client::restore) does, before any node has started.
+    /// Does what [`Client::restore`](crate::Client::restore) does, and needs no running node.
     pub async fn restore(self, restore: Restore) -> Result<Restored> {
-        self.as_lone_node(async |cloud| cloud.restore(restore).await).await
+        self.as_lone_node(async |cloud| cloud.restore_without_key(restore, None).await).await
+    }
+
+    /// The same, but first it carries over the devices, keys and deletes that the `lost` store has
+    /// and this one lacks. It only reads that store.
+    pub async fn restore_after(self, lost: StoreAt<'_>, restore: Restore) -> Result<Restored> {
+        let restore = async |cloud: &Cloud| {
+            lost.as_lone_node(async |lost| cloud.restore_without_key(restore, Some(lost)).await)
+                .await
+        };
+        self.as_lone_node(restore).await
     }
 
     /// Does what [`Client::verify`](crate::Client::verify) does. It changes nothing.
@@ -42,9 +50,7 @@ impl StoreAt<'_> {
 
     async fn as_lone_node<T>(self, work: impl AsyncFnOnce(&Cloud) -> Result<T>) -> Result<T> {
         let (context, cache) = (self.context().await?, tempfile::tempdir()?);
-        let peers = Arc::new(HttpPeers::new(None).map_err(Error::invalid)?);
-        let key = Key::generate(&context.host);
-        work(&Cloud::new(context, cache.path().into(), &key, peers)).await
+        work(&Cloud::alone(context, cache.path().into())).await
     }
 
     async fn context(self) -> Result<Arc<Context>> {

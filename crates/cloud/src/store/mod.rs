@@ -95,7 +95,6 @@ impl Store {
     }
 
     /// Whether the node can work with the store. It asks the store about once a second at most.
-    #[allow(dead_code)]
     pub async fn is_reachable(&self) -> bool {
         let ask = async {
             let mut last = self.last_check.lock().await;

@@ -198,7 +198,7 @@ async fn a_cloud_from_a_backup_is_reported_and_sent_what_it_lost() {
         );
         assert_eq!(site.feed("r").await, Vec::from_iter(100..120));
 
-        site.call("POST", "restore", json!({})).await;
+        site.call("POST", "restore", json!({"accept_loss": true})).await;
         assert!(tablet.sync().await.versions["r"] > before.versions["r"]);
         assert_eq!(tablet.found(), set((0..51).chain(100..120)));
         assert_eq!(tablet.restart(|_, _| {}).found(), set((0..51).chain(100..120)));

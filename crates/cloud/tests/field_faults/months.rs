@@ -17,6 +17,8 @@ async fn a_tablet_that_was_away_for_ninety_days_fetches_only_what_it_lacks_and_l
         tablet.engine.delete(&["t/1001"]).unwrap();
 
         assert_eq!(site.feed("r").await, [1000, 1001, 1002]);
+        let cursor = site.call("GET", "regions/r/captures", Value::Null).await["next"].take();
+        site.call("POST", "regions/r/captures/ack", serde_json::json!({"cursor": cursor})).await;
         // This delete's pack and log entry are long gone when the tablet returns.
         site.delete(&["t/1000"]).await;
         for week in 0..13 {

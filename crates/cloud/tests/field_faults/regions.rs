@@ -132,6 +132,7 @@ async fn a_delete_reaches_the_region_that_has_its_id_or_is_refused() {
     tablet.sync().await;
     site.upsert("r", [("t/100".into(), 100)]).await;
     site.upsert("other", [("t/200".into(), 200)]).await;
+    site.call("PUT", "regions/s", json!({})).await;
     site.call("PUT", "devices/t", json!({"regions": ["s", "r", "other"]})).await;
     tablet.sync().await;
 
@@ -153,6 +154,7 @@ async fn a_delete_reaches_a_region_that_was_left_however_long_ago() {
         if has_seen_it_shared {
             tablet.sync().await;
         }
+        site.call("PUT", "regions/s", json!({})).await;
         site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
         for _ in 0..2 {
             tablet.sync().await;
@@ -180,6 +182,7 @@ async fn a_delete_holds_in_a_region_that_was_left_and_comes_back_from_an_older_b
     let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
     tablet.engine.delete(&["t/100", "t/101"]).unwrap();
     tablet.try_add("101", 201).unwrap();
+    site.call("PUT", "regions/s", json!({})).await;
     site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
     for _ in 0..2 {
         tablet.sync().await;

@@ -34,6 +34,7 @@ async fn a_record_comes_back_as_it_was_given_from_any_node() {
 async fn a_bad_change_names_its_record_and_changes_nothing() {
     let cluster = Cluster::new(Tuning::default());
     let node = cluster.start_idle().await;
+    let before = cluster.stored("").await;
     let good = json!({"id": "good", "vector": [1, 2]});
     let cases = [
         (json!({"upsert": [good, {"id": "short", "vector": [1]}]}), "upsert[1] (id \"short\")"),
@@ -50,9 +51,9 @@ async fn a_bad_change_names_its_record_and_changes_nothing() {
         assert!(answer["error"]["message"].as_str().unwrap().contains(cause), "{answer}");
     }
     assert_eq!(node.ask("POST /v1/regions/..%2Fx/changes", json!({})).await.0, 400);
-    assert!(
-        cluster.stored("control").await.len() == 1 && cluster.stored("regions").await.is_empty()
-    );
+    assert_eq!(node.ask(CHANGE, json!({"delete": ["a"]})).await.0, 404);
+    assert_eq!(node.ask(CHANGE, json!({})).await.0, 404);
+    assert_eq!(cluster.stored("").await, before);
 }
 
 #[tokio::test(start_paused = true)]

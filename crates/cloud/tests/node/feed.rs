@@ -82,7 +82,7 @@ async fn a_cursor_never_skips_captures_silently() {
 
     let remembering = cluster.start_idle().await;
     assert_eq!(remembering.captured("north").await, ["t/1"]);
-    page(&node, &end, 1).await;
+    node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": end})).await;
     wait(300).await;
     tablet.capture(&node, 2).await;
     assert_eq!(page(&node, &start, 1).await.0, 410);

@@ -35,8 +35,10 @@ fn it_has_the_routers_paths() {
         include_str!("../../src/http/routes/bulk.rs"),
     ];
     let paths = tables.iter().flat_map(|table| table.split('"').skip(1));
-    let routed: BTreeSet<String> =
-        paths.filter(|text| text.starts_with('/')).map(|path| path.replace('*', "")).collect();
+    let routed: BTreeSet<String> = paths
+        .filter(|text| text.starts_with('/'))
+        .map(|path| path.split('?').next().unwrap().replace('*', ""))
+        .collect();
     assert_eq!(routed, document()["paths"].as_object().unwrap().keys().cloned().collect());
 }
 
@@ -44,6 +46,8 @@ fn it_has_the_routers_paths() {
 async fn every_operation_answers_as_described_and_only_to_its_keys() {
     let (node, document) = (Cluster::lone().await, document());
     node.upsert("north", &["a"]).await;
+    node.hold("south").await;
+    node.hold("spare").await;
     Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
     let reader = node.ok("POST /v1/keys", json!({"role": "read_only"})).await;
     let reader = node.with_key(reader["key"].as_str().unwrap());
@@ -63,6 +67,7 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
             .replace("{digest}", &Digest::of(&part).to_string());
         for method in METHODS {
             let line = format!("{} {path}", method.to_uppercase());
+            let line = line.replace("DELETE /v1/regions/north", "DELETE /v1/regions/spare");
             let Some(operation) = operations.get(method) else {
                 assert_eq!(node.send_bytes(&line, ()).await.status(), 405, "{line}");
                 continue;
@@ -85,6 +90,10 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
                 Some(_) => [401, 200, 200],
                 None => [200; 3],
             };
+            if path.starts_with("/v1/") {
+                let misspelt = node.send_bytes(&format!("{line}?limt=1"), body.clone()).await;
+                assert_eq!(misspelt.status(), 400, "{line}");
+            }
             for (asker, status) in
                 [&node.with_key("wrong"), &reader, &node].into_iter().zip(statuses)
             {

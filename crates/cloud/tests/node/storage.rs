@@ -3,20 +3,20 @@
 use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::{Next, Poll};
 use object_store::ObjectStoreExt;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::rig::*;
 use crate::sync::step;
 
-/// Reads a region's feed, and comes back with its last cursor.
+/// Reads a region's feed, and acknowledges all of it.
 pub async fn acknowledge_all(node: &Member, region: &str) {
     let feed = format!("/v1/regions/{region}/captures");
     let next = node.get(&feed).await["next"].take();
-    node.get(&format!("{feed}?after={}", next.as_str().unwrap())).await;
+    node.ok(&format!("POST {feed}/ack"), json!({"cursor": next})).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn held_captures_outlast_their_retention_until_the_back_office_has_read_them() {
+async fn held_captures_outlast_their_retention_until_the_back_office_acknowledges_them() {
     let cluster = Cluster::new(Tuning::tiny());
     let node = cluster.start().await;
     node.upsert("north", &["a"]).await;
@@ -24,8 +24,8 @@ async fn held_captures_outlast_their_retention_until_the_back_office_has_read_th
     tablet.capture(&node, 1).await;
     node.hold("north").await;
     tablet.capture(&node, 2).await;
-    let key = node.ok("POST /v1/keys", json!({"role": "read_only"})).await["key"].take();
-    acknowledge_all(&node.with_key(key.as_str().unwrap()), "north").await;
+    let next = node.get("/v1/regions/north/captures").await["next"].take();
+    node.get(&format!("/v1/regions/north/captures?after={}", next.as_str().unwrap())).await;
     wait(1800).await;
     assert_eq!(node.captured("north").await, ["t/2"]);
 
@@ -110,7 +110,9 @@ async fn a_restore_jumps_past_every_lost_version_even_from_the_same_backup_twice
 
         let held = poll.holds.unwrap().version;
         let version =
-            node.ok("POST /v1/restore", Value::Null).await["versions"]["north"].as_u64().unwrap();
+            node.ok("POST /v1/restore", json!({"accept_loss": true})).await["versions"]["north"]
+                .as_u64()
+                .unwrap();
         assert!(held < version && version < 1 << 53);
         assert!(step(&tablet, &node, &mut poll).await.restored);
         assert_eq!(node.upsert("north", &["later"]).await, version + 1);
@@ -141,7 +143,10 @@ async fn a_restore_refuses_a_copy_whose_log_is_older_than_its_editions() {
     node.region("north").await;
     let newest = cluster.stored("regions/north/slots").await.pop_last().unwrap().0;
     cluster.objects.delete(&newest.into()).await.unwrap();
-    assert_eq!(cluster.start_idle().await.ask("POST /v1/restore", Value::Null).await.0, 409);
+    assert_eq!(
+        cluster.start_idle().await.ask("POST /v1/restore", json!({"accept_loss": true})).await.0,
+        409
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -76,6 +76,7 @@ async fn a_token_reads_only_its_own_regions() {
     let table = seal(&Resource::Table { version: 1 });
     assert_eq!(device.send_bytes(&fetch, table.clone()).await.status(), 200);
 
+    node.hold("south").await;
     node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
     let reply = tablet.poll(&node, &Poll::default()).await.unwrap();
     assert_eq!((reply.next, reply.assigned), (Next::Unassigned, vec!["south".into()]));

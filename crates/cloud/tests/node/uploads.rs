@@ -127,6 +127,8 @@ async fn old_streams_keep_their_marks_while_the_state_stays_small() {
 async fn a_device_writes_only_to_regions_that_are_or_were_its_first() {
     let node = Cluster::lone().await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
+    node.hold("south").await;
+    node.hold("west").await;
     node.ok("PUT /v1/devices/t", json!({"regions": ["south", "west"]})).await;
     let body = Tablet::body(&[], &[Tablet::frame((1, 1), None, &[add("a")])]);
     for (region, status) in [("north", 200), ("south", 200), ("west", 403), ("east", 403)] {

@@ -35,7 +35,10 @@ impl Run {
                 self.admin.assign(&tablet.name, regions).await.required()?;
             }
         }
-        self.admin.call::<Value>("POST", "restore", json!({})).await.required()?;
+        self.admin
+            .call::<Value>("POST", "restore", json!({"accept_loss": true}))
+            .await
+            .required()?;
 
         if self.world.sim.chance(0.5) {
             tokio::try_join!(

@@ -25,6 +25,20 @@ impl Client {
         self.send(Method::DELETE, &path, Bytes::new()).await.map(drop)
     }
 
+    /// Revokes a device's token, and has the tablet erase all but its unconfirmed captures at its
+    /// next contact.
+    pub async fn wipe(&self, device: &str) -> Result<()> {
+        let path = format!("devices/{}?wipe=true", escape(device));
+        // A 0.1.0 node would ignore the parameter, and only revoke. It has no status of one device.
+        self.device(device).await?;
+        self.send(Method::DELETE, &path, Bytes::new()).await.map(drop)
+    }
+
+    /// One device's line of the status.
+    pub async fn device(&self, device: &str) -> Result<DeviceStatus> {
+        self.get(&format!("devices/{}", escape(device))).await
+    }
+
     /// The keys that work.
     pub async fn keys(&self) -> Result<Vec<KeyInfo>> {
         Ok(self.get::<Keys>("keys").await?.keys)
@@ -32,10 +46,15 @@ impl Client {
 
     /// Makes a key, which works on every node at once.
     pub async fn create_key(&self, role: Role) -> Result<NewKey> {
-        self.post("keys", &KeyRequest { role }).await
+        self.post("keys", &KeyRequest { role, name: None }).await
     }
 
-    /// Revokes any key but this client's own.
+    /// The same, with a name for the audit to show.
+    pub async fn create_named_key(&self, role: Role, name: &str) -> Result<NewKey> {
+        self.post("keys", &KeyRequest { role, name: Some(name.into()) }).await
+    }
+
+    /// Revokes any key but this client's own, by its id or name.
     pub async fn revoke_key(&self, id: &str) -> Result<()> {
         self.send(Method::DELETE, &format!("keys/{}", escape(id)), Bytes::new()).await.map(drop)
     }

@@ -20,7 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use url::Url;
 
-use super::IDEMPOTENCY_KEY;
+use super::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC};
 use crate::serve::http_client;
 
 const RETRIES: usize = 7;
@@ -116,13 +116,23 @@ impl Client {
     }
 
     async fn send_as(&self, id: &str, method: Method, path: &str, body: Bytes) -> Result<Response> {
-        let attempt = || async {
+        let send = || {
             let base = &self.urls[self.turn.load(Relaxed) % self.urls.len()];
             let url = format!("{}/v1/{path}", base.as_str().trim_end_matches('/'));
             let request = self.http.request(method.clone(), url).bearer_auth(self.key.expose());
-            let request = request.header(IDEMPOTENCY_KEY, id).body(body.clone());
+            let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
             let unhurried = UNHURRIED.iter().any(|name| path.ends_with(name));
-            check(if unhurried { request } else { request.timeout(PATIENCE) }.send().await?).await
+            if unhurried { request } else { request.timeout(PATIENCE) }.body(body.clone()).send()
+        };
+        let attempt = || async {
+            loop {
+                let response = send().await?;
+                if response.status() != StatusCode::ACCEPTED {
+                    return check(response).await;
+                }
+                // Read to its end, so that the connection can be used again.
+                response.bytes().await?;
+            }
         };
         let backoff = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50));
         attempt

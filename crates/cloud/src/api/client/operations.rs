@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use reqwest::Method;
 
-use super::{Result, decode};
+use super::{Result, decode, escape};
 use crate::api::*;
 
 impl Client {
@@ -15,6 +15,11 @@ impl Client {
     /// Nodes, regions, epochs and devices.
     pub async fn status(&self) -> Result<Status> {
         self.get("status").await
+    }
+
+    /// A page of the admin writes, from the start or after a cursor.
+    pub async fn audit(&self, after: Option<&str>) -> Result<Audit> {
+        self.get(&format!("audit?after={}", escape(after.unwrap_or_default()))).await
     }
 
     /// Makes devices follow the history that the store now holds.

@@ -1,5 +1,6 @@
 //! Settings, records and the captures feed.
 
+use bytes::Bytes;
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
 
@@ -43,6 +44,22 @@ impl Client {
         let after = after.map(|cursor| format!("&after={}", escape(cursor))).unwrap_or_default();
         let path = region_path(region, &format!("/captures?encoding=base64&limit={limit}{after}"));
         Ok(self.get::<Captures<Base64>>(&path).await?.map(|vector| vector.0))
+    }
+
+    /// Lets the captures before a page's `next` cursor expire.
+    pub async fn ack(&self, region: &str, cursor: &str) -> Result<()> {
+        let ack = Acknowledgement { cursor: cursor.into() };
+        self.json(Method::POST, &region_path(region, "/captures/ack"), &ack).await.map(drop)
+    }
+
+    /// Makes records of those of `ids` that are held captures and have not been deleted.
+    pub async fn promote(&self, region: &str, ids: Vec<String>) -> Result<Promoted> {
+        self.post(&region_path(region, "/promote"), &Promote { ids }).await
+    }
+
+    /// Deletes a region that has no devices, and no held captures that are not acknowledged.
+    pub async fn delete_region(&self, region: &str) -> Result<()> {
+        self.send(Method::DELETE, &region_path(region, ""), Bytes::new()).await.map(drop)
     }
 
     /// A record as it was given, if the region has it.

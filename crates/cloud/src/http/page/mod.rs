@@ -20,7 +20,7 @@ const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src dat
 
 /// Which devices the page lists.
 #[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub(super) struct Choice {
     condition: Option<Condition>,
     region: Option<String>,
@@ -50,6 +50,7 @@ pub(super) async fn fleet(
         }
         access => access?,
     };
+    let _turn = cloud.feed_pages.acquire().await;
     let (Query(choice), status) = (choice?, cloud.status(access.control()).await?);
     let now_ms = cloud.context.host.clock.unix_ms();
     let page = cloud.context.host.offload(move || view::page(&status, &choice, now_ms)).await;

@@ -7,16 +7,20 @@ use super::Choice;
 use crate::api::{CaptureMode, Condition, DeviceStatus, Status};
 
 const DEVICES_PER_PAGE: usize = 100;
-/// Each condition with its label and its colour's class, the most urgent first.
-const CONDITIONS: [(Condition, &str, &str); 7] = [
-    (Condition::Failing, "Failing", "bad"),
-    (Condition::ShortOfSpace, "Short of space", "bad"),
-    (Condition::Silent, "Silent", "warn"),
-    (Condition::Behind, "Behind", "warn"),
-    (Condition::NeverSeen, "Never seen", "quiet"),
-    (Condition::InStep, "In step", "good"),
-    (Condition::Revoked, "Revoked", "quiet"),
-];
+
+/// A condition's label, and its colour's class.
+fn style(condition: Condition) -> (&'static str, &'static str) {
+    match condition {
+        Condition::Refused => ("Refused", "bad"),
+        Condition::Failing => ("Failing", "bad"),
+        Condition::ShortOfSpace => ("Short of space", "bad"),
+        Condition::Silent => ("Silent", "warn"),
+        Condition::Behind => ("Behind", "warn"),
+        Condition::NeverSeen => ("Never seen", "quiet"),
+        Condition::InStep => ("In step", "good"),
+        Condition::Revoked => ("Revoked", "quiet"),
+    }
+}
 
 pub(super) fn page(status: &Status, choice: &Choice, now_ms: u64) -> Markup {
     html! {
@@ -49,8 +53,7 @@ fn tablets(status: &Status, choice: &Choice, now_ms: u64) -> Markup {
             && choice.region.as_ref().is_none_or(|region| device.regions.contains(region))
     };
     let mut devices: Vec<&DeviceStatus> = status.devices.iter().filter(in_scope).collect();
-    let counts =
-        CONDITIONS.map(|(kind, ..)| devices.iter().filter(|d| d.condition == kind).count());
+    let counts = Condition::ALL.map(|kind| devices.iter().filter(|d| d.condition == kind).count());
     devices.retain(|device| choice.condition.is_none_or(|kind| kind == device.condition));
     devices.sort_by_key(|device| device.condition);
     let pages = devices.len().div_ceil(DEVICES_PER_PAGE).max(1);
@@ -60,11 +63,13 @@ fn tablets(status: &Status, choice: &Choice, now_ms: u64) -> Markup {
         section #tablets {
             h2 { "Tablets" @if let Some(region) = &choice.region { " in " (region) } }
             .cards {
-                @for ((kind, label, tone), count) in CONDITIONS.into_iter().zip(counts) {
+                @for (kind, count) in Condition::ALL.into_iter().zip(counts) {
+                    @let (label, tone) = style(kind);
                     @let chosen = choice.condition == Some(kind);
                     @let condition = (!chosen).then_some(kind);
                     a.card.chosen[chosen] href=(link(&Choice { condition, page: 0, ..choice.clone() })) {
                         b class=(if count > 0 { tone } else { "quiet" }) { (number(count as u64)) } (label)
+                        small { (kind.meaning()) }
                     }
                 }
             }
@@ -100,12 +105,12 @@ fn tablets(status: &Status, choice: &Choice, now_ms: u64) -> Markup {
 }
 
 fn tablet(device: &DeviceStatus, now_ms: u64) -> Markup {
-    let (_, label, tone) = CONDITIONS[device.condition as usize];
+    let (label, tone) = style(device.condition);
     html! {
         tr {
             th scope="row" { (device.name) }
             td class=(tone) { (label) }
-            td.why { (device.reason) }
+            td.why { (device.reason) @if device.shared_token { div.bad { "Another tablet uses its token." } } }
             td { @for region in &device.regions {
                 span.held { (region) @if let Some(version) = device.versions.get(region) { small { " v" (version) } } }
             } }

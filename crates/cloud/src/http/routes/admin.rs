@@ -3,28 +3,36 @@
 use axum::routing::{delete, get, post, put};
 
 use super::{ADMIN, READ, Serve, Table};
-use crate::http::{devices, keys, operate, page, regions};
+use crate::http::{devices, feed, keys, operate, page, regions};
 
 pub(super) fn table(serve: &Serve) -> Table {
+    let captures = serve.here(READ, get(feed::captures));
+    let search = serve.at_writer(READ, post(regions::search));
     vec![
         ("/healthz", get(operate::health)),
-        ("/fleet", get(page::fleet)),
+        ("/fleet", serve.large("status", get(page::fleet))),
         ("/metrics", serve.here(READ, get(operate::metrics))),
-        ("/v1/status", serve.here(READ, get(operate::status))),
+        ("/v1/status", serve.large("status", serve.here(READ, get(operate::status)))),
+        ("/v1/audit?after&limit", serve.large("audit", serve.here(ADMIN, get(operate::audit)))),
         ("/v1/collection", serve.here(READ, get(operate::collection))),
         ("/v1/collection", serve.here(ADMIN, put(operate::put_collection))),
-        ("/v1/retrain", serve.here(ADMIN, post(operate::retrain))),
-        ("/v1/restore", serve.here(ADMIN, post(operate::restore))),
-        ("/v1/verify", serve.here(ADMIN, get(operate::verify))),
+        ("/v1/retrain", serve.cloud_wide(post(operate::retrain))),
+        ("/v1/restore", serve.cloud_wide(post(operate::restore))),
+        ("/v1/verify", serve.cloud_wide(get(operate::verify))),
         ("/v1/regions/{region}", serve.at_writer(READ, get(regions::info))),
         // Settings have no ticket. A copy left with a paused writer could undo later ones.
         ("/v1/regions/{region}", serve.here(ADMIN, put(regions::put))),
+        ("/v1/regions/{region}", serve.once(delete(regions::delete))),
+        ("/v1/regions/{region}/promote", serve.long(serve.once(post(feed::promote)))),
+        ("/v1/regions/{region}/captures/ack", serve.here(ADMIN, post(feed::acknowledge))),
         ("/v1/regions/{region}/changes", serve.once(post(regions::change))),
-        ("/v1/regions/{region}/captures", serve.here(READ, get(regions::captures))),
+        ("/v1/regions/{region}/captures?after&limit&encoding", serve.large("feed", captures)),
         ("/v1/regions/{region}/records/{*id}", serve.at_writer(READ, get(regions::record))),
-        ("/v1/regions/{region}/search", serve.at_writer(READ, post(regions::search))),
+        ("/v1/regions/{region}/search", serve.large("search", search)),
         ("/v1/devices", serve.here(ADMIN, post(devices::enroll))),
-        ("/v1/devices/{name}", serve.here(ADMIN, put(devices::reassign).delete(devices::revoke))),
+        ("/v1/devices/{name}", serve.here(READ, get(devices::status))),
+        ("/v1/devices/{name}", serve.here(ADMIN, put(devices::reassign))),
+        ("/v1/devices/{name}?wipe", serve.here(ADMIN, delete(devices::revoke))),
         ("/v1/keys", serve.here(ADMIN, get(keys::list).post(keys::create))),
         ("/v1/keys/{key_id}", serve.here(ADMIN, delete(keys::revoke))),
     ]

@@ -6,13 +6,14 @@ use super::{ADMIN, READ, Serve, Table};
 use crate::http::{bulk, streams};
 
 pub(super) fn table(serve: &Serve) -> Table {
+    let preview = serve.at_writer(ADMIN, post(bulk::preview));
     vec![
         ("/v1/regions/{region}/parts", serve.here(ADMIN, post(bulk::stage))),
         ("/v1/regions/{region}/parts/{digest}", serve.here(ADMIN, get(bulk::staged))),
-        ("/v1/regions/{region}/import", serve.once(post(bulk::import))),
-        ("/v1/regions/{region}/import/preview", serve.at_writer(ADMIN, post(bulk::preview))),
-        ("/v1/regions/{region}/rollback", serve.once(post(bulk::rollback))),
-        ("/v1/regions/{region}/bundle", serve.here(READ, get(streams::bundle))),
+        ("/v1/regions/{region}/import", serve.long(serve.once(post(bulk::import)))),
+        ("/v1/regions/{region}/import/preview", serve.long(preview)),
+        ("/v1/regions/{region}/rollback", serve.long(serve.once(post(bulk::rollback)))),
+        ("/v1/regions/{region}/bundle?version&offset", serve.here(READ, get(streams::bundle))),
         ("/v1/regions/{region}/export", serve.here(READ, get(streams::export))),
     ]
 }

@@ -6,11 +6,13 @@ use axum::routing::{get, post};
 use super::{Need, Route, Serve, Table};
 use crate::cluster::PING_PATH;
 use crate::http::{operate, regions, relay, upload};
+use crate::node::health::UNSAVED_PATH;
 
 pub(super) fn table(serve: &Serve) -> Table {
     vec![
         ("/sync/v1/regions/{region}/upload", serve.naming_writer(post(upload::upload))),
         ("/peer/v1/regions/{region}/upload", post(upload::log_reference)),
+        (UNSAVED_PATH, get(operate::unsaved_health)),
         (PING_PATH, get(operate::ping)),
         ("/peer/v1/regions/{region}/publish", serve.here(Need::Peer, post(regions::publish))),
     ]

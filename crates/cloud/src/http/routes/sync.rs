@@ -4,7 +4,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 
 use super::{Need, Serve, Table};
-use crate::http::{download, hold, relay, sync};
+use crate::http::{devices, download, hold, relay, sync};
 
 pub(super) fn table(serve: &Serve) -> Table {
     let cloud = || serve.0.clone();
@@ -12,6 +12,7 @@ pub(super) fn table(serve: &Serve) -> Table {
         .here(Need::Token, post(sync::poll))
         .route_layer(from_fn_with_state(cloud(), hold::hold))
         .route_layer(from_fn_with_state((cloud(), Need::Token), relay::relay))
+        .route_layer(from_fn_with_state(cloud(), devices::watch_poll))
         .route_layer(from_fn_with_state(cloud(), hold::keep_alive));
     let fetch = serve.here(Need::Token, post(download::fetch));
     let routes = [

@@ -21,14 +21,14 @@ impl Cloud {
                 Format::Current as u8
             )));
         }
-        self.control.switch_format(Vec::new).await
+        self.control.switch_format(Default::default).await
     }
 
     /// A store that nothing was written to has no upgrade to take back.
     pub async fn start_new_store_in_current_format(&self) -> Result<()> {
         let is_new = self.control.seen().is_some_and(|tip| tip.slot == 0);
         if is_new && self.cluster.outdated_node().is_none() {
-            self.control.switch_format(Vec::new).await?;
+            self.control.switch_format(Default::default).await?;
         }
         Ok(())
     }

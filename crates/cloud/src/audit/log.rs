@@ -1,0 +1,198 @@
+//! The audit's own log, `audit/`, and the notes that wait to be copied into it.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellsync_protocol::Digest;
+use futures::{StreamExt, TryStreamExt, stream};
+use imbl::{OrdMap, Vector};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+use super::KeyId;
+use crate::api::Action;
+use crate::context::Context;
+use crate::log::{Coalesced, Log, State};
+use crate::store::stored;
+use crate::{Error, Result};
+
+const FOLDER: &str = "audit";
+const NOTES: &str = "audit/notes";
+/// A year's review can look back on all of that year.
+const RETENTION: Duration = Duration::from_hours(400 * 24);
+/// The notes whose names are remembered, so that a repeat of their request is not listed again.
+const RECENT_NOTES: usize = 4096;
+const PARALLEL_READS: usize = 32;
+
+/// One admin write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Event {
+    pub unix_ms: u64,
+    pub key: KeyId,
+    pub action: Action,
+    pub region: Option<String>,
+    pub subject: Option<String>,
+}
+
+/// How far each source of events has been copied.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Copied {
+    pub control_slot: u64,
+    pub region_slots: OrdMap<String, u64>,
+    /// Oldest first.
+    notes: Vector<Digest>,
+}
+
+/// One slot: events by time, and how far they bring the sources that they came from.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Round {
+    pub control_slot: u64,
+    pub region_slots: Vec<(String, u64)>,
+    pub notes: Vec<Digest>,
+    pub events: Vec<Event>,
+}
+
+impl State for Copied {
+    type Entry = Round;
+
+    fn apply(&mut self, _slot: u64, round: &Round) {
+        self.control_slot = round.control_slot;
+        self.region_slots.extend(round.region_slots.iter().cloned());
+        self.notes.extend(round.notes.iter().copied());
+        // All of this slot's stay, as their objects may not have been removed yet.
+        let kept = RECENT_NOTES.max(round.notes.len());
+        self.notes = self.notes.skip(self.notes.len().saturating_sub(kept));
+    }
+}
+
+/// A place in the audit: the next event is this one of this slot, or else in a later slot.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Cursor {
+    slot: u64,
+    event: usize,
+}
+
+impl std::fmt::Display for Cursor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}", self.slot, self.event)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Cursor> {
+        let parse = || {
+            let (slot, event) = text.split_once('-')?;
+            Some(Cursor { slot: slot.parse().ok()?, event: event.parse().ok()? })
+        };
+        parse().ok_or_else(|| Error::invalid("after must be a cursor that the audit gave as next"))
+    }
+}
+
+/// One node's view of the audit.
+pub(crate) struct AuditLog {
+    context: Arc<Context>,
+    pub log: Log<Copied>,
+    /// Callers that arrive together share one round of copying.
+    pub copying: Coalesced<Result<()>>,
+}
+
+impl AuditLog {
+    pub fn new(context: Arc<Context>) -> AuditLog {
+        AuditLog {
+            log: Log::new(context.clone(), FOLDER.into()),
+            context,
+            copying: Default::default(),
+        }
+    }
+
+    /// Does `write`, which no log has a slot for, after storing a note of it. The note stays unless
+    /// the write is refused, so after a crash it may stand for a write that never took effect.
+    pub async fn noted<T>(
+        &self,
+        request: Digest,
+        event: Event,
+        write: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (store, path) = (&self.context.store, note_path(request));
+        let is_first = store.create(&path, stored::seal(&event).0).await?;
+        if !is_first && store.get(&path).await?.is_none() {
+            // A rival's write failed, or the note was just copied and is then not listed twice.
+            store.put_value(&path, &event).await?;
+        }
+        let outcome = write.await;
+        if is_first && outcome.as_ref().is_err_and(Error::is_refusal) {
+            _ = store.delete(&path).await;
+        }
+        outcome
+    }
+
+    /// The names of the notes that are stored.
+    pub async fn note_names(&self) -> Result<Vec<Digest>> {
+        let listed = self.context.store.list(&NOTES.into()).await?;
+        Ok(listed.iter().filter_map(|note| note.location.filename()?.parse().ok()).collect())
+    }
+
+    /// Those of the notes that have not been `copied` yet.
+    pub async fn new_notes(
+        &self,
+        names: &[Digest],
+        copied: &Copied,
+    ) -> Result<Vec<(Digest, Event)>> {
+        let known = std::collections::BTreeSet::from_iter(&copied.notes);
+        let new = Vec::from_iter(names.iter().copied().filter(|name| !known.contains(name)));
+        let read = |name| async move {
+            match self.context.store.get_value(&note_path(name)).await {
+                Err(error @ Error::Damaged(_)) => {
+                    tracing::error!(%error, "the audit skips a note");
+                    Ok(None)
+                }
+                event => Ok(event?.map(|event| (name, event))),
+            }
+        };
+        let notes = stream::iter(new).map(read).buffered(PARALLEL_READS);
+        notes.try_filter_map(async |note| Ok(note)).try_collect().await
+    }
+
+    pub async fn remove_notes(&self, names: &[Digest]) -> Result<()> {
+        self.context.store.delete_all(names.iter().copied().map(note_path).collect()).await
+    }
+
+    /// Up to `limit` of the events that have been copied, and the cursor after them.
+    pub async fn page(&self, after: Cursor, limit: usize) -> Result<(Vec<Event>, Cursor)> {
+        let (last, floor) = tokio::try_join!(biased; self.log.refresh(), self.log.floor())?;
+        let (last, mut next, mut events) = (last.slot, after, Vec::new());
+        if after.slot > last {
+            return Err(Error::Gone(
+                "the cursor is not from this history; read from the start".into(),
+            ));
+        }
+        let mut number = after.slot.max(floor);
+        while number <= last && events.len() < limit {
+            let slots = self.log.read(number, last.min(number + PARALLEL_READS as u64 - 1)).await?;
+            number += slots.len() as u64;
+            for slot in slots {
+                let first = if slot.number == after.slot { after.event } else { 0 };
+                let unread = slot.entry.events.iter().enumerate().skip(first);
+                for (at, event) in unread.take(limit - events.len()) {
+                    events.push(event.clone());
+                    next = Cursor { slot: slot.number, event: at + 1 };
+                }
+            }
+        }
+        Ok((events, next))
+    }
+
+    /// Removes the events that have passed their retention.
+    pub async fn collect(&self) -> Result<()> {
+        let expired_ms = self.context.steady_unix_ms().saturating_sub(RETENTION.as_millis() as u64);
+        let last = self.log.refresh().await?.slot;
+        self.log.collect(self.log.first_since(expired_ms, last, |_| false).await?).await
+    }
+}
+
+fn note_path(request: Digest) -> Path {
+    Path::from(NOTES).join(request.to_string())
+}

@@ -1,0 +1,74 @@
+//! The collection's settings, and the moment when they become fixed.
+
+use cellsync_codec::{Metric, Space};
+use cellsync_protocol::{Collection, Dtype};
+use serde::{Deserialize, Serialize};
+
+use super::{Control, Edit};
+use crate::api::CollectionSettings;
+use crate::{Error, Result};
+
+const MAX_MODEL_BYTES: usize = 256;
+
+/// The settings that say what a vector is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Embedding {
+    pub(super) dim: Option<usize>,
+    metric: Metric,
+    model: Option<String>,
+    dtype: Dtype,
+}
+
+impl Control {
+    pub fn settings(&self) -> CollectionSettings {
+        let Embedding { dim, metric, model, dtype } = self.embedding.clone();
+        CollectionSettings { dim, metric, model, dtype, captures: self.default_captures }
+    }
+
+    /// The collection, once it is fixed.
+    pub fn collection(&self) -> Option<Collection> {
+        self.collection_id.and_then(|id| self.draft(id, None))
+    }
+
+    /// The collection that a write of vectors with `dim` values would meet, or fix with `new_id`.
+    pub fn draft(&self, new_id: u64, dim: Option<usize>) -> Option<Collection> {
+        let Embedding { metric, model, dtype, .. } = self.embedding.clone();
+        let (id, dim) = (self.collection_id.unwrap_or(new_id), self.embedding.dim.or(dim)?);
+        Some(Collection { id, dim, metric, model, dtype })
+    }
+
+    /// The edits that give the collection `settings`. An absent `dim` or `captures` stays as it is.
+    pub fn configure(&self, settings: &CollectionSettings) -> Result<Vec<Edit>> {
+        let CollectionSettings { dim, metric, model, dtype, captures } = settings.clone();
+        if let Some(dim) = dim {
+            Space::new(dim, metric, 0).map_err(Error::invalid)?;
+        }
+        if model.as_ref().is_some_and(|model| model.len() > MAX_MODEL_BYTES) {
+            return Err(Error::Invalid(format!("model may have {MAX_MODEL_BYTES} bytes at most")));
+        }
+        let embedding = Embedding { dim: dim.or(self.embedding.dim), metric, model, dtype };
+        let embedding = match self.collection_id {
+            _ if embedding == self.embedding => None,
+            None => Some(Edit::Embedding(embedding)),
+            Some(_) => return Err(self.in_use()),
+        };
+        let captures = captures.filter(|&mode| self.default_captures != Some(mode));
+        Ok(embedding.into_iter().chain(captures.map(Edit::DefaultCaptures)).collect())
+    }
+
+    /// The edit, if any, that fixes the collection as a [`Control::draft`] that was checked against.
+    pub fn fix(&self, draft: &Collection) -> Result<Option<Edit>> {
+        let now = self.draft(draft.id, Some(draft.dim));
+        if now.is_none_or(|now| Collection { id: draft.id, ..now } != *draft) {
+            return Err(self.in_use());
+        }
+        Ok(self.collection_id.is_none().then_some(Edit::Fix { id: draft.id, dim: draft.dim }))
+    }
+
+    fn in_use(&self) -> Error {
+        let settings = serde_json::to_string(&self.embedding).expect("settings are plain values");
+        Error::Conflict(format!(
+            "the collection is in use as {settings}; other settings need another store prefix"
+        ))
+    }
+}

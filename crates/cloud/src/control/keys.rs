@@ -1,0 +1,69 @@
+//! The admin API's keys, and their names.
+
+use cellsync_protocol::Digest;
+
+use super::{Control, Edit};
+use crate::api::{KeyRequest, Role};
+use crate::audit::KeyId;
+use crate::{Error, Result};
+
+const MAX_NAME_CHARS: usize = 64;
+
+impl Control {
+    /// What the key with this hash allows, on a node that was started with `startup_key`.
+    pub fn role(&self, hash: Digest, startup_key: Digest) -> Option<Role> {
+        self.keys.get(&hash).copied().unwrap_or((hash == startup_key).then_some(Role::Admin))
+    }
+
+    /// The name that a key was given. It keeps it when it is revoked.
+    pub fn key_name(&self, id: KeyId) -> Option<&String> {
+        self.key_names.get(&id)
+    }
+
+    /// The hash of the working key that has this name.
+    pub fn key_named(&self, name: &str) -> Option<Digest> {
+        let is_named = |hash| self.key_name(KeyId::of_hash(hash)).is_some_and(|own| own == name);
+        let working = self.keys.iter().filter(|(_, role)| role.is_some());
+        working.map(|(&hash, _)| hash).find(|&hash| is_named(hash))
+    }
+
+    /// The edits that make the key with this hash, unless an earlier copy of the request has.
+    pub fn create_key(&self, hash: Digest, asked: &KeyRequest) -> Result<Vec<Edit>> {
+        if self.keys.contains_key(&hash) {
+            return Ok(Vec::new());
+        }
+        let mut edits = vec![Edit::Key(hash, Some(asked.role))];
+        if let Some(name) = &asked.name {
+            check_key_name(name)?;
+            if self.key_named(name).is_some() {
+                return Err(Error::Conflict(format!("a working key is named {name:?} already")));
+            }
+            edits.push(Edit::KeyName(KeyId::of_hash(hash), name.clone()));
+        }
+        Ok(edits)
+    }
+
+    /// The edits that take in the keys of a `lost` history. One that either has revoked stays so.
+    pub(super) fn adopt_keys(&self, lost: &Control) -> Vec<Edit> {
+        let is_news = |(hash, role): &(&Digest, &Option<Role>)| match self.keys.get(*hash) {
+            Some(own) => own.is_some() && role.is_none(),
+            None => true,
+        };
+        let keys = lost.keys.iter().filter(is_news).map(|(&hash, &role)| Edit::Key(hash, role));
+        let names = lost.key_names.iter().filter(|(id, _)| !self.key_names.contains_key(*id));
+        keys.chain(names.map(|(&id, name)| Edit::KeyName(id, name.clone()))).collect()
+    }
+}
+
+fn check_key_name(name: &str) -> Result<()> {
+    let is_plain = name == name.trim() && !name.contains(char::is_control);
+    if !is_plain || !(1..=MAX_NAME_CHARS).contains(&name.chars().count()) {
+        return Err(Error::Invalid(format!(
+            "a key's name has 1 to {MAX_NAME_CHARS} printable characters, and no space at either end"
+        )));
+    }
+    match name.parse::<KeyId>() {
+        Ok(_) => Err(Error::invalid("a key's name can't look like a key's id")),
+        Err(_) => Ok(()),
+    }
+}

@@ -1,0 +1,117 @@
+//! The control log: the collection, the names of regions, devices and keys.
+//!
+//! Every request is checked against a fresh read of it, so a revocation needs no broadcast.
+//! [`Control`]'s methods decide on edits and do no IO.
+
+mod collection;
+mod devices;
+mod keys;
+
+use std::collections::BTreeSet;
+
+use cellsync_protocol::Digest;
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{CaptureMode, Role};
+use crate::audit::{Author, KeyId};
+use crate::log::State;
+use crate::store::stored::appended;
+use collection::Embedding;
+pub(crate) use devices::Device;
+use devices::RetiredToken;
+
+/// What the control log adds up to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Control {
+    embedding: Embedding,
+    /// Set by the first write or enrolment. From then on `embedding` can't change.
+    collection_id: Option<u64>,
+    /// Every region that has existed. Its own log says whether it is deleted.
+    pub regions: OrdSet<String>,
+    pub devices: OrdMap<String, Device>,
+    /// By the hash of the key. One that is revoked has no role, even where a node was started with it.
+    pub keys: OrdMap<Digest, Option<Role>>,
+    /// By device, oldest first. A checkpoint that 0.1.0 wrote has none.
+    #[serde(deserialize_with = "appended")]
+    retired_tokens: OrdMap<String, Vec<RetiredToken>>,
+    #[serde(deserialize_with = "appended")]
+    key_names: OrdMap<KeyId, String>,
+    /// The capture mode of new regions, if one was set.
+    #[serde(deserialize_with = "appended")]
+    pub default_captures: Option<CaptureMode>,
+}
+
+/// One slot of the log: edits that take effect together.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub edits: Vec<Edit>,
+    /// There is none if 0.1.0 wrote it, or if it only prepares for another write.
+    #[serde(deserialize_with = "appended")]
+    pub author: Option<Author>,
+}
+
+/// One change to [`Control`]. Those after `Key` need store format 2.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Edit {
+    Embedding(Embedding),
+    Fix { id: u64, dim: usize },
+    Region(String),
+    Device(String, Device),
+    Key(Digest, Option<Role>),
+    RetiredTokens(String, Vec<RetiredToken>),
+    KeyName(KeyId, String),
+    DefaultCaptures(CaptureMode),
+}
+
+impl Control {
+    /// The edits that bring in the devices, keys and settings of a `lost` history. `edited` names
+    /// the devices that this one has changed since the two parted.
+    pub fn adopt(&self, lost: &Control, edited: &BTreeSet<String>) -> Vec<Edit> {
+        let mut edits = self.adopt_keys(lost);
+        if let (None, Some(fixed)) = (self.collection_id, lost.collection()) {
+            edits.push(Edit::Embedding(lost.embedding.clone()));
+            edits.push(Edit::Fix { id: fixed.id, dim: fixed.dim });
+        }
+        let default = lost.default_captures.filter(|_| self.default_captures.is_none());
+        edits.extend(default.map(Edit::DefaultCaptures));
+        for name in lost.devices.keys() {
+            edits.extend(self.adopt_device(lost, name, edited.contains(name)));
+        }
+        edits
+    }
+}
+
+impl Edit {
+    /// The name of the device that it changes.
+    pub fn device(&self) -> Option<&String> {
+        if let Edit::Device(name, _) = self { Some(name) } else { None }
+    }
+
+    pub fn needs_current_format(&self) -> bool {
+        matches!(self, Edit::RetiredTokens(..) | Edit::KeyName(..) | Edit::DefaultCaptures(_))
+    }
+}
+
+impl State for Control {
+    type Entry = Entry;
+
+    fn apply(&mut self, _slot: u64, entry: &Entry) {
+        for edit in &entry.edits {
+            match edit {
+                Edit::Embedding(embedding) => self.embedding = embedding.clone(),
+                Edit::Fix { id, dim } => {
+                    (self.collection_id, self.embedding.dim) = (Some(*id), Some(*dim));
+                }
+                Edit::Region(name) => _ = self.regions.insert(name.clone()),
+                Edit::Device(name, device) => self.replace_device(name, device),
+                Edit::Key(hash, role) => _ = self.keys.insert(*hash, *role),
+                Edit::RetiredTokens(name, tokens) => {
+                    self.retired_tokens.insert(name.clone(), tokens.clone());
+                }
+                Edit::KeyName(id, name) => _ = self.key_names.insert(*id, name.clone()),
+                Edit::DefaultCaptures(mode) => self.default_captures = Some(*mode),
+            }
+        }
+    }
+}

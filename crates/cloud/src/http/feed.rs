@@ -1,0 +1,122 @@
+//! The captures feed, and what the back office does with the captures in it.
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, Uri};
+use axum::response::{IntoResponse, Response};
+use cellsync_protocol::check_id;
+use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, check_count, parse, read_body};
+use chrono::DateTime;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::auth::Access;
+use super::relay::ticket;
+use super::replies::{ReplyRoom, SMALL_BYTES};
+use super::{Answer, RegionName, Shared, page_size, request_id};
+use crate::api::{Acknowledgement, Action, Base64, Capture, Captures, Promote, Promoted, Record};
+use crate::node::Command;
+use crate::region::{Cursor, FeedEntry, Promotion, fault};
+
+/// The most that a capture takes as JSON: for each value, and for its id, payload and time.
+const VALUE_BYTES: usize = 16;
+const OTHER_BYTES: usize = 5 << 10;
+
+#[derive(Deserialize)]
+pub(super) struct Page {
+    after: Option<String>,
+    limit: Option<usize>,
+    #[serde(default)]
+    encoding: Encoding,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Encoding {
+    #[default]
+    Float,
+    Base64,
+}
+
+pub(super) async fn captures(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    Extension(room): Extension<ReplyRoom>,
+    RegionName(region): RegionName,
+    page: Result<Query<Page>, QueryRejection>,
+) -> Answer<Response> {
+    let Query(Page { after, limit, encoding }) = page?;
+    let mut limit = page_size(limit)?;
+    let after: Option<Cursor> =
+        after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
+    let _turn = cloud.feed_pages.acquire().await;
+    cloud.existing_region(access.control(), &region).await?;
+    let (page, next) = match access.control().collection() {
+        Some(collection) => {
+            // Readers that have stalled then slow the others down, but can't stop them.
+            if room.is_full() {
+                limit =
+                    limit.min(SMALL_BYTES / (collection.dim * VALUE_BYTES + OTHER_BYTES)).max(1);
+            }
+            cloud.served(access.control(), &region)?.replay.feed_entries(after, limit).await?
+        }
+        None => (Vec::new(), after.unwrap_or_default()),
+    };
+    let capture = |FeedEntry { logged_unix_ms, record }| {
+        let Record { id, vector, payload } = record.into();
+        Capture {
+            id,
+            vector,
+            payload,
+            time: DateTime::from_timestamp_millis(logged_unix_ms as i64),
+        }
+    };
+    let captures =
+        Captures { captures: page.into_iter().map(capture).collect(), next: next.to_string() };
+    let encode = move || match encoding {
+        Encoding::Float => Json(captures).into_response(),
+        Encoding::Base64 => Json(captures.map(Base64)).into_response(),
+    };
+    Ok(cloud.compute(encode).await)
+}
+
+pub(super) async fn acknowledge(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    headers: HeaderMap,
+    uri: Uri,
+    body: Body,
+) -> Answer<Json<Value>> {
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let Acknowledgement { cursor } = parse(&body)?;
+    let not_a_cursor = |_| ApiError::invalid("cursor must be one that this feed gave as next");
+    let cursor: Cursor = cursor.parse().map_err(not_a_cursor)?;
+    cloud.existing_region(access.control(), &region).await?;
+    let request = request_id(&cloud, &headers, &uri, &body);
+    let command = Command { request, author: access.author(Action::Ack) };
+    cloud.audited(command, Some(&region), cloud.region(&region).acknowledge(cursor)).await?;
+    Ok(Json(json!({})))
+}
+
+pub(super) async fn promote(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer<Json<Promoted>> {
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let Promote { ids } = parse(&body)?;
+    check_count(ids.len())?;
+    for (at, id) in ids.iter().enumerate() {
+        check_id(id).map_err(|cause| fault("ids", at, id, cause))?;
+    }
+    cloud.existing_region(access.control(), &region).await?;
+    let ticket = ticket(&cloud, &headers, &body).for_action(Action::Promote);
+    let Promotion { version, promoted, skipped } =
+        cloud.served(access.control(), &region)?.replay.promote(ticket, ids).await?;
+    Ok(Json(Promoted { version, promoted, skipped }))
+}

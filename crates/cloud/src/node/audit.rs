@@ -1,0 +1,163 @@
+//! Copying admin writes into the audit from the logs that hold them, and reading it.
+
+use chrono::DateTime;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Cloud;
+use crate::api::{Action, Audit, AuditEntry};
+use crate::audit::{Copied, Cursor, Event, KeyId, Round};
+use crate::control::{Control, Edit, Entry};
+use crate::log::{ATTEMPTS, Body, Slot};
+use crate::{Error, Result};
+
+const PARALLEL_REGIONS: usize = 32;
+const CONTROL_SLOTS_AT_ONCE: u64 = 16;
+
+impl Cloud {
+    /// A page of the audit, which covers every write that was confirmed before this call.
+    pub async fn audit_page(&self, after: Cursor, limit: usize) -> Result<Audit> {
+        let (mut events, mut next) = self.audit.page(after, limit).await?;
+        if events.len() < limit {
+            self.update_audit().await?;
+            (events, next) = self.audit.page(after, limit).await?;
+        }
+        let control = &self.control.refresh().await?.state;
+        let entries = events.into_iter().map(|event| entry(event, control)).collect();
+        Ok(Audit { entries, next: next.to_string() })
+    }
+
+    /// Makes the audit start from here, if the store has none. Finding the admin writes among all
+    /// that 0.1.0 has logged would mean reading every slot.
+    pub async fn begin_audit(&self) -> Result<()> {
+        let log = &self.audit.log;
+        if skipping_damage(log.refresh().await)?.is_none_or(|tip| tip.slot > 0) {
+            return Ok(());
+        }
+        let control = self.control.refresh().await?;
+        let slot_of = |region: String| async move {
+            let head = skipping_damage(self.region(&region).head().await)?;
+            Ok::<_, Error>((region, head.map_or(0, |head| head.slot)))
+        };
+        let regions = stream::iter(Vec::from_iter(control.state.regions.iter().cloned()));
+        let region_slots = regions.map(slot_of).buffered(PARALLEL_REGIONS).try_collect().await?;
+        let first = Round { control_slot: control.slot, region_slots, ..Round::default() };
+        log.append(&Default::default(), first, Body::default()).await.map(drop)
+    }
+
+    /// Copies every write that was confirmed before this call.
+    pub async fn update_audit(&self) -> Result<()> {
+        self.audit.copying.run(|| self.copy_to_audit()).await
+    }
+
+    /// The same before logs are collected. A damaged audit must not keep records from being erased.
+    pub async fn update_audit_unless_damaged(&self) -> Result<()> {
+        skipping_damage(self.update_audit().await).map(drop)
+    }
+
+    async fn copy_to_audit(&self) -> Result<()> {
+        let (audit, mut lost_races) = (&self.audit, 0);
+        while lost_races < ATTEMPTS {
+            let (tip, names) = (audit.log.refresh().await?, audit.note_names().await?);
+            let (mut round, is_whole) = self.logged_since(&tip.state).await?;
+            let (notes, events): (_, Vec<_>) =
+                audit.new_notes(&names, &tip.state).await?.into_iter().unzip();
+            round.notes = notes;
+            round.events.extend(events);
+            round.events.sort_by_key(|event| event.unix_ms);
+            let is_empty = round.events.is_empty() && is_whole;
+            if !is_empty && audit.log.append(&tip, round, Body::default()).await?.is_none() {
+                lost_races += 1;
+                continue;
+            }
+            audit.remove_notes(&names).await?;
+            if is_whole {
+                return Ok(());
+            }
+        }
+        Err(audit.log.contended())
+    }
+
+    /// The writes in the control log and the regions' logs, and whether that is all of them.
+    async fn logged_since(&self, copied: &Copied) -> Result<(Round, bool)> {
+        let control = self.control.refresh().await?;
+        let mut round = Round { control_slot: control.slot, ..Round::default() };
+        let first = (copied.control_slot + 1).max(self.control.floor().await?);
+        for start in (first..=control.slot).step_by(CONTROL_SLOTS_AT_ONCE as usize) {
+            let last = control.slot.min(start + CONTROL_SLOTS_AT_ONCE - 1);
+            for slot in self.control.read(start, last).await? {
+                round.events.extend(control_events(&slot));
+            }
+        }
+        let read = |region: String| async move {
+            let after = copied.region_slots.get(&region).copied().unwrap_or(0);
+            let found = skipping_damage(self.region(&region).admin_writes(after).await)?;
+            Ok::<_, Error>(
+                found.filter(|found| found.through != after).map(|found| (region, found)),
+            )
+        };
+        let regions = stream::iter(Vec::from_iter(control.state.regions.iter().cloned()));
+        let regions: Vec<_> = regions.map(read).buffered(PARALLEL_REGIONS).try_collect().await?;
+        let mut is_whole = true;
+        for (region, found) in regions.into_iter().flatten() {
+            round.events.extend(found.writes.into_iter().map(|(unix_ms, author)| Event {
+                unix_ms,
+                key: author.key,
+                action: author.action,
+                region: Some(region.clone()),
+                subject: None,
+            }));
+            round.region_slots.push((region, found.through));
+            is_whole &= found.is_whole;
+        }
+        Ok((round, is_whole))
+    }
+}
+
+/// One event for each device and key that a slot edits, and one for the collection's settings.
+fn control_events(slot: &Slot<Entry>) -> Vec<Event> {
+    let Entry { edits, author } = &slot.entry;
+    let event = |action_in_0_1_0, region: Option<&String>, subject| Event {
+        unix_ms: slot.unix_ms,
+        key: author.map(|author| author.key).unwrap_or_default(),
+        action: author.map_or(action_in_0_1_0, |author| author.action),
+        region: region.cloned(),
+        subject,
+    };
+    let of_edit = |edit: &Edit| match edit {
+        Edit::Device(name, device) => {
+            let action = if device.is_revoked() { Action::Revoke } else { Action::SetDevice };
+            Some(event(action, device.regions.first(), Some(name.clone())))
+        }
+        Edit::Key(hash, role) => {
+            let action = if role.is_some() { Action::CreateKey } else { Action::RevokeKey };
+            Some(event(action, None, Some(KeyId::of_hash(*hash).to_string())))
+        }
+        _ => None,
+    };
+    let is_setting = |edit: &Edit| matches!(edit, Edit::Embedding(_) | Edit::DefaultCaptures(_));
+    let settings = edits.iter().any(is_setting).then(|| event(Action::SetCollection, None, None));
+    edits.iter().filter_map(of_edit).chain(settings).collect()
+}
+
+fn entry(Event { unix_ms, key, action, region, subject }: Event, control: &Control) -> AuditEntry {
+    let key_id = (key != KeyId::default()).then(|| key.to_string());
+    AuditEntry {
+        time: DateTime::from_timestamp_millis(unix_ms as i64).unwrap_or_default(),
+        key: control.key_name(key).cloned().or(key_id.clone()),
+        key_id,
+        action,
+        region,
+        subject,
+    }
+}
+
+/// Damage is for `verify` to report. One damaged log mustn't stop the audit of the others.
+fn skipping_damage<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error @ Error::Damaged(_)) => {
+            tracing::error!(%error, "the audit skips a damaged log");
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
+}

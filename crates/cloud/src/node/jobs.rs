@@ -1,0 +1,84 @@
+//! What lets a long command that starts again, after its node died, take effect only once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellsync_protocol::Digest;
+use object_store::path::Path;
+
+use super::Cloud;
+use crate::api::Retrained;
+use crate::audit::{Author, Event};
+use crate::control::Control;
+use crate::{Error, Result};
+
+const FOLDER: &str = "jobs";
+/// A request that is repeated later than this is a new one.
+const RETENTION: Duration = Duration::from_hours(7 * 24);
+
+/// An admin write that no log has a slot for.
+#[derive(Clone, Copy)]
+pub(crate) struct Command {
+    /// The same for each repeat of its request.
+    pub request: Digest,
+    pub author: Author,
+}
+
+impl Cloud {
+    /// Does a command's `write`, and sees to its entry in the audit.
+    pub async fn audited<T>(
+        &self,
+        Command { request, author: Author { key, action } }: Command,
+        region: Option<&str>,
+        write: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (unix_ms, region) = (self.context.host.clock.unix_ms(), region.map(String::from));
+        self.audit
+            .noted(request, Event { unix_ms, key, action, region, subject: None }, write)
+            .await
+    }
+
+    /// Retrains, unless an epoch has been trained since `request` first arrived. Then it only sees
+    /// that every region has published that.
+    pub async fn retrain_once(
+        self: &Arc<Self>,
+        control: &Control,
+        command: Command,
+    ) -> Result<Retrained> {
+        let retrain = async {
+            let epoch = self.newest_epoch(control).await?;
+            if u64::from(epoch) <= self.first_proposal(command.request, epoch.into()).await? {
+                return self.retrain(control).await;
+            }
+            let regions = Vec::from_iter(control.regions.iter().cloned());
+            self.publish_regions(control, &regions, epoch).await?;
+            Ok(Retrained::Published { epoch })
+        };
+        self.audited(command, None, retrain).await
+    }
+
+    /// The `value` that the first attempt at `request` came with.
+    pub(super) async fn first_proposal(&self, request: Digest, value: u64) -> Result<u64> {
+        let (path, now_ms) =
+            (Path::from(FOLDER).join(request.to_string()), self.context.steady_unix_ms());
+        let (_, value): (u64, u64) =
+            self.context.store.get_or_create(&path, || Ok((now_ms, value))).await?;
+        Ok(value)
+    }
+
+    /// Forgets the requests that have passed their retention.
+    pub(super) async fn collect_jobs(&self) -> Result<()> {
+        let store = &self.context.store;
+        let expired_ms = self.context.steady_unix_ms().saturating_sub(RETENTION.as_millis() as u64);
+        for job in store.list(&FOLDER.into()).await? {
+            let began_ms = match store.get_value::<(u64, u64)>(&job.location).await {
+                Err(Error::Damaged(_)) => 0,
+                stored => stored?.unwrap_or_default().0,
+            };
+            if began_ms < expired_ms {
+                store.delete(&job.location).await?;
+            }
+        }
+        Ok(())
+    }
+}

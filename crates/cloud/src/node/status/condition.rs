@@ -1,0 +1,148 @@
+//! What the status says of one device. It is a pure function of what the cloud has heard.
+
+use std::collections::BTreeMap;
+
+use super::amount;
+use crate::api::{Condition, DeviceStatus};
+use crate::control::{Control, Device};
+use crate::node::health::{Heard, Report, TokenUses};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+/// Tablets are often offline for three days.
+const SILENT_AFTER_MS: u64 = 4 * DAY_MS;
+/// Tablets that share a token may take turns as slowly as that.
+const SHARED_FOR_MS: u64 = 2 * SILENT_AFTER_MS;
+const LOW_SPACE_BYTES: u64 = 256 << 20;
+
+/// How far a region has got, and so how far behind its tablets are.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The version of its last confirmed write.
+    pub version: u64,
+    /// By the version that a tablet holds, the bytes that it has to download.
+    pub backlogs: BTreeMap<u64, u64>,
+}
+
+/// All that a device's status follows from.
+pub(super) struct Evidence<'a> {
+    pub control: &'a Control,
+    pub heard: &'a Heard,
+    /// By region. One that has had no write may be absent.
+    pub progress: &'a BTreeMap<String, Progress>,
+    pub now_ms: u64,
+}
+
+/// One of a device's regions, with its last poll of that.
+type Polled<'a> = (&'a String, Option<&'a Report>);
+
+impl Evidence<'_> {
+    pub fn device_status(&self, name: &str, device: &Device) -> DeviceStatus {
+        let report = |region: &String| self.heard.reports.get(&(name.into(), region.clone()));
+        let polls: Vec<Polled> = device.regions.iter().map(|r| (r, report(r))).collect();
+        let last = polls.iter().filter_map(|poll| poll.1).max_by_key(|report| report.unix_ms);
+        let backlog = |&(region, report): &Polled| {
+            self.progress.get(region)?.backlogs.get(&report?.holds.unwrap_or(0))
+        };
+        let backlog_bytes = polls.iter().filter_map(backlog).sum();
+        let uses = self.heard.tokens.get(name).copied().unwrap_or_default();
+        let (condition, reason) = self
+            .token_fault(name, device, uses, last)
+            .or_else(|| Some(self.fault(&polls, last?, backlog_bytes)))
+            .unwrap_or_else(|| match uses.accepted {
+                Some(_) => (Condition::Behind, "has not started on its new regions".into()),
+                None => (Condition::NeverSeen, String::new()),
+            });
+        let held = |&(region, report): &Polled| Some((region.clone(), report?.holds?));
+        DeviceStatus {
+            name: name.into(),
+            regions: device.regions.clone(),
+            condition,
+            reason,
+            shared_token: uses.shared.is_some_and(|shared| {
+                Some(shared.secret) == device.secret && shared.unix_ms + SHARED_FOR_MS > self.now_ms
+            }),
+            versions: polls.iter().filter_map(held).collect(),
+            last_seen_unix_ms: last
+                .map(|report| report.unix_ms)
+                .max(uses.accepted.map(|accepted| accepted.unix_ms)),
+            pending: last.map(|report| report.health.pending),
+            backlog_bytes: last.map(|_| backlog_bytes),
+            free_bytes: last.map(|report| report.health.free_bytes),
+            build: last.map(|report| report.health.build.clone()),
+        }
+    }
+
+    /// The condition of a device that can't sync for want of a working token.
+    fn token_fault(
+        &self,
+        name: &str,
+        device: &Device,
+        uses: TokenUses,
+        last: Option<&Report>,
+    ) -> Option<(Condition, String)> {
+        let is_retired = |secret| self.control.has_retired(name, secret);
+        if device.is_revoked() {
+            // An earlier token of the same name may have had an order of its own.
+            let is_told = uses.wiped.is_some_and(|wiped| Some(wiped) >= uses.accepted);
+            let reason = match (self.control.is_to_be_wiped(name), uses.refused) {
+                (false, _) => "",
+                (true, _) if is_told => "was sent the order to wipe",
+                (true, Some(refused)) if Some(refused) > uses.accepted => {
+                    "is to be wiped, but was only refused: its release may be too old for that"
+                }
+                (true, _) => "will be wiped at its next contact",
+            };
+            return Some((Condition::Revoked, reason.into()));
+        }
+        let accepted = uses.accepted.filter(|accepted| Some(accepted.secret) == device.secret);
+        let worked_ms = accepted.map(|used| used.unix_ms).max(last.map(|report| report.unix_ms));
+        let refused = uses.refused.filter(|refused| Some(refused.unix_ms) >= worked_ms);
+        let reason = match (refused, accepted) {
+            (Some(refused), _) if !is_retired(refused.secret) => {
+                "polls with a token that the cloud doesn't know"
+            }
+            // Once the new token is in use, the old one is on a tablet that was taken out of service.
+            (Some(_), None) => "polls with the token that was replaced",
+            (None, None) if uses.accepted.is_some_and(|old| is_retired(old.secret)) => {
+                "its token was replaced, and it has not used the new one"
+            }
+            _ => return None,
+        };
+        Some((Condition::Refused, reason.into()))
+    }
+
+    /// The condition of a device whose token works, by its polls.
+    fn fault(&self, polls: &[Polled], last: &Report, backlog_bytes: u64) -> (Condition, String) {
+        let (health, silent_ms) = (&last.health, self.now_ms.saturating_sub(last.unix_ms));
+        let forked = polls.iter().find(|(_, report)| report.is_some_and(|report| report.forked));
+        if let Some((region, _)) = forked {
+            (Condition::Failing, format!("holds a version of {region} that the cloud has lost"))
+        } else if let Some(error) = &health.last_error {
+            (Condition::Failing, error.clone())
+        } else if health.free_bytes < LOW_SPACE_BYTES {
+            (Condition::ShortOfSpace, format!("{} MB free", health.free_bytes >> 20))
+        } else if silent_ms > SILENT_AFTER_MS {
+            (Condition::Silent, format!("no poll for {} days", silent_ms / DAY_MS))
+        } else if let Some(lag) = polls.iter().find_map(|&poll| self.lag(poll)) {
+            (Condition::Behind, format!("{lag}: {} to download", amount(backlog_bytes)))
+        } else if health.pending > 0 {
+            (Condition::Behind, format!("{} writes to upload", health.pending))
+        } else {
+            (Condition::InStep, String::new())
+        }
+    }
+
+    /// What a device lacks of a region as that is now, and not as it was at the last poll.
+    fn lag(&self, (region, report): Polled) -> Option<String> {
+        let newest = self.progress.get(region).map_or(0, |progress| progress.version);
+        match report.and_then(|report| Some((report.holds?, report.in_step))) {
+            None => Some(format!("has not got {region} yet")),
+            Some((held, _)) if held + 1 == newest => Some(format!("1 version behind in {region}")),
+            Some((held, _)) if held < newest => {
+                Some(format!("{} versions behind in {region}", newest - held))
+            }
+            Some((_, false)) => Some(format!("is updating {region}")),
+            Some((_, true)) => None,
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The whole cloud at a glance, for `cellsync status` and the fleet page.
+
+mod condition;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Cloud;
+use super::health::{Heard, Report, UNSAVED_PATH};
+use crate::Result;
+use crate::api::{DeviceStatus, NodeStatus, RegionStatus, Status};
+use crate::control::Control;
+use condition::{Evidence, Progress};
+
+const PARALLEL_REGIONS: usize = 32;
+/// A link of 200 kbps.
+const LINK_BYTES_PER_S: u64 = 25_000;
+/// A tablet whose link is up for this share of the day only just keeps up.
+const WARNING_PERCENT: u64 = 25;
+/// A tablet that has polled this lately is online. A poll may be held for ten minutes.
+const ONLINE_MS: u64 = 15 * 60 * 1000;
+/// An online tablet should have less than this to download.
+const WARNING_BACKLOG_BYTES: u64 = 5 * 60 * LINK_BYTES_PER_S;
+/// The most devices that one warning names.
+const NAMED_DEVICES: usize = 10;
+
+impl Cloud {
+    pub async fn status(&self, control: &Control) -> Result<Status> {
+        let (heard, (), epoch) = tokio::try_join!(
+            biased;
+            self.heard(),
+            self.cluster.look(0),
+            self.newest_epoch(control),
+        )?;
+        let mut readers = BTreeMap::<&str, Vec<Option<&Report>>>::new();
+        for (name, device) in control.devices.iter().filter(|(_, device)| !device.is_revoked()) {
+            for region in &device.regions {
+                let report = heard.reports.get(&(name.clone(), region.clone()));
+                readers.entry(region).or_default().push(report);
+            }
+        }
+        let readers_of = |region: &str| readers.get(region).map_or(&[][..], Vec::as_slice);
+        let names: Vec<String> = control.regions.iter().cloned().collect();
+        let regions = stream::iter(names).map(|name| {
+            let readers = readers_of(&name);
+            self.region_status(control, name, readers)
+        });
+        let regions: Vec<_> = regions.buffered(PARALLEL_REGIONS).try_collect().await?;
+        let (regions, progress) = by_region(regions);
+
+        let now_ms = self.context.host.clock.unix_ms();
+        let evidence = Evidence { control, heard: &heard, progress: &progress, now_ms };
+        let devices = control.devices.iter();
+        let devices: Vec<_> = devices.map(|(name, d)| evidence.device_status(name, d)).collect();
+        let nodes = self.node_status(&regions);
+        let down = nodes.iter().filter(|node| !node.up);
+        let down = down.map(|node| format!("The node {} is down.", node.url));
+        let lagging = progress
+            .iter()
+            .filter_map(|(name, progress)| lagging(name, readers_of(name), progress, now_ms));
+        let warnings = down
+            .chain(shared_tokens(&devices))
+            .chain(regions.iter().filter_map(outruns))
+            .chain(lagging)
+            .collect();
+        Ok(Status { collection: control.settings(), epoch, nodes, regions, devices, warnings })
+    }
+
+    /// One device's line of the status. It reads only that device's regions.
+    pub async fn device_status(&self, control: &Control, name: &str) -> Result<DeviceStatus> {
+        let (device, heard) = (control.device(name)?, &self.heard().await?);
+        let regions = device.regions.iter().map(|region| async move {
+            let report = heard.reports.get(&(name.into(), region.clone()));
+            self.region_status(control, region.clone(), &[report]).await
+        });
+        let (_, progress) = &by_region(try_join_all(regions).await?);
+        let now_ms = self.context.host.clock.unix_ms();
+        Ok(Evidence { control, heard, progress, now_ms }.device_status(name, device))
+    }
+
+    /// The newest that any node has heard from each device.
+    pub(super) async fn heard(&self) -> Result<Heard> {
+        self.health.gather(self.cluster.ask_all(UNSAVED_PATH).await).await
+    }
+
+    fn node_status(&self, regions: &[RegionStatus]) -> Vec<NodeStatus> {
+        let writers: Vec<_> = regions.iter().map(|r| self.cluster.writer_url(&r.name)).collect();
+        let status = self.cluster.members().into_iter().map(|(card, up)| NodeStatus {
+            regions: writers.iter().filter(|url| **url == card.url).count(),
+            url: card.url,
+            build: card.build,
+            up,
+        });
+        status.collect()
+    }
+
+    /// There is none for a region that is deleted.
+    async fn region_status(
+        &self,
+        control: &Control,
+        name: String,
+        readers: &[Option<&Report>],
+    ) -> Result<Option<(RegionStatus, Progress)>> {
+        let state = &self.region(&name).head().await?.state;
+        if state.is_deleted() {
+            return Ok(None);
+        }
+        let held = readers.iter().flatten().map(|report| report.holds.unwrap_or(0));
+        let held = Vec::from_iter(BTreeSet::from_iter(held));
+        let (manifest, code_loss, download_bytes_per_s, backlogs) = match control.collection() {
+            Some(_) => {
+                let publication = &self.served(control, &name)?.publication;
+                let published = publication.published(state.version).await?;
+                // Damage is for `verify` to report, and mustn't hide the rest.
+                let backlogs = publication.backlogs(&held).await.unwrap_or_default();
+                let rate = published.download_bytes_per_s as u64;
+                (published.manifest, published.code_loss, rate, backlogs)
+            }
+            None => Default::default(),
+        };
+        let status = RegionStatus {
+            name,
+            version: state.version,
+            published: manifest.version,
+            epoch: manifest.epoch,
+            count: manifest.count,
+            code_loss,
+            captures: state.mode,
+            confirmed_captures: state.captures,
+            download_bytes_per_s,
+            devices: readers.len(),
+        };
+        let backlogs = held.into_iter().zip(backlogs).collect();
+        Ok(Some((status, Progress { version: state.version, backlogs })))
+    }
+}
+
+fn by_region(
+    regions: Vec<Option<(RegionStatus, Progress)>>,
+) -> (Vec<RegionStatus>, BTreeMap<String, Progress>) {
+    let split = |(status, progress): (RegionStatus, _)| {
+        let name = status.name.clone();
+        (status, (name, progress))
+    };
+    regions.into_iter().flatten().map(split).unzip()
+}
+
+/// The warning for tokens that more than one tablet uses.
+fn shared_tokens(devices: &[DeviceStatus]) -> Option<String> {
+    let names: Vec<&str> =
+        devices.iter().filter(|device| device.shared_token).map(|d| d.name.as_str()).collect();
+    let more = match names.len().saturating_sub(NAMED_DEVICES) {
+        0 => String::new(),
+        more => format!(" and {more} more"),
+    };
+    (!names.is_empty()).then(|| {
+        format!(
+            "Two or more tablets share the token of {}{more}. Enrol each under a name of its own, \
+             and replace that token.",
+            names[..names.len().min(NAMED_DEVICES)].join(", ")
+        )
+    })
+}
+
+/// The warning for a region that changes nearly as fast as its tablets can download.
+fn outruns(region: &RegionStatus) -> Option<String> {
+    let percent = 100 * region.download_bytes_per_s / LINK_BYTES_PER_S;
+    (percent >= WARNING_PERCENT).then(|| {
+        format!(
+            "Changes to the region {} take {percent}% of a 200 kbps link, so tablets that are \
+             online for less of the day fall behind. If it shares its captures, hold them.",
+            region.name
+        )
+    })
+}
+
+/// The warning for a region with tablets that are online, and yet far behind.
+fn lagging(
+    region: &str,
+    readers: &[Option<&Report>],
+    progress: &Progress,
+    now_ms: u64,
+) -> Option<String> {
+    let online = readers.iter().flatten().filter(|report| report.unix_ms + ONLINE_MS > now_ms);
+    let worst = *online.filter_map(|report| progress.backlogs.get(&report.holds?)).max()?;
+    (worst >= WARNING_BACKLOG_BYTES).then(|| {
+        format!(
+            "Tablets of the region {region} have up to {} to download. Deletes reach them only \
+             after that.",
+            amount(worst)
+        )
+    })
+}
+
+fn amount(bytes: u64) -> String {
+    match bytes {
+        ..100_000 => format!("{} kB", bytes.div_ceil(1000)),
+        _ => {
+            let minutes = bytes.div_ceil(60 * LINK_BYTES_PER_S);
+            format!("{:.1} MB ({minutes} min at 200 kbps)", bytes as f64 / 1e6)
+        }
+    }
+}

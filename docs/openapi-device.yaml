@@ -196,6 +196,14 @@ components:
                 items: {type: object, properties: {id: {type: string}, reason: {type: string}}}
               damage: {type: array, items: {type: string}, description: Found lately in the capture log.}
               estimated_recall: {type: [number, "null"]}
+              last_sync_ms:
+                type: [integer, "null"]
+                description: When every region was last seen to be in step, in milliseconds since 1970.
+              revoked: {type: boolean, description: The cloud refused the token when it last answered.}
+              wiped: {type: boolean, description: The device has erased its records on the cloud's order.}
+              can_flush:
+                type: boolean
+                description: False if the disk is mounted so that a power loss may undo saved adds.
               sent_bytes: {type: integer, description: Since the device was opened.}
               received_bytes: {type: integer}
     Error:

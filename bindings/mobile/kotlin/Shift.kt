@@ -10,6 +10,7 @@ import cellsync.Options
 import cellsync.Scope
 import cellsync.SyncProgress
 import cellsync.SyncWatcher
+import cellsync.exportCaptures
 import java.time.Duration
 import kotlin.math.abs
 
@@ -34,6 +35,7 @@ fun main(args: Array<String>) {
         val ids = device.add(listOf(Capture(photo, key = "leak", payload = """{"kind":"photo"}""")))
         check(device.search(photo).hits.map { it.id } == ids) { "an add is searchable at once" }
         check(device.status().pending == 1uL)
+        check(device.list(pending = true).records.map { it.id } == ids)
 
         refused<CellsyncException.InUse> { Device.open(folder, options) }
         refused<CellsyncException.Forbidden> { device.delete(listOf("valve")) }
@@ -41,6 +43,7 @@ fun main(args: Array<String>) {
         val cancelled = Cancellation().apply { cancel() }
         refused<CellsyncException.Stopped> { device.sync(MINUTE, cancellation = cancelled) }
     }
+    check(exportCaptures(folder, "$folder.jsonl").captures == 1uL)
 
     Device.open(folder, options).use { device ->
         var last: SyncProgress? = null
@@ -51,6 +54,8 @@ fun main(args: Array<String>) {
         }
         val status = device.sync(MINUTE, watcher = watcher)
         check(status.pending == 0uL && status.count == 3uL && status.complete) { status }
+        check(status.lastSyncMs != null && !status.revoked) { status }
+        check(device.list(after = device.list(limit = 2u).next).records.size == 1)
         check(last?.count == 3uL) { "the watcher saw $last" }
 
         val query = floatArrayOf(2f, 0f, 0f)

@@ -6,10 +6,12 @@ mod values;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync::{CancellationToken, Filter, Search, SyncOptions};
+use cellsync::{CancellationToken, Filter, List, Search, SyncOptions, Watcher};
 
 use error::{CellsyncError, Result};
-use values::{Capture, Found, Options, Record, Scope, Status, SyncProgress, Vector};
+use values::{
+    Capture, Exported, Found, Options, Page, Record, Scope, Status, SyncProgress, Vector,
+};
 
 uniffi::setup_scaffolding!("cellsync");
 
@@ -17,7 +19,7 @@ uniffi::setup_scaffolding!("cellsync");
 #[derive(uniffi::Object)]
 pub struct Device(cellsync::Device);
 
-/// Is told how a sync is going, on a background thread. It must return quickly.
+/// Is told how a sync or a seed is going, on any thread. It must return quickly.
 #[uniffi::export(callback_interface)]
 pub trait SyncWatcher: Send + Sync {
     /// Called a few times a second while bytes move, and at the end.
@@ -45,9 +47,16 @@ impl Cancellation {
 #[uniffi::export]
 impl Device {
     /// Opens a folder: with a token as a device that syncs, or with a dim as a plain index.
-    #[uniffi::constructor]
-    pub fn open(folder: String, options: Options) -> Result<Device> {
-        Ok(Device(cellsync::Device::open(folder, options.into())?))
+    /// The watcher is told how much of a bundle has been installed.
+    #[uniffi::constructor(default(seed_watcher = None))]
+    pub fn open(
+        folder: String,
+        options: Options,
+        seed_watcher: Option<Box<dyn SyncWatcher>>,
+    ) -> Result<Device> {
+        let options =
+            cellsync::Options { seed_watcher: seed_watcher.map(watcher_of), ..options.into() };
+        Ok(Device(cellsync::Device::open(folder, options)?))
     }
 
     /// The k nearest records. It never waits on the network. The filter is JSON text.
@@ -59,12 +68,27 @@ impl Device {
         filter: Option<String>,
         scope: Option<Scope>,
     ) -> Result<Found> {
-        let filter = filter.as_deref().map(serde_json::from_str::<Filter>).transpose();
-        let filter =
-            filter.map_err(|error| CellsyncError::Invalid(format!("the filter: {error}")))?;
+        let filter = parse_filter(filter)?;
         let scope = scope.as_ref().map(Scope::borrowed).unwrap_or_default();
         let search = Search { vector: &query.0, k: k as usize, filter: filter.as_ref(), scope };
         Ok(self.0.search_with(search)?.into())
+    }
+
+    /// A page of the records that match, in an order that never changes. Give its `next` as `after`
+    /// until a page is empty. `pending` keeps to the captures that the cloud has yet to confirm.
+    #[uniffi::method(default(filter = None, limit = 100, after = None, scope = None, pending = false))]
+    pub fn list(
+        &self,
+        filter: Option<String>,
+        limit: u32,
+        after: Option<String>,
+        scope: Option<Scope>,
+        pending: bool,
+    ) -> Result<Page> {
+        let (filter, scope) =
+            (parse_filter(filter)?, scope.as_ref().map(Scope::borrowed).unwrap_or_default());
+        let (after, limit) = (after.as_deref(), limit as usize);
+        Ok(self.0.list(List { filter: filter.as_ref(), scope, pending, after, limit })?.into())
     }
 
     /// Saves all the captures or none, and returns their ids once they are durable.
@@ -101,9 +125,7 @@ impl Device {
         if let Some(cancellation) = cancellation {
             options.cancel = cancellation.0.clone();
         }
-        if let Some(watcher) = watcher {
-            options.watcher = Some(Arc::new(move |progress| watcher.on_progress(progress)));
-        }
+        options.watcher = watcher.map(watcher_of);
         Ok(self.0.sync_with(options)?.into())
     }
 
@@ -111,4 +133,19 @@ impl Device {
     pub fn shut_down(&self) {
         self.0.close();
     }
+}
+
+/// Writes a closed folder's captures to a file of JSON Lines, which `cellsync import` reads.
+#[uniffi::export]
+pub fn export_captures(folder: String, file: String) -> Result<Exported> {
+    Ok(cellsync::Device::export(folder, file)?)
+}
+
+fn parse_filter(json: Option<String>) -> Result<Option<Filter>> {
+    let filter = json.as_deref().map(serde_json::from_str).transpose();
+    filter.map_err(|error| CellsyncError::Invalid(format!("the filter: {error}")))
+}
+
+fn watcher_of(watcher: Box<dyn SyncWatcher>) -> Watcher {
+    Arc::new(move |progress| watcher.on_progress(progress))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-pub use cellsync::{Metric, Refused};
+pub use cellsync::{Exported, Metric, Refused};
 
 /// In Swift, `Progress` is Foundation's.
 pub type SyncProgress = cellsync::Progress;
@@ -163,6 +163,29 @@ impl From<cellsync::Record> for Record {
     }
 }
 
+/// One page of a list.
+#[derive(uniffi::Record)]
+pub struct Page {
+    /// Without their vectors. It is empty at the end.
+    records: Vec<Record>,
+    /// What to give as `after` for the next page.
+    next: String,
+}
+
+impl From<cellsync::Page> for Page {
+    fn from(cellsync::Page { records, next }: cellsync::Page) -> Page {
+        Page { records: records.into_iter().map(Record::from).collect(), next }
+    }
+}
+
+/// What an export has written.
+#[uniffi::remote(Record)]
+pub struct Exported {
+    pub captures: u64,
+    /// Describes whatever couldn't be read, and so is left out.
+    pub damage: Vec<String>,
+}
+
 /// How a device stands.
 #[derive(uniffi::Record)]
 pub struct Status {
@@ -183,6 +206,12 @@ pub struct Status {
     /// Damage that was found lately in the capture log.
     damage: Vec<String>,
     estimated_recall: Option<f32>,
+    /// When every region was last seen to be in step, in milliseconds since 1970.
+    last_sync_ms: Option<u64>,
+    revoked: bool,
+    wiped: bool,
+    /// False if the disk is mounted so that a power loss may undo saved adds.
+    can_flush: bool,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -202,6 +231,10 @@ impl From<cellsync::Status> for Status {
             refused: status.refused,
             damage: status.damage,
             estimated_recall: status.estimated_recall,
+            last_sync_ms: status.last_sync_ms,
+            revoked: status.revoked,
+            wiped: status.wiped,
+            can_flush: status.can_flush,
             sent_bytes: status.sent_bytes,
             received_bytes: status.received_bytes,
         }

@@ -29,6 +29,8 @@ let offline = try Device.open(folder: folder, options: options)
 let ids = try offline.add(captures: [Capture(vector: photo, key: "leak", payload: #"{"kind":"photo"}"#)])
 let seen = try offline.search(query: photo).hits.map(\.id)
 precondition(seen == ids, "an add is searchable at once")
+let pending = try offline.list(pending: true).records.map(\.id)
+precondition(pending == ids)
 
 let cancelled = Cancellation()
 cancelled.cancel()
@@ -39,11 +41,16 @@ guard case .InUse = refusal({ try Device.open(folder: folder, options: options) 
     case .Stopped = refusal({ try offline.sync(timeout: 60, cancellation: cancelled) })
 else { fatalError("a refusal is of the wrong kind") }
 offline.shutDown()
+let exported = try exportCaptures(folder: folder, file: folder + ".jsonl")
+precondition(exported.captures == 1)
 
 let device = try Device.open(folder: folder, options: options)
 let watcher = Watcher()
 let status = try device.sync(timeout: 60, watcher: watcher)
 precondition(status.pending == 0 && status.count == 3 && status.complete, "\(status)")
+precondition(status.lastSyncMs != nil && !status.revoked)
+let rest = try device.list(after: device.list(limit: 2).next).records
+precondition(rest.count == 1)
 precondition(watcher.last.withLock { $0?.count } == 3)
 
 let query: [Float] = [2, 0, 0]

@@ -3,7 +3,7 @@
 A `Device` is a tablet's index. `cellsync.cloud.Cloud` is a client of the cloud's admin API.
 """
 
-from ._native import VERSION, Device, Found, Progress, Record, Status
+from ._native import VERSION, Device, Exported, Found, Page, Progress, Record, Status
 from .errors import (
     ClosedError,
     CloudError,
@@ -27,11 +27,13 @@ __all__ = [
     "Device",
     "DiskFullError",
     "Error",
+    "Exported",
     "ForbiddenError",
     "Found",
     "InUseError",
     "InvalidError",
     "NotFoundError",
+    "Page",
     "Progress",
     "Record",
     "Status",

@@ -1,3 +1,4 @@
+import builtins
 from collections.abc import Callable, Iterable, Mapping
 from os import PathLike
 from threading import Event
@@ -7,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from typing_extensions import Self
 
-__all__ = ["VERSION", "Device", "Found", "Progress", "Record", "Status"]
+__all__ = ["VERSION", "Device", "Exported", "Found", "Page", "Progress", "Record", "Status"]
 
 _Path: TypeAlias = str | PathLike[str]
 
@@ -28,14 +29,15 @@ class Device:
         metric: Literal["cosine", "l2", "dot"] | None = None,
         model: str | None = None,
         seed: _Path | None = None,
+        seed_progress: Callable[[Progress], object] | None = None,
         ca: _Path | None = None,
         plain_http: bool = False,
     ) -> Device:
         """Open a folder: with a `token` as a device that syncs, or with a `dim` as a plain index.
 
         With a token, `dim`, `metric` and `model` are only checked. `seed` is a file from
-        `cellsync bundle`. `ca` is a PEM file to trust instead of the system's authorities.
-        `plain_http` allows `http://` beyond loopback.
+        `cellsync bundle`, and `seed_progress` is called as it is installed. `ca` is a PEM file to
+        trust instead of the system's authorities. `plain_http` allows `http://` beyond loopback.
         """
 
     def search(
@@ -50,15 +52,36 @@ class Device:
         """The `k` nearest records, up to 1,000. It never waits on the network.
 
         A filter is `{"FIELD": VALUE or [VALUES] or {"gte": N, "lt": N}}` on top-level payload
-        fields. `region` or `own_captures` limits the search to that part of the device.
+        fields, or any other form in docs/filters.md. `region` or `own_captures` limits the search
+        to that part of the device.
         """
+
+    def list(
+        self,
+        filter: Mapping[str, Any] | None = None,
+        *,
+        limit: int = 100,
+        after: str | None = None,
+        region: str | None = None,
+        own_captures: bool = False,
+        pending: bool = False,
+    ) -> Page:
+        """A page of up to 10,000 records that match, in an order that never changes.
+
+        Give its `next` as `after` until a page is empty. `pending` keeps to the captures that the
+        cloud has yet to confirm.
+        """
+
+    @staticmethod
+    def export(folder: _Path, out: _Path) -> Exported:
+        """Write a closed folder's captures as JSON Lines, which `cellsync import` reads."""
 
     def add(
         self,
         vectors: ArrayLike,
         payloads: Iterable[Any] | None = None,
         keys: Iterable[str | None] | None = None,
-    ) -> list[str]:
+    ) -> builtins.list[str]:
         """Save all the vectors or none, and return their ids once they are durable.
 
         An id is `DEVICE/KEY`. Give keys to make the call safe to retry.
@@ -126,6 +149,18 @@ class Record:
     """As given, for this device's own captures. Of other records it holds only codes."""
 
 @final
+class Page:
+    records: Final[list[Record]]
+    """Without their vectors. It is empty at the end."""
+    next: Final[str]
+
+@final
+class Exported:
+    captures: Final[int]
+    damage: Final[list[str]]
+    """Describes whatever couldn't be read, and so is left out."""
+
+@final
 class Status:
     versions: Final[dict[str, int]]
     epochs: Final[dict[str, int]]
@@ -143,6 +178,12 @@ class Status:
     """The ids that the cloud will never take, each with its reason."""
     damage: Final[list[str]]
     estimated_recall: Final[float | None]
+    last_sync_ms: Final[int | None]
+    """When every region was last seen to be in step, in milliseconds since 1970."""
+    revoked: Final[bool]
+    wiped: Final[bool]
+    can_flush: Final[bool]
+    """False if the disk is mounted so that a power loss may undo saved adds."""
     sent_bytes: Final[int]
     received_bytes: Final[int]
 

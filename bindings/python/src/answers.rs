@@ -110,6 +110,42 @@ impl Record {
     }
 }
 
+/// One page of a list.
+#[pyclass(frozen, get_all, module = "cellsync")]
+pub struct Page {
+    records: Py<PyList>,
+    next: String,
+}
+
+impl Page {
+    pub fn new(py: Python<'_>, page: cellsync::Page) -> PyResult<Page> {
+        let records = page.records.into_iter().map(|record| Record::new(py, record));
+        let records = PyList::new(py, records.collect::<PyResult<Vec<_>>>()?)?.unbind();
+        Ok(Page { records, next: page.next })
+    }
+}
+
+#[pymethods]
+impl Page {
+    fn __repr__(this: &Bound<'_, Self>) -> PyResult<String> {
+        describe(this, &["records", "next"])
+    }
+}
+
+/// What an export has written.
+#[pyclass(frozen, get_all, module = "cellsync")]
+pub struct Exported {
+    pub captures: u64,
+    pub damage: Vec<String>,
+}
+
+#[pymethods]
+impl Exported {
+    fn __repr__(this: &Bound<'_, Self>) -> PyResult<String> {
+        describe(this, &["captures", "damage"])
+    }
+}
+
 /// How a device stands.
 #[pyclass(frozen, get_all, module = "cellsync")]
 pub struct Status {
@@ -125,6 +161,10 @@ pub struct Status {
     refused: BTreeMap<String, String>,
     damage: Vec<String>,
     estimated_recall: Option<f32>,
+    last_sync_ms: Option<u64>,
+    revoked: bool,
+    wiped: bool,
+    can_flush: bool,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -144,6 +184,10 @@ impl From<cellsync::Status> for Status {
             refused: status.refused.into_iter().map(|write| (write.id, write.reason)).collect(),
             damage: status.damage,
             estimated_recall: status.estimated_recall,
+            last_sync_ms: status.last_sync_ms,
+            revoked: status.revoked,
+            wiped: status.wiped,
+            can_flush: status.can_flush,
             sent_bytes: status.sent_bytes,
             received_bytes: status.received_bytes,
         }

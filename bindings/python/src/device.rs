@@ -1,14 +1,15 @@
 //! `cellsync.Device`. Every call releases the GIL while it works.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{mem, process};
 
-use cellsync::{Capture, Filter, MAX_K, Options, Scope, Search, SyncOptions};
+use cellsync::{Capture, Filter, List, MAX_K, MAX_LIST, Options, Scope, Search, SyncOptions};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
-use crate::answers::{Found, Record, Status};
+use crate::answers::{Exported, Found, Page, Progress, Record, Status};
 use crate::convert::{self, Matrix, column, strings, to_json};
 use crate::error::{ClosedError, invalid, raise};
 
@@ -54,7 +55,7 @@ impl Device {
     #[staticmethod]
     #[pyo3(signature = (
         folder, *, cloud=None, token=None, auto_sync=true, dim=None, metric=None, model=None,
-        seed=None, ca=None, plain_http=false,
+        seed=None, seed_progress=None, ca=None, plain_http=false,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
     fn open(
@@ -67,6 +68,7 @@ impl Device {
         metric: Option<&str>,
         model: Option<String>,
         seed: Option<PathBuf>,
+        seed_progress: Option<Py<PyAny>>,
         ca: Option<PathBuf>,
         plain_http: bool,
     ) -> PyResult<Device> {
@@ -86,6 +88,7 @@ impl Device {
             ca_certificate: ca.map(read_ca).transpose()?,
             allow_http: plain_http,
             seed,
+            seed_watcher: seed_progress.map(watcher),
             ..Options::default()
         };
         let device = py.detach(|| cellsync::Device::open(folder, options)).map_err(raise)?;
@@ -104,15 +107,39 @@ impl Device {
     ) -> PyResult<Found> {
         let k = usize::try_from(k)
             .map_err(|_| invalid(format!("k is {k}, but must be from 1 to {MAX_K}")))?;
-        let scope = match (region, own_captures) {
-            (None, false) => Scope::All,
-            (None, true) => Scope::Captures,
-            (Some(region), false) => Scope::Region(region),
-            (Some(_), true) => return Err(invalid("give region or own_captures, not both")),
-        };
+        let scope = Scope::of(region, own_captures).map_err(raise)?;
         let filter = filter.map(parse_filter).transpose()?;
         let search = Search { vector: &convert::vector(query)?, k, filter: filter.as_ref(), scope };
         self.call(query.py(), |device| device.search_with(search)).map(Found::from)
+    }
+
+    /// A page of the records that match, with no vector.
+    #[pyo3(signature = (filter=None, *, limit=100, after=None, region=None, own_captures=false, pending=false))]
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
+    fn list(
+        &self,
+        py: Python<'_>,
+        filter: Option<&Bound<'_, PyAny>>,
+        limit: i64,
+        after: Option<&str>,
+        region: Option<&str>,
+        own_captures: bool,
+        pending: bool,
+    ) -> PyResult<Page> {
+        let limit = usize::try_from(limit)
+            .map_err(|_| invalid(format!("limit is {limit}, but must be from 1 to {MAX_LIST}")))?;
+        let scope = Scope::of(region, own_captures).map_err(raise)?;
+        let filter = filter.map(parse_filter).transpose()?;
+        let list = List { filter: filter.as_ref(), scope, pending, after, limit };
+        Page::new(py, self.call(py, |device| device.list(list))?)
+    }
+
+    /// Writes a closed folder's captures to a file of JSON Lines.
+    #[staticmethod]
+    fn export(py: Python<'_>, folder: PathBuf, out: PathBuf) -> PyResult<Exported> {
+        let cellsync::Exported { captures, damage } =
+            py.detach(|| cellsync::Device::export(folder, out)).map_err(raise)?;
+        Ok(Exported { captures, damage })
     }
 
     /// Saves all the vectors or none, and returns their ids once they are durable.
@@ -196,6 +223,17 @@ impl Device {
     fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) {
         self.close(py);
     }
+}
+
+/// An exception can't stop an open, so it is reported as one in a destructor would be.
+fn watcher(callback: Py<PyAny>) -> cellsync::Watcher {
+    Arc::new(move |progress| {
+        Python::attach(|py| {
+            if let Err(error) = callback.call1(py, (Progress::from(progress),)) {
+                error.write_unraisable(py, Some(callback.bind(py)));
+            }
+        });
+    })
 }
 
 fn read_ca(path: PathBuf) -> PyResult<Vec<u8>> {

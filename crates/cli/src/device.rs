@@ -1,15 +1,15 @@
 //! `cellsync device`: one tablet, behind its local API.
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{Device, Metric, Options};
+use cellsync::{Device, Metric, Options, Watcher};
 use cellsync_server::{device_router, serve};
 use tokio::net::{TcpListener, lookup_host};
 use tokio::task::spawn_blocking;
 
-use crate::console::{note, parse_word, print, waiting};
+use crate::console::{Progress, note, parse_word, print, waiting};
 use crate::process::{given_or_saved_key, read_file, secret, termination};
 
 #[derive(clap::Args)]
@@ -61,6 +61,7 @@ impl Args {
             ca_certificate: self.ca.as_deref().map(read_file).transpose()?,
             allow_http: self.plain_http,
             seed: self.seed,
+            seed_watcher: Some(show_opening()),
             ..Options::default()
         };
         if options.token.is_some() && options.cloud.is_empty() {
@@ -70,7 +71,7 @@ impl Args {
         let listener = bind(&self.listen, self.plain_http).await;
         let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
         let dir = self.dir.clone();
-        let device = waiting("opening", spawn_blocking(|| Device::open(dir, options))).await?;
+        let device = spawn_blocking(|| Device::open(dir, options)).await?;
         let device =
             Arc::new(device.with_context(|| format!("cannot open {}", self.dir.display()))?);
         let key = given_or_saved_key("CELLSYNC_LOCAL_KEY", &self.dir.join("local.key"))?;
@@ -81,6 +82,32 @@ impl Args {
         serve(listener, device_router(device.clone(), key), shutdown).await?;
         Ok(spawn_blocking(move || device.close()).await?)
     }
+}
+
+/// Shows that the device is opening, or how much of a bundle it has installed, until it is dropped.
+fn show_opening() -> Watcher {
+    let shown = Mutex::new((Progress::waiting("opening"), None));
+    Arc::new(move |now| {
+        let Ok(mut shown) = shown.lock() else { return };
+        let (progress, count) = &mut *shown;
+        if count.is_none() {
+            *progress = Progress::counting("seeding", "records", Some(now.target_count));
+        }
+        let records = now.count.min(now.target_count);
+        progress.advance(records.saturating_sub(count.replace(records).unwrap_or(0)));
+    })
+}
+
+/// `cellsync export --device`: a closed tablet's captures, as JSON Lines.
+#[allow(dead_code)]
+pub async fn export(dir: &Path, out: &Path) -> Result<()> {
+    let paths = (dir.to_owned(), out.to_owned());
+    let exported =
+        waiting("exporting", spawn_blocking(|| Device::export(paths.0, paths.1))).await?;
+    let exported = exported.with_context(|| format!("cannot export {}", dir.display()))?;
+    note(format_args!("wrote {} captures to {}", exported.captures, out.display()));
+    ensure!(exported.damage.is_empty(), "some may be missing: {}", exported.damage.join("; "));
+    Ok(())
 }
 
 async fn bind(address: &str, plain_http: bool) -> Result<TcpListener> {

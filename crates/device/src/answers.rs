@@ -47,6 +47,24 @@ pub struct Record {
     pub vector: Option<Vec<f32>>,
 }
 
+/// One page of a list.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    /// Without their vectors. It is empty at the end.
+    pub records: Vec<Record>,
+    /// What to give as `after` for the next page.
+    pub next: String,
+}
+
+/// What an export has written.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Exported {
+    /// How many captures.
+    pub captures: u64,
+    /// Describes whatever couldn't be read, and so is left out.
+    pub damage: Vec<String>,
+}
+
 /// How a device stands.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -81,6 +99,8 @@ pub struct Status {
     pub revoked: bool,
     /// Whether the device has erased its records on the cloud's order.
     pub wiped: bool,
+    /// False if the disk is mounted so that no sync flushes its cache. A power loss may then undo adds.
+    pub can_flush: bool,
     /// Bytes of request bodies since the device was opened.
     pub sent_bytes: u64,
     /// Bytes of reply bodies since the device was opened.
@@ -97,7 +117,7 @@ pub struct Refused {
 }
 
 /// Keeps a payload as text in Rust, and embeds it as it is in JSON.
-mod json_text {
+pub(crate) mod json_text {
     use serde::ser::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
     use serde_json::value::RawValue;

@@ -23,6 +23,8 @@ pub struct Context {
     pub device: String,
     /// Whether this is a plain embedded index, with no cloud.
     pub is_plain: bool,
+    /// Whether a sync of a file reaches the medium.
+    pub can_flush: bool,
     pub view: ViewHandle,
     pub reserve: DiskReserve,
     /// Where heavy computation runs, if not on the caller's thread.

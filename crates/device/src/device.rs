@@ -6,6 +6,8 @@
 )]
 
 use std::error::Error as _;
+use std::fmt::Display;
+use std::io::{BufWriter, IntoInnerError};
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,19 +16,20 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use cellsync_host::{Advice, Host, RealDisk, lower_priority};
+use cellsync_host::{Advice, Disk, Host, RealDisk, lower_priority};
 use cellsync_protocol::Collection;
 use cellsync_replica::{Bundle, BundleHead};
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Capture, Engine, Error, Found, HttpTransport, Options, Record, Result, Search, Status,
-    SyncOptions, Watcher,
+    Capture, Engine, Error, Exported, Found, HttpTransport, List, Options, Page, Record, Result,
+    Search, Status, SyncOptions, Watcher,
 };
 
 /// Background computation gets half of a tablet's cores, or all for a plain index, within these bounds.
@@ -153,6 +156,11 @@ impl Device {
         self.with(|engine| engine.get(id))
     }
 
+    /// A page of the records that match a filter, captures included, in an order that never changes.
+    pub fn list(&self, list: List<'_>) -> Result<Page> {
+        self.with(|engine| engine.list(list))
+    }
+
     /// How the device stands.
     pub fn status(&self) -> Result<Status> {
         self.with(|engine| Ok(engine.status()))
@@ -202,6 +210,28 @@ impl Device {
     /// Reads all of a closed device's folder without changing it, and describes each fault.
     pub fn verify(dir: impl AsRef<Path>) -> Result<Vec<String>> {
         Engine::verify(&Host::real(), dir.as_ref())
+    }
+
+    /// Writes a closed device's captures to `out` as JSON Lines, which `cellsync import` reads. It
+    /// needs no token, and changes nothing in the folder. The file is written whole or not at all.
+    ///
+    /// It has every capture that wasn't deleted or overwritten, and whose original is still kept.
+    pub fn export(dir: impl AsRef<Path>, out: impl AsRef<Path>) -> Result<Exported> {
+        let out = std::path::absolute(out)?;
+        let unwritable = |cause: &dyn Display| {
+            Error::Invalid(format!("cannot write {}: {cause}", out.display()))
+        };
+        // The rename at the end would replace a device or a pipe, not write to it.
+        let folder = out.parent().filter(|_| out.is_file() || !out.exists());
+        let folder = folder.ok_or_else(|| unwritable(&"it is not a regular file"))?;
+        let draft = NamedTempFile::with_prefix_in(".cellsync", folder)
+            .map_err(|error| unwritable(&error))?;
+        let mut writer = BufWriter::new(draft.as_file());
+        let exported = Engine::export(&Host::real(), dir.as_ref(), &mut writer)?;
+        writer.into_inner().map_err(IntoInnerError::into_error)?.sync_all()?;
+        draft.persist(&out).map_err(|failed| failed.error)?;
+        RealDisk.sync_dir(folder)?;
+        Ok(exported)
     }
 }
 

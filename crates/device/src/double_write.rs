@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cellsync_host::Disk;
+use cellsync_host::{Disk, is_unreadable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -95,7 +95,13 @@ impl DoubleWriteFile {
         self.agree = false;
         let bytes = sealed::seal(&(self.serial, value)).repeat(2);
         for _ in 0..2 {
-            files::write(&*self.disk, &self.paths[0], &bytes)?.sync()?;
+            let mut write = || {
+                files::write(&*self.disk, &self.paths[0], &bytes)
+                    .inspect_err(|_| self.names_are_durable = false)
+            };
+            write()
+                .or_else(|error| if is_unreadable(&error) { write() } else { Err(error) })?
+                .sync()?;
             if !self.names_are_durable {
                 self.disk.sync_dir(&self.dir)?;
             }

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use cellsync_host::{Disk, File};
+use cellsync_host::{Disk, File, is_unreadable};
 
 /// Turns "no such file" into `None`.
 pub fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
@@ -19,17 +19,23 @@ pub fn open_or_create(disk: &dyn Disk, path: &Path) -> io::Result<Arc<dyn File>>
     if_found(disk.open(path))?.map_or_else(|| disk.create(path), Ok)
 }
 
-/// A whole file's bytes, or `None` if there is no such file.
+/// A whole file's bytes, or `None` if there is no such file. A bad sector reads as zeros.
 pub fn read(disk: &dyn Disk, path: &Path) -> io::Result<Option<Vec<u8>>> {
     let Some(file) = if_found(disk.open(path))? else { return Ok(None) };
     let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(0, &mut bytes).map(|()| Some(bytes))
+    file.salvage_at(0, &mut bytes).map(|()| Some(bytes))
 }
 
-/// Overwrites a file in place, without syncing it.
+/// Overwrites a file in place, without syncing it. One with a bad sector is removed, so that the next
+/// try makes it anew.
 pub fn write(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
     let file = open_or_create(disk, path)?;
-    file.write_at(0, bytes)?;
+    if let Err(error) = file.write_at(0, bytes) {
+        if is_unreadable(&error) {
+            disk.remove_file(path)?;
+        }
+        return Err(error);
+    }
     if file.size()? > bytes.len() as u64 {
         file.set_size(bytes.len() as u64)?;
     }

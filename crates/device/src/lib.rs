@@ -34,7 +34,7 @@ mod sealed;
 mod table;
 mod view;
 
-pub use answers::{Found, Hit, Record, Refused, Status};
+pub use answers::{Exported, Found, Hit, Page, Record, Refused, Status};
 pub use cellsync_codec::Metric;
 pub use cellsync_host::Host;
 pub use cellsync_index::{Filter, MAX_K};
@@ -45,7 +45,7 @@ pub use device::Device;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind, Result};
 pub use options::{Options, Tuning};
-pub use requests::{Capture, Scope, Search};
+pub use requests::{Capture, List, MAX_LIST, Scope, Search};
 pub use tokio_util::sync::CancellationToken;
 
 /// Compiles the guide's examples.

@@ -2,6 +2,11 @@
 
 use cellsync_index::Filter;
 
+use crate::{Error, Result};
+
+/// The most records in one page of a [`List`].
+pub const MAX_LIST: usize = 10_000;
+
 /// A vector to add.
 #[derive(Clone, Copy, Debug)]
 pub struct Capture<'a> {
@@ -70,4 +75,37 @@ pub enum Scope<'a> {
     Region(&'a str),
     /// The ids under the device's own name.
     Captures,
+}
+
+impl<'a> Scope<'a> {
+    /// The scope that the other interfaces' `region` and `own_captures` stand for.
+    pub fn of(region: Option<&'a str>, own_captures: bool) -> Result<Scope<'a>> {
+        match (region, own_captures) {
+            (None, false) => Ok(Scope::All),
+            (None, true) => Ok(Scope::Captures),
+            (Some(region), false) => Ok(Scope::Region(region)),
+            (Some(_), true) => Err(Error::Invalid("give region or own_captures, not both".into())),
+        }
+    }
+}
+
+/// Which records to page through, with no vector. The default is the first 100 of everything.
+#[derive(Clone, Copy, Debug)]
+pub struct List<'a> {
+    /// Which payloads to list.
+    pub filter: Option<&'a Filter>,
+    /// Where to look.
+    pub scope: Scope<'a>,
+    /// Whether to list only the captures that the cloud has yet to confirm, or has refused.
+    pub pending: bool,
+    /// The [`crate::Page::next`] of the page before.
+    pub after: Option<&'a str>,
+    /// The most records to give, from 1 to [`MAX_LIST`].
+    pub limit: usize,
+}
+
+impl Default for List<'_> {
+    fn default() -> Self {
+        List { filter: None, scope: Scope::All, pending: false, after: None, limit: 100 }
+    }
 }

@@ -1,11 +1,12 @@
 //! What searches see: one immutable view, swapped by one pointer.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
-use cellsync_codec::Space;
-use cellsync_index::{Original, Query, Snapshot};
+use cellsync_codec::{Key, Space};
+use cellsync_index::{Filter, Original, Query, Snapshot};
 use parking_lot::Mutex;
 
 use crate::{Error, Found, Hit, MAX_K, Record, Result, Scope, Search};
@@ -49,22 +50,63 @@ impl RegionView {
     }
 
     pub fn get(&self, id: &str) -> Option<Record> {
-        let fresh = self.memtable.iter().map(|fresh| &fresh.original).find(|fresh| fresh.id == id);
-        let payload = match fresh {
-            Some(fresh) => &fresh.payload,
-            None => &self.snapshots().find_map(|snapshot| snapshot.get(id))?.payload,
+        let payload = match self.unindexed().find(|original| original.id == id) {
+            Some(original) => original.payload.clone(),
+            None => self.snapshots().find_map(|snapshot| snapshot.get(id))?.payload,
         };
-        Some(Record {
-            id: id.into(),
-            region: self.name.clone(),
-            payload: owned(payload),
-            vector: None,
-        })
+        Some(record(&self.name, id.into(), payload))
     }
+
+    fn unindexed(&self) -> impl Iterator<Item = &Original> {
+        self.memtable.iter().map(|capture| &capture.original)
+    }
+
+    /// The first `limit` matches after the id `after`, in the order of [`Snapshot::list`].
+    pub fn list(&self, filter: &Filter, after: Option<&str>, limit: usize) -> Vec<Record> {
+        let indexed = self.snapshots().flat_map(|snapshot| snapshot.list(filter, after, limit));
+        let after = after.map(|id| (Key::of(id), id));
+        let unindexed = self.unindexed().filter(|Original { id, payload, .. }| {
+            Some((Key::of(id), id.as_str())) > after && filter.matches(payload)
+        });
+        let mut found: Vec<_> = (indexed.map(|found| (found.key(), found.id, found.payload)))
+            .chain(
+                unindexed
+                    .map(|found| (Key::of(&found.id), found.id.clone(), found.payload.clone())),
+            )
+            .collect();
+        found.sort_unstable();
+        found
+            .into_iter()
+            .take(limit)
+            .map(|(_, id, payload)| record(&self.name, id, payload))
+            .collect()
+    }
+}
+
+/// A record without its vector. An empty payload is none.
+pub fn record(region: &Arc<str>, id: String, payload: String) -> Record {
+    let payload = Some(payload).filter(|payload| !payload.is_empty());
+    Record { id, region: region.clone(), payload, vector: None }
 }
 
 fn owned(payload: &str) -> Option<String> {
     (!payload.is_empty()).then(|| payload.to_owned())
+}
+
+impl Scope<'_> {
+    /// `filter`, and for [`Scope::Captures`] also the test of whose id a record has.
+    pub(crate) fn narrow<'a>(
+        self,
+        filter: Option<&'a Filter>,
+        device: &str,
+    ) -> Option<Cow<'a, Filter>> {
+        match self {
+            Scope::Captures => {
+                Some(Cow::Owned(filter.cloned().unwrap_or_default().owned_by(device)))
+            }
+            Scope::All | Scope::Region(_) => filter.map(Cow::Borrowed),
+        }
+    }
 }
 
 /// The whole device at one moment.
@@ -103,19 +145,19 @@ impl View {
         large.filter_map(Snapshot::estimated_recall).min_by(f32::total_cmp)
     }
 
+    pub fn regions_in(&self, scope: Scope<'_>) -> Result<&[Arc<RegionView>]> {
+        let Scope::Region(name) = scope else { return Ok(&self.regions) };
+        let region = self.regions.iter().find(|region| &*region.name == name);
+        let unknown = || Error::Invalid(format!("the device has no region {name:?}"));
+        region.map(std::slice::from_ref).ok_or_else(unknown)
+    }
+
     pub fn search(&self, space: &Space, device: &str, search: Search<'_>) -> Result<Found> {
         let Search { vector, k, filter, scope } = search;
         if !(1..=MAX_K).contains(&k) {
             return Err(Error::Invalid(format!("k is {k}, but must be from 1 to {MAX_K}")));
         }
-        let regions = match scope {
-            Scope::Region(name) => {
-                let position = self.regions.iter().position(|region| &*region.name == name);
-                let unknown = || Error::Invalid(format!("the device has no region {name:?}"));
-                std::slice::from_ref(&self.regions[position.ok_or_else(unknown)?])
-            }
-            _ => &self.regions[..],
-        };
+        let regions = self.regions_in(scope)?;
         let mut point = vec![0.0; space.width()];
         space.project(vector, &mut point)?;
 
@@ -126,9 +168,8 @@ impl View {
                 names.push(&region.name);
             }
         }
-        let own = (scope == Scope::Captures)
-            .then(|| filter.cloned().unwrap_or_default().owned_by(device));
-        let query = Query { point: &point, k, filter: own.as_ref().or(filter) };
+        let narrowed = scope.narrow(filter, device);
+        let query = Query { point: &point, k, filter: narrowed.as_deref() };
         let indexed = cellsync_index::search(&parts, query).hits;
         let mut best = Vec::with_capacity(k + 1);
         best.extend(indexed.iter().map(|hit| Candidate {
@@ -138,10 +179,8 @@ impl View {
             payload: &hit.record.payload,
         }));
         for region in regions {
-            for Original { id, payload, point: fresh } in
-                region.memtable.iter().map(|fresh| &fresh.original)
-            {
-                let distance = space.distance(&point, fresh);
+            for Original { id, payload, point: unindexed } in region.unindexed() {
+                let distance = space.distance(&point, unindexed);
                 let is_near = best.get(k - 1).is_none_or(|worst| distance < worst.distance);
                 if is_near && filter.is_none_or(|filter| filter.matches(payload)) {
                     let rank = best.partition_point(|other| other.distance <= distance);
@@ -173,6 +212,11 @@ impl ViewHandle {
     /// It takes no lock.
     pub fn load(&self) -> Guard<Arc<View>> {
         self.current.load()
+    }
+
+    /// For work that takes longer than a search.
+    pub fn load_full(&self) -> Arc<View> {
+        self.current.load_full()
     }
 
     /// Replaces one region's part of the view.

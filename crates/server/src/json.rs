@@ -45,12 +45,17 @@ pub(crate) fn json_response(body: Vec<u8>) -> Response {
     response
 }
 
-/// Parses a body, which must be a JSON object. An empty body counts as `{}`.
+/// Like [`parse`], but an empty body counts as `{}`. It suits a call that is harmless with no fields.
+pub fn parse_optional<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+    parse(if body.trim_ascii().is_empty() { b"{}" } else { body })
+}
+
+/// Parses a body, which must be a JSON object.
 pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     let text = str::from_utf8(body)
         .map_err(|error| ApiError::invalid(format!("the body is not UTF-8: {error}")))?;
     let text = match text.trim_start_matches('\u{feff}').trim_ascii() {
-        "" => "{}",
+        "" => return Err(ApiError::invalid("the body is empty, but must be a JSON object")),
         text if text.starts_with('{') => text,
         _ => return Err(ApiError::invalid("the body must be a JSON object")),
     };

@@ -59,7 +59,8 @@ fn a_body_that_is_not_the_request_is_refused() {
     assert!(refusal("{} {}").contains("bad JSON"));
     assert!(refusal("[[]]").contains("must be a JSON object"));
     assert!(refusal(&format!(r#"{{"{}": 1}}"#, "x".repeat(100_000))).len() < 1000);
-    assert!(parse::<Changes>(b"").unwrap().upsert.is_empty());
+    assert!(parse::<Changes>(b" \n").is_err_and(|error| error.message.contains("empty")));
+    assert!(cellsync_server::parse_optional::<Changes>(b"").unwrap().upsert.is_empty());
 }
 
 #[test]

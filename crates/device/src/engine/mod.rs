@@ -1,6 +1,8 @@
 //! A device with no threads of its own.
 
+mod closed;
 mod core;
+mod list;
 mod open;
 mod seed;
 mod status;
@@ -9,6 +11,7 @@ mod wipe;
 mod writes;
 
 use std::future::pending;
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,8 +24,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::core::Core;
 use crate::{
-    Bundle, Capture, Error, Found, Host, Options, Record, Result, Search, Status, SyncOptions,
-    Transport, Watcher,
+    Bundle, Capture, Error, Exported, Found, Host, List, Options, Page, Record, Result, Search,
+    Status, SyncOptions, Transport, Watcher,
 };
 
 /// Idle upkeep wakes this many times in each poll interval.
@@ -80,7 +83,12 @@ impl Engine {
 
     /// See [`crate::Device::verify`].
     pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
-        open::verify(host, dir)
+        closed::verify(host, dir)
+    }
+
+    /// See [`crate::Device::export`].
+    pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> {
+        closed::export(host, dir, out)
     }
 
     /// The settings of the vectors that it holds.
@@ -109,6 +117,11 @@ impl Engine {
             }
         }
         Ok(None)
+    }
+
+    /// See [`crate::Device::list`].
+    pub fn list(&self, list: List<'_>) -> Result<Page> {
+        list::list(&self.core, list)
     }
 
     /// See [`crate::Device::add`].
@@ -192,12 +205,23 @@ impl Engine {
         upkeep::scrub(&self.core, bytes)
     }
 
-    /// Runs upkeep whenever there is some, and scrubs when there is none.
+    /// Runs upkeep whenever there is some, and the daily check at a steady pace beside it.
     pub async fn maintain_forever(&self) {
         let context = &self.core.context;
         let idle = context.tuning.poll_interval / WAKES_PER_POLL;
+        let mut scrubbed = Instant::now();
         loop {
-            let outcome = self.offload(upkeep::maintain_or_scrub).await;
+            // An app that runs for seconds at a time may never see upkeep end.
+            let may_scrub = scrubbed.elapsed() >= idle;
+            if may_scrub {
+                scrubbed = Instant::now();
+            }
+            let step = move |core: &Core| {
+                let checked = if may_scrub { upkeep::scrub_if_due(core) } else { Ok(()) };
+                let is_busy = upkeep::maintain(core)?;
+                checked.map(|()| is_busy)
+            };
+            let outcome = self.offload(step).await;
             self.ask_for_repair();
             match outcome {
                 // The pause lets adds and installs take the locks.

@@ -1,4 +1,4 @@
-//! Opening a device's folder, and checking a closed one.
+//! Opening a device's folder.
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -17,26 +17,26 @@ use crate::context::{Context, Folder};
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::identity::Identity;
-use crate::region::{self, Region};
+use crate::region::Region;
 use crate::reserve::DiskReserve;
 use crate::saved_state::{Access, StateFile};
 use crate::{Error, Options, Result};
 
-const IDENTITY: &str = "identity";
+pub const IDENTITY: &str = "identity";
 
-fn lock(host: &Host, dir: &Path) -> Result<Lock> {
+pub fn lock(host: &Host, dir: &Path) -> Result<Lock> {
     host.disk.lock(dir).map_err(|error| match error.kind() {
         ErrorKind::WouldBlock => Error::InUse(dir.to_owned()),
         _ => error.into(),
     })
 }
 
-fn space_of(collection: &Collection) -> Result<Space> {
+pub fn space_of(collection: &Collection) -> Result<Space> {
     collection.space().map_err(|error| Error::Invalid(error.to_string()))
 }
 
 /// The regions that have a log.
-fn logged_regions(host: &Host, folder: &Folder) -> Result<Vec<String>> {
+pub fn logged_regions(host: &Host, folder: &Folder) -> Result<Vec<String>> {
     let names = if_found(host.disk.list(&folder.logs()))?.unwrap_or_default();
     Ok(names.into_iter().filter(|name| check_name(name).is_ok()).collect())
 }
@@ -76,7 +76,12 @@ pub fn open(
     let mut names = logged_regions(&host, &folder)?;
     names.retain(|name| !identity.regions.contains(name));
     names.splice(0..0, identity.regions.iter().cloned());
+    let can_flush = host.disk.can_flush(dir);
+    if !can_flush {
+        tracing::warn!("the disk is mounted without flushes, so a power loss may undo saved adds");
+    }
     let context = Arc::new(Context {
+        can_flush,
         host,
         folder,
         tuning: options.tuning.clone(),
@@ -113,21 +118,4 @@ pub fn open(
         Ok(()) => {}
     }
     Ok(core)
-}
-
-/// Reads all of a closed folder without changing it, and describes each fault.
-pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
-    let foreign = || Error::Invalid(format!("{} is not a device's folder", dir.display()));
-    if_found(host.disk.list(dir))?.ok_or_else(foreign)?;
-    let (_lock, folder) = (lock(host, dir)?, Folder(dir.to_owned()));
-    let (file, stored) = DoubleWriteFile::open::<Identity>(host.disk.clone(), dir, IDENTITY)?;
-    let mut faults = Vec::from_iter(file.damage());
-    let Some(identity) = stored else {
-        return if faults.is_empty() { Err(foreign()) } else { Ok(faults) };
-    };
-    let space = space_of(&identity.collection)?;
-    for name in logged_regions(host, &folder)? {
-        faults.extend(region::verify(host, &folder, &space, &identity.device, &name)?);
-    }
-    Ok(faults)
 }

@@ -44,6 +44,7 @@ pub fn status(core: &Core) -> Status {
         last_sync_ms: in_step_ms.min().flatten().copied(),
         revoked: saved.access != Access::Granted,
         wiped: saved.access == Access::Wiped,
+        can_flush: context.can_flush,
         ..Status::default()
     }
 }

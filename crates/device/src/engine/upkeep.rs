@@ -6,8 +6,8 @@ use super::{Core, wipe};
 use crate::Result;
 use crate::saved_state::ScrubCursor;
 
-/// What an idle step checks. At one step a second, a full tablet takes a few minutes.
-const SCRUB_STEP_BYTES: u64 = 4 << 20;
+/// What a step of the daily check reads. At one step a second, a full tablet takes a few minutes.
+const SCRUB_STEP_BYTES: u64 = 8 << 20;
 /// A region's log, its index of captures and its replica.
 const SCRUBBED_PARTS: usize = 3;
 
@@ -41,14 +41,13 @@ pub fn maintain(core: &Core) -> Result<bool> {
     Ok(regions.all.iter().any(|region| region.is_busy()))
 }
 
-/// A step of upkeep, or of the daily check if there is none. Returns whether there is more upkeep.
-pub fn maintain_or_scrub(core: &Core) -> Result<bool> {
-    let is_busy = maintain(core)?;
+/// Takes a step of the daily check, if that is due.
+pub fn scrub_if_due(core: &Core) -> Result<()> {
     let since_ms = core.context.host.clock.unix_ms().abs_diff(core.identity.lock().1.scrubbed_ms);
-    if !is_busy && Duration::from_millis(since_ms) >= core.context.tuning.scrub_interval {
+    if Duration::from_millis(since_ms) >= core.context.tuning.scrub_interval {
         scrub(core, SCRUB_STEP_BYTES)?;
     }
-    Ok(is_busy)
+    Ok(())
 }
 
 /// Checks about `bytes` more of the stored data. Returns true at the end of each full pass. Upkeep

@@ -194,7 +194,7 @@ impl Log {
             bytes.clear();
             if let Some(file) = file.as_ref().filter(|_| place.end() <= size) {
                 bytes.resize(place.len.into(), 0);
-                file.read_at(place.offset(), &mut bytes)?;
+                file.salvage_at(place.offset(), &mut bytes)?;
             }
             visit(sealed::unseal(&bytes, place.offset())?.map(|(entry, _)| entry))?;
         }

@@ -73,7 +73,7 @@ impl Log {
                 _ => {
                     let bytes = file.map(0..segment.size)?;
                     fetch(&bytes);
-                    self.scan(&bytes, segment.first..end, known, &mut contents)?
+                    self.scan(&*file, &bytes, segment.first..end, known, &mut contents)?
                 }
             };
             for stream in summary.streams {
@@ -110,11 +110,14 @@ impl Log {
             file.sync()?;
         }
         self.disk.sync_dir(&self.dir)?;
+        // Only the region that the device writes to needs its file open.
+        file.close_descriptor();
         Ok(contents.ends_cleanly.then_some((file, newest.size)))
     }
 
     fn scan(
         &self,
+        file: &dyn File,
         bytes: &[u8],
         numbers: Range<u64>,
         known: Known<'_>,
@@ -147,7 +150,9 @@ impl Log {
         let mut ends_in_damage = false;
         for (gap, before) in &gaps {
             let missing = seen[..*before].last().map_or(numbers.start, |seen| seen.line.number + 1);
-            if missing >= numbers.end || (missing > durable && looks_torn(bytes, gap)) {
+            // A bad sector reads as zeros too, but the writes in it may have been saved.
+            let is_torn = || !file.has_bad_sectors() && looks_torn(bytes, gap);
+            if missing >= numbers.end || (missing > durable && is_torn()) {
                 tracing::info!(region = &*self.region, missing, "a crash cut a call short");
                 kept = kept.min(*before);
                 break;
@@ -174,7 +179,10 @@ impl Log {
         seen.truncate(kept);
 
         let unproven = &seen[seen.partition_point(|seen| seen.line.number <= durable)..];
-        if let (Some(first), Some(Seen { line, .. })) = (unproven.first(), unproven.last()) {
+        // What was read around a bad sector came from the disk, and can't be written again.
+        if let (Some(first), Some(Seen { line, .. })) = (unproven.first(), unproven.last())
+            && !file.has_bad_sectors()
+        {
             contents.unproven = first.line.place.offset()..line.place.end();
         }
         let mut streams: Vec<_> = seen.iter().map(|seen| seen.stream).collect();

@@ -19,6 +19,8 @@ use crate::{Result, log, sealed};
 const CHUNK_BYTES: usize = 3 << 20;
 /// A plain index takes this many times as much, since fewer chunks rewrite fewer leaves.
 const PLAIN_CHUNK_FACTOR: usize = 16;
+/// The most chunks in one commit, so that an app which runs for seconds at a time gets through any backlog.
+const COMMIT_CHUNKS: usize = 4;
 /// The fewest vectors that are worth another thread.
 const THREAD_POINTS: usize = 256;
 /// The most that is put in the memtable by an open, or when the index can't take it.
@@ -251,18 +253,36 @@ impl Region {
         self.context.compute(|| self.flush_here(index))
     }
 
-    /// Brings the index up to date with the table, in one commit.
+    /// How many vectors are encoded at a time.
+    fn chunk_len(&self) -> usize {
+        let factor = if self.context.is_plain { PLAIN_CHUNK_FACTOR } else { 1 };
+        (factor * CHUNK_BYTES / self.point_bytes()).max(1)
+    }
+
+    /// Brings the index up to date with the write table.
     fn flush_here(&self, index: &mut Index) -> Result<()> {
+        while !self.flush_some(index)? {}
+        Ok(())
+    }
+
+    /// Makes one commit towards that, and says whether it was the last.
+    fn flush_some(&self, index: &mut Index) -> Result<bool> {
         let mut state = self.state();
         state.drop_ended();
         let State { table, captures, .. } = &*state;
-        let (old_note, note) = (Note::at(table, captures.flushed), Note::at(table, table.last()));
-        let (stale, missing) = (captures.stale.clone(), captures.missing.len());
+        let most = COMMIT_CHUNKS * self.chunk_len();
+        let (stale, missing) = (captures.stale.clone(), captures.missing.len().min(most));
         let mut numbers: Vec<_> =
-            captures.missing.iter().copied().filter(|&n| table.is_live(n)).collect();
+            captures.missing[..missing].iter().copied().filter(|&n| table.is_live(n)).collect();
         numbers.sort_unstable();
         numbers.dedup();
-        numbers.extend(table.live_after(captures.flushed));
+        let mut newer = table.live_after(captures.flushed);
+        numbers.extend(newer.by_ref().take(most - missing));
+        let left_out = newer.next();
+        drop(newer);
+        let is_last = left_out.is_none() && missing == captures.missing.len();
+        let old_note = Note::at(table, captures.flushed);
+        let note = Note::at(table, left_out.map_or(table.last(), |number| number - 1));
         drop(state);
 
         let outcome = self.commit(index, &stale, &numbers, &note);
@@ -280,10 +300,11 @@ impl Region {
             captures.missing.drain(..missing);
         }
         state.show_index(index);
-        state.captures.is_behind = outcome.is_err() && state.has_backlog();
+        state.captures.is_behind =
+            (outcome.is_err() || (state.captures.is_behind && !is_last)) && state.has_backlog();
         self.publish(state);
         self.context.upkeep_is_due.notify_one();
-        outcome
+        outcome.map(|()| is_last)
     }
 
     fn commit(&self, index: &mut Index, stale: &[Key], numbers: &[u64], note: &Note) -> Result<()> {
@@ -291,8 +312,7 @@ impl Region {
         for &key in stale {
             change.remove(0, key)?;
         }
-        let factor = if self.context.is_plain { PLAIN_CHUNK_FACTOR } else { 1 };
-        for chunk in numbers.chunks((factor * CHUNK_BYTES / self.point_bytes()).max(1)) {
+        for chunk in numbers.chunks(self.chunk_len()) {
             let originals: Vec<_> =
                 self.originals(chunk)?.into_iter().map(|fresh| fresh.original).collect();
             change.upsert_originals(&originals, &|id| self.point_of(id, note.flushed))?;

@@ -20,7 +20,7 @@ use cellsync_index::{Index, Snapshot};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
-pub use open::verify;
+pub use open::{read_captures, verify};
 pub use write::{Content, Holding, Write};
 
 use crate::context::Context;
@@ -29,6 +29,9 @@ use crate::log::{Log, Original, Segment};
 use crate::table::{Ledger, Skip, WriteTable};
 use crate::view::{RegionView, Unindexed};
 use crate::{Error, Result};
+
+/// How many writes a long read of the log holds in memory at a time.
+pub const READ_WRITES: usize = 256;
 
 #[derive(Debug)]
 pub struct Region {

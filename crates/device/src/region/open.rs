@@ -9,13 +9,13 @@ use cellsync_protocol::{Manifest, StreamId};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex};
 
-use super::{Captures, Region, State, flush, trim::Chores, write::Writes};
+use super::{Captures, READ_WRITES, Region, State, flush, trim::Chores, write::Writes};
 use crate::Result;
 use crate::context::{Context, Folder, REPLICA};
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
-use crate::log::{Appender, Contents, Known, Log, Stream};
-use crate::table::{Ledger, WriteTable};
+use crate::log::{Appender, Contents, Known, Log, Original, Stream};
+use crate::table::{Ledger, Slot, WriteState, WriteTable};
 
 /// Reads a log and its ledger, changing nothing. Damage is described in the contents.
 fn load(log: &Log, thorough: bool) -> Result<(WriteTable, Contents, DoubleWriteFile)> {
@@ -88,6 +88,46 @@ pub fn verify(
             _ => Index::verify(disk, &dir, space.clone())?,
         };
         damage.extend(faults.iter().map(|fault| format!("index/{region}/{name}: {fault}")));
+    }
+    Ok(damage)
+}
+
+/// Passes each capture that wasn't deleted or overwritten to `visit`, or with `only_pending` those
+/// that the cloud lacks. It changes nothing, and describes what it couldn't read.
+pub fn read_captures(
+    host: &Host,
+    folder: &Folder,
+    device: &str,
+    region: &str,
+    only_pending: bool,
+    visit: &mut dyn FnMut(Original) -> Result<()>,
+) -> Result<Vec<String>> {
+    let log = log_of(host, folder, device, region);
+    let (mut table, Contents { mut damage, segments, .. }, _) = load(&log, true)?;
+    // The cloud has made these deletes, whether or not their version was installed.
+    table.apply_staged();
+    for (position, segment) in segments.iter().enumerate() {
+        let end = segments.get(position + 1).map_or(u64::MAX, |next| next.first);
+        let is_wanted = |slot: &&Slot| match slot.state {
+            _ if only_pending => table.is_pending(slot),
+            state => matches!(state, WriteState::Live | WriteState::Shared | WriteState::Evicted),
+        };
+        let places: Vec<_> = table
+            .within(segment.first..end)
+            .iter()
+            .filter(is_wanted)
+            .map(|slot| slot.place)
+            .collect();
+        for chunk in places.chunks(READ_WRITES) {
+            for original in log.read(segment, chunk)? {
+                match original {
+                    Some(original) => visit(original)?,
+                    None => {
+                        damage.push(format!("a capture in the log of region {region} is damaged"))
+                    }
+                }
+            }
+        }
     }
     Ok(damage)
 }

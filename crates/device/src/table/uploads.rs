@@ -45,6 +45,20 @@ impl WriteTable {
         (self.after(confirmed).len() - skipped + self.refusals().count()) as u64
     }
 
+    /// Whether this is a capture that the cloud has yet to confirm, or has refused.
+    pub fn is_pending(&self, slot: &Slot) -> bool {
+        slot.is_live() && (slot.number > self.ledger.confirmed || self.is_refused(slot))
+    }
+
+    /// Those captures.
+    pub fn pending_captures(&self) -> impl Iterator<Item = &Slot> {
+        let refused = self
+            .refusals()
+            .map(|(slot, ..)| slot)
+            .filter(|slot| slot.number <= self.ledger.confirmed);
+        refused.chain(self.after(self.ledger.confirmed)).filter(|slot| self.is_pending(slot))
+    }
+
     /// A write's name in the protocol.
     pub fn name(&self, slot: &Slot) -> Option<Position> {
         self.stream_of(slot)

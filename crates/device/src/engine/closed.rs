@@ -1,0 +1,77 @@
+//! Reading a closed device's folder without changing it.
+
+use std::collections::HashSet;
+use std::io::{self, Write};
+use std::path::Path;
+
+use cellsync_codec::Key;
+use cellsync_host::{Host, Lock};
+use cellsync_protocol::capture_id;
+use serde::Serialize;
+
+use super::open::{IDENTITY, lock, logged_regions, space_of};
+use crate::context::Folder;
+use crate::double_write::DoubleWriteFile;
+use crate::files::if_found;
+use crate::identity::Identity;
+use crate::log::Original;
+use crate::saved_state::{Access, StateFile};
+use crate::{Error, Exported, Result, region};
+
+/// Locks a folder, and reads its identity. With none, the faults say why.
+fn identify(host: &Host, dir: &Path) -> Result<(Lock, Option<Identity>, Vec<String>)> {
+    let foreign = || Error::Invalid(format!("{} is not a device's folder", dir.display()));
+    if_found(host.disk.list(dir))?.ok_or_else(foreign)?;
+    let lock = lock(host, dir)?;
+    match DoubleWriteFile::open(host.disk.clone(), dir, IDENTITY)? {
+        (file, None) if file.damage().is_none() => Err(foreign()),
+        (file, identity) => Ok((lock, identity, Vec::from_iter(file.damage()))),
+    }
+}
+
+/// Reads everything, and describes each fault.
+pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
+    let (_lock, identity, mut faults) = identify(host, dir)?;
+    let Some(identity) = identity else { return Ok(faults) };
+    let (space, folder) = (space_of(&identity.collection)?, Folder(dir.to_owned()));
+    for name in logged_regions(host, &folder)? {
+        faults.extend(region::verify(host, &folder, &space, &identity.device, &name)?);
+    }
+    Ok(faults)
+}
+
+/// A capture, as `cellsync import` reads it.
+#[derive(Serialize)]
+struct Line {
+    id: String,
+    vector: Vec<f32>,
+    #[serde(with = "crate::answers::json_text")]
+    payload: Option<String>,
+}
+
+/// Writes each capture whose original the folder has, and which wasn't deleted, as a line of JSON.
+pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> {
+    let (_lock, identity, faults) = identify(host, dir)?;
+    let Identity { device, regions: assigned, .. } =
+        identity.ok_or(Error::Damaged(faults.join("; ")))?;
+    let is_wiping = StateFile::open(host, dir)?.lock().access == Access::Wiping;
+    let folder = Folder(dir.to_owned());
+    let mut regions = logged_regions(host, &folder)?;
+    // If two regions have a capture with one id, the region that the device writes to has the newer.
+    regions.sort_by_key(|name| assigned.first() != Some(name));
+    let (mut written, mut damage) = (HashSet::new(), Vec::new());
+    for name in regions {
+        let mut write = |Original { key, payload, vector, .. }| {
+            let id = capture_id(&device, &key);
+            if written.insert(Key::of(&id)) {
+                let payload = Some(payload).filter(|payload| !payload.is_empty());
+                serde_json::to_writer(&mut *out, &Line { id, vector, payload })
+                    .map_err(io::Error::from)?;
+                out.write_all(b"\n")?;
+            }
+            Ok(())
+        };
+        damage.extend(region::read_captures(host, &folder, &device, &name, is_wiping, &mut write)?);
+    }
+    Ok(Exported { captures: written.len() as u64, damage })
+}

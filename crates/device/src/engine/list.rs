@@ -1,0 +1,79 @@
+//! Paging through records with no vector.
+//!
+//! The order is by region, and then by the hash of the id. That stays the same as a capture moves
+//! from the memtable to an index and on into its region, so paging gives each record once.
+
+use cellsync_codec::Key;
+use cellsync_index::Filter;
+use cellsync_protocol::{capture_id, check_name};
+
+use super::Core;
+use crate::region::{READ_WRITES, Region};
+use crate::view::record;
+use crate::{Error, List, MAX_LIST, Page, Record, Result};
+
+pub fn list(core: &Core, List { filter, scope, pending, after, limit }: List<'_>) -> Result<Page> {
+    if !(1..=MAX_LIST).contains(&limit) {
+        return Err(Error::Invalid(format!("limit is {limit}, but must be from 1 to {MAX_LIST}")));
+    }
+    let (after, context) = (after.unwrap_or_default(), &core.context);
+    let (last_region, last_id) = match after.split_once('/') {
+        None if after.is_empty() => ("", ""),
+        Some((region, id)) if check_name(region).is_ok() => (region, id),
+        _ => return Err(Error::Invalid("after is not the next of an earlier page".into())),
+    };
+    let (view, regions) = (context.view.load_full(), core.regions.load_full());
+    let filter = scope.narrow(filter, &context.device).unwrap_or_default();
+    let mut records = Vec::new();
+    for region in view.regions_in(scope)?.iter().filter(|region| *region.name >= *last_region) {
+        let (after, room) =
+            ((*region.name == *last_region).then_some(last_id), limit - records.len());
+        if room == 0 {
+            break;
+        } else if !pending {
+            records.extend(region.list(&filter, after, room));
+        } else if let Some(region) = regions.all.iter().find(|open| open.name == region.name) {
+            records.extend(list_pending(core, region, &filter, after, room)?);
+        }
+    }
+    let next =
+        records.last().map_or(after.to_owned(), |last| format!("{}/{}", last.region, last.id));
+    Ok(Page { records, next })
+}
+
+/// Only the write table knows which captures are pending, so they are read from the log.
+fn list_pending(
+    core: &Core,
+    region: &Region,
+    filter: &Filter,
+    after: Option<&str>,
+    limit: usize,
+) -> Result<Vec<Record>> {
+    let state = region.state();
+    let pending = state.table.pending_captures().filter(|_| !core.context.is_plain);
+    let mut pending: Vec<_> = pending.map(|slot| (slot.key, slot.number)).collect();
+    drop(state);
+    let after = after.map(Key::of);
+    pending.retain(|&(key, _)| Some(key) > after);
+    pending.sort_unstable();
+
+    let mut records = Vec::new();
+    for chunk in pending.chunks(READ_WRITES) {
+        let mut numbers: Vec<_> = chunk.iter().map(|&(_, number)| number).collect();
+        numbers.sort_unstable();
+        let matches = region
+            .read(&numbers)?
+            .into_iter()
+            .flatten()
+            .filter(|read| filter.matches(&read.payload));
+        records.extend(matches.map(|read| {
+            record(&region.name, capture_id(&core.context.device, &read.key), read.payload)
+        }));
+        if records.len() >= limit {
+            break;
+        }
+    }
+    records.sort_by_cached_key(|record| Key::of(&record.id));
+    records.truncate(limit);
+    Ok(records)
+}

@@ -1,0 +1,83 @@
+//! Serving a router on a socket, with a thread for each connection.
+//!
+//! A search runs on the thread that read it. In one runtime with several workers, that thread is
+//! also the only one that watches the sockets, so a slow search would hold up every connection.
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use axum::Router;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Runtime};
+
+/// How long requests under way get to finish at a shutdown.
+const GRACE: Duration = Duration::from_secs(3);
+/// Any more connections than this share threads.
+const MAX_LANES: usize = 16;
+
+/// Serves plain HTTP until `shutdown` resolves and the requests under way have had their grace.
+pub async fn serve(
+    mut listener: TcpListener,
+    router: Router,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let (mut lanes, graceful) = (Lanes(vec![lane()?]), GracefulShutdown::new());
+    let mut shutdown = pin!(shutdown);
+    loop {
+        let stream = tokio::select! {
+            // This `accept` waits out errors, such as a want of file descriptors.
+            (stream, _) = Listener::accept(&mut listener) => stream.into_std(),
+            () = &mut shutdown => break,
+        };
+        let (router, watcher) = (router.clone(), graceful.watcher());
+        lanes.emptiest().spawn(async move {
+            if let Err(error) = converse(stream, router, watcher).await {
+                tracing::debug!(%error, "a connection failed");
+            }
+        });
+    }
+    drop(listener);
+    let _ = tokio::time::timeout(GRACE, graceful.shutdown()).await;
+    Ok(())
+}
+
+async fn converse(
+    stream: io::Result<std::net::TcpStream>,
+    router: Router,
+    watcher: Watcher,
+) -> io::Result<()> {
+    let stream = TcpStream::from_std(stream?)?;
+    stream.set_nodelay(true)?;
+    let service = TowerToHyperService::new(router);
+    let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+    watcher.watch(connection).await.map_err(io::Error::other)
+}
+
+/// Runtimes of one thread each, started as they are needed. There is always one.
+struct Lanes(Vec<Runtime>);
+
+fn lane() -> io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(1).thread_name("cellsync-http").enable_all().build()
+}
+
+impl Lanes {
+    fn emptiest(&mut self) -> &Runtime {
+        let connections = |lane: &&Runtime| lane.metrics().num_alive_tasks();
+        if self.0.len() < MAX_LANES && self.0.iter().all(|lane| connections(&lane) > 0) {
+            self.0.extend(lane().ok());
+        }
+        self.0.iter().min_by_key(connections).expect("there is always a lane")
+    }
+}
+
+impl Drop for Lanes {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(Runtime::shutdown_background);
+    }
+}

@@ -1,0 +1,245 @@
+//! The routes.
+//!
+//! A search runs on the thread that read its request. Whatever may wait for the disk, or takes long
+//! to parse, moves to another thread, so it never holds a search up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, HttpBody};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequest, FromRequestParts, Path, Request};
+use axum::http::StatusCode;
+use axum::response::Response;
+use axum::routing::{get, post};
+use cellsync::{
+    Capture, Device, ErrorKind, Filter, List, Page, Record, Scope, Search, Status, SyncOptions,
+};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+use cellsync_server::{
+    ApiError, HitView, Json, Key, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Payload, SearchRequest, Vector,
+    check_count, discard, parse, parse_optional, read_body, refuse_query, search_response,
+    with_json_errors,
+};
+
+/// Adds and deletes under way share this many bytes of bodies. Any more wait their turn, unread.
+const WRITE_BYTES: u32 = MAX_BODY_BYTES as u32;
+/// Each also takes a thread, so it is charged this much at least.
+const LEAST_WRITE_BYTES: u32 = WRITE_BYTES / 64;
+const UNDECLARED_WRITE_BYTES: u32 = WRITE_BYTES / 4;
+const MAX_SYNC_BYTES: usize = 1 << 10;
+const DEFAULT_SYNC_TIMEOUT_S: f64 = 60.0;
+const MAX_SYNC_TIMEOUT_S: f64 = 7.0 * 86_400.0;
+
+type Answer<T> = Result<Json<T>, ApiError>;
+
+struct Local {
+    device: Arc<Device>,
+    key: Key,
+    writes: Semaphore,
+}
+
+/// The routes of a device that is open and ready. All but `/healthz` need `key`.
+pub fn device_router(device: Arc<Device>, key: Key) -> Router {
+    let routes = Router::new()
+        .route("/healthz", get(async || Json(json!({"status": "ok"}))))
+        .route("/v1/search", post(search))
+        .route("/v1/list", post(list))
+        .route("/v1/add", post(add))
+        .route("/v1/delete", post(delete))
+        .route("/v1/sync", post(sync))
+        .route("/v1/status", get(status))
+        .route("/v1/records/{*id}", get(record));
+    let writes = Semaphore::new(WRITE_BYTES as usize);
+    with_json_errors(routes).with_state(Arc::new(Local { device, key, writes }))
+}
+
+/// A request that carried the key, and no query. As an extractor it costs a search less than middleware would.
+struct Allowed(Arc<Local>, Request);
+
+impl FromRequest<Arc<Local>> for Allowed {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, local: &Arc<Local>) -> Result<Self, ApiError> {
+        if let Err(error) =
+            local.key.check(request.headers()).and_then(|()| refuse_query(request.uri()))
+        {
+            discard(request.into_body()).await;
+            return Err(error);
+        }
+        Ok(Allowed(local.clone(), request))
+    }
+}
+
+async fn search(Allowed(local, request): Allowed) -> Result<Response, ApiError> {
+    let asked = SearchRequest::from_request(request, &()).await?;
+    let scope = Scope::of(asked.region.as_deref(), asked.own_captures).map_err(api_error)?;
+    let (vector, filter) = (&asked.vector.0, asked.filter.as_ref());
+    let found = local
+        .device
+        .search_with(Search { vector, k: asked.k(), filter, scope })
+        .map_err(api_error)?;
+    let hits = found.hits.iter().map(|hit| HitView {
+        id: &hit.id,
+        region: &hit.region,
+        score: hit.score,
+        payload: hit.payload.as_deref().unwrap_or_default(),
+    });
+    Ok(search_response(hits, &found.versions, found.complete, Duration::from_micros(found.took_us)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListRequest {
+    filter: Option<Filter>,
+    limit: Option<usize>,
+    after: Option<String>,
+    region: Option<String>,
+    #[serde(default)]
+    own_captures: bool,
+    #[serde(default)]
+    pending: bool,
+}
+
+async fn list(Allowed(local, request): Allowed) -> Answer<Page> {
+    let asked: ListRequest = parse(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)?;
+    off_thread(&local, move |device| {
+        let list = List {
+            filter: asked.filter.as_ref(),
+            scope: Scope::of(asked.region.as_deref(), asked.own_captures).map_err(api_error)?,
+            pending: asked.pending,
+            after: asked.after.as_deref(),
+            limit: asked.limit.unwrap_or(List::default().limit),
+        };
+        device.list(list).map_err(api_error)
+    })
+    .await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Add {
+    records: Vec<NewRecord>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewRecord {
+    vector: Vector,
+    key: Option<String>,
+    #[serde(default)]
+    payload: Payload,
+}
+
+impl NewRecord {
+    fn capture(&self) -> Capture<'_> {
+        let payload = Some(self.payload.0.as_str()).filter(|text| !text.is_empty());
+        Capture { vector: &self.vector.0, key: self.key.as_deref(), payload }
+    }
+}
+
+async fn add(Allowed(local, request): Allowed) -> Answer<Value> {
+    write(&local, request.into_body(), |device, Add { records }| {
+        check_count(records.len())?;
+        let captures: Vec<_> = records.iter().map(NewRecord::capture).collect();
+        Ok(json!({"ids": device.add(&captures).map_err(api_error)?}))
+    })
+    .await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Delete {
+    ids: Vec<String>,
+}
+
+async fn delete(Allowed(local, request): Allowed) -> Answer<Value> {
+    write(&local, request.into_body(), |device, Delete { ids }| {
+        check_count(ids.len())?;
+        device.delete(&ids).map_err(api_error)?;
+        Ok(json!({}))
+    })
+    .await
+}
+
+async fn write<T: DeserializeOwned + 'static>(
+    local: &Local,
+    body: Body,
+    apply: fn(&Device, T) -> Result<Value, ApiError>,
+) -> Answer<Value> {
+    let declared = body.size_hint().exact().unwrap_or(UNDECLARED_WRITE_BYTES.into());
+    let charge = declared.clamp(LEAST_WRITE_BYTES.into(), WRITE_BYTES.into()) as u32;
+    let _turn = local.writes.acquire_many(charge).await.map_err(ApiError::internal)?;
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    off_thread(local, move |device| {
+        let request = parse(&body)?;
+        drop(body);
+        apply(device, request)
+    })
+    .await
+}
+
+async fn off_thread<T: Send + 'static>(
+    local: &Local,
+    work: impl FnOnce(&Device) -> Result<T, ApiError> + Send + 'static,
+) -> Answer<T> {
+    let device = local.device.clone();
+    #[allow(clippy::disallowed_methods, reason = "it serves a real device, never a simulated one")]
+    tokio::task::spawn_blocking(move || work(&device)).await.map_err(ApiError::internal)?.map(Json)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SyncRequest {
+    timeout_s: Option<f64>,
+    max_bytes: Option<u64>,
+}
+
+async fn sync(Allowed(local, request): Allowed) -> Answer<Status> {
+    let SyncRequest { timeout_s, max_bytes } =
+        parse_optional(&read_body(request.into_body(), MAX_SYNC_BYTES).await?)?;
+    let seconds = timeout_s.unwrap_or(DEFAULT_SYNC_TIMEOUT_S);
+    if !(0.0..=MAX_SYNC_TIMEOUT_S).contains(&seconds) {
+        let rule = format!("timeout_s is {seconds:?}, but must be from 0 to {MAX_SYNC_TIMEOUT_S}");
+        return Err(ApiError::invalid(rule));
+    }
+    let options =
+        SyncOptions { max_bytes, ..SyncOptions::within(Duration::from_secs_f64(seconds)) };
+    Ok(Json(local.device.sync_async(options).await.map_err(api_error)?))
+}
+
+async fn status(Allowed(local, _): Allowed) -> Answer<Status> {
+    off_thread(&local, |device| device.status().map_err(api_error)).await
+}
+
+async fn record(Allowed(local, request): Allowed) -> Answer<Record> {
+    let path: Result<Path<String>, PathRejection> =
+        Path::from_request_parts(&mut request.into_parts().0, &()).await;
+    let Path(id) = path?;
+    off_thread(&local, move |device| {
+        device
+            .get(&id)
+            .map_err(api_error)?
+            .ok_or_else(|| ApiError::not_found(format!("there is no record {id:?}")))
+    })
+    .await
+}
+
+fn api_error(error: cellsync::Error) -> ApiError {
+    match error.kind() {
+        ErrorKind::Invalid => ApiError::invalid(error),
+        ErrorKind::Forbidden => ApiError::forbidden(error),
+        ErrorKind::Conflict | ErrorKind::InUse => ApiError::conflict(error),
+        ErrorKind::Closed => ApiError::unavailable(error),
+        ErrorKind::DiskFull => ApiError::disk_full(error),
+        ErrorKind::Storage => ApiError::internal(error),
+        ErrorKind::Timeout => ApiError::timeout(error),
+        ErrorKind::Stopped => ApiError::new(StatusCode::GATEWAY_TIMEOUT, "stopped", error),
+        ErrorKind::Cloud => ApiError::new(StatusCode::BAD_GATEWAY, "cloud_refused", error),
+    }
+}

@@ -31,6 +31,9 @@ struct Options {
     index: PathBuf,
     #[command(subcommand)]
     task: Task,
+    /// A .npy file of float32 queries, for the tasks that search beside other work.
+    #[arg(long, global = true)]
+    queries: Option<PathBuf>,
     /// Passed by `cargo bench`.
     #[arg(long, global = true, hide = true)]
     bench: bool,
@@ -70,16 +73,17 @@ enum Task {
 
 fn main() -> Result<()> {
     cellsync_host::return_freed_memory();
-    let Options { index: dir, task, .. } = Options::parse();
+    let Options { index: dir, task, queries, .. } = Options::parse();
     let mut index = measure("open", &dir, || open(&dir))?;
     let rng = &mut ChaCha8Rng::seed_from_u64(index.snapshot().note().len() as u64);
+    let searches = |index: &Index| Searches::new(index, queries.as_deref());
     if matches!(task, Task::Start) {
-        return time_start(&mut index, &dir, rng);
+        return time_start(searches(&index)?, &mut index, &dir);
     }
     measure("upkeep", &dir, || settle(&mut index))?;
     match task {
         Task::Start => Ok(()),
-        Task::Remove { count } => time_removal(&mut index, &dir, count, rng),
+        Task::Remove { count } => time_removal(searches(&index)?, &mut index, &dir, count, rng),
         Task::Fill { source, payloads } => {
             let source = open(&source)?.snapshot();
             measure("fill", &dir, || fill(&mut index, &source, payloads))?;
@@ -87,7 +91,9 @@ fn main() -> Result<()> {
         }
         Task::Change => time_changes(&mut index, &dir, rng),
         Task::Filter => time_filters(&index.snapshot(), rng),
-        Task::Search { commits, retrain } => time_searches(&mut index, commits, retrain, rng),
+        Task::Search { commits, retrain } => {
+            time_searches(searches(&index)?, &mut index, commits, retrain, rng)
+        }
     }
 }
 
@@ -158,16 +164,23 @@ fn random_record<'a>(snapshot: &'a Snapshot, rng: &mut ChaCha8Rng) -> StoredReco
     ids.find_map(|id| snapshot.get(&id)).expect("the index must be filled first")
 }
 
-/// Removes `count` records, and inserts them again.
-fn replace(index: &mut Index, count: usize, rng: &mut ChaCha8Rng) -> Result<Snapshot> {
+/// Copies of `count` random records, by key: each one's id, payload and code.
+type Sample = BTreeMap<Key, (String, String, Vec<u8>)>;
+
+fn sample(index: &Index, count: usize, rng: &mut ChaCha8Rng) -> Sample {
+    let snapshot = index.snapshot();
+    let records = (0..count).map(|_| random_record(&snapshot, rng));
+    records.map(|record| (record.key(), (record.id, record.payload, record.code.into()))).collect()
+}
+
+/// Removes records, and inserts them again.
+fn replace(index: &mut Index, records: Sample) -> Result<Snapshot> {
     let before = index.snapshot();
     let mut change = index.begin();
-    let records = (0..count).map(|_| random_record(&before, rng));
-    let records: BTreeMap<_, _> = records.map(|record| (record.key(), record)).collect();
     let removed = change.remove_all(records.keys().map(|&key| (cell_of(key), key)))?;
     ensure!(removed == records.len(), "fill the index first");
-    for (&key, record) in &records {
-        change.insert(cell_of(key), record.as_record())?;
+    for (&key, (id, payload, code)) in &records {
+        change.insert(cell_of(key), Record { id, payload, code })?;
     }
     // The note's length seeds the next run, so that it picks other records.
     Ok(change.commit(&vec![0; (before.note().len() + 1) % 200])?)
@@ -179,9 +192,9 @@ fn time_changes(index: &mut Index, dir: &Path, rng: &mut ChaCha8Rng) -> Result<(
     println!("without: {}", spread((0..1000).map(|_| timed(|| snapshot.without([key]))).collect()));
     drop(snapshot);
     measure("100 commits of one record", dir, || {
-        (0..100).try_for_each(|_| replace(index, 1, rng).map(drop))
+        (0..100).try_for_each(|_| replace(index, sample(index, 1, rng)).map(drop))
     })?;
-    measure("3,600 in and 3,600 out", dir, || replace(index, CHANGES, rng))?;
+    measure("3,600 in and 3,600 out", dir, || replace(index, sample(index, CHANGES, rng)))?;
     for (name, shift) in [("regroup", 1), ("regroup back", 0)] {
         measure(name, dir, || {
             let mut change = index.begin();
@@ -190,7 +203,9 @@ fn time_changes(index: &mut Index, dir: &Path, rng: &mut ChaCha8Rng) -> Result<(
         })?;
     }
     measure("60 more of 3,600, with upkeep", dir, || {
-        (0..60).try_for_each(|_| replace(index, CHANGES, rng).and_then(|_| settle(index)))
+        (0..60).try_for_each(|_| {
+            replace(index, sample(index, CHANGES, rng)).and_then(|_| settle(index))
+        })
     })?;
     measure("remove half", dir, || {
         let mut change = index.begin();
@@ -202,12 +217,8 @@ fn time_changes(index: &mut Index, dir: &Path, rng: &mut ChaCha8Rng) -> Result<(
 
 /// A point near a record.
 fn random_query(snapshot: &Snapshot, rng: &mut ChaCha8Rng) -> Result<Vec<f32>> {
-    near(snapshot, random_record(snapshot, rng).code, rng)
-}
-
-fn near(snapshot: &Snapshot, code: &[u8], rng: &mut ChaCha8Rng) -> Result<Vec<f32>> {
     let mut point = vec![0.0; snapshot.anchors().space().width()];
-    snapshot.anchors().decode(code, &mut point)?;
+    snapshot.anchors().decode(random_record(snapshot, rng).code, &mut point)?;
     point.iter_mut().for_each(|value| *value += rng.random_range(-0.02..0.02));
     Ok(point)
 }
@@ -253,12 +264,15 @@ struct Searches {
 }
 
 impl Searches {
-    /// Its queries lie near anchors, which an open has read already.
-    fn new(index: &Index, rng: &mut ChaCha8Rng) -> Result<Searches> {
-        let snapshot = index.snapshot();
-        let anchors = Vec::from_iter(snapshot.anchors().iter());
-        let query = |_| near(&snapshot, anchors[rng.random_range(0..anchors.len())].1, rng);
-        let queries = (0..5000).map(query).collect::<Result<_>>()?;
+    fn new(index: &Index, queries: Option<&Path>) -> Result<Searches> {
+        let (snapshot, path) = (index.snapshot(), queries.context("--queries is needed")?);
+        let (space, bytes) = (snapshot.anchors().space(), std::fs::read(path)?);
+        let project = |vector| {
+            let mut point = vec![0.0; space.width()];
+            space.project(vector, &mut point).map(|()| point)
+        };
+        let values = npyz::NpyFile::new(&bytes[..])?.into_vec::<f32>()?;
+        let queries = values.chunks(space.dim()).map(project).collect::<Result<_, _>>()?;
         Ok(Searches { queries, current: Mutex::new(snapshot) })
     }
 
@@ -314,8 +328,7 @@ impl Searches {
     }
 }
 
-fn time_start(index: &mut Index, dir: &Path, rng: &mut ChaCha8Rng) -> Result<()> {
-    let searches = Searches::new(index, rng)?;
+fn time_start(searches: Searches, index: &mut Index, dir: &Path) -> Result<()> {
     let query = Query { point: &searches.queries[0], k: 10, filter: None };
     println!("first answer: {:.1?}", timed(|| search(&[&index.snapshot()], query).hits.len()));
     searches.beside("beside upkeep", || measure("upkeep", dir, || searches.settle(index)))?;
@@ -323,8 +336,14 @@ fn time_start(index: &mut Index, dir: &Path, rng: &mut ChaCha8Rng) -> Result<()>
     Ok(())
 }
 
-fn time_removal(index: &mut Index, dir: &Path, count: usize, rng: &mut ChaCha8Rng) -> Result<()> {
-    let (searches, rows) = (Searches::new(index, rng)?, index.snapshot().count());
+fn time_removal(
+    searches: Searches,
+    index: &mut Index,
+    dir: &Path,
+    count: usize,
+    rng: &mut ChaCha8Rng,
+) -> Result<()> {
+    let rows = index.snapshot().count();
     let keys =
         rand::seq::index::sample(rng, rows, count).into_iter().map(|row| Key::of(&row.to_string()));
     let keys: Vec<_> = keys.collect();
@@ -339,12 +358,14 @@ fn time_removal(index: &mut Index, dir: &Path, count: usize, rng: &mut ChaCha8Rn
 }
 
 fn time_searches(
+    searches: Searches,
     index: &mut Index,
     commits: usize,
     retrain: bool,
     rng: &mut ChaCha8Rng,
 ) -> Result<()> {
-    let searches = Searches::new(index, rng)?;
+    let mut samples =
+        Vec::from_iter((0..commits).map(|_| sample(index, CHANGES * usize::from(!retrain), rng)));
     searches.beside("at first", || searches.idle(index, 5))?;
     searches.beside("idle", || searches.idle(index, 5))?;
     let mut commit = |index: &mut Index, shift| {
@@ -353,7 +374,7 @@ fn time_searches(
             change.regroup(|member| Some(cell_of(member.key) + shift))?;
             change.commit(b"")?;
         } else {
-            replace(index, CHANGES, rng)?;
+            replace(index, samples.pop().unwrap_or_default())?;
         }
         searches.settle(index)
     };

@@ -16,6 +16,8 @@ use super::{advise_memory, flush, system};
 use crate::disk::overwrites_lent_bytes;
 use crate::{Advice, File, fetch, is_unreadable};
 
+const MOST_WARMING_REQUESTS: usize = 2;
+
 pub(super) struct RealFile {
     path: PathBuf,
     /// `None` after [`File::close_descriptor`], until the next write.
@@ -91,10 +93,15 @@ impl RealFile {
 
     fn try_advise(&self, range: Range<u64>, advice: Advice) -> io::Result<()> {
         match advice {
-            Advice::Warm => map_pages(&self.map(range)?),
-            Advice::Hot => {
+            Advice::Warm | Advice::Hot => {
                 let bytes = self.map(range.clone())?;
-                let has_huge_pages = system::load_huge(&*self.reader()?, range).is_ok();
+                // Reading around the pages that searches have loaded takes a request for each gap,
+                // and the next search would queue behind them all. Reading afresh takes one.
+                if system::uncached_runs(&bytes) > MOST_WARMING_REQUESTS {
+                    self.try_advise(range.clone(), Advice::Cold)?;
+                }
+                let has_huge_pages =
+                    advice == Advice::Hot && system::load_huge(&*self.reader()?, range).is_ok();
                 map_pages(&bytes);
                 if has_huge_pages {
                     system::collapse(&bytes);

@@ -45,7 +45,7 @@ pub fn collapse(bytes: &[u8]) {
 /// Says whether the `bytes` mapped from `offset` are all cached, and if so moves them to the list
 /// that is evicted last.
 pub fn touch(file: &fs::File, offset: u64, bytes: &[u8]) -> bool {
-    let is_cached = is_cached(bytes);
+    let is_cached = uncached_runs(bytes) == 0;
     // The first use marks a page, and the second promotes it.
     for _ in 0..if is_cached { 2 } else { 0 } {
         // Populating counts as a use of small pages only, and one read as a use of a huge one.
@@ -55,13 +55,14 @@ pub fn touch(file: &fs::File, offset: u64, bytes: &[u8]) -> bool {
     is_cached
 }
 
+/// How many separate stretches of mapped `bytes` are not in the page cache.
 #[allow(unsafe_code)]
-fn is_cached(bytes: &[u8]) -> bool {
+pub fn uncached_runs(bytes: &[u8]) -> usize {
     let (start, len) = super::pages_of(bytes);
     let mut pages = vec![1u8; len.div_ceil(rustix::param::page_size())];
     // SAFETY: the range is mapped, and `pages` has the byte that the call writes for each page.
     unsafe { libc::mincore(start, len, pages.as_mut_ptr()) };
-    pages.iter().all(|state| state & 1 == 1)
+    pages.chunk_by(|a, b| a & 1 == b & 1).filter(|run| run[0] & 1 == 0).count()
 }
 
 /// Gives this thread a tenth of the usual share, and stops it from interrupting another as it wakes.

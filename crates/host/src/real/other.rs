@@ -32,3 +32,7 @@ pub fn cache_bytes() -> Option<u64> {
 }
 
 pub fn lower_priority() {}
+
+pub fn uncached_runs(_: &[u8]) -> usize {
+    0
+}

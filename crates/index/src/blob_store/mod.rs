@@ -20,7 +20,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::{Disk, fetch, fetch_all};
+use cellsync_host::{Disk, fetch, fetch_all, is_unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -366,7 +366,11 @@ impl BlobStore {
         let blobs = self.replaced.keys().map(|id| (*id, self.locations.get(id).copied()));
         let note = (label.note != self.label.note).then(|| label.note.clone());
         let commit = Commit { head: label.head.clone(), note, blobs: blobs.collect() };
-        self.journal.append(&commit, &mut self.reserve)
+        match self.journal.append(&commit, &mut self.reserve) {
+            // A checkpoint goes to new files, and so leaves a bad sector behind.
+            Err(error) if is_unreadable(&error) => self.checkpoint(label),
+            outcome => outcome,
+        }
     }
 
     fn checkpoint(&mut self, label: &Label) -> io::Result<()> {

@@ -221,11 +221,12 @@ impl SegmentFiles {
         segment.is_synced = false;
         // No one has seen the bytes of a failed write, so the next may take their place.
         if let Err(error) = segment.file.write_at(location.range().start, bytes) {
-            if is_unreadable(&error) {
-                // It can't change part of a page that it can't read, so it would fail every time.
-                self.seal(number);
+            if !is_unreadable(&error) || location.range().start == ALIGNMENT {
+                return Err(error);
             }
-            return Err(error);
+            // Part of a page that can't be read can't be written either. A new file has no such page.
+            self.seal(number);
+            return self.append(stream, bytes, checksum);
         }
         if !bytes.is_empty() {
             segment.size = location.range().end;

@@ -81,6 +81,18 @@ fn an_unreadable_sector_anywhere_is_survived_and_its_file_is_given_up() {
 }
 
 #[test]
+fn a_commit_succeeds_though_the_end_of_a_file_that_it_appends_to_is_unreadable() {
+    let (base, before) = used_disk(300);
+    for (path, size) in base.files() {
+        let (disk, mut model) = (base.copy(0), before.clone());
+        let mut index = open(&disk);
+        disk.break_sector(&path, size - 1).unwrap();
+        model.apply(&mut index, Change::inserting(900), 0).unwrap();
+        recover(&disk, index, &model);
+    }
+}
+
+#[test]
 fn a_sector_that_a_reader_found_unreadable_is_mended_without_a_scrub() {
     let (base, model) = used_disk(2300);
     // Readers map all that these hold. Other files also have blobs that only an open reads.

@@ -46,8 +46,11 @@ fn every_promise_holds_while_nodes_and_tablets_fail() {
 #[test]
 fn light_clients_lose_nothing_and_saved_results_can_be_joined() {
     let folder = tempfile::tempdir().unwrap();
-    let flags = "--clients 60 --captures 300 --dim 32 --kbps 2000 --nodes 2 --mode mixed";
+    let flags = "--clients 60 --captures 2000 --dim 32 --kbps 400 --nodes 3 --mode mixed --regions 3 \
+        --vectors 2000 --changes 300 --delay-ms 10 --cut-every-s 4 --cut-for-s 0.3 --memory-mb 0 \
+        --lose-node-at-s 4";
     let stdout = succeed(&format!("fleet load {flags} --json load.json"), &folder);
+    assert!(stdout.contains("TLS true") && !stdout.contains("too light"), "{stdout}");
     assert_eq!(succeed("fleet report load.json", &folder), stdout);
     assert!(succeed("fleet report load.json load.json", &folder).contains("Clients 120,"));
 

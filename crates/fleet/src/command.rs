@@ -28,8 +28,8 @@ pub struct FleetArgs {
 enum Other {
     /// Race writers and readers while nodes and tablets fail, and check every answer
     Faults(faults::Plan),
-    /// Load the cloud with thousands of light clients, and look for every capture afterwards
-    Load(load::Plan),
+    /// Put thousands of light clients through a shift change, and look for every capture afterwards
+    Load(Box<load::Plan>),
     /// Import, change and retrain full regions, and measure what the nodes spend
     Corpus(corpus::Plan),
     /// Find how many captures a day a region can share before a tablet falls behind
@@ -65,9 +65,9 @@ pub fn fleet(args: FleetArgs) -> Result<()> {
         Some(Other::Faults(plan)) => {
             publish(&plan.deployment.json, &None, || faults::run(plan).map(Outcome::Faults))
         }
-        Some(Other::Load(plan)) => {
-            publish(&plan.deployment.json, &None, || load::run(plan).map(Outcome::Load))
-        }
+        Some(Other::Load(plan)) => publish(&plan.shift.deployment.json, &plan.shift.html, || {
+            load::run(plan).map(Outcome::Load)
+        }),
         Some(Other::Corpus(plan)) => {
             publish(&plan.deployment.json, &None, || corpus::run(plan).map(Outcome::Corpus))
         }

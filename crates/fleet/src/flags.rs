@@ -16,9 +16,18 @@ pub struct Deployment {
     /// Keep stores, tablets and logs in this new folder [default: a temporary one]
     #[arg(long)]
     pub dir: Option<PathBuf>,
-    /// Use these running nodes (http://HOST:PORT, with CELLSYNC_ADMIN_KEY) instead of starting any
+    /// Use these running nodes (SCHEME://HOST:PORT, with CELLSYNC_ADMIN_KEY) instead of starting any
     #[arg(long, value_delimiter = ',', value_name = "URL")]
     pub cloud: Vec<String>,
+    /// The certificate authority of those nodes, as PEM
+    #[arg(long, value_name = "FILE", env = "CELLSYNC_CA")]
+    pub ca: Option<PathBuf>,
+    /// Give the tablets these URLs, such as a load balancer's [default: the nodes']
+    #[arg(long, value_delimiter = ',', value_name = "URL", requires = "cloud")]
+    pub balancer: Vec<String>,
+    /// Whether the nodes that it starts use TLS
+    #[arg(long, default_value_t = false, action = clap::ArgAction::Set)]
+    pub tls: bool,
     /// Give the nodes that it starts this store [default: a folder]
     #[arg(long, value_name = "URL", conflicts_with = "cloud")]
     pub store: Option<String>,
@@ -90,6 +99,12 @@ impl Part {
 
     pub fn total(self) -> u64 {
         self.place.map_or(1, |place| place.1)
+    }
+
+    /// Every part of its run, itself included.
+    pub fn all(self) -> impl Iterator<Item = Part> {
+        (1..=self.total())
+            .map(move |number| Part { place: self.place.map(|(_, total)| (number, total)) })
     }
 
     /// A name that no other part uses.

@@ -151,7 +151,7 @@ pub fn fingerprint(vector: &[f32]) -> u64 {
 }
 
 /// What the cloud says of a region.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[allow(missing_docs)]
 pub struct RegionState {
     pub version: u64,

@@ -6,6 +6,7 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -28,9 +29,11 @@ const PACKET_BYTES: usize = 1400;
 const BURST: Duration = Duration::from_millis(5);
 /// The most reads that can be on their way at once, in one direction of one connection.
 const IN_FLIGHT: usize = 256;
+/// The start of a TLS record of application data.
+const TLS_DATA: &[u8] = &[0x17, 0x03, 0x03];
 
 /// How good a link is.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Quality {
     /// Kilobits a second, each way, shared by all its connections. HTTP headers count.
     pub kbps: u32,
@@ -57,6 +60,12 @@ impl Quality {
     /// How long the link takes to carry some bytes.
     pub fn time_for(&self, bytes: u64) -> Duration {
         Duration::from_secs_f64(bytes as f64 / (f64::from(self.kbps) * 125.0))
+    }
+
+    /// What it carries each way, with its cuts taken into account.
+    pub fn mean_bytes_per_second(&self) -> f64 {
+        let up_share = self.cut_every.map_or(1.0, |up| up.div_duration_f64(up + self.cut_for));
+        f64::from(self.kbps) * 125.0 * up_share
     }
 
     fn read_bytes(&self) -> usize {
@@ -96,6 +105,20 @@ pub struct Usage {
     pub up_time: Duration,
 }
 
+impl Usage {
+    /// Its cuts and lost replies.
+    pub fn faults(&self) -> u64 {
+        self.cuts + self.lost_replies
+    }
+
+    pub(crate) fn count(&mut self, bytes: u64, direction: Direction) {
+        match direction {
+            Direction::Up => self.bytes_up += bytes,
+            Direction::Down => self.bytes_down += bytes,
+        }
+    }
+}
+
 /// One tablet's way to every node. It closes when dropped.
 pub struct Link {
     shared: Arc<Shared>,
@@ -119,7 +142,7 @@ struct Meter {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Direction {
+pub(crate) enum Direction {
     Up,
     Down,
 }
@@ -245,9 +268,10 @@ impl Shared {
                 node.set_nodelay(true)?;
                 let ((from_tablet, to_tablet), (from_node, to_node)) =
                     (tablet.split(), node.split());
+                let awaits_reply = AtomicBool::new(false);
                 tokio::try_join!(
-                    self.carry(from_tablet, to_node, Direction::Up),
-                    self.carry(from_node, to_tablet, Direction::Down),
+                    self.carry(from_tablet, to_node, Direction::Up, &awaits_reply),
+                    self.carry(from_node, to_tablet, Direction::Down, &awaits_reply),
                 )?;
             }
             _ => return Err(io::ErrorKind::NetworkUnreachable.into()),
@@ -261,6 +285,7 @@ impl Shared {
         mut from: ReadHalf<'_>,
         mut to: WriteHalf<'_>,
         direction: Direction,
+        awaits_reply: &AtomicBool,
     ) -> io::Result<()> {
         let (air, mut arrivals) = mpsc::channel(IN_FLIGHT);
         let transmit = async move {
@@ -269,7 +294,11 @@ impl Shared {
                 if from.read_buf(&mut packet).await? == 0 {
                     return Ok(());
                 }
-                let sent = self.reserve(&packet, direction)?;
+                let answers = awaits_reply.swap(direction == Direction::Up, Relaxed);
+                // Under TLS, a reply shows only as the first data after a request.
+                let starts_reply =
+                    packet.starts_with(b"HTTP/1.") || (answers && packet.starts_with(TLS_DATA));
+                let sent = self.reserve(packet.len() as u64, direction, starts_reply)?;
                 sleep_until(sent).await;
                 air.send((sent + self.quality.delay, packet)).await.map_err(io::Error::other)?;
             }
@@ -285,18 +314,16 @@ impl Shared {
     }
 
     /// Reserves air time for a packet and says when it will have left, or loses the reply it starts.
-    fn reserve(&self, packet: &[u8], direction: Direction) -> io::Result<Instant> {
+    fn reserve(&self, bytes: u64, direction: Direction, starts_reply: bool) -> io::Result<Instant> {
         let mut meter = self.meter.lock();
-        let starts_reply = direction == Direction::Down && packet.starts_with(b"HTTP/1.");
-        if starts_reply && meter.replies.random_bool(self.quality.lost_replies) {
+        if starts_reply
+            && direction == Direction::Down
+            && meter.replies.random_bool(self.quality.lost_replies)
+        {
             meter.usage.lost_replies += 1;
             return Err(io::ErrorKind::ConnectionReset.into());
         }
-        let bytes = packet.len() as u64;
-        match direction {
-            Direction::Up => meter.usage.bytes_up += bytes,
-            Direction::Down => meter.usage.bytes_down += bytes,
-        }
+        meter.usage.count(bytes, direction);
         let free_at = &mut meter.free_at[direction as usize];
         *free_at = (Instant::now() - BURST).max(*free_at) + self.quality.time_for(bytes);
         Ok(*free_at)

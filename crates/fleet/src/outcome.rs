@@ -13,7 +13,7 @@ use crate::report::Report;
 use crate::{corpus, faults, load, share};
 
 /// The version of the JSON form.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,7 +46,7 @@ impl Outcome {
     pub fn merge(&mut self, other: Outcome) -> Result<()> {
         match (self, other) {
             (Outcome::ShiftChange(ours), Outcome::ShiftChange(theirs)) => ours.merge(theirs)?,
-            (Outcome::Load(ours), Outcome::Load(theirs)) => ours.merge(theirs),
+            (Outcome::Load(ours), Outcome::Load(theirs)) => ours.merge(theirs)?,
             _ => bail!("only the parts of one shift change, or of one load, can be joined"),
         }
         Ok(())

@@ -86,13 +86,21 @@ pub fn uneven_regions(tablets: usize, regions: usize) -> Vec<usize> {
 
 /// Reads a region's state, its whole feed and some of its records, for the checker to judge.
 pub fn read_back<'a>(office: &Client, ids: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    read_records(office, ids).and_then(|()| read_feed(office))
+}
+
+pub fn read_records<'a>(office: &Client, ids: impl IntoIterator<Item = &'a String>) -> Result<()> {
     let region = &office.recorder.region;
     office.with_retries(|| office.region()).with_context(|| format!("can't read {region}"))?;
-    let mut cursor = Cursor::default();
-    let mut next_page = || office.with_retries(|| office.feed(&mut cursor));
-    while !next_page().with_context(|| format!("can't read the feed of {region}"))?.is_empty() {}
     for id in ids {
         office.with_retries(|| office.read(id)).with_context(|| format!("can't read {id}"))?;
     }
+    Ok(())
+}
+
+pub fn read_feed(office: &Client) -> Result<()> {
+    let (region, mut cursor) = (&office.recorder.region, Cursor::default());
+    let mut next_page = || office.with_retries(|| office.feed(&mut cursor));
+    while !next_page().with_context(|| format!("can't read the feed of {region}"))?.is_empty() {}
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::results::Work;
-use crate::harness::{Clock, Cloud};
+use crate::harness::{Clock, Cloud, Metrics};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 
@@ -20,8 +20,7 @@ pub fn measure(
     let watch = || -> Result<u64> {
         let mut peak = 0;
         loop {
-            let pages = cloud.metrics()?;
-            peak = pages.iter().map(|page| sum(page, "heap_bytes")).fold(peak, u64::max);
+            peak = cloud.metrics()?.heap_bytes.max(peak);
             if over.load(Relaxed) {
                 return Ok(peak);
             }
@@ -34,22 +33,15 @@ pub fn measure(
         over.store(true, Relaxed);
         (took, watcher.join().expect("watching doesn't panic"))
     });
-    let (took, before, after) = (took?, before.concat(), cloud.metrics()?.concat());
-    let grew = |series: &str| sum(&after, series).saturating_sub(sum(&before, series));
-    let calls = |kind| grew(&format!(r#"store_call_seconds_count{{kind="{kind}"}}"#));
+    let (took, Metrics { gets, puts, read_bytes, written_bytes, .. }) =
+        (took?, cloud.metrics()?.since(before));
     Ok(Work {
         name: name.to_owned(),
         took,
         heap_bytes: heap_bytes?,
-        gets: calls("get"),
-        puts: calls("put") + calls("create") + calls("list"),
-        read_bytes: grew("store_read_bytes_total"),
-        written_bytes: grew("store_written_bytes_total"),
+        gets,
+        puts,
+        read_bytes,
+        written_bytes,
     })
-}
-
-/// Adds up the lines of one series, in Prometheus's text format.
-fn sum(pages: &str, series: &str) -> u64 {
-    let start = format!("cellsync_{series} ");
-    pages.lines().filter_map(|line| line.strip_prefix(&start)?.parse::<u64>().ok()).sum()
 }

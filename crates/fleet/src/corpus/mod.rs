@@ -68,7 +68,7 @@ pub fn run(plan: &Plan) -> Result<Results> {
 fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
     let vectors = plan.source.open(plan.seed)?;
     let cloud = Cloud::open(harness, plan.nodes, vectors.dim())?;
-    let mut results = Results { nodes: cloud.addresses.len(), ..Results::default() };
+    let mut results = Results { nodes: cloud.endpoints.len(), ..Results::default() };
     let mut corpus = Corpus { plan, harness, cloud, vectors, rows: Rows(0), offices: Vec::new() };
     for &regions in &plan.regions {
         let size = Mutex::new(Size { vectors: regions as u64 * plan.vectors, ..Size::default() });
@@ -106,7 +106,7 @@ impl Corpus<'_> {
             Ok(office)
         };
         let work = self.measure("import", || {
-            for_each(&new, self.cloud.addresses.len(), import).map(|made| offices = made)
+            for_each(&new, self.cloud.endpoints.len(), import).map(|made| offices = made)
         })?;
         self.offices.extend(offices);
         Ok(work)

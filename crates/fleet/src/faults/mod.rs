@@ -17,7 +17,7 @@ use crate::check::check;
 use crate::data::{Clusters, Shape, Vectors};
 use crate::flags::{Deployment, Mode, count};
 use crate::harness::{
-    Client, Cloud, Confinement, Harness, Tablet, TabletProcess, for_each, resolve,
+    Client, Cloud, Confinement, Endpoint, Harness, Tablet, TabletProcess, for_each,
 };
 use crate::history::{Call, Imported};
 use crate::link::{Network, Quality};
@@ -128,8 +128,12 @@ impl Fleet<'_> {
             let (name, url) = spec.split_once('=').context("--remote-tablet takes NAME=URL")?;
             let key =
                 std::env::var("CELLSYNC_LOCAL_KEY").context("CELLSYNC_LOCAL_KEY isn't set")?;
-            let tablet =
-                Tablet::remote(name, &self.regions[0].office.recorder, resolve(url)?, &key);
+            let tablet = Tablet::remote(
+                name,
+                &self.regions[0].office.recorder,
+                Endpoint::resolve(url)?,
+                &key,
+            );
             tablet.sync()?;
             self.remote.push(tablet);
         }
@@ -168,12 +172,12 @@ impl Fleet<'_> {
             let client = |nodes: &[_]| -> Client {
                 self.cloud.client(&region.office.recorder, nodes, WRITE_TIMEOUT)
             };
-            for node in self.cloud.addresses.chunks(1) {
+            for node in self.cloud.endpoints.chunks(1) {
                 let (writer, reader) = (client(node), client(node));
                 jobs.push(Box::new(move |pace| region.write(&writer, pace)));
                 jobs.push(Box::new(move |pace| region.read(&reader, pace)));
             }
-            let follower = client(&self.cloud.addresses);
+            let follower = client(&self.cloud.endpoints);
             jobs.push(Box::new(move |pace| region.follow_feed(&follower, pace)));
         }
         for (region, tablet) in self.tablets() {

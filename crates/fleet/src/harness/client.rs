@@ -4,7 +4,6 @@
 //! timer only within a millisecond. It parses answers with types of its own, not the product's.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,14 +17,14 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use ureq::http::{Method, Request};
 
-use super::Clock;
+use super::endpoint::{agent, trusting};
+use super::{Clock, Endpoint};
 use crate::data::Vectors;
 use crate::history::{
     Answer, Call, Event, Failure, Filter, Found, History, Hit, Party, Record, RegionState, Status,
     Stored, Time, fingerprint,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The `k` of every search.
 const TOP: usize = 10;
@@ -58,7 +57,7 @@ pub struct Client {
     /// Whether the party may be killed by something that doesn't write to the history.
     pub silence_is_outage: bool,
     agent: ureq::Agent,
-    addresses: Vec<SocketAddr>,
+    endpoints: Vec<Endpoint>,
     current: AtomicUsize,
     authorization: String,
     /// How long it goes on repeating a call that is safe to repeat.
@@ -76,7 +75,7 @@ impl Client {
     pub fn new(
         party: Party,
         recorder: Arc<Recorder>,
-        addresses: Vec<SocketAddr>,
+        (endpoints, ca_pem): (&[Endpoint], Option<&[u8]>),
         key: &str,
         timeout: Duration,
     ) -> Client {
@@ -84,8 +83,8 @@ impl Client {
             party,
             recorder,
             silence_is_outage: false,
-            agent: agent(timeout),
-            addresses,
+            agent: agent(timeout, trusting(ca_pem)),
+            endpoints: endpoints.to_vec(),
             current: AtomicUsize::new(0),
             authorization: format!("Bearer {key}"),
             patience: timeout.max(Duration::from_secs(120)),
@@ -120,27 +119,34 @@ impl Client {
 
     /// The next page of the feed. It is empty at the end.
     pub fn feed(&self, cursor: &mut Cursor) -> Answer<Vec<Stored>> {
+        let skipped = cursor.skipped;
+        let page = self.recorded(
+            || self.feed_page(&mut cursor.after),
+            |answer| Call::Feed { skipped, answer },
+        )?;
+        cursor.skipped += page.len();
+        Ok(page)
+    }
+
+    /// The page that follows the cursor `after`, which it moves on. It is not recorded.
+    pub fn feed_page(&self, after: &mut Option<String>) -> Answer<Vec<Stored>> {
         #[derive(Deserialize)]
         struct Page {
             captures: Vec<Incoming<String>>,
             next: Value,
         }
-        let after = cursor.after.as_ref().map_or(String::new(), |after| format!("&after={after}"));
-        let path = self.region_path(&format!("/captures?limit={FEED_PAGE}&encoding=base64{after}"));
-        let skipped = cursor.skipped;
-        let call = || {
-            let page: Page = self.ask(Method::GET, &path, &[])?;
-            let next = page.next.as_str().map_or_else(|| page.next.to_string(), escape);
-            let captures = page.captures.into_iter().map(|capture| {
-                let bytes = BASE64_STANDARD.decode(&capture.vector);
-                let bytes = bytes.map_err(|error| Failure::Malformed(error.to_string()))?;
-                Ok(stored(capture.id, &bytemuck::pod_collect_to_vec(&bytes), capture.payload))
-            });
-            let captures = captures.collect::<Answer<Vec<_>>>()?;
-            *cursor = Cursor { after: Some(next), skipped: skipped + captures.len() };
-            Ok(captures)
-        };
-        self.recorded(call, |answer| Call::Feed { skipped, answer })
+        let from =
+            after.as_ref().map_or(String::new(), |after| format!("&after={}", escape(after)));
+        let path = self.region_path(&format!("/captures?limit={FEED_PAGE}&encoding=base64{from}"));
+        let page: Page = self.ask(Method::GET, &path, &[])?;
+        let captures = page.captures.into_iter().map(|capture| {
+            let bytes = BASE64_STANDARD.decode(&capture.vector);
+            let bytes = bytes.map_err(|error| Failure::Malformed(error.to_string()))?;
+            Ok(stored(capture.id, &bytemuck::pod_collect_to_vec(&bytes), capture.payload))
+        });
+        let captures = captures.collect::<Answer<_>>()?;
+        *after = Some(page.next.as_str().map_or_else(|| page.next.to_string(), str::to_owned));
+        Ok(captures)
     }
 
     pub fn read(&self, id: &str) -> Answer<Option<Stored>> {
@@ -279,7 +285,7 @@ impl Client {
         let current = self.current.load(Relaxed);
         let request = Request::builder()
             .method(method)
-            .uri(format!("http://{}{path}", self.addresses[current]))
+            .uri(format!("{}{path}", self.endpoints[current].url))
             .header("authorization", &self.authorization)
             .header("content-type", "application/json");
         let exchange = || -> Result<_, ureq::Error> {
@@ -297,39 +303,10 @@ impl Client {
             Err(error) => Failure::Silent(error.to_string()),
         };
         if !failure.changed_nothing() {
-            self.current.store((current + 1) % self.addresses.len(), Relaxed);
+            self.current.store((current + 1) % self.endpoints.len(), Relaxed);
         }
         Err(failure)
     }
-}
-
-/// Whether a process answers its health check.
-pub fn is_ready(address: SocketAddr) -> bool {
-    let answer = agent(Duration::from_secs(5)).get(format!("http://{address}/healthz")).call();
-    answer.is_ok_and(|response| response.status().is_success())
-}
-
-/// A node's page of metrics.
-pub fn metrics(node: SocketAddr, key: &str) -> Result<String, ureq::Error> {
-    let request = agent(Duration::from_secs(60)).get(format!("http://{node}/metrics"));
-    let mut response = request.header("authorization", format!("Bearer {key}")).call()?;
-    match response.status() {
-        status if status.is_success() => response.body_mut().read_to_string(),
-        status => Err(ureq::Error::StatusCode(status.as_u16())),
-    }
-}
-
-fn agent(timeout: Duration) -> ureq::Agent {
-    // An overall timeout would cost a thread for each request.
-    let config = ureq::Agent::config_builder()
-        .proxy(None)
-        .http_status_as_error(false)
-        .max_idle_connections_per_host(8)
-        .max_idle_age(Duration::from_secs(4))
-        .timeout_connect(Some(timeout.min(CONNECT_TIMEOUT)))
-        .timeout_per_read(Some(timeout))
-        .timeout_per_write(Some(timeout));
-    config.build().new_agent()
 }
 
 fn encode(body: &impl Serialize) -> Vec<u8> {

@@ -1,6 +1,6 @@
 //! The cloud of a run: nodes that it starts, or ones that it is given.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +13,8 @@ use cellsync_server::{Key, Vector};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::client::metrics;
-use super::{Client, Confinement, Harness, Recorder, Server, for_each};
+use super::endpoint::{agent, trusting, urls};
+use super::{Client, Confinement, Endpoint, Harness, Metrics, Recorder, Server, for_each};
 use crate::data::Vectors;
 use crate::flags::Part;
 use crate::history::{History, Imported, Party};
@@ -22,6 +22,8 @@ use crate::history::{History, Imported, Party};
 /// How long the back office waits for an answer.
 const OFFICE_TIMEOUT: Duration = Duration::from_secs(300);
 const BARRIER_LIMIT: Duration = Duration::from_secs(3600);
+const BARRIER_POLL: Duration = Duration::from_millis(100);
+const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 const IMPORT_THREADS: usize = 6;
 /// The rows that one thread imports at a time.
 const IMPORT_ROWS: u64 = 32_768;
@@ -31,9 +33,12 @@ pub struct Cloud<'a> {
     harness: &'a Harness,
     /// The nodes that the run started, if any.
     pub nodes: Vec<Node>,
-    /// As the nodes name each other.
-    pub urls: Vec<String>,
-    pub addresses: Vec<SocketAddr>,
+    /// Every node, as the nodes name each other.
+    pub endpoints: Vec<Endpoint>,
+    /// What tablets are given: the same, or a balancer in front of them.
+    pub for_tablets: Vec<Endpoint>,
+    pub ca_file: Option<PathBuf>,
+    pub ca_pem: Option<Vec<u8>>,
     pub admin: cellsync_cloud::Client,
     key: Key,
     dim: usize,
@@ -47,27 +52,43 @@ pub struct Node {
 impl<'a> Cloud<'a> {
     /// Starts `nodes` nodes, unless the deployment names running ones, and sets the collection up.
     pub fn open(harness: &'a Harness, nodes: usize, dim: usize) -> Result<Cloud<'a>> {
-        let (key, nodes, urls): (_, _, Vec<_>) = if harness.deployment.cloud.is_empty() {
+        let deployment = &harness.deployment;
+        let resolve = |urls: &[String]| {
+            urls.iter().map(|url| Endpoint::resolve(url)).collect::<Result<Vec<_>>>()
+        };
+        let (key, nodes, endpoints, ca_file) = if deployment.cloud.is_empty() {
             let key = Key::generate(&Host::real());
             let nodes =
                 for_each(&vec![(); nodes], nodes, |index, ()| Node::start(harness, index, &key))?;
-            let urls = nodes.iter().map(|node| urls(&[node.server.address])).collect();
-            (key, nodes, urls)
+            let endpoints = nodes.iter().map(|node| node.server.endpoint.clone()).collect();
+            // A copy, as a fault test empties the nodes' caches.
+            let ca_file = deployment.tls.then(|| harness.folder().join("ca.pem"));
+            ca_file
+                .iter()
+                .try_for_each(|file| fs::copy(nodes[0].cache.join("ca.pem"), file).map(drop))?;
+            (key, nodes, endpoints, ca_file)
         } else {
             let key =
                 std::env::var("CELLSYNC_ADMIN_KEY").context("--cloud needs CELLSYNC_ADMIN_KEY")?;
-            let urls =
-                harness.deployment.cloud.iter().map(|url| url.trim_end_matches('/').to_owned());
-            (key.parse()?, Vec::new(), urls.collect())
+            (key.parse()?, Vec::new(), resolve(&deployment.cloud)?, deployment.ca.clone())
         };
-        let addresses = urls.iter().map(|url| resolve(url)).collect::<Result<_>>()?;
-        let admin = cellsync_cloud::Client::new(&urls.join(","), key.clone(), None)?;
+        let mut for_tablets = resolve(&deployment.balancer)?;
+        if for_tablets.is_empty() {
+            for_tablets.clone_from(&endpoints);
+        }
+        let needs_ca = endpoints.iter().chain(&for_tablets).any(Endpoint::has_tls);
+        ensure!(ca_file.is_some() || !needs_ca, "https:// needs --ca, such as a node's ca.pem");
+        let read = |file: &PathBuf| {
+            fs::read(file).with_context(|| format!("can't read {}", file.display()))
+        };
+        let ca_pem = ca_file.as_ref().map(read).transpose()?;
+        let admin = cellsync_cloud::Client::new(&urls(&endpoints), key.clone(), ca_pem.as_deref())?;
         let collection = CollectionSettings { dim: Some(dim), ..CollectionSettings::default() };
         harness
             .runtime
             .block_on(admin.put_collection(&collection))
             .context("can't set the collection")?;
-        Ok(Cloud { harness, nodes, urls, addresses, admin, key, dim })
+        Ok(Cloud { harness, nodes, endpoints, for_tablets, ca_file, ca_pem, admin, key, dim })
     }
 
     /// Makes a region of the `imported` records, and gives the client of its back office.
@@ -84,7 +105,11 @@ impl<'a> Cloud<'a> {
             History { region: region.clone(), shares, imported: imported.clone(), tablets, events };
         let (clock, vectors, history) = (self.harness.clock, vectors.clone(), Mutex::new(history));
         let recorder = Arc::new(Recorder { region, clock, vectors, history });
-        let office = self.client(&recorder, &self.nodes_for(&recorder.region), OFFICE_TIMEOUT);
+        let office = self.client(
+            &recorder,
+            &in_order_for(&recorder.region, &self.endpoints),
+            OFFICE_TIMEOUT,
+        );
         office.set_sharing(shares).with_context(|| format!("can't create {}", recorder.region))?;
         if !imported.rows.is_empty() {
             let import = self.import(&recorder, &imported);
@@ -93,21 +118,15 @@ impl<'a> Cloud<'a> {
         Ok(office)
     }
 
-    /// The nodes in the order that `name` tries them. If all began with one node, they would crowd it.
-    pub fn nodes_for(&self, name: &str) -> Vec<SocketAddr> {
-        let mut nodes = self.addresses.clone();
-        nodes.rotate_left(xxh3_64(name.as_bytes()) as usize % self.addresses.len());
-        nodes
-    }
-
     /// A client of some of the nodes.
-    pub fn client(
-        &self,
-        region: &Arc<Recorder>,
-        nodes: &[SocketAddr],
-        timeout: Duration,
-    ) -> Client {
-        Client::new(Party::Cloud, region.clone(), nodes.to_vec(), self.key.expose(), timeout)
+    pub fn client(&self, region: &Arc<Recorder>, nodes: &[Endpoint], timeout: Duration) -> Client {
+        Client::new(
+            Party::Cloud,
+            region.clone(),
+            (nodes, self.ca_pem.as_deref()),
+            self.key.expose(),
+            timeout,
+        )
     }
 
     /// Enrols each named device in its region, and gives their tokens.
@@ -133,10 +152,23 @@ impl<'a> Cloud<'a> {
         }
     }
 
-    /// Each node's page of metrics.
-    pub fn metrics(&self) -> Result<Vec<String>> {
-        let read = |&node| metrics(node, self.key.expose()).context("can't read a node's metrics");
-        self.addresses.iter().map(read).collect()
+    pub fn metrics_of(&self, node: &Endpoint) -> Result<Metrics> {
+        let read = || -> Result<Metrics> {
+            let request = agent(METRICS_TIMEOUT, trusting(self.ca_pem.as_deref()))
+                .get(format!("{}/metrics", node.url));
+            let mut reply =
+                request.header("authorization", format!("Bearer {}", self.key.expose())).call()?;
+            ensure!(reply.status().is_success(), "it answers {}", reply.status());
+            Ok(Metrics::parse(&reply.body_mut().read_to_string()?))
+        };
+        read().with_context(|| format!("can't read the metrics of {}", node.url))
+    }
+
+    /// The sum of every node's counters.
+    pub fn metrics(&self) -> Result<Metrics> {
+        self.endpoints
+            .iter()
+            .try_fold(Metrics::default(), |sum, node| Ok(sum.plus(self.metrics_of(node)?)))
     }
 
     /// Waits until every part has called this for `stage`. Each leaves a record in one
@@ -159,7 +191,7 @@ impl<'a> Cloud<'a> {
                         self.harness.clock.now() < deadline,
                         "part {other} never reached {stage}"
                     );
-                    tokio::time::sleep(Duration::from_millis(500)).await;
+                    tokio::time::sleep(BARRIER_POLL).await;
                 }
             }
             Ok(())
@@ -169,8 +201,8 @@ impl<'a> Cloud<'a> {
     fn import(&self, region: &Recorder, imported: &Imported) -> Result<()> {
         let rows = &imported.rows;
         let (runtime, name) = (&self.harness.runtime, &region.region);
-        let nodes = urls(&self.nodes_for(name));
-        let admin = cellsync_cloud::Client::new(&nodes, self.key.clone(), None)?;
+        let nodes = urls(&in_order_for(name, &self.endpoints));
+        let admin = cellsync_cloud::Client::new(&nodes, self.key.clone(), self.ca_pem.as_deref())?;
         let count = rows.end - rows.start;
         let bar = self.harness.begin(format_args!("importing {count} vectors into {name}"), count);
         let starts = Vec::from_iter(rows.clone().step_by(IMPORT_ROWS as usize));
@@ -208,15 +240,9 @@ impl Node {
     }
 }
 
-/// The address of `http://HOST:PORT`.
-pub fn resolve(url: &str) -> Result<SocketAddr> {
-    let host = url.strip_prefix("http://").with_context(|| format!("{url} must be http://"))?;
-    let found = host.trim_end_matches('/').to_socket_addrs();
-    let mut found = found.with_context(|| format!("can't find the host and port of {url}"))?;
-    found.find(SocketAddr::is_ipv4).with_context(|| format!("{url} has no IPv4 address"))
-}
-
-/// Addresses as the commands take them.
-pub fn urls(addresses: &[SocketAddr]) -> String {
-    Vec::from_iter(addresses.iter().map(|address| format!("http://{address}"))).join(",")
+/// The endpoints in the order that `name` tries them. If all began with one, they would crowd it.
+pub fn in_order_for(name: &str, endpoints: &[Endpoint]) -> Vec<Endpoint> {
+    let mut order = endpoints.to_vec();
+    order.rotate_left(xxh3_64(name.as_bytes()) as usize % endpoints.len());
+    order
 }

@@ -3,6 +3,8 @@
 mod client;
 mod cloud;
 mod confinement;
+mod endpoint;
+mod metrics;
 mod server;
 mod tablet;
 
@@ -23,8 +25,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::flags::Deployment;
 use crate::history::Time;
 pub use client::{Client, Cursor, Recorder};
-pub use cloud::{Cloud, Node, resolve};
+pub use cloud::{Cloud, Node};
 pub use confinement::{Confinement, Footprint, MemoryCap, allowed_cores, disk_bytes};
+pub use endpoint::Endpoint;
+pub use metrics::Metrics;
 use server::Server;
 pub use tablet::{Tablet, TabletProcess};
 
@@ -139,7 +143,12 @@ impl Harness {
             Command::new(binary.map_or_else(std::env::current_exe, std::path::absolute)?);
         configure(command.arg(subcommand));
         let log = self.folder().join(format!("{name}.log"));
-        let server = Arc::new(Server::new(command, confinement, log)?);
+        let server = Arc::new(Server::new(
+            command,
+            confinement,
+            log,
+            subcommand == "cloud" && self.deployment.tls,
+        )?);
         self.resources.servers.lock().push(server.clone());
         Ok(server)
     }

@@ -1,7 +1,7 @@
 //! A `cellsync` process that serves HTTP, and can be killed, paused and started again.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -11,14 +11,14 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpSocket;
 
-use super::client::is_ready;
+use super::Endpoint;
 use super::confinement::{Confinement, Footprint};
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 const LOG_LINES_SHOWN: usize = 12;
 
 pub struct Server {
-    pub address: SocketAddr,
+    pub endpoint: Endpoint,
     /// Bound, but never listening: it keeps the port ours while the process is down.
     _reservation: TcpSocket,
     command: Mutex<Command>,
@@ -29,23 +29,32 @@ pub struct Server {
 
 impl Server {
     /// Completes `command` with a `--listen` address. Its output is appended to `log`.
-    pub fn new(mut command: Command, confinement: Confinement, log: PathBuf) -> Result<Server> {
+    pub fn new(
+        mut command: Command,
+        confinement: Confinement,
+        log: PathBuf,
+        tls: bool,
+    ) -> Result<Server> {
         let reservation = TcpSocket::new_v4()?;
         reservation.set_reuseaddr(true)?;
         reservation.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let address = reservation.local_addr()?;
         let output = File::options().create(true).append(true).open(&log)?;
         command.args(["--listen", &address.to_string()]);
+        if tls {
+            command.args(["--tls-name", "localhost"]);
+        }
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
         let (command, child) = (Mutex::new(command), Mutex::new(None));
-        Ok(Server { address, _reservation: reservation, command, confinement, log, child })
+        let endpoint = Endpoint::new(address, tls);
+        Ok(Server { endpoint, _reservation: reservation, command, confinement, log, child })
     }
 
     /// Starts the process, and waits until it says that it is ready.
     pub fn start(&self) -> Result<()> {
         let started = Instant::now();
         *self.child.lock() = Some(self.confinement.spawn(&mut self.command.lock())?);
-        while !is_ready(self.address) {
+        while !self.endpoint.is_ready() {
             self.check_alive()?;
             if started.elapsed() > START_LIMIT {
                 bail!("a process wasn't ready after {START_LIMIT:?}{}", self.log_tail());
@@ -76,12 +85,21 @@ impl Server {
         self.confinement.memory.iter().for_each(|cap| cap.release());
     }
 
-    /// Freezes the process for a while. Its connections stay open and say nothing.
+    /// Stops the process where it is. Its connections stay open and say nothing.
+    pub fn freeze(&self) -> Result<()> {
+        self.signal(Signal::STOP)
+    }
+
+    /// Freezes the process for a while.
     pub fn pause(&self, time: Duration) -> Result<()> {
-        let pid = self.child.lock().as_ref().map(Pid::from_child).context("it isn't running")?;
-        kill_process(pid, Signal::STOP)?;
+        self.freeze()?;
         std::thread::sleep(time);
-        Ok(kill_process(pid, Signal::CONT)?)
+        self.signal(Signal::CONT)
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        let pid = self.child.lock().as_ref().map(Pid::from_child).context("it isn't running")?;
+        Ok(kill_process(pid, signal)?)
     }
 
     pub fn footprint(&self) -> Option<Footprint> {

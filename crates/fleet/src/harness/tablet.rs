@@ -1,6 +1,5 @@
 //! A tablet as its technician sees it, and the process and link that play one.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,9 +8,10 @@ use anyhow::{Context, Result, ensure};
 use cellsync_host::Host;
 use cellsync_server::Key;
 
-use super::cloud::urls;
+use super::cloud::in_order_for;
 use super::confinement::disk_bytes;
-use super::{Client, Cloud, Confinement, Harness, Recorder, Server};
+use super::endpoint::urls;
+use super::{Client, Cloud, Confinement, Endpoint, Harness, Recorder, Server};
 use crate::data::FIRST_QUERY;
 use crate::history::Call;
 use crate::link::{Link, Quality};
@@ -29,8 +29,8 @@ pub struct Tablet {
 
 impl Tablet {
     /// A tablet that something else runs. It is taken to be down whenever it doesn't answer.
-    pub fn remote(name: &str, region: &Arc<Recorder>, address: SocketAddr, key: &str) -> Tablet {
-        let mut tablet = Tablet::new(name, region, address, key, REMOTE_SYNC_LIMIT);
+    pub fn remote(name: &str, region: &Arc<Recorder>, endpoint: Endpoint, key: &str) -> Tablet {
+        let mut tablet = Tablet::new(name, region, endpoint, key, REMOTE_SYNC_LIMIT);
         tablet.client.silence_is_outage = true;
         tablet
     }
@@ -38,12 +38,12 @@ impl Tablet {
     fn new(
         name: &str,
         region: &Arc<Recorder>,
-        address: SocketAddr,
+        endpoint: Endpoint,
         key: &str,
         sync_limit: Duration,
     ) -> Tablet {
         let (party, timeout) = (region.enter_tablet(name), sync_limit + Duration::from_secs(2));
-        let client = Client::new(party, region.clone(), vec![address], key, timeout);
+        let client = Client::new(party, region.clone(), (&[endpoint], None), key, timeout);
         Tablet { name: name.into(), client, sync_limit }
     }
 
@@ -89,14 +89,19 @@ impl TabletProcess {
     ) -> Result<TabletProcess> {
         let name = format!("{}{name}", harness.deployment.prefix);
         let token = cloud.enroll(&[(name.clone(), region.region.clone())])?.concat();
-        let link = Link::open(harness.runtime.handle(), &cloud.nodes_for(&name), quality, seed)?;
+        let nodes = in_order_for(&name, &cloud.for_tablets);
+        let addresses = Vec::from_iter(nodes.iter().map(|node| node.address));
+        let link = Link::open(harness.runtime.handle(), &addresses, quality, seed)?;
+        let ports = link.addresses().iter().zip(&nodes);
+        let ports = Vec::from_iter(ports.map(|(&port, node)| Endpoint::new(port, node.has_tls())));
         let (folder, key) = (harness.folder().join(&name), Key::generate(&Host::real()));
         let server = harness.server(&name, "device", confinement, |command| {
-            command.arg("--dir").arg(&folder).args(["--cloud", &urls(link.addresses())]);
+            command.arg("--dir").arg(&folder).args(["--cloud", &urls(&ports)]);
+            command.envs(cloud.ca_file.iter().map(|file| ("CELLSYNC_CA", file)));
             command.env("CELLSYNC_TOKEN", token).env("CELLSYNC_LOCAL_KEY", key.expose());
         })?;
         server.start()?;
-        let tablet = Tablet::new(&name, region, server.address, key.expose(), SYNC_LIMIT);
+        let tablet = Tablet::new(&name, region, server.endpoint.clone(), key.expose(), SYNC_LIMIT);
         Ok(TabletProcess { tablet, server, link, folder })
     }
 

@@ -1,154 +1,200 @@
-//! The cloud's side of a shift change, at the scale of a whole fleet: thousands of light clients
-//! that each upload real captures at a tablet's pace. Afterwards every capture is looked for.
+//! The cloud's side of a shift change, at the scale of a whole fleet.
+//!
+//! It is an ordinary [shift change](crate::shift) of a few real tablets, whose regions also have
+//! thousands of [light clients](client). Afterwards every capture is looked for.
 
+mod captures;
 mod client;
+mod clients;
+mod meter;
+mod nodes;
+mod online;
+mod radio;
 mod results;
-mod route;
+mod summary;
+mod transport;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::Result;
-use cellsync_protocol::StreamId;
+use anyhow::{Result, ensure};
+use clap::value_parser;
 use parking_lot::Mutex;
-use rand::RngExt;
-use tokio::task::JoinSet;
 
-use crate::check::{Promise, check};
-use crate::flags::{Deployment, Mode, Part, Source, count};
-use crate::harness::{Cloud, Harness, for_each};
-use crate::traffic::{Rows, random, read_back, uneven_regions};
-use client::{Conditions, LightClient};
+use crate::flags::count;
+use crate::harness::{Clock, Harness};
+use crate::history::Time;
+use crate::link::Quality;
+use crate::shift::{self, Shift};
+use captures::{Captures, FeedCheck, PLACE_BITS};
+use clients::Clients;
 pub use results::Results;
-use route::Network;
+use transport::Destinations;
 
-/// The clients start within this time of each other.
-const RAMP: Duration = Duration::from_secs(3);
-/// How many regions are set up, or read back, at once.
-const THREADS: usize = 8;
+/// One client in this many is in the first region.
+const HOT_REGION_EVERY: usize = 10;
 
+// A region of this size, with this many changes, brings a tablet as many bytes as one of 2M vectors
+// does with 3,600 changes, whose retrain moves far more records.
 #[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+#[command(
+    mut_arg("vectors", |flag| flag.default_value("10000")),
+    mut_arg("changes", |flag| flag.default_value("4200")),
+    mut_arg("changes_per_write", |flag| flag.default_value("50")),
+    mut_arg("captures", |flag| flag.default_value("3600")),
+    mut_arg("regions", |flag| flag.default_value("10").help("Regions of this part. The first part's first has a tenth of all the clients")),
+    mut_arg("tablets", |flag| flag.default_value("2").help("Real tablets among the clients")),
+    mut_arg("cores", |flag| flag.default_value("2")),
+    mut_arg("memory_mb", |flag| flag.default_value("256")),
+    mut_arg("idle_s", |flag| flag.default_value("0")),
+    mut_arg("searches_per_s", |flag| flag.default_value("5")),
+    mut_arg("tls", |flag| flag.default_value("true")),
+    mut_arg("preset", |flag| flag.hide(true)),
+    mut_arg("html", |flag| flag.hide(true)),
+)]
 pub struct Plan {
-    /// Decides the vectors, and when each client starts
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// Light clients, each enrolled as a tablet and with a connection of its own
+    /// Light clients, each enrolled as a tablet and with a link of its own
     #[arg(long, default_value_t = 500, value_parser = count())]
     clients: usize,
-    /// Regions. The first have the most clients
-    #[arg(long, default_value_t = 4, value_parser = count())]
-    regions: usize,
-    /// Vectors in each region at the start
-    #[arg(long, default_value_t = 1_000)]
-    vectors: u32,
-    #[command(flatten)]
-    source: Source,
-    /// What regions do with captures
-    #[arg(long, value_enum, default_value_t = Mode::Hold)]
-    mode: Mode,
-    /// Captures that each client uploads
-    #[arg(long, default_value_t = 1_000, value_parser = count())]
-    captures: usize,
-    /// The rate at which each sends
-    #[arg(long, default_value_t = 200, value_parser = count())]
-    kbps: usize,
-    /// Seconds after which a client starts no new upload, and fails the test
-    #[arg(long, default_value_t = 600)]
+    /// Seconds after which a client that hasn't caught up and drained fails the test
+    #[arg(long, default_value_t = 900)]
     limit_s: u32,
-    /// Cloud nodes to start
-    #[arg(long, default_value_t = 1, value_parser = count())]
-    nodes: usize,
+    /// Afterwards stay online on steady links, this long with no change and as long with changes
+    #[arg(long, default_value_t = 0)]
+    online_s: u32,
+    /// Freeze one of the nodes that it starts at this moment, as if its machine were lost
+    #[arg(long, conflicts_with = "cloud")]
+    lose_node_at_s: Option<u32>,
+    /// The most that a client sends at a time. A real link's packets have 1400, and cost more to take
+    #[arg(long, default_value_t = 8400, value_parser = value_parser!(u16).range(500..))]
+    burst_bytes: u16,
     #[command(flatten)]
-    part: Part,
-    #[command(flatten)]
-    pub deployment: Deployment,
+    pub shift: shift::plan::Plan,
+}
+
+/// The light clients and regions of all the parts. Every part works it out alike from its flags.
+struct Layout {
+    prefix: String,
+    regions: Vec<String>,
+    clients: usize,
+    /// Of each client.
+    captures: u64,
+}
+
+impl Layout {
+    fn new(plan: &Plan) -> Layout {
+        let shift::plan::Plan { part, regions, captures, ref deployment, .. } = plan.shift;
+        let prefix = deployment.prefix.clone();
+        let names = part.all().flat_map(|part| (0..regions).map(move |i| part.name("region", i)));
+        let regions = names.map(|name| format!("{prefix}{name}")).collect();
+        let clients = plan.clients * part.total() as usize;
+        Layout { prefix, regions, clients, captures: captures.into() }
+    }
+
+    fn client_name(&self, client: usize) -> String {
+        format!("{}client-{client}", self.prefix)
+    }
+
+    /// Consecutive clients are in different regions, so each part has clients in all of them.
+    fn region_of(&self, client: usize) -> usize {
+        let every = HOT_REGION_EVERY.min(self.regions.len());
+        match (client / every, client % every) {
+            (_, 0) => 0,
+            (round, _) => 1 + (client - round - 1) % (self.regions.len() - 1),
+        }
+    }
+}
+
+/// What all the clients of this part share.
+struct Shared {
+    layout: Layout,
+    captures: Captures,
+    destinations: Arc<Destinations>,
+    link: Quality,
+    clock: Clock,
+    reconnected: OnceLock<Time>,
+    /// How many captures have been confirmed, for the progress bar.
+    confirmed: AtomicU64,
+    results: Mutex<Results>,
+}
+
+impl Shared {
+    /// The time since the reconnection.
+    fn elapsed(&self) -> Duration {
+        self.reconnected.get().map_or(Duration::ZERO, |&moment| self.clock.now() - moment)
+    }
 }
 
 /// Runs the load and checks it.
 pub fn run(plan: &Plan) -> Result<Results> {
-    Harness::run(&plan.deployment, |harness| drive(plan, harness))
+    ensure!(plan.shift.captures < 1 << PLACE_BITS, "--captures must be under {}", 1 << PLACE_BITS);
+    ensure!(plan.lose_node_at_s.is_none() || plan.shift.nodes > 1, "losing a node takes two");
+    Harness::run(&plan.shift.deployment, |harness| drive(plan, harness))
 }
 
 fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
-    let vectors = plan.source.open(plan.seed)?;
-    let cloud = Cloud::open(harness, plan.nodes, vectors.dim())?;
-    let mut rows = Rows::of_part(plan.part);
-    let imports = Vec::from_iter((0..plan.regions).map(|_| rows.take(plan.vectors.into())));
-    let offices = for_each(&imports, THREADS, |index, imported| {
-        let name = plan.part.name("region", index);
-        cloud.create_region(
-            &name,
-            plan.mode.shares(index),
-            &vectors,
-            crate::history::Imported::new(imported.clone()),
-        )
-    })?;
-
-    harness.log(format_args!("enrolling {} clients", plan.clients));
-    // The last ones are the regions' sentries.
-    let homes =
-        [uneven_regions(plan.clients, plan.regions), Vec::from_iter(0..plan.regions)].concat();
-    let devices = Vec::from_iter(homes.iter().enumerate().map(|(index, &home)| {
-        let name = format!("{}{}", plan.deployment.prefix, plan.part.name("client", index));
-        (name, offices[home].recorder.region.clone())
-    }));
-    let tokens = cloud.enroll(&devices)?;
-
-    cloud.barrier("start", plan.part)?;
-    let news = format_args!("uploading {} captures each, at {} kbps", plan.captures, plan.kbps);
-    let bar = harness.begin(news, (plan.clients * plan.captures) as u64);
-    let conditions = Arc::new(Conditions {
-        network: Network {
-            http: reqwest::Client::builder().no_proxy().build()?,
-            urls: cloud.urls.clone(),
-            bytes_per_second: plan.kbps as f64 * 125.0,
-        },
-        began: harness.clock.now(),
-        limit: Duration::from_secs(plan.limit_s.into()),
-        drained: AtomicBool::new(false),
-        results: Mutex::new(Results::new(plan.clients, plan.regions, cloud.urls.len())),
-        bar,
+    let shift = Shift::set_up(&plan.shift, harness)?;
+    let (cloud, layout) = (&shift.cloud, Layout::new(plan));
+    let shared = Arc::new(Shared {
+        results: Mutex::new(Results::new(plan, &layout, cloud)),
+        layout,
+        captures: Captures::new(&*shift.vectors),
+        destinations: Arc::new(Destinations::new(&cloud.for_tablets, cloud.ca_pem.as_deref())?),
+        link: plan.shift.link(),
+        clock: harness.clock,
+        reconnected: OnceLock::new(),
+        confirmed: AtomicU64::new(0),
     });
-    let (mut clients, mut sentries) = (JoinSet::new(), JoinSet::new());
-    for (((name, _), token), home) in devices.into_iter().zip(tokens).zip(homes) {
-        let drains = clients.len() < plan.clients;
-        let rows = rows.take(if drains { plan.captures as u64 } else { Rows::PLENTY });
-        let (conditions, recorder) = (conditions.clone(), offices[home].recorder.clone());
-        let (party, mut random) = (recorder.enter_tablet(&name), random(plan.seed, rows.start));
-        let (stream, delay) = (StreamId(random.random()), RAMP.mul_f64(random.random()));
-        let client = LightClient { conditions, recorder, party, name, token, rows, stream };
-        match drains {
-            true => clients.spawn_on(client.drain(delay, random), harness.runtime.handle()),
-            false => {
-                sentries.spawn_on(client.stand_sentry(delay, random), harness.runtime.handle())
-            }
-        };
-    }
-    let mut outcomes = harness.runtime.block_on(clients.join_all());
-    conditions.drained.store(true, Relaxed);
-    outcomes.extend(harness.runtime.block_on(sentries.join_all()));
-    conditions.bar.finish_and_clear();
-    let mut results = std::mem::take(&mut *conditions.results.lock());
-    for outcome in outcomes {
-        let describe =
-            || outcome.as_ref().map_or_else(|error| format!("{error:#}"), |()| "".into());
-        results.verdicts.expect(Promise::Convergence, outcome.is_ok(), describe);
-    }
+    cloud.barrier("imported", plan.shift.part)?;
+    let offline = clients::enroll(plan, &shift, &shared)?;
+    cloud.barrier("enrolled", plan.shift.part)?;
+    shift.stay_offline()?;
+    cloud.barrier("changed", plan.shift.part)?;
+    let heads = clients::read_heads(&shift, &shared)?;
 
-    // Reading back is heavy, and would disturb the parts that are still uploading.
-    cloud.barrier("uploaded", plan.part)?;
-    let bar = harness.begin("looking for every capture in the feeds", plan.regions as u64);
-    let verdicts = for_each(&offices, THREADS, |_, office| {
-        read_back(office, [])?;
-        let mut history = office.recorder.history.lock();
-        let mut verdicts = check(&history, &*vectors).verdicts;
-        // Light clients make up their own side of the history, so only the feed is put to a test.
-        verdicts.0.retain(|promise, _| *promise == Promise::ExactlyOnce);
-        history.events = Vec::new();
-        bar.inc(1);
-        Ok(verdicts)
+    let (observed, clients) = shift.reconnect(|| {
+        shared.reconnected.get_or_init(|| harness.clock.now());
+        let clients = Clients::start(plan, harness, &shared, offline, &heads)?;
+        nodes::watch_during(plan, &shift, &shared, || clients.finish_shift_change(plan, harness))?;
+        anyhow::Ok(clients)
     })?;
-    verdicts.into_iter().for_each(|verdicts| results.verdicts.merge(verdicts));
+    let clients = clients?;
+    // What follows would disturb the parts that are still uploading, and they would disturb it.
+    cloud.barrier("drained", plan.shift.part)?;
+    if plan.online_s > 0 {
+        let online = online::measure(plan, &shift, &clients)?;
+        shared.results.lock().online = online;
+        cloud.barrier("online", plan.shift.part)?;
+    }
+    drop(clients);
+
+    shift.read_back(|office| {
+        let check = FeedCheck::new(&shared.layout, &shared.captures, &office.recorder.region);
+        let verdicts = check.read(office)?;
+        shared.results.lock().verdicts.merge(verdicts);
+        Ok(())
+    })?;
+    harness.shut_down()?;
+    let mut tablets = shift.report(&observed, shift::Writers::AlsoUnrecorded);
+    let mut results = std::mem::take(&mut *shared.results.lock());
+    results.verdicts.merge(std::mem::take(&mut tablets.verdicts));
+    results.tablets = Some(tablets);
     Ok(results)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_region_has_a_tenth_of_the_fleet_and_the_others_equal_shares() {
+        let regions = vec![String::new(); 300];
+        let layout = Layout { prefix: String::new(), regions, clients: 40_000, captures: 0 };
+        let mut counts = [0; 300];
+        (0..layout.clients).for_each(|client| counts[layout.region_of(client)] += 1);
+        assert_eq!(counts[0], 4_000);
+        assert!(counts[1..].iter().all(|count| (120..=121).contains(count)), "{counts:?}");
+    }
 }

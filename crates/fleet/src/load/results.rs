@@ -1,85 +1,212 @@
-//! What the cloud took from the light clients, second by second.
+//! What the cloud took from the light clients, kept so that the parts of a run can be joined.
 
-use std::fmt;
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use indicatif::{DecimalBytes, HumanCount};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::route::Setback;
+use super::clients::RAMP;
+use super::nodes::NodeLog;
+use super::online::Period;
+use super::{Layout, Plan};
 use crate::check::Verdicts;
-use crate::report::{Latencies, Table, row, verdict_table, wait_table};
+use crate::harness::{Cloud, Endpoint};
+use crate::link::{Quality, Usage};
+use crate::report::{Latencies, Report};
 
-/// Seconds in a row of the printed timeline.
-const SPELL: usize = 5;
+/// The resolution of a region's stalls.
+const TICK: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Results {
-    clients: usize,
-    regions: usize,
-    nodes: usize,
-    /// From when an upload's last byte was first due to leave until it was confirmed.
-    confirmations: Latencies,
-    /// From when a sentry's capture was due until it was confirmed.
-    sentries: Latencies,
-    pub(super) polls: Latencies,
+    pub(super) setting: Setting,
+    pub(super) clients: u64,
+    /// From an upload's last byte until its captures were confirmed, through any retries.
+    pub(super) confirmations: Waits,
+    /// Link-up time between a client's confirmations, less the time to send what they confirmed.
+    pub(super) stalls: Waits,
+    /// In link-up time.
+    pub(super) caught_up: Latencies,
     pub(super) drained: Latencies,
-    seconds: Vec<Tally>,
+    pub(super) catch_up_bytes: u64,
+    pub(super) cuts: u64,
+    pub(super) lost_replies: u64,
+    /// Steps that need a tablet's records, so that a light client took them with no download.
+    pub(super) skipped_comparisons: u64,
+    pub(super) seconds: Vec<Tally>,
+    /// For each region, the ticks in which it confirmed an upload.
+    region_ticks: Vec<BTreeSet<u32>>,
+    pub(super) nodes: Vec<NodeLog>,
+    pub(super) online: Vec<Period>,
+    pub(super) driver_cpu: Duration,
+    pub(super) driver_lateness: Latencies,
+    /// The real tablets among the clients.
+    pub(super) tablets: Option<Report>,
     pub verdicts: Verdicts,
 }
 
+/// What all the parts have in common.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Setting {
+    pub regions: usize,
+    pub nodes: usize,
+    /// Those that the clients were given.
+    pub urls: usize,
+    pub tls: bool,
+    pub captures: u64,
+    pub link: Quality,
+}
+
+/// Waits that are the cloud's doing alone, and those that a link's fault may have caused.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Waits {
+    pub on_good_links: Latencies,
+    pub after_link_faults: Latencies,
+}
+
+impl Waits {
+    fn add(&mut self, wait: Duration, met_link_fault: bool) {
+        if met_link_fault { &mut self.after_link_faults } else { &mut self.on_good_links }
+            .add(wait);
+    }
+
+    fn merge(&mut self, other: &Waits) {
+        self.on_good_links.merge(&other.on_good_links);
+        self.after_link_faults.merge(&other.after_link_faults);
+    }
+}
+
+/// A reply that confirmed some of a client's captures.
+pub struct Confirmation {
+    pub at: Duration,
+    pub region: usize,
+    pub captures: u64,
+    pub bytes: u64,
+    /// There is none if they came in an upload that was cut short.
+    pub wait: Option<Duration>,
+    pub stall: Duration,
+    /// Whether the client's link was cut, or lost a reply, since its last confirmation.
+    pub met_link_fault: bool,
+    pub is_last: bool,
+}
+
+/// What happened in one second, or in several.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Tally {
-    captures: u64,
-    bytes: u64,
-    refused: u64,
-    failed: u64,
-    /// Among the sentries' captures that were due in that time.
-    longest_wait: Duration,
+pub struct Tally {
+    pub captures: u64,
+    pub bytes: u64,
+    pub refused: u64,
+    pub failed: u64,
+    pub drained: u64,
+    /// On a good link.
+    pub longest_stall: Duration,
 }
 
 impl Tally {
-    fn plus(self, other: &Tally) -> Tally {
+    pub fn plus(self, other: &Tally) -> Tally {
         Tally {
             captures: self.captures + other.captures,
             bytes: self.bytes + other.bytes,
             refused: self.refused + other.refused,
             failed: self.failed + other.failed,
-            longest_wait: self.longest_wait.max(other.longest_wait),
+            drained: self.drained + other.drained,
+            longest_stall: self.longest_stall.max(other.longest_stall),
         }
     }
 }
 
 impl Results {
-    pub(super) fn new(clients: usize, regions: usize, nodes: usize) -> Results {
-        Results { clients, regions, nodes, ..Results::default() }
+    pub(super) fn new(plan: &Plan, layout: &Layout, cloud: &Cloud) -> Results {
+        let setting = Setting {
+            regions: layout.regions.len(),
+            nodes: cloud.endpoints.len(),
+            urls: cloud.for_tablets.len(),
+            tls: cloud.for_tablets.iter().all(Endpoint::has_tls),
+            captures: layout.captures,
+            link: plan.shift.link(),
+        };
+        let region_ticks = vec![BTreeSet::new(); setting.regions];
+        Results { setting, clients: plan.clients as u64, region_ticks, ..Results::default() }
     }
 
-    pub(super) fn confirm(&mut self, at: Duration, captures: u64, bytes: usize, wait: Duration) {
-        self.confirmations.add(wait);
-        self.count(at.as_secs(), &Tally { captures, bytes: bytes as u64, ..Tally::default() });
+    pub(super) fn confirm(&mut self, confirmation: Confirmation) {
+        let Confirmation { at, region, captures, bytes, wait, stall, met_link_fault, is_last } =
+            confirmation;
+        wait.into_iter().for_each(|wait| self.confirmations.add(wait, met_link_fault));
+        self.stalls.add(stall, met_link_fault);
+        self.region_ticks[region].insert(at.div_duration_f64(TICK) as u32);
+        let longest_stall = if met_link_fault { Duration::ZERO } else { stall };
+        let tally =
+            Tally { captures, bytes, drained: is_last.into(), longest_stall, ..Tally::default() };
+        self.count(at.as_secs(), &tally);
     }
 
-    pub(super) fn confirm_sentry(&mut self, due: Duration, wait: Duration) {
-        self.sentries.add(wait);
-        self.count(due.as_secs(), &Tally { longest_wait: wait, ..Tally::default() });
-    }
-
-    pub(super) fn suffer(&mut self, at: Duration, setback: &Setback) {
-        let refused = u64::from(matches!(setback, Setback::Refused { .. }));
+    pub(super) fn fail(&mut self, at: Duration, is_refusal: bool) {
+        let refused = u64::from(is_refusal);
         self.count(at.as_secs(), &Tally { refused, failed: 1 - refused, ..Tally::default() });
     }
 
+    pub(super) fn finish_client(&mut self, caught_up: Usage, drained: Usage, in_all: Usage) {
+        self.caught_up.add(caught_up.up_time);
+        self.drained.add(drained.up_time);
+        self.catch_up_bytes += caught_up.bytes_down;
+        self.cuts += in_all.cuts;
+        self.lost_replies += in_all.lost_replies;
+    }
+
     /// Adds another part of the same run.
-    pub fn merge(&mut self, other: Results) {
+    pub fn merge(&mut self, other: Results) -> Result<()> {
+        ensure!(
+            self.setting == other.setting,
+            "the loads differ in their clouds, captures or links"
+        );
         self.clients += other.clients;
-        self.regions += other.regions;
         self.confirmations.merge(&other.confirmations);
-        self.sentries.merge(&other.sentries);
-        self.polls.merge(&other.polls);
+        self.stalls.merge(&other.stalls);
+        self.caught_up.merge(&other.caught_up);
         self.drained.merge(&other.drained);
+        self.catch_up_bytes += other.catch_up_bytes;
+        self.cuts += other.cuts;
+        self.lost_replies += other.lost_replies;
+        self.skipped_comparisons += other.skipped_comparisons;
         (0..).zip(&other.seconds).for_each(|(second, tally)| self.count(second, tally));
+        self.region_ticks
+            .iter_mut()
+            .zip(other.region_ticks)
+            .for_each(|(ours, theirs)| ours.extend(theirs));
+        if self.nodes.is_empty() {
+            self.nodes = other.nodes;
+        }
+        self.online.iter_mut().zip(&other.online).for_each(|(ours, theirs)| ours.merge(theirs));
+        self.driver_cpu += other.driver_cpu;
+        self.driver_lateness.merge(&other.driver_lateness);
         self.verdicts.merge(other.verdicts);
+        self.tablets.as_mut().zip(other.tablets).map_or(Ok(()), |(ours, theirs)| ours.merge(theirs))
+    }
+
+    /// The seconds from when every client has begun to upload until one in a hundred has drained.
+    pub(super) fn peak(&self) -> Range<usize> {
+        let mut drained = 0;
+        let end = self.seconds.iter().position(|tally| {
+            drained += tally.drained;
+            100 * drained >= self.clients
+        });
+        let end = end.unwrap_or(self.seconds.len());
+        (2 * RAMP.as_secs() as usize).min(end)..end
+    }
+
+    /// The longest time within these seconds in which some region confirmed no upload.
+    pub(super) fn longest_region_stall(&self, seconds: &Range<usize>) -> Duration {
+        let [start, end] = [seconds.start, seconds.end]
+            .map(|second| Duration::from_secs(second as u64).div_duration_f64(TICK) as u32);
+        let longest_gap = |ticks: &BTreeSet<u32>| {
+            let ticks = [start].into_iter().chain(ticks.range(start..end).copied()).chain([end]);
+            ticks.clone().zip(ticks.skip(1)).map(|(earlier, later)| later - earlier).max()
+        };
+        let used = self.region_ticks.iter().filter(|ticks| !ticks.is_empty());
+        TICK * used.filter_map(longest_gap).max().unwrap_or(0)
     }
 
     fn count(&mut self, second: u64, tally: &Tally) {
@@ -89,35 +216,35 @@ impl Results {
     }
 }
 
-impl fmt::Display for Results {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let line = |name: String, seconds: &[Tally]| {
-            let sum = seconds.iter().fold(Tally::default(), Tally::plus);
-            let rate = |total| total / seconds.len().max(1) as u64;
-            let (captures, bytes) = (HumanCount(rate(sum.captures)), DecimalBytes(rate(sum.bytes)));
-            let [refused, failed] = [sum.refused, sum.failed].map(HumanCount);
-            let wait = format!("{:.1} s", sum.longest_wait.as_secs_f64());
-            row([&name, &captures, &bytes, &refused, &failed, &wait])
-        };
-        let mut timeline = vec![row([
-            &"Confirmed",
-            &"captures/s",
-            &"bytes/s",
-            &"refused",
-            &"failed",
-            &"a sentry's longest wait",
-        ])];
-        let spells = (0..).step_by(SPELL).zip(self.seconds.chunks(SPELL));
-        timeline.extend(spells.map(|(start, seconds)| line(format!("from {start} s"), seconds)));
-        timeline.push(line("the whole run".into(), &self.seconds));
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-        let waits = wait_table([
-            ("an upload's confirmation", &self.confirmations),
-            ("a sentry's capture", &self.sentries),
-            ("a poll", &self.polls),
-            ("a client's drain", &self.drained),
-        ]);
-        writeln!(f, "\nClients {}, regions {}, nodes {}", self.clients, self.regions, self.nodes)?;
-        write!(f, "\n{}\n{waits}\n{}", Table(timeline), verdict_table(&self.verdicts))
+    /// A part whose one client had a confirmation in each of these seconds, and drained in the last.
+    fn part(seconds: &[u64]) -> Results {
+        let mut results =
+            Results { clients: 1, region_ticks: vec![BTreeSet::new()], ..Results::default() };
+        for second in seconds {
+            results.confirm(Confirmation {
+                at: Duration::from_secs(*second),
+                region: 0,
+                captures: 1,
+                bytes: 1,
+                wait: None,
+                stall: Duration::ZERO,
+                met_link_fault: false,
+                is_last: Some(second) == seconds.last(),
+            });
+        }
+        results
+    }
+
+    #[test]
+    fn a_region_stalls_only_while_no_part_hears_from_it() {
+        let mut results = part(&[11, 20, 30]);
+        assert_eq!(results.longest_region_stall(&results.peak()), Duration::from_secs(10));
+        results.merge(part(&[14, 27, 50])).unwrap();
+        assert_eq!(results.peak(), 10..30);
+        assert_eq!(results.longest_region_stall(&results.peak()), Duration::from_secs(7));
     }
 }

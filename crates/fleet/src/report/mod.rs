@@ -26,7 +26,6 @@ pub struct Report {
     /// From the reconnection until it had also drained.
     pub shift: Searches,
     /// The searches of that time by kind of query. Only these include filtered ones.
-    #[serde(default)]
     pub kinds: Vec<(String, Searches)>,
     pub adds: Latencies,
     pub tablets: Vec<TabletReport>,

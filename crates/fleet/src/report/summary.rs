@@ -167,6 +167,7 @@ impl Report {
             rows.push(line(&format!("  {name}"), &kind.took, &format!("{:.4}", kind.recall())));
         }
         rows.push(line("add, over HTTP", &self.adds, ""));
+        rows.retain(|row| row[1] != "0");
         Table(rows)
     }
 }

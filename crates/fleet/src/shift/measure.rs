@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Shift;
 use super::mix::Mix;
 use super::reconnect::{Observed, Progress};
+use super::{Shift, Writers};
 use crate::check::{Promise, check};
 use crate::history::{Call, Event, Party};
 use crate::report::{Report, Setting, TabletReport};
@@ -13,14 +13,45 @@ use crate::report::{Report, Setting, TabletReport};
 /// The timeline has about this many slices in the raw time.
 const SLICES: u32 = 100;
 
-pub fn report(shift: &Shift, setting: Setting, observed: &Observed) -> Report {
+/// What can be checked in a region that has records which its history doesn't know of.
+const DESPITE_UNKNOWN_RECORDS: [Promise; 5] = [
+    Promise::ExactlyOnce,
+    Promise::AlwaysSearches,
+    Promise::ForwardVersions,
+    Promise::DurableWrites,
+    Promise::Convergence,
+];
+
+impl Shift<'_> {
+    /// Checks every answer, and gathers the figures.
+    pub fn report(&self, observed: &Observed, writers: Writers) -> Report {
+        self.harness.log("checking every answer, and recall against exact search");
+        let plan = self.plan;
+        let setting = Setting {
+            data: plan.source.data.as_ref().map_or("generated", |_| "real").to_owned(),
+            dim: self.vectors.dim(),
+            nodes: self.cloud.endpoints.len(),
+            captures: plan.captures,
+            changes: plan.changes,
+            link: plan.link(),
+            raw_time: self.raw_time(),
+        };
+        report(self, setting, observed, writers)
+    }
+}
+
+fn report(shift: &Shift, setting: Setting, observed: &Observed, writers: Writers) -> Report {
     let slice = (setting.raw_time / SLICES).max(Duration::from_millis(500));
     let classes = shift.mix.classes().map(|class| class.name.clone());
     let mut report = Report::new(setting, classes, slice);
     for (index, region) in shift.regions.iter().enumerate() {
         let recorder = &region.office.recorder;
         let history = recorder.history.lock();
-        let findings = check(&history, &*recorder.vectors);
+        let mut findings = check(&history, &*recorder.vectors);
+        if history.shares && writers == Writers::AlsoUnrecorded {
+            findings.verdicts.0.retain(|promise, _| DESPITE_UNKNOWN_RECORDS.contains(promise));
+            findings.recalls.fill(None);
+        }
         report.verdicts.merge(findings.verdicts);
         let mut events = BTreeMap::<Party, Vec<_>>::new();
         for (event, recall) in history.events.iter().zip(findings.recalls) {

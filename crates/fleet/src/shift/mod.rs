@@ -8,9 +8,10 @@ mod reconnect;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::seq::index::sample;
 
 use crate::data::Vectors;
@@ -19,24 +20,32 @@ use crate::harness::{
 };
 use crate::history::Imported;
 use crate::link::Network;
-use crate::report::{Report, Setting};
-use crate::traffic::{Rows, capture, insert, random, read_back, uneven_regions};
+use crate::report::Report;
+use crate::traffic::{Rows, capture, insert, random, read_feed, read_records, uneven_regions};
 use mix::Mix;
 use plan::{Plan, Preset};
 
 const CAPTURES_PER_ADD: usize = 50;
-/// Each of the back office's writes inserts this many records, and deletes as many.
-const CHANGES_PER_WRITE: usize = 5;
 /// How many of a region's inserts, and of its deletes, are read back at the end.
 const READ_BACK: usize = 100;
 
-struct Shift<'a> {
+pub struct Shift<'a> {
     plan: &'a Plan,
-    harness: &'a Harness,
-    cloud: Cloud<'a>,
+    pub harness: &'a Harness,
+    pub cloud: Cloud<'a>,
+    pub vectors: Arc<dyn Vectors>,
     mix: Mix,
     regions: Vec<Region>,
     members: Vec<Member>,
+}
+
+/// Who uploads captures to a shift change's regions.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Writers {
+    /// Its own tablets, whose every call is in the histories.
+    OnlyRecorded,
+    /// Others too. In a region that shares, their captures are hits that no history explains.
+    AlsoUnrecorded,
 }
 
 struct Region {
@@ -44,8 +53,8 @@ struct Region {
     /// What changes while its tablets are away: the rows inserted, and the ids and rows deleted.
     inserted: Range<u64>,
     deleted: Vec<(String, u64)>,
-    /// Rows for its inserts after that.
-    spare: Range<u64>,
+    /// The row of its next insert after that.
+    next_row: AtomicU64,
 }
 
 struct Member {
@@ -60,35 +69,36 @@ struct Member {
 
 /// Runs a shift change and checks it.
 pub fn run(plan: &Plan) -> Result<Report> {
-    plan.check()?;
-    let vectors = plan.source.open(plan.seed)?;
-    let mix = Mix::new(plan, &*vectors)?;
-    let harness = Harness::new(&plan.deployment)?;
-    let cloud = Cloud::open(&harness, plan.nodes, vectors.dim())?;
-    let (regions, members) = (Vec::new(), Vec::new());
-    let mut shift = Shift { plan, harness: &harness, cloud, mix, regions, members };
-    let observed = shift.run_phases(&vectors);
-    harness.shut_down()?;
-    let observed = observed?;
-    harness.log("checking every answer, and recall against exact search");
-    let setting = Setting {
-        data: plan.source.data.as_ref().map_or("generated", |_| "real").to_owned(),
-        dim: vectors.dim(),
-        nodes: shift.cloud.addresses.len(),
-        captures: plan.captures,
-        changes: plan.changes,
-        link: plan.link(),
-        raw_time: shift.raw_time(),
-    };
-    Ok(measure::report(&shift, setting, &observed))
+    ensure!(plan.regions <= plan.tablets, "there must be a tablet for each region");
+    Harness::run(&plan.deployment, |harness| {
+        let shift = Shift::set_up(plan, harness)?;
+        shift.stay_offline()?;
+        let (observed, ()) = shift.reconnect(|| ())?;
+        shift.read_back(read_feed)?;
+        harness.shut_down()?;
+        Ok(shift.report(&observed, Writers::OnlyRecorded))
+    })
 }
 
-impl Shift<'_> {
-    fn run_phases(&mut self, vectors: &Arc<dyn Vectors>) -> Result<reconnect::Observed> {
-        self.set_up(vectors)?;
-        self.go_offline()?;
-        self.stay_away()?;
-        let observed = reconnect::observe(self)?;
+impl<'a> Shift<'a> {
+    /// Starts the cloud, imports the regions, and gives each tablet its first download.
+    pub fn set_up(plan: &'a Plan, harness: &'a Harness) -> Result<Shift<'a>> {
+        ensure!(u64::from(plan.changes) <= plan.vectors, "--changes must not exceed --vectors");
+        let vectors = plan.source.open(plan.seed)?;
+        let mix = Mix::new(plan, &*vectors)?;
+        let cloud = Cloud::open(harness, plan.nodes, vectors.dim())?;
+        let (regions, members) = (Vec::new(), Vec::new());
+        let mut shift = Shift { plan, harness, cloud, vectors, mix, regions, members };
+        shift.import_and_download().map(|()| shift)
+    }
+
+    /// The back office's client of each region.
+    pub fn offices(&self) -> impl Iterator<Item = &Client> {
+        self.regions.iter().map(|region| &region.office)
+    }
+
+    /// Syncs each tablet once more, and reads each region's state, feed and some of its records.
+    pub fn read_back(&self, read_feed: impl Fn(&Client) -> Result<()> + Sync) -> Result<()> {
         self.harness.log("syncing once more, and reading the cloud's feed");
         self.each_tablet(|_, member| {
             member.process.link.switch_to(Network::Wired);
@@ -97,13 +107,12 @@ impl Shift<'_> {
         self.each_region(|region| {
             let inserted = region.inserted.clone().take(READ_BACK).map(|row| insert(row, 0).id);
             let deleted = region.deleted.iter().take(READ_BACK).map(|(id, _)| id.clone());
-            read_back(&region.office, &Vec::from_iter(inserted.chain(deleted)))
-        })?;
-        Ok(observed)
+            read_records(&region.office, &Vec::from_iter(inserted.chain(deleted)))?;
+            read_feed(&region.office)
+        })
     }
 
-    /// Imports the regions, and gives each tablet its first download.
-    fn set_up(&mut self, vectors: &Arc<dyn Vectors>) -> Result<()> {
+    fn import_and_download(&mut self) -> Result<()> {
         let (plan, harness) = (self.plan, self.harness);
         // Rows that are sure to be used come first, so that real files cover them.
         let mut rows = Rows::of_part(plan.part);
@@ -116,9 +125,9 @@ impl Shift<'_> {
                 to_delete.iter().map(|i| (i.to_string(), imported.start + i as u64)).collect();
             let (name, shares) = (plan.part.name("region", index), plan.mode.shares(index));
             let imported = Imported { rows: imported, with_payloads: plan.preset != Preset::Bench };
-            let office = self.cloud.create_region(&name, shares, vectors, imported)?;
+            let office = self.cloud.create_region(&name, shares, &self.vectors, imported)?;
             let (inserted, spare) = (rows.take(plan.changes.into()), spare.take(Rows::PLENTY));
-            self.regions.push(Region { office, inserted, deleted, spare });
+            self.regions.push(Region { office, inserted, deleted, next_row: spare.start.into() });
         }
 
         let homes = uneven_regions(plan.tablets, plan.regions).into_iter();
@@ -169,7 +178,8 @@ impl Shift<'_> {
     }
 
     /// Three days offline: captures on the tablets, and changes in the cloud.
-    fn stay_away(&self) -> Result<()> {
+    pub fn stay_offline(&self) -> Result<()> {
+        self.go_offline()?;
         let Plan { captures, changes, tablets, .. } = *self.plan;
         let news = format_args!("offline: {captures} captures on each tablet");
         let bar = self.harness.begin(news, u64::from(captures) * tablets as u64);
@@ -184,9 +194,11 @@ impl Shift<'_> {
         drop(bar);
         self.harness.log(format_args!("offline: {changes} inserts and deletes in each region"));
         let half = changes as usize / 2;
-        self.each_region(|region| region.change(0..half))?;
+        self.each_region(|region| region.change(0..half, self.plan.changes_per_write))?;
         self.retrain("retrain")?;
-        self.each_region(|region| region.change(half..changes as usize))?;
+        self.each_region(|region| {
+            region.change(half..changes as usize, self.plan.changes_per_write)
+        })?;
         self.each_tablet(|_, member| member.process.tablet.settle())
     }
 
@@ -201,7 +213,7 @@ impl Shift<'_> {
 
     /// How long a link takes to carry a tablet's captures as bare float32.
     fn raw_time(&self) -> Duration {
-        let vector_bytes = self.regions[0].office.recorder.vectors.dim() * size_of::<f32>();
+        let vector_bytes = self.vectors.dim() * size_of::<f32>();
         self.plan.link().time_for(u64::from(self.plan.captures) * vector_bytes as u64)
     }
 
@@ -216,8 +228,8 @@ impl Shift<'_> {
 
 impl Region {
     /// Makes some of its planned inserts and deletes, as many small writes.
-    fn change(&self, span: Range<usize>) -> Result<()> {
-        for indexes in Vec::from_iter(span).chunks(CHANGES_PER_WRITE) {
+    fn change(&self, span: Range<usize>, per_write: usize) -> Result<()> {
+        for indexes in Vec::from_iter(span).chunks(per_write) {
             let rows = Vec::from_iter(indexes.iter().map(|&i| self.inserted.start + i as u64));
             let delete = Vec::from_iter(indexes.iter().map(|&i| self.deleted[i].0.clone()));
             self.write(&rows, &delete)?;

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
 
 use crate::flags::{Deployment, Mode, Part, Source, count, up_to};
@@ -70,6 +69,9 @@ pub struct Plan {
     /// Inserts into each region, and as many deletes, with a retrain half way
     #[arg(long, default_value_t = 3_600, help_heading = "While offline")]
     pub changes: u32,
+    /// How many of those inserts, and of those deletes, each write has
+    #[arg(long, default_value_t = 5, value_parser = count(), help_heading = "While offline")]
+    pub changes_per_write: usize,
     /// Let every second tablet see one more retrain before it leaves
     #[arg(long, help_heading = "While offline")]
     pub mixed_epochs: bool,
@@ -121,12 +123,6 @@ fn unless_main(value: &'static str) -> [(&'static str, &'static str, &'static st
 }
 
 impl Plan {
-    pub fn check(&self) -> Result<()> {
-        ensure!(self.regions <= self.tablets, "there must be a tablet for each region");
-        ensure!(u64::from(self.changes) <= self.vectors, "--changes must not exceed --vectors");
-        Ok(())
-    }
-
     pub fn link(&self) -> Quality {
         Quality {
             kbps: self.kbps,

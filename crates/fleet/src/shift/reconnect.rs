@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Member, Shift};
+use super::{Member, Region, Shift};
 use crate::harness::{Client, Footprint, for_each};
 use crate::history::{RegionState, Time};
 use crate::link::{Network, Usage};
@@ -61,61 +61,75 @@ enum Stream {
     Crash,
 }
 
-pub fn observe(shift: &Shift) -> Result<Observed> {
-    let Shift { plan, harness, members, regions, .. } = shift;
-    let technicians = members.iter().enumerate().map(|(index, member)| Technician {
-        shift,
-        index,
-        member,
-        asked: AtomicU64::new(index as u64 * shift.mix.period() / members.len() as u64),
-        added: AtomicU64::new(0),
-        done: AtomicBool::new(false),
-    });
-    let technicians = Vec::from_iter(technicians);
-
-    shift.cloud.barrier("idle", plan.part)?;
-    harness.log(format_args!("searching idle tablets for {} s", plan.idle_s));
-    let idle = harness.clock.now()..harness.clock.now() + Duration::from_secs(plan.idle_s.into());
-    for_each(&technicians, usize::MAX, |_, technician| {
-        technician.search(Stream::IdleSearches, |&due| due < idle.end);
-        Ok(())
-    })?;
-
-    let state = |office: &Client| office.with_retries(|| office.region());
-    let heads: Result<Vec<_>, _> = regions.iter().map(|region| state(&region.office)).collect();
-    let heads = heads.context("can't read the regions' versions")?;
-    shift.cloud.barrier("reconnect", plan.part)?;
-    let backlog = u64::from(plan.captures) * members.len() as u64;
-    let bar = harness.begin(format_args!("reconnecting at {} kbps", plan.kbps), backlog);
-    let reconnected = harness.clock.now();
-    let over = AtomicBool::new(false);
-    let tablets = std::thread::scope(|scope| {
-        scope.spawn(|| keep_changing(shift, &over));
-        let progress = for_each(&technicians, usize::MAX, |_, technician| {
-            technician.reconnect(heads[technician.member.region], &bar)
+impl Shift<'_> {
+    /// Searches the idle tablets, and then follows each until it has caught up and drained.
+    /// `alongside` starts at the reconnection, and the regions keep changing until it has ended too.
+    pub fn reconnect<T>(&self, alongside: impl FnOnce() -> T) -> Result<(Observed, T)> {
+        let Shift { plan, harness, members, regions, .. } = self;
+        let technicians = members.iter().enumerate().map(|(index, member)| Technician {
+            shift: self,
+            index,
+            member,
+            asked: AtomicU64::new(index as u64 * self.mix.period() / members.len() as u64),
+            added: AtomicU64::new(0),
+            done: AtomicBool::new(false),
         });
-        over.store(true, Relaxed);
-        progress
-    })?;
-    Ok(Observed { idle, reconnected, tablets })
-}
+        let technicians = Vec::from_iter(technicians);
 
-/// The back office doesn't stop for a shift change: it inserts a record, and deletes its last.
-fn keep_changing(shift: &Shift, over: &AtomicBool) {
-    let clock = shift.harness.clock;
-    for round in 0.. {
-        let due = clock.now() + CHANGE_EVERY;
-        while clock.now() < due {
-            std::thread::sleep(STATUS_EVERY);
-            if over.load(Relaxed) {
-                return;
+        self.cloud.barrier("idle", plan.part)?;
+        harness.log(format_args!("searching idle tablets for {} s", plan.idle_s));
+        let idle =
+            harness.clock.now()..harness.clock.now() + Duration::from_secs(plan.idle_s.into());
+        for_each(&technicians, usize::MAX, |_, technician| {
+            technician.search(Stream::IdleSearches, |&due| due < idle.end);
+            Ok(())
+        })?;
+
+        let state = |office: &Client| office.with_retries(|| office.region());
+        let heads: Result<Vec<_>, _> = regions.iter().map(|region| state(&region.office)).collect();
+        let heads = heads.context("can't read the regions' versions")?;
+        self.cloud.barrier("reconnect", plan.part)?;
+        let backlog = u64::from(plan.captures) * members.len() as u64;
+        let bar = harness.begin(format_args!("reconnecting at {} kbps", plan.kbps), backlog);
+        let reconnected = harness.clock.now();
+        let follow = || {
+            for_each(&technicians, usize::MAX, |_, technician| {
+                technician.reconnect(heads[technician.member.region], &bar)
+            })
+        };
+        let (beside, tablets) = self.while_changing(|| {
+            std::thread::scope(|scope| {
+                let following = scope.spawn(follow);
+                (alongside(), following.join().expect("following doesn't panic"))
+            })
+        });
+        Ok((Observed { idle, reconnected, tablets: tablets? }, beside))
+    }
+
+    /// Does `work` while each region's back office inserts a record, and deletes its last, again
+    /// and again. The regions take turns.
+    pub fn while_changing<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (clock, is_over) = (self.harness.clock, AtomicBool::new(false));
+        let keep_changing = |index: usize, region: &Region| {
+            let mut due =
+                clock.now() + CHANGE_EVERY * (index as u32 + 1) / self.regions.len() as u32;
+            while !is_over.load(Relaxed) {
+                if clock.now() >= due {
+                    let row = region.next_row.fetch_add(1, Relaxed);
+                    // The cloud may refuse writes, and that is no reason to lose the histories.
+                    region.office.change(vec![insert(row, 0)], vec![insert(row - 1, 0).id]).ok();
+                    due = clock.now() + CHANGE_EVERY;
+                }
+                std::thread::sleep(STATUS_EVERY);
             }
-        }
-        for region in &shift.regions {
-            let row = region.spare.start + round;
-            // The cloud may refuse writes, and that is no reason to lose the tablets' histories.
-            region.office.change(vec![insert(row, 0)], vec![insert(row - 1, 0).id]).ok();
-        }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| for_each(&self.regions, usize::MAX, keep_changing));
+            let value = work();
+            is_over.store(true, Relaxed);
+            value
+        })
     }
 }
 

@@ -1,0 +1,141 @@
+//! The light clients' captures. Each follows from its client's number and its place in that client's
+//! stream, so whoever reads a feed can check it without having seen it sent.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Layout;
+use crate::check::{Promise, Verdicts};
+use crate::data::Vectors;
+use crate::harness::Client;
+use crate::history::{Call, Party, Record, Stored, fingerprint};
+use crate::traffic::capture;
+
+/// The vectors that all the captures are made from.
+const POOL_ROWS: u64 = 4096;
+/// The low bits of a capture's row are its place in the stream, and the others its client.
+pub const PLACE_BITS: u32 = 24;
+
+/// Vectors that are all different, and a hundred times cheaper to make than generated ones: each is
+/// one of a pool, moved towards another.
+pub struct Captures {
+    pool: Vec<Vec<f32>>,
+}
+
+impl Captures {
+    pub fn new(source: &dyn Vectors) -> Captures {
+        Captures { pool: (0..POOL_ROWS).map(|row| source.row(row)).collect() }
+    }
+
+    /// A client's capture, whose `place` counts from 0.
+    pub fn record(name: &str, client: usize, place: u64) -> Record {
+        capture(name, (client as u64) << PLACE_BITS | place)
+    }
+}
+
+impl Vectors for Captures {
+    fn dim(&self) -> usize {
+        self.pool[0].len()
+    }
+
+    fn fill(&self, row: u64, out: &mut [f32]) {
+        let hash = xxh3_64(&row.to_le_bytes());
+        let [main, other] = [hash, hash >> 16].map(|bits| &self.pool[(bits % POOL_ROWS) as usize]);
+        let weight = 0.5 + 0.4 * (hash >> 32) as f32 / u32::MAX as f32;
+        for ((value, main), other) in out.iter_mut().zip(main).zip(other) {
+            *value = main + weight * other;
+        }
+    }
+}
+
+/// Checks that a region's feed has every capture of its light clients once, in order and bit for bit.
+pub struct FeedCheck<'a> {
+    layout: &'a Layout,
+    captures: &'a Captures,
+    /// By name, each client's number and how many of its captures have been read.
+    clients: BTreeMap<String, (usize, u64)>,
+    verdicts: Verdicts,
+}
+
+impl<'a> FeedCheck<'a> {
+    pub fn new(layout: &'a Layout, captures: &'a Captures, region: &str) -> FeedCheck<'a> {
+        let index = layout.regions.iter().position(|name| name == region);
+        let clients = (0..layout.clients).filter(|&client| Some(layout.region_of(client)) == index);
+        let clients = clients.map(|client| (layout.client_name(client), (client, 0))).collect();
+        FeedCheck { layout, captures, clients, verdicts: Verdicts::default() }
+    }
+
+    /// Reads the whole feed. The real tablets' captures go into the region's history.
+    pub fn read(mut self, office: &Client) -> Result<Verdicts> {
+        let (recorder, mut after, mut others) = (&office.recorder, None, Vec::new());
+        let began = recorder.clock.now();
+        loop {
+            let page = office.with_retries(|| office.feed_page(&mut after));
+            let page =
+                page.with_context(|| format!("can't read the feed of {}", recorder.region))?;
+            if page.is_empty() {
+                break;
+            }
+            others.extend(page.into_iter().filter(|stored| !self.take(stored)));
+        }
+        let (ended, length) = (recorder.clock.now(), others.len());
+        for (skipped, page) in [(0, others), (length, Vec::new())] {
+            recorder.record(Party::Cloud, began, ended, Call::Feed { skipped, answer: Ok(page) });
+        }
+        Ok(self.finish())
+    }
+
+    /// Checks the feed's next capture if it is a light client's, and says whether it was.
+    fn take(&mut self, stored: &Stored) -> bool {
+        let name = stored.id.split_once('/').map_or("", |(name, _)| name);
+        let Some((client, read)) = self.clients.get_mut(name) else { return false };
+        let expected = Captures::record(name, *client, *read);
+        *read += 1;
+        let is_right = stored.id == expected.id
+            && stored.payload == expected.payload
+            && stored.vector == fingerprint(&self.captures.row(expected.row));
+        self.verdicts.expect(Promise::ExactlyOnce, is_right, || {
+            format!("the feed has {stored:?} in the place of {expected:?}")
+        });
+        true
+    }
+
+    fn finish(mut self) -> Verdicts {
+        for (name, &(_, read)) in &self.clients {
+            self.verdicts.expect(Promise::ExactlyOnce, read == self.layout.captures, || {
+                format!("the feed has {read} captures of {name}, not {}", self.layout.captures)
+            });
+        }
+        self.verdicts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data::{Clusters, Shape};
+
+    #[test]
+    fn a_lost_doubled_reordered_or_changed_capture_is_noticed() {
+        let captures = Captures::new(&Clusters::new(Shape::blobs(8, 4, 1.0), 1));
+        let regions = vec!["north".to_owned()];
+        let layout = Layout { prefix: String::new(), regions, clients: 1, captures: 3 };
+        let stored = |place| {
+            let Record { id, row, payload } = Captures::record(&layout.client_name(0), 0, place);
+            Stored { id, vector: fingerprint(&captures.row(row)), payload }
+        };
+        let is_whole = |feed: &[Stored]| {
+            let mut check = FeedCheck::new(&layout, &captures, "north");
+            assert!(feed.iter().all(|stored| check.take(stored)));
+            check.finish().broken().is_empty()
+        };
+        assert!(is_whole(&[0, 1, 2].map(stored)));
+        assert!(!is_whole(&[0, 1].map(stored)));
+        assert!(!is_whole(&[0, 1, 1, 2].map(stored)));
+        assert!(!is_whole(&[0, 2, 1].map(stored)));
+        assert!(!is_whole(&[stored(0), stored(1), Stored { vector: 1, ..stored(2) }]));
+        assert!(!is_whole(&[stored(0), stored(1), Stored { payload: "1".into(), ..stored(2) }]));
+    }
+}

@@ -1,0 +1,177 @@
+//! This part's light clients, from their enrolment until they have caught up and drained.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cellsync_protocol::{Manifest, Token};
+use cellsync_sync::{SyncOptions, Syncer};
+use rand::RngExt;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use tracing::Dispatch;
+use tracing::instrument::WithSubscriber;
+use tracing::subscriber::NoSubscriber;
+
+use super::client::LightClient;
+use super::meter::Meter;
+use super::radio::Radio;
+use super::{Plan, Shared};
+use crate::check::Promise;
+use crate::harness::{Harness, for_each};
+use crate::history::RegionState;
+use crate::link::Quality;
+use crate::shift::Shift;
+use crate::traffic::random;
+
+/// The clients reconnect within this time of each other.
+pub const RAMP: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const FIRST_SYNC_LIMIT: Duration = Duration::from_secs(300);
+/// How many regions are asked at once.
+const THREADS: usize = 16;
+const WIRED: Quality = Quality {
+    kbps: 1_000_000,
+    delay: Duration::ZERO,
+    cut_every: None,
+    cut_for: Duration::ZERO,
+    lost_replies: 0.0,
+};
+
+/// A client before it reconnects.
+pub struct Offline {
+    number: usize,
+    token: Token,
+    manifest: Option<Manifest>,
+}
+
+/// Enrols this part's clients. Each holds its region's present version, with no download.
+pub fn enroll(plan: &Plan, shift: &Shift, shared: &Arc<Shared>) -> Result<Vec<Offline>> {
+    let (harness, layout) = (shift.harness, &shared.layout);
+    harness.log(format_args!("enrolling {} light clients", plan.clients));
+    let first = (plan.shift.part.number() - 1) as usize * plan.clients;
+    let numbers = first..first + plan.clients;
+    let device =
+        |client| (layout.client_name(client), layout.regions[layout.region_of(client)].clone());
+    let tokens = shift.cloud.enroll(&Vec::from_iter(numbers.clone().map(device)))?;
+    let tokens = tokens.iter().map(|token| token.parse()).collect::<Result<Vec<Token>, _>>()?;
+
+    let clients = Vec::from_iter(numbers.zip(tokens));
+    let one_of_each =
+        BTreeMap::from_iter(clients.iter().map(|client| (layout.region_of(client.0), client)));
+    let manifests =
+        for_each(&Vec::from_iter(one_of_each), THREADS, |_, &(region, (number, token))| {
+            let radio = Radio::new(WIRED, plan.burst_bytes.into(), Instant::now(), random(0, 0));
+            let meter = Arc::new(Meter::new(shared, radio, region, RegionState::default()));
+            let (syncer, held) = LightClient::start(shared, (*number, token), (None, 0), meter)?;
+            let options = SyncOptions { timeout: Some(FIRST_SYNC_LIMIT), ..SyncOptions::default() };
+            let synced = harness.runtime.block_on(syncer.sync(&options));
+            synced.with_context(|| format!("{} can't sync", token.device))?;
+            Ok((region, held.manifest()))
+        })?;
+    let manifests = BTreeMap::from_iter(manifests);
+    let offline = |(number, token)| Offline {
+        number,
+        token,
+        manifest: manifests[&layout.region_of(number)].clone(),
+    };
+    Ok(clients.into_iter().map(offline).collect())
+}
+
+/// The version and epoch of every part's regions.
+pub fn read_heads(shift: &Shift, shared: &Shared) -> Result<Vec<RegionState>> {
+    for_each(&shared.layout.regions, THREADS, |_, name| {
+        let region = shift.harness.runtime.block_on(shift.cloud.admin.region(name));
+        let region = region.with_context(|| format!("can't read {name}"))?;
+        Ok(RegionState { version: region.version, epoch: region.epoch.into(), count: region.count })
+    })
+}
+
+/// Clients that are online. They stop when this is dropped.
+pub struct Clients {
+    pub shared: Arc<Shared>,
+    all: Vec<Running>,
+    _tasks: JoinSet<()>,
+}
+
+struct Running {
+    name: String,
+    syncer: Arc<Syncer<LightClient>>,
+    meter: Arc<Meter>,
+}
+
+impl Clients {
+    pub fn start(
+        plan: &Plan,
+        harness: &Harness,
+        shared: &Arc<Shared>,
+        offline: Vec<Offline>,
+        heads: &[RegionState],
+    ) -> Result<Clients> {
+        let (mut all, mut tasks, now) = (Vec::new(), JoinSet::new(), Instant::now());
+        let quiet = Dispatch::new(NoSubscriber::new());
+        for Offline { number, token, manifest } in offline {
+            let (region, mut random) =
+                (shared.layout.region_of(number), random(plan.shift.seed, number as u64));
+            let start = now + RAMP.mul_f64(random.random());
+            let radio = Radio::new(shared.link, plan.burst_bytes.into(), start, random);
+            let meter = Arc::new(Meter::new(shared, radio, region, heads[region]));
+            let holds = (manifest, shared.layout.captures);
+            let syncer =
+                Arc::new(LightClient::start(shared, (number, &token), holds, meter.clone())?.0);
+            all.push(Running { name: token.device, syncer: syncer.clone(), meter });
+            let sync = async move {
+                sleep_until(start).await;
+                tokio::join!(syncer.upload_forever(), syncer.download_forever());
+            };
+            // A tablet logs each cut, and thousands of them would bury the progress lines.
+            tasks.spawn_on(sync.with_subscriber(quiet.clone()), harness.runtime.handle());
+        }
+        tasks.spawn_on(time_the_timers(shared.clone()), harness.runtime.handle());
+        Ok(Clients { shared: shared.clone(), all, _tasks: tasks })
+    }
+
+    pub fn meters(&self) -> impl Iterator<Item = &Meter> {
+        self.all.iter().map(|client| &*client.meter)
+    }
+
+    /// Waits until every client has caught up and drained, or the time is up, and notes how each did.
+    pub fn finish_shift_change(&self, plan: &Plan, harness: &Harness) {
+        let shared = &self.shared;
+        let total = shared.layout.captures * self.all.len() as u64;
+        let bar = harness.begin(format_args!("{} light clients reconnect", self.all.len()), total);
+        let (cpu_before, limit) = (cpu_time(), Duration::from_secs(plan.limit_s.into()));
+        let is_done = |meter: &Meter| meter.milestones().iter().all(Option::is_some);
+        while shared.elapsed() < limit && !self.meters().all(is_done) {
+            std::thread::sleep(LOOK_EVERY);
+            bar.set_position(shared.confirmed.load(Relaxed));
+        }
+        for Running { name, syncer, meter } in &self.all {
+            let (is_done, usage) = (is_done(meter), meter.radio.usage());
+            // One that was given up on counts with the time that it has had.
+            let [caught_up, drained] = meter.milestones().map(|then| then.unwrap_or(usage));
+            let mut results = shared.results.lock();
+            results.finish_client(caught_up, drained, usage);
+            results.verdicts.expect(Promise::Convergence, is_done, || {
+                format!("{name} was given up on; its last error: {:?}", syncer.trouble())
+            });
+        }
+        shared.results.lock().driver_cpu += cpu_time() - cpu_before;
+    }
+}
+
+/// Notes how late the runtime's timers fire. If they are late, the driver limits the load.
+async fn time_the_timers(shared: Arc<Shared>) {
+    loop {
+        let due = Instant::now() + LOOK_EVERY;
+        sleep_until(due).await;
+        shared.results.lock().driver_lateness.add(due.elapsed());
+    }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,111 @@
+//! Times one light client: its confirmations, its stalls, and when it caught up and drained.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use cellsync_protocol::Manifest;
+use http::StatusCode;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::Shared;
+use super::radio::Radio;
+use super::results::Confirmation;
+use super::transport::Observer;
+use crate::history::{RegionState, Time};
+use crate::link::Usage;
+
+pub struct Meter {
+    shared: Arc<Shared>,
+    pub radio: Arc<Radio>,
+    /// Its region's place in the layout.
+    pub region: usize,
+    /// What it must reach to have caught up.
+    head: RegionState,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The captures that it has put in frames, and those frames' length.
+    made: (u64, u64),
+    /// When the last byte left of the earliest upload that nothing has confirmed yet.
+    upload_left: Option<Instant>,
+    /// Its link at the last confirmation.
+    at_confirmation: Usage,
+    caught_up: Option<Usage>,
+    drained: Option<Usage>,
+    /// Each version that it took, and when.
+    installs: Vec<(u64, Time)>,
+}
+
+impl Meter {
+    pub fn new(shared: &Arc<Shared>, radio: Radio, region: usize, head: RegionState) -> Meter {
+        let drained = (shared.layout.captures == 0).then(Usage::default);
+        let state = Mutex::new(State { drained, ..State::default() });
+        Meter { shared: shared.clone(), radio: Arc::new(radio), region, head, state }
+    }
+
+    pub fn made(&self, captures: u64, bytes: usize) {
+        let made = &mut self.state.lock().made;
+        *made = (made.0 + captures, made.1 + bytes as u64);
+    }
+
+    /// Notes a reply that confirms an upload, of which `captures` were not confirmed before.
+    pub fn confirmed(&self, captures: u64, is_drained: bool) {
+        let (mut state, usage) = (self.state.lock(), self.radio.usage());
+        let wait = state.upload_left.take().map(|left| left.elapsed());
+        if captures == 0 {
+            return;
+        }
+        let before = std::mem::replace(&mut state.at_confirmation, usage);
+        let bytes = captures * state.made.1 / state.made.0;
+        let sending = self.shared.link.time_for(bytes);
+        state.drained = is_drained.then_some(usage);
+        self.shared.confirmed.fetch_add(captures, Relaxed);
+        self.shared.results.lock().confirm(Confirmation {
+            at: self.shared.elapsed(),
+            region: self.region,
+            captures,
+            bytes,
+            wait,
+            stall: usage.up_time.saturating_sub(before.up_time + sending),
+            met_link_fault: usage.faults() > before.faults(),
+            is_last: is_drained,
+        });
+    }
+
+    pub fn installed(&self, manifest: &Manifest) {
+        let mut state = self.state.lock();
+        state.installs.push((manifest.version, self.shared.clock.now()));
+        if manifest.version >= self.head.version && u64::from(manifest.epoch) >= self.head.epoch {
+            state.caught_up.get_or_insert_with(|| self.radio.usage());
+        }
+    }
+
+    /// Its link as it was when the client had caught up, and when it had drained.
+    pub fn milestones(&self) -> [Option<Usage>; 2] {
+        let state = self.state.lock();
+        [state.caught_up, state.drained]
+    }
+
+    /// How long after `confirmed` it took that version or a later one.
+    pub fn delay_of(&self, version: u64, confirmed: Time) -> Option<Duration> {
+        let state = self.state.lock();
+        let install = state.installs.iter().find(|install| install.0 >= version)?;
+        Some(install.1.saturating_sub(confirmed))
+    }
+}
+
+impl Observer for Meter {
+    fn upload_left(&self, moment: Instant) {
+        let left = &mut self.state.lock().upload_left;
+        *left = Some(left.map_or(moment, |earlier| earlier.min(moment)));
+    }
+
+    fn failed(&self, status: Option<StatusCode>) {
+        let is_refusal = matches!(status.map(|status| status.as_u16()), Some(429 | 503));
+        self.shared.results.lock().fail(self.shared.elapsed(), is_refusal);
+    }
+}

@@ -1,0 +1,89 @@
+//! The nodes during the shift change: their metrics, and the loss of one.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use super::{Plan, Shared};
+use crate::harness::{Metrics, for_each};
+use crate::shift::Shift;
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+
+/// What one node answered, by the time since the reconnection.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeLog {
+    pub url: String,
+    samples: Vec<(Duration, Metrics)>,
+    /// Whether it had stopped answering by the end.
+    is_lost: bool,
+}
+
+impl NodeLog {
+    /// When it last answered, if it was lost.
+    pub fn lost_at(&self) -> Option<Duration> {
+        self.is_lost.then(|| self.samples.last().map_or(Duration::ZERO, |sample| sample.0))
+    }
+
+    /// How its counters grew within these seconds, and over how long.
+    pub fn growth(&self, seconds: &Range<usize>) -> Option<(Metrics, Duration)> {
+        let mut within =
+            self.samples.iter().filter(|(at, _)| seconds.contains(&(at.as_secs() as usize)));
+        let (first, last) = (within.next()?, within.next_back()?);
+        Some((last.1.since(first.1), last.0 - first.0))
+    }
+}
+
+/// Does `work`, while it samples each node's metrics and loses a node if that is planned.
+pub fn watch_during(
+    plan: &Plan,
+    shift: &Shift,
+    shared: &Shared,
+    work: impl FnOnce(),
+) -> Result<()> {
+    let (cloud, is_over) = (&shift.cloud, AtomicBool::new(false));
+    let goes_on = || {
+        std::thread::sleep(SAMPLE_EVERY);
+        !is_over.load(Relaxed)
+    };
+    // One part's samples are enough.
+    let watched = if plan.shift.part.number() == 1 { &cloud.endpoints[..] } else { &[] };
+    let watch = || {
+        for_each(watched, usize::MAX, |_, node| {
+            let mut log = NodeLog { url: node.url.clone(), samples: Vec::new(), is_lost: false };
+            while goes_on() {
+                let metrics = cloud.metrics_of(node);
+                log.is_lost = metrics.is_err();
+                log.samples.extend(metrics.map(|metrics| (shared.elapsed(), metrics)));
+            }
+            Ok(log)
+        })
+    };
+    let lose_node = || -> Result<()> {
+        let (Some(moment), Some(node)) = (plan.lose_node_at_s, cloud.nodes.last()) else {
+            return Ok(());
+        };
+        while shared.elapsed().as_secs() < moment.into() {
+            if !goes_on() {
+                return Ok(());
+            }
+        }
+        shift.harness.log("a node is lost");
+        node.server.freeze()?;
+        while goes_on() {}
+        // The calls that still wait for it fail at once, and go to the others.
+        node.server.kill();
+        Ok(())
+    };
+    let (logs, lost) = std::thread::scope(|scope| {
+        let (watching, losing) = (scope.spawn(watch), scope.spawn(lose_node));
+        work();
+        is_over.store(true, Relaxed);
+        (watching.join().expect("watching doesn't panic"), losing.join().expect("nor does losing"))
+    });
+    shared.results.lock().nodes = logs?;
+    lost
+}

@@ -1,0 +1,322 @@
+//! A light client's radio link, inside its own sockets.
+//!
+//! It is as slow and as often cut as a [`crate::link::Link`], but it needs no proxy, so one machine
+//! can hold thousands. It lies below TLS, so handshakes and headers take their share of it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
+
+use crate::link::{Direction, Quality, Usage};
+
+/// How late a timer may fire without costing the link any of its rate.
+const TIMER_SLACK: Duration = Duration::from_millis(20);
+/// Small, so that a node sees a slow reader.
+const RECEIVE_BUFFER_BYTES: u32 = 32 << 10;
+const NEVER: Duration = Duration::from_hours(24 * 365);
+
+#[derive(Debug)]
+pub struct Radio {
+    /// The most that one system call sends or receives.
+    burst_bytes: usize,
+    began: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Debug)]
+struct State {
+    quality: Quality,
+    /// Its cuts are those that have ended, and its `up_time` is unused.
+    usage: Usage,
+    /// The cut that is under way, or else the next.
+    cut: Range<Instant>,
+    /// The length of the cuts that have ended.
+    down_time: Duration,
+    /// When each [`Direction`] has carried all that it was given.
+    free_at: [Instant; 2],
+    random: ChaCha8Rng,
+}
+
+impl State {
+    fn plan_cut(&mut self, after: Instant) {
+        let [up, down] = [self.quality.cut_every, Some(self.quality.cut_for)]
+            .map(|mean| mean.map_or(NEVER, |mean| mean.mul_f64(self.random.sample(Exp1))));
+        self.cut = after + up..after + up + down;
+    }
+
+    fn advance(&mut self, now: Instant) {
+        while self.cut.end <= now {
+            self.usage.cuts += 1;
+            self.down_time += self.cut.end - self.cut.start;
+            self.plan_cut(self.cut.end);
+        }
+    }
+}
+
+impl Radio {
+    /// A link that comes up at `began`.
+    pub fn new(quality: Quality, burst_bytes: usize, began: Instant, random: ChaCha8Rng) -> Radio {
+        let (usage, down_time) = Default::default();
+        let (cut, free_at) = (began..began, [began; 2]);
+        let mut state = State { quality, usage, cut, down_time, free_at, random };
+        state.plan_cut(began);
+        Radio { burst_bytes, began, state: Mutex::new(state) }
+    }
+
+    /// Ends its cuts and lost replies for good.
+    pub fn stop_faults(&self) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.advance(now);
+        (state.quality.cut_every, state.quality.lost_replies) = (None, 0.0);
+        if now < state.cut.start {
+            state.plan_cut(now);
+        }
+    }
+
+    /// The totals so far.
+    pub fn usage(&self) -> Usage {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.advance(now);
+        Usage {
+            cuts: state.usage.cuts + u64::from(state.cut.contains(&now)),
+            up_time: (now.min(state.cut.start) - self.began).saturating_sub(state.down_time),
+            ..state.usage
+        }
+    }
+
+    /// Decides whether the reply that has just begun is lost.
+    pub fn loses_reply(&self) -> bool {
+        let state = &mut *self.state.lock();
+        let is_lost = state.random.random_bool(state.quality.lost_replies);
+        state.usage.lost_replies += u64::from(is_lost);
+        is_lost
+    }
+
+    pub async fn connect(self: &Arc<Self>, node: SocketAddr) -> io::Result<Socket> {
+        let (cut, cuts_before, round_trip) = {
+            let mut state = self.state.lock();
+            state.advance(Instant::now());
+            (state.cut.start, state.usage.cuts, 2 * state.quality.delay)
+        };
+        let connect = async {
+            sleep(round_trip).await;
+            let socket = TcpSocket::new_v4()?;
+            socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+            socket.set_nodelay(true)?;
+            socket.connect(node).await
+        };
+        let mut cut = Box::pin(sleep_until(cut));
+        let tcp = tokio::select! {
+            biased;
+            () = &mut cut => return Err(io::ErrorKind::NetworkUnreachable.into()),
+            tcp = connect => tcp?,
+        };
+        let now = Instant::now();
+        Ok(Socket {
+            tcp,
+            radio: self.clone(),
+            cut: Some(cut),
+            cuts_before,
+            round_trip,
+            sent: Arc::new(Mutex::new(Sent { bytes: 0, last: now })),
+            on_air: [(); 2].map(|()| Box::pin(sleep_until(now))),
+            paid_bytes: 0,
+            received: BytesMut::new(),
+            awaits_reply: false,
+        })
+    }
+
+    /// Reserves air time for some bytes, and says when they will have crossed.
+    fn reserve(&self, bytes: usize, direction: Direction) -> Instant {
+        let mut state = self.state.lock();
+        state.usage.count(bytes as u64, direction);
+        let time = state.quality.time_for(bytes as u64);
+        let free_at = &mut state.free_at[direction as usize];
+        *free_at = (Instant::now() - TIMER_SLACK).max(*free_at) + time;
+        *free_at
+    }
+}
+
+/// What a socket has sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent {
+    pub bytes: usize,
+    /// When the last of them left.
+    pub last: Instant,
+}
+
+/// A TCP connection over a [`Radio`]. A reply's first bytes bear the whole round trip's delay.
+pub struct Socket {
+    tcp: TcpStream,
+    radio: Arc<Radio>,
+    /// Ends when the link's next cut is due.
+    cut: Option<Pin<Box<Sleep>>>,
+    cuts_before: u64,
+    round_trip: Duration,
+    pub sent: Arc<Mutex<Sent>>,
+    /// For each [`Direction`], ends when its bytes have crossed.
+    on_air: [Pin<Box<Sleep>>; 2],
+    /// Bytes to send whose air time is reserved.
+    paid_bytes: usize,
+    /// Bytes that were read and are still crossing.
+    received: BytesMut,
+    awaits_reply: bool,
+}
+
+impl Socket {
+    /// Fails once the link has been cut, and has the task woken when it is.
+    fn check_link(&mut self, context: &mut Context) -> io::Result<()> {
+        if self.cut.as_mut().is_none_or(|cut| cut.as_mut().poll(context).is_pending()) {
+            return Ok(());
+        }
+        if self.radio.usage().cuts == self.cuts_before {
+            self.cut = None;
+            return Ok(());
+        }
+        // Closing now sends a reset. It can only fail on a connection that is gone already.
+        SockRef::from(&self.tcp).set_linger(Some(Duration::ZERO)).ok();
+        Err(io::ErrorKind::ConnectionReset.into())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        this.check_link(context)?;
+        let on_air = &mut this.on_air[Direction::Down as usize];
+        while this.received.is_empty() {
+            this.received = BytesMut::new();
+            ready!(this.tcp.poll_read_ready(context))?;
+            this.received.reserve(this.radio.burst_bytes);
+            match this.tcp.try_read_buf(&mut this.received) {
+                Ok(0) => return Poll::Ready(Ok(())),
+                Ok(bytes) => {
+                    let delay = this.round_trip * std::mem::take(&mut this.awaits_reply).into();
+                    on_air.as_mut().reset(this.radio.reserve(bytes, Direction::Down) + delay);
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Poll::Ready(Err(error)),
+            }
+        }
+        ready!(on_air.as_mut().poll(context));
+        let bytes = buffer.remaining().min(this.received.len());
+        buffer.put_slice(&this.received[..bytes]);
+        this.received.advance(bytes);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let this = self.get_mut();
+        this.check_link(context)?;
+        let on_air = &mut this.on_air[Direction::Up as usize];
+        if this.paid_bytes == 0 {
+            this.paid_bytes = bytes.len().min(this.radio.burst_bytes);
+            on_air.as_mut().reset(this.radio.reserve(this.paid_bytes, Direction::Up));
+        }
+        ready!(on_air.as_mut().poll(context));
+        let paid = &bytes[..bytes.len().min(this.paid_bytes)];
+        let written = ready!(Pin::new(&mut this.tcp).poll_write(context, paid))?;
+        (this.paid_bytes, this.awaits_reply) = (this.paid_bytes - written, true);
+        let mut sent = this.sent.lock();
+        *sent = Sent { bytes: sent.bytes + written, last: Instant::now() };
+        Poll::Ready(Ok(written))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::traffic::random;
+
+    const GOOD: Quality = Quality {
+        kbps: 8_000,
+        delay: Duration::from_millis(5),
+        cut_every: None,
+        cut_for: Duration::from_millis(50),
+        lost_replies: 0.0,
+    };
+
+    fn radio(quality: Quality) -> Arc<Radio> {
+        Arc::new(Radio::new(quality, 4000, Instant::now(), random(1, 1)))
+    }
+
+    /// Sends `request` to a server that answers with the same bytes, and gives its answer.
+    async fn echo(radio: &Arc<Radio>, request: &[u8]) -> io::Result<Vec<u8>> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let mut socket = radio.connect(listener.local_addr()?).await?;
+        tokio::spawn(async move {
+            let ((mut stream, _), mut bytes) = (listener.accept().await?, Vec::new());
+            stream.read_to_end(&mut bytes).await?;
+            stream.write_all(&bytes).await
+        });
+        socket.write_all(request).await?;
+        socket.shutdown().await?;
+        let mut reply = Vec::new();
+        socket.read_to_end(&mut reply).await.map(|_| reply)
+    }
+
+    #[tokio::test]
+    async fn connections_share_the_rate_and_every_byte_is_counted() {
+        let (radio, request) = (radio(GOOD), Vec::from_iter((0..150_000).map(|i| (i % 251) as u8)));
+        let replies = tokio::try_join!(echo(&radio, &request), echo(&radio, &request)).unwrap();
+        assert!(replies.0 == request && replies.1 == request);
+        let usage = radio.usage();
+        assert_eq!((usage.bytes_up, usage.bytes_down), (300_000, 300_000));
+        assert!(usage.up_time + 2 * TIMER_SLACK >= GOOD.time_for(450_000), "{usage:?}");
+    }
+
+    #[tokio::test]
+    async fn a_cut_ends_a_transfer_until_faults_are_stopped() {
+        let radio = radio(Quality { cut_every: Some(Duration::from_millis(50)), ..GOOD });
+        assert!(echo(&radio, &vec![0; 10_000_000]).await.is_err());
+        radio.stop_faults();
+        let cut_ends = radio.state.lock().cut.clone();
+        sleep_until(if cut_ends.contains(&Instant::now()) { cut_ends.end } else { Instant::now() })
+            .await;
+        assert!(echo(&radio, &vec![0; 300_000]).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_in_cuts_is_not_link_up_time() {
+        let radio = radio(Quality::FIELD);
+        sleep(Duration::from_secs(630_000)).await;
+        let usage = radio.usage();
+        assert!((9_700..10_300).contains(&usage.cuts), "{usage:?}");
+        assert!((599_000..601_000).contains(&usage.up_time.as_secs()), "{usage:?}");
+    }
+}

@@ -1,0 +1,201 @@
+//! HTTP over a light client's [`Radio`], with connections and TLS sessions of its own.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use cellsync_sync::{Body, Transport};
+use futures::{StreamExt, TryStreamExt};
+use http::{HeaderValue, Request, Response, Uri, header};
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsConnector;
+
+use super::radio::{Radio, Sent};
+use crate::harness::Endpoint;
+
+/// A longer upload than this has frames, and doesn't only ask for the marks.
+const HEAD_BYTES: usize = 200;
+/// After its reply, a connection that isn't ready within this time is still sending, and is closed.
+const REUSE_LIMIT: Duration = Duration::from_millis(50);
+/// rustls keeps eight tickets for each server.
+const TLS_SESSIONS: usize = 8 * 32;
+
+/// Learns what became of a client's requests.
+pub trait Observer: Send + Sync {
+    /// The last byte of an upload of captures left at this moment.
+    fn upload_left(&self, moment: Instant);
+
+    /// A request had an error status, or else no answer though the link was good.
+    fn failed(&self, status: Option<http::StatusCode>);
+}
+
+/// Where all the clients can connect to.
+pub struct Destinations {
+    endpoints: Vec<Endpoint>,
+    tls: ClientConfig,
+}
+
+impl Destinations {
+    pub fn new(endpoints: &[Endpoint], ca_pem: Option<&[u8]>) -> Result<Destinations> {
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(ca_pem.unwrap_or_default()) {
+            roots.add(certificate?)?;
+        }
+        let crypto = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls =
+            ClientConfig::builder_with_provider(crypto).with_safe_default_protocol_versions()?;
+        let tls = tls.with_root_certificates(roots).with_no_client_auth();
+        Ok(Destinations { endpoints: endpoints.to_vec(), tls })
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.endpoints.iter().map(|endpoint| endpoint.url.clone()).collect()
+    }
+}
+
+pub struct RadioTransport {
+    destinations: Arc<Destinations>,
+    radio: Arc<Radio>,
+    observer: Arc<dyn Observer>,
+    tls: TlsConnector,
+    /// It is replaced as a whole, so that connections in use don't come back after a `reconnect`.
+    idle: Mutex<Arc<Mutex<Vec<Connection>>>>,
+}
+
+struct Connection {
+    /// Its place among the destinations.
+    endpoint: usize,
+    sender: SendRequest<Full<Bytes>>,
+    sent: Arc<Mutex<Sent>>,
+}
+
+impl RadioTransport {
+    pub fn new(
+        destinations: Arc<Destinations>,
+        radio: Arc<Radio>,
+        observer: Arc<dyn Observer>,
+    ) -> Self {
+        let mut tls = destinations.tls.clone();
+        tls.resumption = Resumption::in_memory_sessions(TLS_SESSIONS);
+        let (tls, idle) = (Arc::new(tls).into(), Mutex::default());
+        RadioTransport { destinations, radio, observer, tls, idle }
+    }
+
+    async fn connect(&self, endpoint: usize, uri: &Uri) -> io::Result<Connection> {
+        let destination = &self.destinations.endpoints[endpoint];
+        let socket = self.radio.connect(destination.address).await?;
+        let sent = socket.sent.clone();
+        let sender = if destination.has_tls() {
+            let host = ServerName::try_from(uri.host().unwrap_or_default().to_owned());
+            start_http(self.tls.connect(host.map_err(io::Error::other)?, socket).await?).await?
+        } else {
+            start_http(socket).await?
+        };
+        Ok(Connection { endpoint, sender, sent })
+    }
+
+    async fn exchange(&self, mut request: Request<Bytes>) -> io::Result<Response<Body>> {
+        let uri = std::mem::take(request.uri_mut());
+        let (origin, path) =
+            (uri.authority().map_or("", |origin| origin.as_str()), uri.path_and_query());
+        let endpoint =
+            self.destinations.endpoints.iter().position(|known| known.origin() == origin);
+        let endpoint = endpoint.ok_or(io::ErrorKind::HostUnreachable)?;
+        *request.uri_mut() = path.cloned().map(Uri::from).unwrap_or_default();
+        let headers = request.headers_mut();
+        headers.insert(header::HOST, origin.parse().map_err(io::Error::other)?);
+        // A tablet's HTTP library sends this too, and its bytes count.
+        headers.insert(header::ACCEPT, HeaderValue::from_static("*/*"));
+
+        let idle = self.idle.lock().clone();
+        let reused = {
+            let mut idle = idle.lock();
+            idle.retain(|connection| !connection.sender.is_closed());
+            let place = idle.iter().rposition(|connection| connection.endpoint == endpoint);
+            place.map(|place| idle.remove(place))
+        };
+        let mut connection = match reused {
+            Some(connection) => connection,
+            None => self.connect(endpoint, &uri).await?,
+        };
+        let bytes = request.body().len();
+        let _watch = (uri.path().ends_with("/upload") && bytes > HEAD_BYTES).then(|| {
+            let (sent, total) = (connection.sent.clone(), connection.sent.lock().bytes + bytes);
+            UploadWatch { observer: &*self.observer, sent, total }
+        });
+        let reply = connection.sender.send_request(request.map(Full::new)).await;
+        let reply = reply.map_err(io::Error::other)?;
+        if self.radio.loses_reply() {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        let give_back = futures::stream::once(async move {
+            if let Ok(Ok(())) = timeout(REUSE_LIMIT, connection.sender.ready()).await {
+                idle.lock().push(connection);
+            }
+        });
+        let end = give_back.filter_map(async |()| None);
+        Ok(reply.map(|body| body.into_data_stream().map_err(io::Error::other).chain(end).boxed()))
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for RadioTransport {
+    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+        let faults_before = self.radio.usage().faults();
+        let reply = self.exchange(request).await;
+        match &reply {
+            Ok(reply) if reply.status().is_success() => {}
+            Ok(reply) => self.observer.failed(Some(reply.status())),
+            Err(error) if error.kind() == io::ErrorKind::NetworkUnreachable => {}
+            Err(_) if self.radio.usage().faults() > faults_before => {}
+            Err(_) => self.observer.failed(None),
+        }
+        reply
+    }
+
+    fn reconnect(&self) {
+        *self.idle.lock() = Arc::default();
+    }
+}
+
+impl std::fmt::Debug for RadioTransport {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("RadioTransport").field("radio", &self.radio).finish_non_exhaustive()
+    }
+}
+
+async fn start_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> io::Result<SendRequest<Full<Bytes>>> {
+    let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+/// Reports when an upload's last byte left, whether the upload is answered, fails or is given up.
+struct UploadWatch<'a> {
+    observer: &'a dyn Observer,
+    sent: Arc<Mutex<Sent>>,
+    /// What the socket will have sent by then, at least.
+    total: usize,
+}
+
+impl Drop for UploadWatch<'_> {
+    fn drop(&mut self) {
+        let sent = *self.sent.lock();
+        if sent.bytes >= self.total {
+            self.observer.upload_left(sent.last);
+        }
+    }
+}

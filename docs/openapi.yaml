@@ -319,6 +319,7 @@ paths:
     get:
       summary: Every record of one version, as it was given
       security: [{key: [read_only]}]
+      parameters: [{$ref: "#/components/parameters/checkedEnd"}]
       responses:
         "200": {description: One record on each line., content: {application/jsonl: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -369,7 +370,14 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     get:
       summary: A file that seeds a device with the region
+      description: |
+        The answer's `cellsync-version` header names its version. To resume a download that was cut,
+        ask for that `version` from the `offset` that has arrived. It is 410 once that version has expired.
       security: [{key: [read_only]}]
+      parameters:
+        - {$ref: "#/components/parameters/checkedEnd"}
+        - {name: version, in: query, schema: {type: integer}}
+        - {name: offset, in: query, schema: {type: integer}}
       responses:
         "200": {description: It holds no secret., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -630,6 +638,13 @@ components:
         Random text. The same request with the same text gets the first one's answer and changes
         nothing more. A region remembers its last 1,024 writes.
       schema: {type: string}
+    checkedEnd:
+      name: cellsync-checked-end
+      in: header
+      description: |
+        Some proxies pass a stream that broke off on as a whole one. With this header, which the answer
+        repeats, the body is followed by the text `cellsync-end` and its length as 8 little-endian bytes.
+      schema: {enum: ["1"]}
     prefer:
       name: Prefer
       in: header

@@ -4,10 +4,14 @@ import base64
 import json
 import os
 import ssl
+import tempfile
 import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any, Literal, NamedTuple
+from contextlib import contextmanager
+from datetime import datetime
+from pathlib import Path
+from typing import IO, Any, Literal, NamedTuple
 from urllib.parse import quote, urlencode
 
 import numpy as np
@@ -27,6 +31,12 @@ _ERRORS = {
 }
 _TRANSIENT = (429, 502, 503, 504)
 _ATTEMPTS = 8
+_RUNNING = 202
+# A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
+_CHECKED_END = "cellsync-checked-end"
+_END_MARK = b"cellsync-end"
+_VERSION = "cellsync-version"
+_FRUITLESS_RESUMES = 3
 
 
 class Original(NamedTuple):
@@ -37,10 +47,34 @@ class Original(NamedTuple):
     payload: Any
 
 
+class Capture(Original):
+    """A device's add, as the cloud confirmed it."""
+
+    time: datetime | None
+    """When the cloud logged it. A 0.1.0 cloud doesn't say."""
+
+
+class Promoted(NamedTuple):
+    """What became of the ids that were to be promoted."""
+
+    version: int
+    promoted: list[str]
+    skipped: list[str]
+    """Those that are deleted, expired, unknown or records already."""
+
+
+class AuditPage(NamedTuple):
+    """Some admin writes, oldest first, each with its `time`, `key`, `action` and `region`."""
+
+    entries: list[dict[str, Any]]
+    next: str
+    """Pass it as `after` to go on from here."""
+
+
 class Page(NamedTuple):
     """Some of a region's confirmed adds, in order."""
 
-    captures: list[Original]
+    captures: list[Capture]
     next: str
     """Pass it as `after` to go on from here."""
 
@@ -72,7 +106,7 @@ class Cloud:
             # urllib3 would take a bare host for plain HTTP, and show the key to the network.
             if not one.startswith(("https://", "http://")):
                 raise InvalidError(f"the URL {one!r} must start with https:// or http://")
-        self._headers = {"Authorization": f"Bearer {key.strip()}"}
+        self._headers = {"Authorization": f"Bearer {key.strip()}", "Prefer": "respond-async"}
         self._http = urllib3.PoolManager(
             maxsize=8,
             retries=False,
@@ -96,6 +130,10 @@ class Cloud:
         """Fix the collection's settings, before the first write or enrolment."""
         self._call("PUT", "collection", dim=dim, metric=metric, model=model, dtype=dtype)
 
+    def set_default_captures(self, captures: Literal["share", "hold"]) -> None:
+        """Set what regions that are made from now on do with captures."""
+        self._call("PUT", "collection", captures=captures)
+
     def set_region(
         self,
         region: str,
@@ -109,6 +147,10 @@ class Cloud:
     def region(self, region: str) -> dict[str, Any]:
         """Its `version`, `epoch` and `count`, with every write confirmed so far."""
         return self._call("GET", _path("regions", region))
+
+    def delete_region(self, region: str) -> None:
+        """Delete a region that has no tablets, and no held captures that are not acknowledged."""
+        self._call("DELETE", _path("regions", region))
 
     def upsert(
         self,
@@ -131,6 +173,18 @@ class Cloud:
             records.append(form % (name, text, *rows[row].tolist()))
         return self._change(region, b'{"upsert":[%b]}' % b",".join(records))
 
+    def patch(self, region: str, ids: Iterable[str], payloads: Iterable[Any]) -> int:
+        """Replace the payloads of up to 10,000 records, all or none. Return the new version."""
+        names = _strings(ids)
+        pairs = zip(names, as_column(payloads, "payloads", len(names)), strict=True)
+        patch = [{"id": name, "payload": payload} for name, payload in pairs]
+        return self._change(region, to_json({"patch": patch}, "the patches"))
+
+    def rollback(self, region: str, version: int) -> int:
+        """Make a new version with the records of one of the last seven days, and return it."""
+        path = _path("regions", region, "rollback")
+        return int(self._call("POST", path, version=version)["version"])
+
     def delete(self, region: str, ids: str | Iterable[str]) -> int:
         """Delete up to 10,000 ids. Return the first version that lacks them."""
         return self._change(region, to_json({"delete": _strings(ids)}, "ids"))
@@ -147,7 +201,10 @@ class Cloud:
         return self._call("POST", path, vector=as_vector(query).tolist(), k=k, filter=filter)
 
     def captures(self, region: str, after: str | None = None, limit: int = 1000) -> Iterator[Page]:
-        """Every confirmed add once and in order, a page at a time, until the present."""
+        """Every confirmed add once and in order, a page at a time, until the present.
+
+        Reading lets nothing expire: `ack` does.
+        """
         while True:
             cursor = {} if after is None else {"after": after}
             query = urlencode({"limit": limit, "encoding": "base64"} | cursor)
@@ -157,6 +214,38 @@ class Cloud:
             after = str(page["next"])
             yield Page([_capture(capture) for capture in page["captures"]], after)
 
+    def promote(self, region: str, ids: str | Iterable[str]) -> Promoted:
+        """Make records of up to 10,000 held captures, except those that were deleted meanwhile."""
+        answer = self._call("POST", _path("regions", region, "promote"), ids=_strings(ids))
+        return Promoted(answer["version"], answer["promoted"], answer["skipped"])
+
+    def ack(self, region: str, cursor: str) -> None:
+        """Let the captures before a page's `next` expire, once they have passed their retention."""
+        self._call("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
+
+    def export(self, region: str, file: str | os.PathLike[str]) -> None:
+        """Write every record of a region as JSON Lines. The file is whole, or is not made."""
+        with _whole_file(file) as out:
+            if not _save(self._open(_path("regions", region, "export")), out):
+                raise CloudError("the export broke off")
+
+    def bundle(self, region: str, file: str | os.PathLike[str]) -> None:
+        """Write a file that seeds a tablet. A download that is cut goes on from there."""
+        path = _path("regions", region, "bundle")
+        with _whole_file(file) as out:
+            response, fruitless = self._open(path), 0
+            version = response.headers.get(_VERSION)
+            while response.headers.get(_VERSION) == version:
+                before = out.tell()
+                if _save(response, out):
+                    return
+                fruitless = 0 if out.tell() > before else fruitless + 1
+                if version is None or fruitless == _FRUITLESS_RESUMES:
+                    break
+                response = self._open(f"{path}?version={version}&offset={out.tell()}")
+            response.close()
+            raise CloudError("the bundle broke off")
+
     def enroll(self, name: str, regions: str | Iterable[str], *, replace: bool = False) -> str:
         """Return a device's token. It writes to its first region."""
         device = {"name": name, "regions": _strings(regions), "replace": replace}
@@ -165,8 +254,38 @@ class Cloud:
     def reassign(self, name: str, regions: str | Iterable[str]) -> None:
         self._call("PUT", _path("devices", name), regions=_strings(regions))
 
-    def revoke(self, name: str) -> None:
-        self._call("DELETE", _path("devices", name))
+    def revoke(self, name: str, *, wipe: bool = False) -> None:
+        """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
+        if wipe:
+            self.device(name)  # A 0.1.0 node fails this, where it would ignore `wipe`.
+        self._call("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
+
+    def device(self, name: str) -> dict[str, Any]:
+        """One device's line of the status."""
+        return self._call("GET", _path("devices", name))
+
+    def create_key(self, name: str | None = None, *, read_only: bool = False) -> str:
+        """Return a new key, which can't be shown again. The audit shows its `name`."""
+        named = {} if name is None else {"name": name}
+        role = "read_only" if read_only else "admin"
+        return str(self._call("POST", "keys", role=role, **named)["key"])
+
+    def keys(self) -> list[dict[str, Any]]:
+        """The keys that work, each with its `id`, `name` and `role`."""
+        return list(self._call("GET", "keys")["keys"])
+
+    def revoke_key(self, id_or_name: str) -> None:
+        self._call("DELETE", _path("keys", id_or_name))
+
+    def audit(self, after: str | None = None) -> Iterator[AuditPage]:
+        """Each admin write once, a page at a time, until the present."""
+        while True:
+            page = self._call("GET", f"audit?{urlencode({'after': after or ''})}")
+            if not page["entries"]:
+                return
+            after = str(page["next"])
+            entries = [entry | {"time": _time(entry["time"])} for entry in page["entries"]]
+            yield AuditPage(entries, after)
 
     def retrain(self) -> dict[str, Any]:
         """Train a new epoch. `outcome` says whether every region has published it, or why not."""
@@ -183,7 +302,15 @@ class Cloud:
         return self._ask(method, path, to_json(fields, "the request") if fields else None)
 
     def _ask(self, method: str, path: str, body: bytes | None) -> dict[str, Any]:
-        response = self._send(method, path, body)
+        return self._decode(self._send(method, path, body))
+
+    def _open(self, path: str) -> urllib3.BaseHTTPResponse:
+        response = self._send("GET", path, None, stream=True)
+        if response.status != 200:
+            self._decode(response)
+        return response
+
+    def _decode(self, response: urllib3.BaseHTTPResponse) -> dict[str, Any]:
         try:
             answer: dict[str, Any] = response.json()
             if response.status < 300:
@@ -191,19 +318,29 @@ class Cloud:
             message = answer["error"]["message"]
         except (json.JSONDecodeError, UnicodeDecodeError, KeyError, TypeError) as error:
             cause = f"what answered at {self.url} is not a cellsync node (HTTP {response.status})"
+            if response.status == 413:
+                cause = "a proxy in front of the cloud limits the size of a request's body"
+                raise InvalidError(cause) from error
             raise CloudError(cause) from error
         raise _ERRORS.get(response.status, CloudError)(message)
 
-    def _send(self, method: str, path: str, body: bytes | None) -> urllib3.BaseHTTPResponse:
+    def _send(
+        self, method: str, path: str, body: bytes | None, *, stream: bool = False
+    ) -> urllib3.BaseHTTPResponse:
         # Every attempt has the same idempotency key, so any request is safe to send again.
-        headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex}
+        headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex, _CHECKED_END: "1"}
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         while True:
             url, turn = f"{self.url}/v1/{path}", self._turn
             try:
-                response = self._http.request(method, url, body, headers=headers, redirect=False)
+                response = self._http.request(
+                    method, url, body, headers=headers, redirect=False, preload_content=not stream
+                )
+                if response.status == _RUNNING:
+                    continue
                 if response.status not in _TRANSIENT or not pauses:
                     return response
+                response.drain_conn()
                 asked = urllib3.Retry().get_retry_after(response) or 0
             except urllib3.exceptions.HTTPError as error:
                 if not pauses:
@@ -222,6 +359,45 @@ def _strings(one_or_many: str | Iterable[str]) -> list[str]:
     return [one_or_many] if isinstance(one_or_many, str) else list(one_or_many)
 
 
-def _capture(capture: Mapping[str, Any]) -> Original:
-    vector = np.frombuffer(base64.b64decode(capture["vector"]), "<f4").astype(np.float32)
-    return Original(capture["id"], vector, capture["payload"])
+def _capture(fields: Mapping[str, Any]) -> Capture:
+    vector = np.frombuffer(base64.b64decode(fields["vector"]), "<f4").astype(np.float32)
+    capture = Capture(fields["id"], vector, fields["payload"])
+    capture.time = _time(fields["time"]) if "time" in fields else None
+    return capture
+
+
+def _time(text: str) -> datetime:
+    # Python 3.10 doesn't read the Z.
+    return datetime.fromisoformat(text.replace("Z", "+00:00"))
+
+
+def _save(response: urllib3.BaseHTTPResponse, out: IO[bytes]) -> bool:
+    """Write a streamed body without its end, and say whether it was whole."""
+    is_checked = _CHECKED_END in response.headers
+    end_bytes = len(_END_MARK) + 8 if is_checked else 0
+    start, tail = out.tell(), b""
+    try:
+        for chunk in response.stream():
+            tail += chunk
+            body_bytes = max(0, len(tail) - end_bytes)
+            out.write(tail[:body_bytes])
+            tail = tail[body_bytes:]
+    except urllib3.exceptions.HTTPError:
+        return False
+    return not is_checked or tail == _END_MARK + (out.tell() - start).to_bytes(8, "little")
+
+
+@contextmanager
+def _whole_file(file: str | os.PathLike[str]) -> Iterator[IO[bytes]]:
+    """A temporary file that takes the place of `file` only if the block succeeds."""
+    path = Path(file)
+    if path.exists() and not path.is_file():
+        raise InvalidError(f"cannot write {path}: it is not a regular file")
+    with tempfile.TemporaryDirectory(prefix=".cellsync", dir=path.parent) as folder:
+        draft = Path(folder, path.name)
+        draft.touch(0o600)
+        with draft.open("wb") as out:
+            yield out
+            out.flush()
+            os.fsync(out.fileno())
+        draft.replace(path)

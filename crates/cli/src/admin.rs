@@ -45,14 +45,11 @@ pub struct Reassign {
 
 impl Reassign {
     pub async fn run(self) -> Result<()> {
-        let cloud = self.cloud.client()?;
-        ask(cloud.reassign(&self.name, self.regions.clone())).await?;
-        note_absent(&cloud, &self.regions).await;
-        Ok(())
+        Ok(ask(self.cloud.client()?.reassign(&self.name, self.regions)).await?)
     }
 }
 
-/// A device may be given a region before its first write, but the name is more often mistyped.
+/// A new device may be given a region before its first write, but the name is more often mistyped.
 async fn note_absent(cloud: &Client, regions: &[String]) {
     for region in regions {
         let status = ask(cloud.region(region)).await.err().and_then(|error| error.status());
@@ -66,13 +63,20 @@ async fn note_absent(cloud: &Client, regions: &[String]) {
 pub struct Revoke {
     /// The device's name
     name: String,
+    /// At its next contact, have it erase all but its unconfirmed captures
+    #[arg(long)]
+    wipe: bool,
     #[command(flatten)]
     cloud: Connection,
 }
 
 impl Revoke {
     pub async fn run(self) -> Result<()> {
-        Ok(ask(self.cloud.client()?.revoke(&self.name)).await?)
+        let cloud = self.cloud.client()?;
+        match self.wipe {
+            true => Ok(ask(cloud.wipe(&self.name)).await?),
+            false => Ok(ask(cloud.revoke(&self.name)).await?),
+        }
     }
 }
 
@@ -115,10 +119,13 @@ enum KeyAction {
         /// Allow only the requests that change nothing
         #[arg(long)]
         read_only: bool,
+        /// Who or what is to hold it, for the audit to show
+        #[arg(long)]
+        name: Option<String>,
     },
     /// Revoke a key, on every node
     Revoke {
-        /// Its id, from `keys list`
+        /// Its id or name, from `keys list`
         id: String,
     },
 }
@@ -130,13 +137,17 @@ impl Keys {
             KeyAction::List => {
                 let rows = ask(cloud.keys()).await?.into_iter().map(|key| {
                     let role = if key.role == Role::Admin { "admin" } else { "read-only" };
-                    [key.id, role.into(), if key.current { "this one" } else { "" }.into()]
+                    let current = if key.current { "this one" } else { "" };
+                    [key.id, key.name.unwrap_or_default(), role.into(), current.into()]
                 });
-                print(table(["ID", "ROLE", ""], rows))
+                print(table(["ID", "NAME", "ROLE", ""], rows))
             }
-            KeyAction::Create { read_only } => {
+            KeyAction::Create { read_only, name } => {
                 let role = if read_only { Role::ReadOnly } else { Role::Admin };
-                let created = ask(cloud.create_key(role)).await?;
+                let created = match name {
+                    Some(name) => ask(cloud.create_named_key(role, &name)).await?,
+                    None => ask(cloud.create_key(role)).await?,
+                };
                 note(format_args!("the key's id is {}; the key can't be shown again", created.id));
                 print(created.key)
             }

@@ -99,7 +99,6 @@ fn show_opening() -> Watcher {
 }
 
 /// `cellsync export --device`: a closed tablet's captures, as JSON Lines.
-#[allow(dead_code)]
 pub async fn export(dir: &Path, out: &Path) -> Result<()> {
     let paths = (dir.to_owned(), out.to_owned());
     let exported =

@@ -12,7 +12,7 @@ use crate::console::{Progress, note};
 use crate::process::interruptible;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct Bundle {
     /// The region
     #[arg(long, value_name = "R")]
     region: String,
@@ -22,18 +22,38 @@ pub struct Args {
     cloud: Connection,
 }
 
-impl Args {
-    pub async fn bundle(self) -> Result<()> {
+impl Bundle {
+    pub async fn run(self) -> Result<()> {
         let mut draft = Draft::beside(&self.out)?;
         interruptible(async { Ok(self.cloud.client()?.bundle(&self.region, &mut draft).await?) })
             .await?;
         draft.finish(&self.out)
     }
+}
 
-    pub async fn export(self) -> Result<()> {
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").required(true))]
+pub struct Export {
+    /// The region whose records to write
+    #[arg(long, value_name = "R", group = "source")]
+    region: Option<String>,
+    /// A closed tablet's folder, whose captures to write; it needs no cloud
+    #[arg(long, value_name = "DIR", group = "source")]
+    device: Option<PathBuf>,
+    /// The file to write
+    out: PathBuf,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Export {
+    pub async fn run(self) -> Result<()> {
+        if let Some(dir) = &self.device {
+            return crate::device::export(dir, &self.out).await;
+        }
+        let region = self.region.expect("one of the two sources is required");
         let mut draft = Draft::beside(&self.out)?;
-        interruptible(async { Ok(self.cloud.client()?.export(&self.region, &mut draft).await?) })
-            .await?;
+        interruptible(async { Ok(self.cloud.client()?.export(&region, &mut draft).await?) }).await?;
         draft.finish(&self.out)
     }
 }

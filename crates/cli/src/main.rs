@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, reason = "the command line runs on real threads and clocks")]
 
 mod admin;
+mod audit;
 mod cloud;
 mod cluster;
 mod connect;
@@ -13,6 +14,7 @@ mod eval;
 mod import;
 mod input;
 mod process;
+mod records;
 mod recovery;
 mod settings;
 mod status;
@@ -41,24 +43,36 @@ enum Command {
     Device(device::Args),
     /// Show or set the collection's dimension, metric, model and dtype
     Collection(settings::Collection),
-    /// Show a region, or set what it does with captures
+    /// Show a region, set what it does with captures, or delete it
     Region(settings::Region),
     /// Load a file of vectors into a region, and return once devices can sync them
     Import(import::Args),
+    /// Replace the payloads of some records
+    Patch(records::Patch),
+    /// Make a new version with the records of an earlier one
+    Rollback(records::Rollback),
+    /// Print a region's confirmed captures as JSON Lines
+    Captures(records::Captures),
+    /// Make records of held captures
+    Promote(records::Promote),
+    /// Let the captures before a cursor expire
+    Ack(records::Ack),
     /// Enrol a device, and print its token
     Enroll(admin::Enroll),
     /// Give a device other regions
     Reassign(admin::Reassign),
-    /// Revoke a device's token
+    /// Revoke a device's token, or wipe the device
     Revoke(admin::Revoke),
     /// Show the nodes, regions, epochs and devices
     Status(status::Args),
+    /// List each admin write, with its time and key
+    Audit(audit::Args),
     /// Train a new epoch, and return once every region has published it
     Retrain(admin::Retrain),
     /// Write a file that seeds a tablet with no network
-    Bundle(download::Args),
-    /// Write a region's records as JSON Lines, as they were given
-    Export(download::Args),
+    Bundle(download::Bundle),
+    /// Write a region's records, or a tablet's captures, as JSON Lines
+    Export(download::Export),
     /// Read and check everything in a store, or in a tablet's folder
     Verify(recovery::Verify),
     /// Copy a store, which may be in use, to an empty one
@@ -83,13 +97,19 @@ impl Command {
             Command::Collection(args) => run(args.run()),
             Command::Region(args) => run(args.run()),
             Command::Import(args) => run(args.run()),
+            Command::Patch(args) => run(args.run()),
+            Command::Rollback(args) => run(args.run()),
+            Command::Captures(args) => run(args.run()),
+            Command::Promote(args) => run(args.run()),
+            Command::Ack(args) => run(args.run()),
+            Command::Audit(args) => run(args.run()),
             Command::Enroll(args) => run(args.run()),
             Command::Reassign(args) => run(args.run()),
             Command::Revoke(args) => run(args.run()),
             Command::Status(args) => run(args.run()),
             Command::Retrain(args) => run(args.run()),
-            Command::Bundle(args) => run(args.bundle()),
-            Command::Export(args) => run(args.export()),
+            Command::Bundle(args) => run(args.run()),
+            Command::Export(args) => run(args.run()),
             Command::Verify(args) => run(args.run()),
             Command::Backup(args) => run(args.run()),
             Command::Restore(args) => run(args.run()),

@@ -70,7 +70,7 @@ pub struct Backup {
     /// The store to copy
     #[arg(long, value_name = "DIR_OR_URL")]
     store: String,
-    /// An empty folder or prefix
+    /// An empty folder or prefix, or one where this backup was interrupted
     #[arg(value_name = "TO")]
     to: String,
     #[command(flatten)]
@@ -118,13 +118,13 @@ impl Restore {
             })
         };
         let restored = waiting("restoring", restore).await?;
-        if let Some(api::Carried { devices, keys, deletes, deleted_regions, faults }) =
-            restored.carried
-        {
+        if let Some(carried) = restored.carried {
+            let api::Carried { devices, keys, deletes, rollbacks, deleted_regions, faults } =
+                carried;
             faults.iter().for_each(|fault| note(format_args!("warning: {fault}")));
             note(format_args!(
                 "carried over: changes to {devices} devices and {keys} keys, {deletes} deleted ids, \
-                 {deleted_regions} deleted regions"
+                 {rollbacks} rollbacks, {deleted_regions} deleted regions"
             ));
         }
         let rows = restored.versions.into_iter().map(|(name, version)| [name, version.to_string()]);

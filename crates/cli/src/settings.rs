@@ -59,6 +59,9 @@ pub struct Region {
     /// How many confirmed held captures each tablet goes on searching
     #[arg(long, value_name = "N")]
     keep_captures: Option<u64>,
+    /// Delete it and its records for good; refused while it has tablets or unacknowledged captures
+    #[arg(long, conflicts_with_all = ["captures", "keep_captures"])]
+    delete: bool,
     #[command(flatten)]
     cloud: Connection,
 }
@@ -66,6 +69,9 @@ pub struct Region {
 impl Region {
     pub async fn run(self) -> Result<()> {
         let cloud = self.cloud.client()?;
+        if self.delete {
+            return Ok(ask(cloud.delete_region(&self.name)).await?);
+        }
         let settings =
             RegionSettings { captures: self.captures, keep_captures: self.keep_captures };
         if settings != RegionSettings::default() {

@@ -1,5 +1,7 @@
 //! `cellsync status`: the cloud at a glance.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use cellsync_cloud::api::{DeviceStatus, Status};
 
@@ -11,6 +13,9 @@ const LISTED_DEVICES: usize = 50;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Show only this device
+    #[arg(long, value_name = "NAME")]
+    device: Option<String>,
     /// Print all of it, as JSON
     #[arg(long)]
     json: bool,
@@ -20,7 +25,16 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let status = ask(self.cloud.client()?.status()).await?;
+        let cloud = self.cloud.client()?;
+        if let Some(name) = &self.device {
+            let device = ask(cloud.device(name)).await?;
+            return if self.json {
+                print_json(&device)
+            } else {
+                print(describe_devices(vec![device]))
+            };
+        }
+        let status = ask(cloud.status()).await?;
         if self.json { print_json(&status) } else { print(describe(status)) }
     }
 }
@@ -40,12 +54,12 @@ fn describe(status: Status) -> String {
     });
     let unlisted = devices.len().saturating_sub(LISTED_DEVICES);
     devices.sort_by_key(|device| device.condition);
-    let devices = devices.into_iter().take(LISTED_DEVICES).map(device_row);
+    devices.truncate(LISTED_DEVICES);
     let mut parts = vec![
         format!("dim {dim}, metric {metric}, dtype {dtype}{model}; newest epoch {epoch}"),
         table(["NODE", "STATE", "REGIONS", "BUILD"], nodes),
         table(["REGION", "VERSION", "PUBLISHED", "EPOCH", "COUNT", "CAPTURES", "DEVICES"], regions),
-        table(["DEVICE", "REGIONS", "PENDING", "CONDITION", ""], devices),
+        describe_devices(devices),
     ];
     parts
         .extend((unlisted > 0).then(|| format!("and {unlisted} more devices, which --json lists")));
@@ -53,12 +67,24 @@ fn describe(status: Status) -> String {
     parts.join("\n\n")
 }
 
-fn device_row(device: DeviceStatus) -> [String; 5] {
+/// A table of devices, and what each of the conditions in it means.
+fn describe_devices(devices: Vec<DeviceStatus>) -> String {
+    let conditions = BTreeSet::from_iter(devices.iter().map(|device| device.condition));
+    let header = ["DEVICE", "REGIONS", "PENDING", "LAST POLL", "CONDITION", ""];
+    let meanings =
+        conditions.into_iter().map(|kind| format!("\n  {}: {}", word(kind), kind.meaning()));
+    table(header, devices.into_iter().map(device_row)) + &meanings.collect::<String>()
+}
+
+fn device_row(device: DeviceStatus) -> [String; 6] {
     let held = |region: &String| match device.versions.get(region) {
         Some(version) => format!("{region}@{version}"),
         None => region.clone(),
     };
     let regions = device.regions.iter().map(held).collect::<Vec<_>>().join(",");
     let pending = device.pending.map(word).unwrap_or_default();
-    [device.name, regions, pending, word(device.condition), device.reason]
+    let polled = device.last_seen().map(|time| time.format("%F %T UTC").to_string());
+    let shared = if device.shared_token { " (another tablet uses its token)" } else { "" };
+    let reason = format!("{}{shared}", device.reason);
+    [device.name, regions, pending, polled.unwrap_or_default(), word(device.condition), reason]
 }

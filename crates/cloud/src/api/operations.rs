@@ -58,6 +58,8 @@ pub struct Carried {
     pub keys: u64,
     /// Ids that were deleted.
     pub deletes: u64,
+    /// Regions that were rolled back to before the backup.
+    pub rollbacks: u64,
     /// Regions that were deleted.
     pub deleted_regions: u64,
     /// What could not be read, and was accepted as lost.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
 use super::{CaptureMode, CollectionSettings};
@@ -137,4 +138,11 @@ pub struct DeviceStatus {
     pub free_bytes: Option<u64>,
     /// Its version of cellsync.
     pub build: Option<String>,
+}
+
+impl DeviceStatus {
+    /// When it last polled.
+    pub fn last_seen(&self) -> Option<DateTime<Utc>> {
+        DateTime::from_timestamp_millis(self.last_seen_unix_ms? as i64)
+    }
 }

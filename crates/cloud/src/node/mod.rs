@@ -29,7 +29,7 @@ use crate::api::{Restore, Restored};
 use crate::context::Context;
 use crate::store::probe;
 use crate::{Error, Peers, Result, Tuning};
-pub(crate) use backup::back_up;
+pub(crate) use backup::{back_up, check_not_unfinished, patiently};
 pub(crate) use cloud::Cloud;
 pub(crate) use jobs::Command;
 pub(crate) use served::Served;
@@ -74,6 +74,7 @@ impl Node {
         })?;
         let context = Context::new(&url, host, store, tuning);
         probe(&context).await?;
+        check_not_unfinished(&context.store).await?;
         let cloud = Arc::new(Cloud::new(context, cache.join("regions"), &admin_key, peers));
         cloud.control.refresh().await?;
         cloud.cluster.beat().await?;

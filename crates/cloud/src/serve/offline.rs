@@ -7,7 +7,7 @@ use cellsync_host::Host;
 use super::stores;
 use crate::api::{Restore, Restored, Verified};
 use crate::context::Context;
-use crate::node::{Cloud, back_up};
+use crate::node::{Cloud, back_up, check_not_unfinished, patiently};
 use crate::{Error, Result, Tuning};
 
 /// Where a store is, as in [`Config`](super::Config).
@@ -20,7 +20,7 @@ pub struct StoreAt<'a> {
 }
 
 impl StoreAt<'_> {
-    /// Copies the store, which may be in use, to an empty one.
+    /// Copies the store, which may be in use, to an empty one, or finishes such a copy.
     /// `progress` is told the size of each object.
     pub async fn back_up(self, to: StoreAt<'_>, progress: &(dyn Fn(u64) + Sync)) -> Result<()> {
         let from = self.context().await?;
@@ -61,6 +61,11 @@ impl StoreAt<'_> {
         }
         let store = stores::open(self.location, self.instance_credentials)?;
         let context = Context::new("command", Host::real(), store, Tuning::default());
-        if context.store.is_empty(&"control".into()).await? { Err(absent()) } else { Ok(context) }
+        patiently(|| check_not_unfinished(&context.store)).await?;
+        let control = "control".into();
+        match patiently(|| context.store.is_empty(&control)).await? {
+            true => Err(absent()),
+            false => Ok(context),
+        }
     }
 }

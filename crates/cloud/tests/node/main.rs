@@ -2,11 +2,16 @@
 //! made to fail at a chosen call.
 
 mod admin;
+mod audit;
+mod devices;
 mod failover;
 mod feed;
+mod jobs;
 mod keys;
 mod openapi;
 mod overload;
+mod regions;
+mod restore;
 mod rig;
 mod shared_objects;
 mod slow_store;

@@ -4,10 +4,14 @@ use std::io::Write;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
-use reqwest::{Method, StatusCode};
+use reqwest::{Method, Response, StatusCode};
+use tokio::time::timeout;
 
-use super::{Result, decode, region_path};
+use super::{PATIENCE, Result, decode, region_path};
 use crate::api::*;
+
+/// How often in a row a bundle is resumed without getting any further.
+const FRUITLESS_RESUMES: u32 = 3;
 
 impl Client {
     /// Sends one finished [`ImportPart`](crate::ImportPart), unless the cloud has it from an
@@ -39,21 +43,66 @@ impl Client {
         decode(self.send_as(id, Method::POST, &path, body.into()).await?).await
     }
 
-    /// Writes a file that seeds a device with a region.
+    /// Makes a new version with the records of an earlier one, and returns it once devices can sync it.
+    pub async fn rollback(&self, region: &str, version: u64) -> Result<u64> {
+        let path = region_path(region, "/rollback");
+        Ok(self.post::<Written>(&path, &Rollback { version }).await?.version)
+    }
+
+    /// Writes a file that seeds a device with a region. A download that is cut goes on from there.
     pub async fn bundle(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
-        self.download(&region_path(region, "/bundle"), out).await
+        let path = region_path(region, "/bundle");
+        let mut response = self.send(Method::GET, &path, Bytes::new()).await?;
+        let version = version_of(&response);
+        let (mut written, mut fruitless) = (0, 0);
+        loop {
+            let before = written;
+            let cut = match save(response, out, &mut written).await {
+                Err(cut @ (ClientError::Cut | ClientError::Network(_))) => cut,
+                outcome => return outcome,
+            };
+            fruitless = if written > before { 0 } else { fruitless + 1 };
+            let Some(version) = version.filter(|_| fruitless < FRUITLESS_RESUMES) else {
+                return Err(cut);
+            };
+            let rest = format!("{path}?version={version}&offset={written}");
+            response = self.send(Method::GET, &rest, Bytes::new()).await?;
+            // A 0.1.0 node would start from the beginning.
+            if version_of(&response) != Some(version) {
+                return Err(cut);
+            }
+        }
     }
 
     /// Writes every record of a region as it was given, as JSON Lines.
     pub async fn export(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
-        self.download(&region_path(region, "/export"), out).await
+        let response =
+            self.send(Method::GET, &region_path(region, "/export"), Bytes::new()).await?;
+        save(response, out, &mut 0).await
     }
+}
 
-    async fn download(&self, path: &str, out: &mut (dyn Write + Send)) -> Result<()> {
-        let mut response = self.send(Method::GET, path, Bytes::new()).await?;
-        while let Some(chunk) = response.chunk().await? {
-            out.write_all(&chunk)?;
-        }
-        Ok(())
+fn version_of(response: &Response) -> Option<u64> {
+    response.headers().get(VERSION_HEADER)?.to_str().ok()?.parse().ok()
+}
+
+/// Writes a streamed body without its [`stream_end`], adds its length to `written`, and fails unless
+/// it is whole. A 0.1.0 node marks no end.
+async fn save(
+    mut response: Response,
+    out: &mut (dyn Write + Send),
+    written: &mut u64,
+) -> Result<()> {
+    let is_checked = response.headers().contains_key(CHECKED_END_HEADER);
+    let end_bytes = if is_checked { STREAM_END_BYTES } else { 0 };
+    let (start, mut tail) = (*written, Vec::new());
+    while let Some(chunk) =
+        timeout(PATIENCE, response.chunk()).await.or(Err(ClientError::Cut))??
+    {
+        tail.extend_from_slice(&chunk);
+        let body_bytes = tail.len().saturating_sub(end_bytes);
+        out.write_all(tail.drain(..body_bytes).as_slice())?;
+        *written += body_bytes as u64;
     }
+    if is_checked && tail != stream_end(*written - start) { Err(ClientError::Cut) } else { Ok(()) }
 }

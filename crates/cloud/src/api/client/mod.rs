@@ -20,7 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use url::Url;
 
-use super::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC};
+use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC};
 use crate::serve::http_client;
 
 const RETRIES: usize = 7;
@@ -33,7 +33,8 @@ const UNHURRIED: [&str; 7] =
 /// Talks to any node of a cloud, and is cheap to clone.
 ///
 /// A request that is refused for load, or gets no answer, is sent again for about ten seconds, to
-/// each URL in turn. A write takes effect once however often it is sent.
+/// each URL in turn. A write takes effect once however often it is sent. A long command is asked
+/// after until it ends, so that no connection is idle for long.
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
@@ -62,6 +63,9 @@ pub enum ClientError {
     /// What answered is not a cellsync cloud.
     #[error("the answer is not from a cellsync cloud: {0}")]
     Foreign(#[from] serde_json::Error),
+    /// A download ended before the cloud had sent all of it.
+    #[error("the download broke off: the node or its store failed, or the connection was cut")]
+    Cut,
     /// A download couldn't be saved.
     #[error("cannot save the download: {0}")]
     Save(#[from] std::io::Error),
@@ -121,7 +125,9 @@ impl Client {
             let url = format!("{}/v1/{path}", base.as_str().trim_end_matches('/'));
             let request = self.http.request(method.clone(), url).bearer_auth(self.key.expose());
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
-            let unhurried = UNHURRIED.iter().any(|name| path.ends_with(name));
+            let request = request.header(CHECKED_END_HEADER, "1");
+            let route = path.split('?').next().unwrap_or(path);
+            let unhurried = UNHURRIED.iter().any(|name| route.ends_with(name));
             if unhurried { request } else { request.timeout(PATIENCE) }.body(body.clone()).send()
         };
         let attempt = || async {

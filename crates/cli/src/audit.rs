@@ -1,0 +1,49 @@
+//! `cellsync audit`: who made each admin write.
+
+use anyhow::Result;
+use cellsync_cloud::api::AuditEntry;
+
+use crate::connect::{Connection, ask};
+use crate::console::{note, print, table, word};
+
+#[derive(clap::Args)]
+#[command(after_help = "The last cursor goes to stderr.")]
+pub struct Args {
+    /// The cursor that an earlier run ended with [default: the start]
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
+    /// Only the writes to this region and its devices
+    #[arg(long, value_name = "R")]
+    region: Option<String>,
+    /// Print JSON Lines
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let (cloud, mut after) = (self.cloud.client()?, self.after);
+        loop {
+            let mut page = ask(cloud.audit(after.as_deref())).await?;
+            if page.entries.is_empty() {
+                note(format_args!("next cursor: {}", page.next));
+                return Ok(());
+            }
+            page.entries.retain(|entry| self.region.is_none() || entry.region == self.region);
+            if self.json {
+                page.entries.iter().try_for_each(|entry| print(serde_json::to_string(entry)?))?;
+            } else if !page.entries.is_empty() {
+                let rows = page.entries.into_iter().map(row);
+                print(table(["TIME", "KEY", "ACTION", "REGION", "SUBJECT"], rows))?;
+            }
+            after = Some(page.next);
+        }
+    }
+}
+
+fn row(AuditEntry { time, key, action, region, subject, .. }: AuditEntry) -> [String; 5] {
+    let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".into());
+    [word(time), or_dash(key), word(action), or_dash(region), or_dash(subject)]
+}

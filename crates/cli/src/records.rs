@@ -1,0 +1,131 @@
+//! The back office's commands: the captures feed, promotion, patches and rollback.
+
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use cellsync_cloud::api::{self, Changes};
+
+use crate::connect::{Connection, ask};
+use crate::console::{note, print, print_json, waiting};
+use crate::process::read_file;
+
+const FEED_PAGE: usize = 1000;
+
+#[derive(clap::Args)]
+#[command(after_help = "The last cursor goes to stderr. Reading lets nothing expire: `ack` does.")]
+pub struct Captures {
+    /// The region
+    #[arg(long, value_name = "R")]
+    region: String,
+    /// The cursor that an earlier run ended with [default: the start]
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Captures {
+    pub async fn run(self) -> Result<()> {
+        let (cloud, mut after) = (self.cloud.client()?, self.after);
+        let mut out = BufWriter::new(io::stdout());
+        loop {
+            let page = ask(cloud.captures(&self.region, after.as_deref(), FEED_PAGE)).await?;
+            for capture in &page.captures {
+                serde_json::to_writer(&mut out, capture)?;
+                writeln!(out)?;
+            }
+            if page.captures.is_empty() {
+                out.flush()?;
+                note(format_args!("next cursor: {}", page.next));
+                return Ok(());
+            }
+            after = Some(page.next);
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Ack {
+    /// The region
+    #[arg(long, value_name = "R")]
+    region: String,
+    /// A cursor that the feed gave
+    cursor: String,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Ack {
+    pub async fn run(self) -> Result<()> {
+        Ok(ask(self.cloud.client()?.ack(&self.region, &self.cursor)).await?)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "A capture that was deleted, or is a record already, is skipped.")]
+pub struct Promote {
+    /// The region
+    #[arg(long, value_name = "R")]
+    region: String,
+    /// The captures' ids, up to 10,000
+    #[arg(value_name = "ID", required = true)]
+    ids: Vec<String>,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Promote {
+    pub async fn run(self) -> Result<()> {
+        print_json(
+            &waiting("promoting", self.cloud.client()?.promote(&self.region, self.ids)).await?,
+        )
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "All of the patches take effect, or none. Tablets download no vectors.")]
+pub struct Patch {
+    /// The region
+    #[arg(long, value_name = "R")]
+    region: String,
+    /// Up to 10,000 JSON lines such as {"id": "pole-17", "payload": {"kind": "photo"}}
+    file: PathBuf,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Patch {
+    pub async fn run(self) -> Result<()> {
+        let text = read_file(&self.file)?;
+        let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+        let patch: Vec<api::Patch> = serde_json::Deserializer::from_slice(text)
+            .into_iter()
+            .collect::<Result<_, _>>()
+            .with_context(|| format!("cannot read {}", self.file.display()))?;
+        anyhow::ensure!(!patch.is_empty(), "{} has no patches", self.file.display());
+        let (count, changes) = (patch.len(), Changes { patch, ..Changes::default() });
+        let version = ask(self.cloud.client()?.change(&self.region, &changes)).await?;
+        print(format_args!("version {version} has the {count} new payloads"))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "What tablets have captured or deleted since then stays as it is.")]
+pub struct Rollback {
+    /// The region
+    #[arg(long, value_name = "R")]
+    region: String,
+    /// A version of the last seven days
+    version: u64,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Rollback {
+    pub async fn run(self) -> Result<()> {
+        let Rollback { region, version: old, cloud } = self;
+        let new = waiting("rolling back", cloud.client()?.rollback(&region, old)).await?;
+        print(format_args!("version {new} has the records of version {old}"))
+    }
+}

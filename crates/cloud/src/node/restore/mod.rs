@@ -1,0 +1,103 @@
+//! Making a store that was put back from a backup the true history.
+//!
+//! A backup knows nothing of what was revoked or deleted after it. Those are carried over from the
+//! lost store, or else the operator has to accept that they are undone.
+
+mod lost_store;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellsync_protocol::Digest;
+
+use super::{Cloud, Command};
+use crate::api::{Action, Restore, Restored};
+use crate::audit::{Author, KeyId};
+use crate::region::Write;
+use crate::{Error, Result};
+
+/// A restore jumps to the time in milliseconds, times this. So it passes every version that an
+/// earlier restore led to, unless a region made a million a second since. It lasts until 2248.
+const VERSIONS_PER_MS: u64 = 1 << 10;
+/// No restore has issued a version as high as this, so a device that reports one is wrong.
+const IMPLAUSIBLE: u64 = 1 << 52;
+/// More versions than a region makes while it is restored.
+const VERSION_MARGIN: u64 = 1 << 32;
+
+impl Cloud {
+    /// Writes every region anew, at a version above any that a lost history can have issued. It only
+    /// reads `lost`.
+    pub async fn restore(
+        &self,
+        Restore { above, accept_loss }: Restore,
+        lost: Option<&Cloud>,
+        command: Command,
+    ) -> Result<Restored> {
+        if above >= IMPLAUSIBLE {
+            return Err(Error::Invalid(format!("above must be less than {IMPLAUSIBLE}")));
+        }
+        if lost.is_none() && !accept_loss {
+            return Err(Error::Conflict(
+                "tokens and keys that were revoked after the backup would work again, and records \
+                 that were deleted would return. Carry those over with `cellsync restore --store \
+                 THIS --lost-store OLD`, or accept that with --accept-loss (\"accept_loss\": true)"
+                    .into(),
+            ));
+        }
+        let control = &self.control.refresh().await?.state;
+        for region in &control.regions {
+            if let Some(fault) = self.published_past_log(control, region).await? {
+                return Err(Error::Conflict(format!(
+                    "{fault}, so this copy of the store is not whole"
+                )));
+            }
+        }
+        let restore = async {
+            let carried = match lost {
+                Some(lost) => Some(self.carry_over(lost, accept_loss, command).await?),
+                None => None,
+            };
+            Ok(Restored { versions: self.jump_versions(above, command).await?, carried })
+        };
+        self.begin_audit().await?;
+        self.audited(command, None, restore).await
+    }
+
+    /// The same for a command that works on the store directly.
+    pub async fn restore_without_key(
+        &self,
+        restore: Restore,
+        lost: Option<&Cloud>,
+    ) -> Result<Restored> {
+        let author = Author { key: KeyId::default(), action: Action::Restore };
+        let command = Command { request: Digest(self.context.host.random()), author };
+        self.restore(restore, lost, command).await
+    }
+
+    async fn jump_versions(&self, above: u64, command: Command) -> Result<BTreeMap<String, u64>> {
+        let control = &self.control.refresh().await?.state;
+        // A device may hold a region that began after the backup.
+        let assigned = control.devices.values().flat_map(|device| &device.regions);
+        let mut versions = BTreeMap::new();
+        for region in BTreeSet::from_iter(control.regions.iter().chain(assigned)) {
+            versions.insert(region.clone(), self.region(region).head().await?.state.version);
+        }
+        let reported = self.heard().await?.reports.into_values().filter_map(|report| report.holds);
+        let held = reported.filter(|&version| version < IMPLAUSIBLE).max().unwrap_or(0);
+        let logged = versions.values().max().unwrap_or(&0) + VERSION_MARGIN;
+        let by_time = self.context.host.clock.unix_ms().saturating_mul(VERSIONS_PER_MS);
+        let at_least = by_time.max(above.max(held).max(logged) + 1);
+        let at_least = self.first_proposal(command.request, at_least).await?;
+
+        for (region, version) in versions.iter_mut().filter(|(_, version)| **version < at_least) {
+            if !control.regions.contains(region) {
+                self.prepare(control, region, None).await?;
+            }
+            *version = self.region(region).write(Write::Restore { at_least }).await?;
+            tracing::warn!(region, version, "restored");
+        }
+        if control.collection().is_some() {
+            self.publish_regions(control, &Vec::from_iter(versions.keys().cloned()), 0).await?;
+        }
+        Ok(versions)
+    }
+}

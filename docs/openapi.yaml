@@ -327,6 +327,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Counts what an import of stored parts would change, and changes nothing
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       requestBody:
         content:
           application/json:
@@ -347,13 +348,14 @@ paths:
                 additionalProperties: false
                 required: [added, changed, unchanged]
                 properties: {added: {type: integer}, changed: {type: integer}, unchanged: {type: integer}}
+        "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/rollback:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Undoes the back office's writes since a version of the last seven days
       description: Tablets' later captures and deletes stay. An older version is 410.
-      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       requestBody:
         content:
           application/json:
@@ -365,6 +367,7 @@ paths:
           content:
             application/json:
               schema: {type: object, additionalProperties: false, required: [version], properties: {version: {type: integer}}}
+        "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/bundle:
     parameters: [{$ref: "#/components/parameters/region"}]

@@ -53,7 +53,8 @@ impl Export {
         }
         let region = self.region.expect("one of the two sources is required");
         let mut draft = Draft::beside(&self.out)?;
-        interruptible(async { Ok(self.cloud.client()?.export(&region, &mut draft).await?) }).await?;
+        interruptible(async { Ok(self.cloud.client()?.export(&region, &mut draft).await?) })
+            .await?;
         draft.finish(&self.out)
     }
 }

@@ -2,6 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cellsync_cloud::Tuning;
+use cellsync_protocol::{Action, Write};
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -118,4 +119,44 @@ async fn a_bad_limit_or_cursor_is_refused() {
     for (after, limit) in [(Value::Null, 0), (Value::Null, 10_001), (json!("nonsense"), 1)] {
         assert_eq!(page(&node, &after, limit).await.0, 400);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promotion_skips_what_its_tablet_has_deleted_since_the_feed_was_read() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[add("kept"), add("gone")])]).await;
+    let read = node.get("/v1/regions/north/captures").await["captures"].take();
+    assert!(read[0]["time"].as_str().unwrap().parse::<chrono::DateTime<chrono::Utc>>().is_ok());
+    tablet.upload(&node, &[], &[Tablet::frame((1, 3), None, &[delete("gone")])]).await;
+
+    let answer = node.ok("POST /v1/regions/north/promote", json!({"ids": ids(&read)})).await;
+    assert_eq!(answer, json!({"version": 2, "promoted": ["t/kept"], "skipped": ["t/gone"]}));
+    assert_eq!(node.region("north").await, (2, 1));
+    node.ok("POST /v1/regions/south/changes", json!({"upsert": read})).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_that_stall_hold_a_bounded_amount_and_stop_no_other() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let payload = json!("x".repeat(4000)).to_string();
+    let bulky =
+        |key: u64| Write { key: key.to_string(), action: Action::Add { payload: payload.clone() } };
+    for first in (1..2000).step_by(50) {
+        let writes = Vec::from_iter((first..first + 50).map(bulky));
+        tablet.upload(&node, &[], &[Tablet::frame((1, first), None, &writes)]).await;
+    }
+    // A reply counts for as long as its bytes live, as they do in a connection that has stalled.
+    let mut stalled = Vec::new();
+    for _ in 0..66 {
+        stalled.push(node.send_bytes("GET /v1/regions/north/captures?limit=10000", ()).await);
+    }
+    assert!(stalled.iter().all(|reply| reply.status() == 200));
+    assert!(stalled.iter().map(|reply| reply.body().len()).sum::<usize>() < 300 << 20);
+    assert!((1..100).contains(&node.captured("north").await.len()));
+    drop(stalled);
+    assert_eq!(node.captured("north").await.len(), 2000);
 }

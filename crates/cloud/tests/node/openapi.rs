@@ -94,6 +94,9 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
                 let misspelt = node.send_bytes(&format!("{line}?limt=1"), body.clone()).await;
                 assert_eq!(misspelt.status(), 400, "{line}");
             }
+            if described["content"]["application/json"].is_object() {
+                assert_eq!(node.send_bytes(&line, ()).await.status(), 400, "{line} with no body");
+            }
             for (asker, status) in
                 [&node.with_key("wrong"), &reader, &node].into_iter().zip(statuses)
             {

@@ -1,0 +1,130 @@
+//! Moving and wiping tablets, and what the status says of them.
+
+use axum::http::Response;
+use bytes::Bytes;
+use cellsync_cloud::Tuning;
+use cellsync_protocol::{Health, Poll, routes, seal};
+use serde_json::{Value, json};
+
+use crate::rig::*;
+use crate::sync::step;
+
+/// Syncs, and polls once more to say so.
+async fn catch_up(tablet: &Tablet, node: &Member) {
+    let health = Health { free_bytes: 1 << 30, ..Health::default() };
+    let mut poll = Poll { health, ..Poll::default() };
+    step(tablet, node, &mut poll).await;
+    tablet.poll(node, &poll).await.unwrap();
+    wait(1).await;
+}
+
+async fn poll_with(tablet: &Tablet, node: &Member, header: &str, value: &str) -> Response<Bytes> {
+    let request = node.with_key(&tablet.token).request(&format!("POST {}", routes::poll("north")));
+    node.send(request.header(header, value).body(seal(&Poll::default()).into()).unwrap()).await
+}
+
+async fn is_ordered_to_wipe(tablet: &Tablet, node: &Member) -> bool {
+    let status = poll_with(tablet, node, routes::FEATURES_HEADER, "wipe").await.status();
+    status == 200 && tablet.poll(node, &Poll::default()).await == Err(401)
+}
+
+async fn replace(node: &Member, old: &Tablet) -> Tablet {
+    let body = json!({"devices": [{"name": "t", "replace": true}]});
+    let token = node.ok("POST /v1/devices", body).await["tokens"][0].as_str().unwrap().into();
+    Tablet { token, ..old.clone() }
+}
+
+/// The condition and reason of the device `t`, on which its own line and the status agree.
+async fn condition(node: &Member) -> String {
+    let line = node.get("/v1/devices/t").await;
+    assert_eq!(node.get("/v1/status").await["devices"][0], line);
+    format!("{}: {}", line["condition"].as_str().unwrap(), line["reason"].as_str().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_is_moved_only_to_regions_that_exist_or_are_its_own() {
+    let node = Cluster::lone().await;
+    node.upsert("big", &["a"]).await;
+    node.hold("gone").await;
+    node.ok("DELETE /v1/regions/gone", Value::Null).await;
+    let tablet = Tablet::enroll(&node, "t", "unwritten").await;
+    for regions in [json!(["Big"]), json!(["big", "Big"]), json!(["gone"])] {
+        let replacement = json!({"devices": [{"name": "t", "regions": regions, "replace": true}]});
+        assert_eq!(node.ask("PUT /v1/devices/t", json!({"regions": regions})).await.0, 404);
+        assert_eq!(node.ask("POST /v1/devices", replacement).await.0, 404);
+    }
+    assert_eq!(tablet.poll(&node, &Poll::default()).await.unwrap().assigned, ["unwritten"]);
+    node.ok("PUT /v1/devices/t", json!({"regions": ["big", "unwritten"]})).await;
+
+    node.ok("DELETE /v1/devices/t", Value::Null).await;
+    let again = json!({"devices": [{"name": "t", "regions": ["Big"]}]});
+    assert_eq!(node.ask("POST /v1/devices", again).await.0, 404);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_is_in_step_only_while_its_token_works_and_it_has_the_newest_version() {
+    let cluster = Cluster::new(Tuning::default());
+    let (polled, asked) = (cluster.start().await, cluster.start().await);
+    polled.upsert("north", &["a"]).await;
+    let old = Tablet::enroll(&polled, "t", "north").await;
+    catch_up(&old, &polled).await;
+    assert_eq!(condition(&asked).await, "in_step: ");
+    for n in 0..8 {
+        polled.upsert("north", &[&n.to_string()]).await;
+    }
+    wait(30).await;
+    assert!(condition(&asked).await.starts_with("behind: 8 versions behind in north"));
+
+    catch_up(&old, &polled).await;
+    let new = replace(&polled, &old).await;
+    assert!(condition(&asked).await.starts_with("refused: its token was replaced"));
+    assert_eq!(old.poll(&polled, &Poll::default()).await, Err(401));
+    assert_eq!(condition(&asked).await, "refused: polls with the token that was replaced");
+    let page = asked.send_bytes("GET /fleet?condition=refused", ()).await.into_body();
+    assert!(str::from_utf8(&page).unwrap().contains("polls with the token that was replaced"));
+
+    catch_up(&new, &polled).await;
+    assert_eq!(old.poll(&polled, &Poll::default()).await, Err(401));
+    assert_eq!(condition(&asked).await, "in_step: ");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_token_that_was_revoked_with_wipe_is_ordered_to() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let (one, other) = (cluster.start().await, cluster.start().await);
+    let lost = Tablet::enroll(&one, "t", "north").await;
+    catch_up(&lost, &one).await;
+    assert_eq!(one.ask("DELETE /v1/devices/t?wipe=yes", Value::Null).await.0, 400);
+    one.ok("DELETE /v1/devices/t", Value::Null).await;
+    assert!(!is_ordered_to_wipe(&lost, &other).await);
+
+    wait(1).await;
+    one.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+    assert_eq!(condition(&one).await, "revoked: will be wiped at its next contact");
+    assert!(is_ordered_to_wipe(&lost, &other).await);
+    assert_eq!(condition(&one).await, "revoked: was sent the order to wipe");
+    assert_eq!(lost.send(&other, Tablet::body(&[1], &[])).await.status(), 401);
+
+    // The order outlasts the name's later tokens, and a start from a checkpoint.
+    let mut heir = lost.clone();
+    for _ in 0..8 {
+        heir = replace(&one, &heir).await;
+    }
+    let fresh = cluster.start_idle().await;
+    assert!(is_ordered_to_wipe(&lost, &fresh).await && !is_ordered_to_wipe(&heir, &fresh).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_tablets_with_one_token_get_a_warning_until_it_is_replaced() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = [cluster.start().await, cluster.start().await];
+    let tablet = Tablet::enroll(&nodes[0], "t", "north").await;
+    let warnings = async || nodes[0].get("/v1/status").await["warnings"].to_string();
+    for (at, session) in ["a.1", "a.2", "b.3", "a.4"].into_iter().enumerate() {
+        assert_eq!(warnings().await, "[]");
+        poll_with(&tablet, &nodes[at % 2], routes::SESSION_HEADER, session).await;
+    }
+    assert!(warnings().await.contains("share the token of t."));
+    replace(&nodes[0], &tablet).await;
+    assert_eq!(warnings().await, "[]");
+}

@@ -1,0 +1,77 @@
+//! How regions come and go.
+
+use cellsync_cloud::Tuning;
+use serde_json::{Value, json};
+
+use crate::rig::*;
+use crate::storage::acknowledge_all;
+
+const DELETE: &str = "DELETE /v1/regions/north";
+
+#[tokio::test(start_paused = true)]
+async fn a_new_region_takes_the_collections_capture_mode_however_it_is_made() {
+    let node = Cluster::lone().await;
+    node.ok("PUT /v1/collection", json!({"dim": DIM, "metric": "l2"})).await;
+    node.upsert("older", &["a"]).await;
+    node.upsert("reused", &["a"]).await;
+    let settings = node.ok("PUT /v1/collection", json!({"captures": "hold"})).await;
+    assert_eq!((&settings["metric"], &settings["captures"]), (&json!("l2"), &json!("hold")));
+
+    node.upsert("written", &["a"]).await;
+    node.ok("PUT /v1/regions/put", json!({"keep_captures": 5})).await;
+    node.ok("PUT /v1/regions/chosen", json!({"captures": "share"})).await;
+    node.ok("DELETE /v1/regions/reused", Value::Null).await;
+    node.upsert("reused", &["a"]).await;
+    let enrolment = json!({"devices": [{"name": "t", "regions": ["uploaded"]}]});
+    let token = node.ok("POST /v1/devices", enrolment).await["tokens"][0].as_str().unwrap().into();
+    Tablet { token, region: "uploaded".into() }.capture(&node, 1).await;
+
+    assert_eq!(node.region("uploaded").await, (0, 0));
+    for region in node.get("/v1/status").await["regions"].as_array().unwrap() {
+        let shares = region["name"] == "older" || region["name"] == "chosen";
+        assert_eq!(region["captures"], if shares { "share" } else { "hold" }, "{region}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_is_deleted_only_when_nothing_needs_it_and_then_no_call_finds_it() {
+    let cluster = Cluster::new(Tuning::default());
+    let (node, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    node.hold("north").await;
+    let version = node.upsert("north", &["a"]).await;
+    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    let refusal = async || {
+        let (status, answer) = node.ask(DELETE, Value::Null).await;
+        assert_eq!(status, 409);
+        answer.to_string()
+    };
+    assert!(refusal().await.contains("such as t"));
+    node.ok("DELETE /v1/devices/t", Value::Null).await;
+    assert!(refusal().await.contains("not acknowledged"));
+    acknowledge_all(&node, "north").await;
+    for _ in 0..2 {
+        let request = node.request(DELETE).header("idempotency-key", "1");
+        assert_eq!(node.send(request.body(().into()).unwrap()).await.status(), 200);
+    }
+
+    let calls = [
+        ("GET", "", Value::Null),
+        ("DELETE", "", Value::Null),
+        ("GET", "/records/a", Value::Null),
+        ("GET", "/captures", Value::Null),
+        ("GET", "/export", Value::Null),
+        ("GET", "/bundle", Value::Null),
+        ("POST", "/search", json!({"vector": vector("a")})),
+        ("POST", "/changes", json!({"delete": ["a"]})),
+        ("POST", "/promote", json!({"ids": ["t/1"]})),
+        ("POST", "/rollback", json!({"version": version})),
+    ];
+    for (method, rest, body) in calls {
+        let line = format!("{method} /v1/regions/north{rest}");
+        assert_eq!(other.ask(&line, body).await.0, 404, "{line}");
+    }
+    other.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    assert_eq!(other.get("/v1/status").await["regions"], json!([]));
+    assert!(other.upsert("north", &["b"]).await > version);
+    assert_eq!((other.region("north").await.1, other.captured("north").await.len()), (1, 0));
+}

@@ -1,0 +1,113 @@
+//! What a restore does about all that was revoked and deleted after its backup.
+
+use cellsync_cloud::api::{Carried, Restore};
+use cellsync_cloud::{Error, Tuning};
+use cellsync_protocol::Poll;
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+const CHANGE: &str = "POST /v1/regions/north/changes";
+
+async fn restore(node: &Member, lost: &Cluster, accept_loss: bool) -> Result<Carried, Error> {
+    let restore = Restore { accept_loss, ..Restore::default() };
+    Ok(node.node.restore_after(lost.objects.clone(), restore).await?.carried.unwrap())
+}
+
+/// Those of `ids` that the region `north` has.
+async fn present(node: &Member, ids: &str) -> String {
+    let mut found = Vec::new();
+    for id in ids.split(' ') {
+        let status = node.ask(&format!("GET /v1/regions/north/records/{id}"), Value::Null).await.0;
+        found.extend((status == 200).then_some(id));
+    }
+    found.join(" ")
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocations_and_deletes_are_carried_over_from_the_lost_store() {
+    let lost = Cluster::new(Tuning::tiny());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a", "b", "c"]).await;
+    node.upsert("south", &["a"]).await;
+    let (stolen, kept) =
+        (Tablet::enroll(&node, "stolen", "north").await, Tablet::enroll(&node, "t", "north").await);
+    kept.capture(&node, 1).await;
+    let key = node.ok("POST /v1/keys", json!({"role": "admin", "name": "leaked"})).await;
+    let backup = lost.backup();
+
+    node.ok("DELETE /v1/devices/stolen", Value::Null).await;
+    node.ok("DELETE /v1/keys/leaked", Value::Null).await;
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    kept.upload(&node, &[], &[Tablet::frame((1, 2), None, &[delete("1")])]).await;
+    node.ok("DELETE /v1/regions/south", Value::Null).await;
+    node.hold("north").await;
+    let newer = Tablet::enroll(&node, "newer", "north").await;
+
+    let (restored, untouched) = (backup.start_idle().await, lost.stored("").await);
+    let before = backup.stored("").await;
+    assert_eq!(restored.ask("POST /v1/restore", json!({})).await.0, 409);
+    assert_eq!(backup.stored("").await, before);
+    let carried = restore(&restored, &lost, false).await.unwrap();
+    assert_eq!((carried.devices, carried.keys, carried.deletes), (2, 1, 2));
+    assert_eq!(lost.stored("").await, untouched);
+
+    assert_eq!(stolen.poll(&restored, &Poll::default()).await, Err(401));
+    assert!(kept.poll(&restored, &Poll::default()).await.is_ok());
+    assert!(newer.poll(&restored, &Poll::default()).await.is_ok());
+    let leaked = restored.with_key(key["key"].as_str().unwrap());
+    assert_eq!(leaked.ask("GET /v1/status", Value::Null).await.0, 401);
+    assert_eq!(present(&restored, "a b c t%2F1").await, "b c");
+    assert_eq!(restored.ask("GET /v1/regions/south", Value::Null).await.0, 404);
+    assert_eq!(restored.get("/v1/regions/north").await["captures"], "hold");
+
+    // A second restore undoes nothing that was done after the first.
+    restored.upsert("north", &["a"]).await;
+    restored.ok("DELETE /v1/devices/newer", Value::Null).await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "a").await, "a");
+    assert_eq!(newer.poll(&restored, &Poll::default()).await, Err(401));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_rollback_is_repeated_and_a_delete_that_it_undid_is_not() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let good = node.upsert("north", &["a", "b"]).await;
+    node.region("north").await;
+    node.upsert("north", &["mistake"]).await;
+    let backup = lost.backup();
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+    node.ok(CHANGE, json!({"delete": ["b"]})).await;
+
+    let restored = backup.start_idle().await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "a b mistake").await, "a");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_store_that_is_damaged_or_is_not_the_lost_one_is_refused() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a", "b", "c"]).await;
+    let (backup, stranger) = (lost.backup(), Cluster::new(Tuning::default()).backup().backup());
+    stranger.start_idle().await.upsert("north", &["a"]).await;
+    for id in ["a", "b", "c"] {
+        node.ok(CHANGE, json!({"delete": [id]})).await;
+    }
+    let slots = lost.stored("regions/north/slots").await;
+    lost.objects.delete(&slots.keys().nth_back(1).unwrap().as_str().into()).await.unwrap();
+
+    let restored = backup.start_idle().await;
+    for (other, cause) in
+        [(&backup, "very one"), (&stranger, "another cloud"), (&lost, "lacks slot")]
+    {
+        let refusal = restore(&restored, other, false).await.unwrap_err().to_string();
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    assert_eq!(restored.region("north").await, (1, 3));
+    assert_eq!(restore(&restored, &lost, true).await.unwrap().faults.len(), 1);
+    assert_eq!(present(&restored, "a b c").await, "b c");
+}

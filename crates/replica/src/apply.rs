@@ -71,8 +71,8 @@ pub(crate) fn plan(change: &mut Transaction, versions: &mut Vec<u64>, plan: &Pla
     Ok(())
 }
 
-pub(crate) fn batches(change: &mut Transaction, batches: &[Bytes]) -> Result<()> {
-    for envelope in batches {
+pub(crate) fn records(change: &mut Transaction, envelopes: &[Bytes]) -> Result<()> {
+    for envelope in envelopes {
         for list in open::<RecordLists>(envelope)?.0 {
             for record in list.records {
                 change.insert(list.cell, record)?;

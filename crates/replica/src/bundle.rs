@@ -3,6 +3,7 @@
 //! The file is a run of envelopes: a head, the table, the anchors, and each cell's records.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use cellsync_protocol::{
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::compare::{anchor_batches, record_batches, whole_cells};
+use crate::batches::{self, whole_cells};
 use crate::{Error, Result, Sink, Source};
 
 /// What a bundle says that it holds.
@@ -45,7 +46,8 @@ pub struct Bundle {
     head: BundleHead,
     table: Bytes,
     anchors: Vec<Bytes>,
-    cells: BTreeMap<Cell, Vec<Bytes>>,
+    /// Each cell's envelopes, with the positions of their records.
+    cells: BTreeMap<Cell, Vec<(Range<u32>, Bytes)>>,
 }
 
 impl Bundle {
@@ -61,8 +63,11 @@ impl Bundle {
         let sections = async move {
             let table: Table = open(&read_whole(&*source, &Resource::Table { version }).await?)?;
             let mut resources =
-                anchor_batches(version, &table, table.anchors.iter().map(|a| a.0).collect());
-            resources.extend(record_batches(version, &table, &Vec::from_iter(whole_cells(&table))));
+                batches::of_anchors(version, &table, table.anchors.iter().map(|a| a.0).collect());
+            let everything = Vec::from_iter(whole_cells(&table));
+            resources.extend(
+                batches::of_records(version, &table, &everything).map(|batch| batch.resource),
+            );
             let rest =
                 stream::iter(resources).then(move |resource| section(source.clone(), resource));
             let start = Bytes::from([head, seal(&table)].concat());
@@ -88,7 +93,10 @@ impl Bundle {
                 return Err(WireError::Malformed("its cells are run together").into());
             };
             count += list.records.len() as u64;
-            bundle.cells.entry(list.cell).or_default().push(envelope.clone());
+            let earlier = bundle.cells.entry(list.cell).or_default();
+            let start = earlier.last().map_or(0, |(positions, _)| positions.end);
+            earlier
+                .push((start..start.saturating_add(list.records.len() as u32), envelope.clone()));
         }
         if count == bundle.head.manifest.count { Ok(bundle) } else { Err(WireError::Cut.into()) }
     }
@@ -121,7 +129,7 @@ impl Bundle {
 
     fn records(&self, cell: Cell) -> Result<Vec<Record<'_>>> {
         let mut records = Vec::new();
-        for envelope in self.cells.get(&cell).ok_or(Error::Gone)? {
+        for (_, envelope) in self.cells.get(&cell).ok_or(Error::Gone)? {
             records.extend(open::<RecordLists>(envelope)?.0.into_iter().flat_map(|l| l.records));
         }
         Ok(records)
@@ -167,6 +175,20 @@ impl Bundle {
 impl Source for Bundle {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
         sink(self.answer(resource)?.get(offset as usize..).unwrap_or_default())
+    }
+
+    fn envelopes(&self, resource: &Resource) -> Option<Vec<Bytes>> {
+        let Resource::Records { picks, .. } = resource else { return None };
+        let mut envelopes = Vec::new();
+        for pick in picks {
+            let ([span], cell) = (&pick.positions[..], self.cells.get(&pick.cell)?) else {
+                return None;
+            };
+            let first = cell.iter().position(|(held, _)| held.start == span.start)?;
+            let last = cell.iter().position(|(held, _)| held.end == span.end)?;
+            envelopes.extend(cell.get(first..=last)?.iter().map(|(_, envelope)| envelope.clone()));
+        }
+        Some(envelopes)
     }
 }
 

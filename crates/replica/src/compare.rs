@@ -1,18 +1,15 @@
 //! Reaching a version with no pack: finding the cells that differ, and the records that they lack.
 
-use std::iter::repeat;
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Cell, Member};
+use cellsync_codec::{Cell, Member};
 use cellsync_index::Snapshot;
-use cellsync_protocol::{MAX_FETCH_RECORDS, MemberLists, Pick, Resource, Table, open};
+use cellsync_protocol::{MemberLists, Pick, Resource, Table, open};
 
+use crate::batches::{self, whole_cells};
 use crate::staging::Staging;
 use crate::{Result, Source};
-
-/// About the size of one download: small enough for the cloud to hold one for every tablet.
-const BATCH_BYTES: usize = 2 << 20;
 
 /// All that stands between a snapshot and a target version.
 #[derive(Debug)]
@@ -83,10 +80,10 @@ impl Placement {
 }
 
 impl Plan {
-    /// Compares `base` with `version`. If `regrouped`, their cells are of different epochs.
+    /// Compares `base` with `version`. If `epochs_differ`, any record may have changed cell.
     pub async fn make(
         base: &Snapshot,
-        regrouped: bool,
+        epochs_differ: bool,
         version: u64,
         staging: &Staging,
         source: &dyn Source,
@@ -97,7 +94,7 @@ impl Plan {
             |id, hash| base.anchors().get(id).map(|a| Table::anchor_hash(a)) == Some(hash);
         let lacking = table.anchors.iter().filter(|&&(id, hash)| !is_held(id, hash));
         let mut anchors = Vec::new();
-        for resource in anchor_batches(version, &table, lacking.map(|&(id, _)| id).collect()) {
+        for resource in batches::of_anchors(version, &table, lacking.map(|&(id, _)| id).collect()) {
             anchors.push(staging.fetch(source, &resource).await?);
         }
 
@@ -105,12 +102,12 @@ impl Plan {
         let mut placement = Placement::new(base, &table);
         let may_have_some = |cell: Cell| {
             let has_some = base.cells().get(usize::from(cell)).is_some_and(|sum| sum.count > 0);
-            has_some || (regrouped && !placement.is_settled())
+            has_some || (epochs_differ && !placement.is_settled())
         };
         let (listed, mut picks): (Vec<Pick>, Vec<Pick>) = whole_cells(&table)
             .filter(|pick| placement.differs[usize::from(pick.cell)])
             .partition(|pick| may_have_some(pick.cell));
-        for resource in member_batches(version, &listed) {
+        for resource in batches::of_members(version, &listed) {
             let lists: MemberLists = open(&staging.fetch(source, &resource).await?)?;
             picks.extend(lists.0.iter().map(|list| Pick {
                 cell: list.cell,
@@ -121,67 +118,4 @@ impl Plan {
 
         Ok(Plan { table, anchors, placement, wanted: picks })
     }
-}
-
-/// Every record of every cell that has any.
-pub(crate) fn whole_cells(table: &Table) -> impl Iterator<Item = Pick> {
-    let filled = (0..=Cell::MAX).zip(&table.cells).filter(|(_, state)| state.sum.count > 0);
-    filled.map(|(cell, state)| Pick {
-        cell,
-        positions: std::iter::once(0..state.sum.count).collect(),
-    })
-}
-
-fn batch_len(table: &Table) -> usize {
-    (BATCH_BYTES / table.mean_record_bytes.max(1) as usize).clamp(1, MAX_FETCH_RECORDS)
-}
-
-pub(crate) fn anchor_batches(version: u64, table: &Table, ids: Vec<AnchorId>) -> Vec<Resource> {
-    ids.chunks(batch_len(table))
-        .map(|ids| Resource::Anchors { version, ids: ids.to_vec() })
-        .collect()
-}
-
-fn member_batches(version: u64, cells: &[Pick]) -> Vec<Resource> {
-    let mut batches: Vec<Vec<Cell>> = Vec::new();
-    let mut room = 0;
-    for pick in cells {
-        let members: usize = pick.positions.iter().map(Range::len).sum();
-        match batches.last_mut() {
-            Some(batch) if members <= room => batch.push(pick.cell),
-            _ => {
-                batches.push(vec![pick.cell]);
-                room = BATCH_BYTES / size_of::<u64>();
-            }
-        }
-        room = room.saturating_sub(members);
-    }
-    batches.into_iter().map(|cells| Resource::Members { version, cells }).collect()
-}
-
-/// Cuts `picks` into downloads of even size, wherever their cells end. It is lazy because their
-/// number comes from the table, which nothing has borne out yet.
-pub(crate) fn record_batches(
-    version: u64,
-    table: &Table,
-    picks: &[Pick],
-) -> impl Iterator<Item = Resource> {
-    let runs = picks.iter().flat_map(|pick| repeat(pick.cell).zip(pick.positions.iter().cloned()));
-    let (mut runs, batch_len) = (runs.peekable(), batch_len(table));
-    std::iter::from_fn(move || {
-        let (mut picks, mut room) = (Vec::<Pick>::new(), batch_len);
-        while room > 0
-            && let Some((cell, rest)) = runs.peek_mut()
-        {
-            let taken = rest.start..rest.start + rest.len().min(room) as u32;
-            rest.start = taken.end;
-            room -= taken.len();
-            match picks.last_mut() {
-                Some(pick) if pick.cell == *cell => pick.positions.push(taken),
-                _ => picks.push(Pick { cell: *cell, positions: vec![taken] }),
-            }
-            runs.next_if(|(_, rest)| rest.is_empty());
-        }
-        (!picks.is_empty()).then_some(Resource::Records { version, picks })
-    })
 }

@@ -1,18 +1,16 @@
 //! Getting one step's data onto the disk.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_index::Snapshot;
 use cellsync_protocol::{Pack, Receipt, Receipts, Resource, Route, Step, open};
 
-use crate::compare::{Plan, record_batches};
+use crate::batches::{self, Batch, commit_len};
+use crate::compare::Plan;
 use crate::staging::Staging;
 use crate::{Error, Result, Source};
-
-/// A first download is committed this many batches at a time, so that it is searchable as it comes
-/// and never lies on the disk twice.
-const BATCHES_PER_PART: usize = 6;
 
 /// One step, from [`crate::Replica::begin`] until its last part.
 #[derive(Debug)]
@@ -29,12 +27,21 @@ pub(crate) enum Progress {
     /// The snapshot is let go once it has been compared, as it pins files that upkeep has replaced.
     Begun {
         base: Box<Snapshot>,
-        regrouped: bool,
+        epochs_differ: bool,
     },
-    Planned {
-        plan: Arc<Plan>,
-        batches_done: usize,
-    },
+    Planned(Batches),
+}
+
+/// A comparison's requests, as far as they have been answered.
+#[derive(Debug)]
+pub(crate) struct Batches {
+    plan: Arc<Plan>,
+    /// How many have been handed out in parts, and their records.
+    done: usize,
+    done_records: usize,
+    /// Those for the next part. They are kept, so that a cut doesn't have them all checked again.
+    fetched: Vec<Batch>,
+    envelopes: Vec<Bytes>,
 }
 
 /// Downloaded data for one commit.
@@ -52,7 +59,7 @@ pub struct Part {
 pub(crate) enum Content {
     Nothing,
     Pack(Bytes),
-    Batches { plan: Arc<Plan>, is_first: bool, batches: Vec<Bytes> },
+    Batches { plan: Arc<Plan>, is_first: bool, batches: Vec<Batch>, envelopes: Vec<Bytes> },
 }
 
 impl Part {
@@ -76,6 +83,16 @@ impl Part {
     pub fn receipts(&self) -> &[Receipt] {
         &self.receipts
     }
+
+    /// Frees its space on the disk. What was staged for later parts before a restart stays.
+    pub(crate) fn free_staged(&self) -> Result<()> {
+        match &self.content {
+            Content::Batches { batches, .. } if !self.is_last => {
+                batches.iter().try_for_each(|batch| self.staging.remove(&batch.resource))
+            }
+            _ => self.staging.clear(),
+        }
+    }
 }
 
 impl Download {
@@ -90,12 +107,12 @@ impl Download {
     }
 
     async fn next_part(&mut self, source: &dyn Source) -> Result<Part> {
-        let (content, is_last) = match self.step.route {
-            Route::Stay => (Content::Nothing, true),
+        let (pack, is_last) = match self.step.route {
+            Route::Stay => (None, true),
             Route::Pack { digest, .. } => {
-                (Content::Pack(self.staging.fetch(source, &Resource::Pack(digest)).await?), true)
+                (Some(self.staging.fetch(source, &Resource::Pack(digest)).await?), true)
             }
-            Route::Compare => self.next_batches(source).await?,
+            Route::Compare => (None, self.fetch_batches(source).await?),
         };
         let Receipts(receipts) = match self.step.receipts_after {
             Some(after) if is_last => {
@@ -104,34 +121,59 @@ impl Download {
             }
             _ => Receipts::default(),
         };
-        if let (Progress::Planned { batches_done, .. }, Content::Batches { batches, .. }) =
-            (&mut self.progress, &content)
-        {
-            *batches_done += batches.len();
-        }
+        let content = match &mut self.progress {
+            Progress::Planned(batches) => batches.hand_out(),
+            Progress::Begun { .. } => pack.map_or(Content::Nothing, Content::Pack),
+        };
         let (step, staging) = (self.step.clone(), self.staging.clone());
         Ok(Part { step, staging, from: self.from, content, is_last, receipts })
     }
 
-    async fn next_batches(&mut self, source: &dyn Source) -> Result<(Content, bool)> {
+    /// Fetches the records of the next part, and says whether they are the last.
+    async fn fetch_batches(&mut self, source: &dyn Source) -> Result<bool> {
         let version = self.step.target.version;
-        let (plan, done) = match &self.progress {
-            Progress::Planned { plan, batches_done } => (plan.clone(), *batches_done),
-            Progress::Begun { base, regrouped } => {
-                let plan = Plan::make(base, *regrouped, version, &self.staging, source).await?;
-                let plan = Arc::new(plan);
-                self.progress = Progress::Planned { plan: plan.clone(), batches_done: 0 };
-                (plan, 0)
-            }
-        };
-        let most = if self.from.is_some() { usize::MAX } else { BATCHES_PER_PART };
-        let mut wanted = record_batches(version, &plan.table, &plan.wanted).skip(done);
-        let mut batches = Vec::new();
-        for resource in wanted.by_ref().take(most) {
-            batches.push(self.staging.fetch(source, &resource).await?);
+        if let Progress::Begun { base, epochs_differ } = &self.progress {
+            let plan =
+                Arc::new(Plan::make(base, *epochs_differ, version, &self.staging, source).await?);
+            let (fetched, envelopes) = Default::default();
+            self.progress =
+                Progress::Planned(Batches { plan, done: 0, done_records: 0, fetched, envelopes });
         }
-        let is_last = wanted.next().is_none();
-        drop(wanted);
-        Ok((Content::Batches { plan, is_first: done == 0, batches }, is_last))
+        let Progress::Planned(Batches { plan, done, done_records, fetched, envelopes }) =
+            &mut self.progress
+        else {
+            unreachable!("it has just been planned")
+        };
+        // Only a first download commits as it goes, so that it is searchable as it comes.
+        let most = match self.from {
+            Some(_) => usize::MAX,
+            None => commit_len(&plan.table, *done_records, batches::count(&plan.wanted)),
+        };
+        let mut records: usize = fetched.iter().map(|batch| batch.records).sum();
+        for batch in
+            batches::of_records(version, &plan.table, &plan.wanted).skip(*done + fetched.len())
+        {
+            if records >= most {
+                return Ok(false);
+            }
+            match source.envelopes(&batch.resource) {
+                Some(local) => envelopes.extend(local),
+                None => envelopes
+                    .push(self.staging.fetch_named(source, &batch.resource, batch.name).await?),
+            }
+            records += batch.records;
+            fetched.push(batch);
+        }
+        Ok(true)
+    }
+}
+
+impl Batches {
+    fn hand_out(&mut self) -> Content {
+        let (batches, envelopes) = (take(&mut self.fetched), take(&mut self.envelopes));
+        let is_first = self.done == 0;
+        self.done += batches.len();
+        self.done_records += batches.iter().map(|batch| batch.records).sum::<usize>();
+        Content::Batches { plan: self.plan.clone(), is_first, batches, envelopes }
     }
 }

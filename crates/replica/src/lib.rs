@@ -8,6 +8,7 @@
 //! and compared with the cloud's manifest.
 
 mod apply;
+mod batches;
 mod bundle;
 mod compare;
 mod download;

@@ -116,8 +116,8 @@ impl Replica {
 
         let parent = self.dir.join(STAGING_DIR);
         let staging = Staging::open(self.disk.clone(), parent, step.target.digest())?;
-        let regrouped = self.note.epoch != step.target.epoch || step.restored;
-        let progress = Progress::Begun { base: Box::new(self.index.snapshot()), regrouped };
+        let epochs_differ = self.note.epoch != step.target.epoch || step.restored;
+        let progress = Progress::Begun { base: Box::new(self.index.snapshot()), epochs_differ };
         Ok(Download { step, staging, from: self.version(), progress })
     }
 
@@ -126,7 +126,7 @@ impl Replica {
         match self.commit(&part) {
             Ok(()) => {
                 // The commit stands even if this fails, and the next step clears up.
-                let _ = part.staging.clear();
+                let _ = part.free_staged();
                 Ok(())
             }
             Err(
@@ -154,11 +154,11 @@ impl Replica {
             Content::Pack(bytes) => {
                 apply::pack(&base, &mut change, &mut note.cell_versions, &open(bytes)?)?
             }
-            Content::Batches { plan, is_first, batches } => {
+            Content::Batches { plan, is_first, envelopes, .. } => {
                 if *is_first {
                     apply::plan(&mut change, &mut note.cell_versions, plan)?;
                 }
-                apply::batches(&mut change, batches)?;
+                apply::records(&mut change, envelopes)?;
             }
         }
         if part.is_last() {
@@ -184,7 +184,7 @@ impl Replica {
 
     /// Whether [`Replica::maintain`] has anything to do.
     pub fn is_busy(&self) -> bool {
-        // During a first download, each part would undo the regrouping done after the last.
+        // During a first download, each part would undo the upkeep done after the last.
         let worthwhile = self.note.manifest.is_some() || self.index.snapshot().is_damaged();
         worthwhile && self.index.is_busy()
     }

@@ -1,5 +1,6 @@
 //! Where a replica's data comes from: the cloud, a bundle, or a node's own publisher.
 
+use bytes::Bytes;
 use cellsync_protocol::{Digest, Resource};
 
 use crate::Result;
@@ -23,5 +24,11 @@ pub trait Source: Send + Sync {
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         self.read(resource, offset, sink).await
+    }
+
+    /// Checked envelopes that together hold just the records asked for, if it has them on the disk
+    /// already. They then needn't be staged.
+    fn envelopes(&self, _resource: &Resource) -> Option<Vec<Bytes>> {
+        None
     }
 }

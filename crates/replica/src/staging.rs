@@ -32,25 +32,47 @@ impl Staging {
 
     /// A whole, checked envelope. Only the part that isn't here yet is read from `source`.
     pub async fn fetch(&self, source: &dyn Source, resource: &Resource) -> Result<Bytes> {
-        let path = self.dir.join(Digest::of_value(resource).to_string());
+        self.fetch_named(source, resource, None).await
+    }
+
+    /// The same, by way of any cache if the resource has a `name`.
+    pub async fn fetch_named(
+        &self,
+        source: &dyn Source,
+        resource: &Resource,
+        mut name: Option<Digest>,
+    ) -> Result<Bytes> {
+        let path = self.path(resource);
         loop {
             let file = match self.disk.open(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(&path)?,
                 file => file?,
             };
             let resumed = file.size()? > 0;
-            match complete(&*file, source, resource).await {
-                Err(error @ (Error::Wire(_) | Error::Gone)) => {
+            match complete(&*file, source, resource, name).await {
+                Err(error) if spoils_file(&error) => {
                     self.disk.remove_file(&path)?;
                     // The fault may lie in what was here before, such as a length that reaches past
-                    // the end, so the source gets a fresh try.
-                    if !resumed {
+                    // the end, or in a cache's copy. So the source gets a fresh try.
+                    if !resumed && name.take().is_none() {
                         return Err(error);
                     }
                 }
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Frees the space of one download, if it was staged.
+    pub fn remove(&self, resource: &Resource) -> Result<()> {
+        match self.disk.remove_file(&self.path(resource)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    fn path(&self, resource: &Resource) -> PathBuf {
+        self.dir.join(Digest::of_value(resource).to_string())
     }
 
     /// Frees the space of all that has been downloaded.
@@ -62,11 +84,29 @@ impl Staging {
     }
 }
 
-async fn complete(file: &dyn File, source: &dyn Source, resource: &Resource) -> Result<Bytes> {
+/// Whether a staged file is of no more use after `error`. One with an unreadable sector isn't.
+fn spoils_file(error: &Error) -> bool {
+    match error {
+        Error::Wire(_) | Error::Gone => true,
+        Error::Index(error) => !error.is_disk_full(),
+        _ => false,
+    }
+}
+
+async fn complete(
+    file: &dyn File,
+    source: &dyn Source,
+    resource: &Resource,
+    name: Option<Digest>,
+) -> Result<Bytes> {
     let start = file.size()?;
     let mut partial = Partial { file, size: start, whole_size: None };
     if !partial.is_whole()? {
-        let outcome = source.read(resource, start, &mut |bytes| partial.append(bytes)).await;
+        let sink = &mut |bytes: &[u8]| partial.append(bytes);
+        let outcome = match name {
+            Some(name) => source.read_cacheable(name, resource, start, sink).await,
+            None => source.read(resource, start, sink).await,
+        };
         // A link may drop just after the last byte.
         if !partial.is_whole()? {
             outcome?;

@@ -1,8 +1,16 @@
 //! Polls, downloads, and what the status makes of them.
 
+mod hold;
+mod steady;
+mod streams;
+mod undo;
+
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Digest, Health, Next, Poll, Resource, Route, Step, routes, seal};
+use cellsync_protocol::{
+    Digest, Health, Next, Pick, Poll, Resource, Route, Step, Table, open, records_name, routes,
+    seal,
+};
 use serde_json::json;
 
 use crate::rig::*;
@@ -63,6 +71,32 @@ async fn a_pack_resumes_at_any_byte_and_can_be_cached() {
     // A proxy has to ask each time, so its copy is no use to a tablet that was revoked.
     node.ok("DELETE /v1/devices/t", serde_json::Value::Null).await;
     assert_eq!(get("if-none-match", format!("\"{digest}\"")).await.status(), 401);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_are_served_only_under_their_own_name() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let device = node.with_key(&Tablet::enroll(&node, "t", "north").await.token);
+    node.region("north").await;
+    node.upsert("north", &["b"]).await;
+    node.region("north").await;
+    let fetch = async |resource: &Resource| {
+        device
+            .send_bytes(&format!("POST {}", routes::fetch("north", 0)), seal(resource))
+            .await
+            .into_body()
+    };
+    let table: Table = open(&fetch(&Resource::Table { version: 1 }).await).unwrap();
+    let picks = vec![Pick { cell: 0, positions: vec![0..1; 1] }];
+    let line = format!("GET {}", routes::records("north", records_name(&table.cells, &picks)));
+    for (version, status) in [(1, 200), (2, 410)] {
+        let resource = Resource::Records { version, picks: picks.clone() };
+        let request = device.request(&line).header(routes::RESOURCE_HEADER, resource.to_header());
+        let answer = device.send(request.body(Body::empty()).unwrap()).await;
+        assert_eq!(answer.status(), status);
+        assert_eq!(*answer.body() == fetch(&resource).await, status == 200);
+    }
 }
 
 #[tokio::test(start_paused = true)]

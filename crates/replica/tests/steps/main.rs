@@ -88,6 +88,19 @@ fn a_first_download_claims_no_version_until_its_end_and_keeps_its_progress() {
 }
 
 #[test]
+fn an_unreadable_sector_in_a_staged_download_costs_only_that_download() {
+    let mut origin = Origin::new(0..100);
+    let (disk, mut replica) = in_step_with(&origin);
+    let step = origin.publish(0..0, 100..300, false);
+    origin.cut_after = 500;
+    assert!(block_on(replica.begin(step.clone()).unwrap().next(&origin)).is_err());
+    let staged = disk.files().into_iter().find(|(path, _)| path.starts_with("/r/staging"));
+    disk.break_sector(&staged.unwrap().0, 0).unwrap();
+    take(&mut replica, step, &origin).unwrap();
+    assert_holds(&replica, &origin);
+}
+
+#[test]
 fn a_long_absence_fetches_only_the_records_that_are_new() {
     let mut origin = Origin::new(0..300);
     let (_, mut replica) = in_step_with(&origin);

@@ -14,6 +14,8 @@ use crate::Result;
 
 /// A run is merged with the newer ones once they weigh this fraction of it.
 const MERGE_RATIO: u64 = 4;
+/// The same for a large run. What a merge replaces is stored for days, so those must be few.
+const LARGE_MERGE_RATIO: u64 = 1;
 /// A run of this many blocks is worth keeping as it is, though that keeps its blobs alive.
 const LARGE_RUN_BLOCKS: u64 = 16;
 /// The most keys that are looked up at once. Each takes about 100 bytes on its way.
@@ -124,7 +126,33 @@ impl Tree {
     }
 
     /// Applies `edits`, merged with as many of the newest runs as keeps the runs few.
-    pub async fn update(&mut self, writer: &mut BlobWriter, edits: Edits) -> Result<()> {
+    pub async fn update(&mut self, writer: &mut BlobWriter, mut edits: Edits) -> Result<()> {
+        let large = LARGE_RUN_BLOCKS * writer.blobs().tuning.block_bytes as u64;
+        let size =
+            |edits: &Edits| edits.values().flatten().map(|value| value.len() as u64).sum::<u64>();
+        // Keys beyond all others overlap nothing, so a large run of them needs no merging.
+        let end = self.runs.iter().map(|run| run.last.saturating_add(1)).max().unwrap_or(0);
+        let mut beyond = edits.split_off(&end);
+        if size(&beyond) < large {
+            edits.append(&mut beyond);
+        }
+        self.merge_newest(writer, edits, large).await?;
+        if !beyond.is_empty() {
+            // In blobs of its own, which it will keep alive.
+            writer.upload_all().await?;
+            self.append(writer, beyond).await?;
+            writer.upload_all().await?;
+        }
+        Ok(())
+    }
+
+    /// Merges `edits` with each run that no longer outweighs all that is newer by enough.
+    async fn merge_newest(
+        &mut self,
+        writer: &mut BlobWriter,
+        edits: Edits,
+        large: u64,
+    ) -> Result<()> {
         // A tombstone weighs as much as what it frees.
         let mean_bytes = self.runs.first().map_or(0, |run| run.bytes / run.entries);
         let weight = |run: &SortedRun| run.bytes + run.tombstones * mean_bytes;
@@ -135,7 +163,8 @@ impl Tree {
         let (mut kept, mut newer) = (self.runs.len(), edited.sum::<u64>());
         for (place, run) in self.runs.iter().enumerate().rev() {
             let has_newer = !edits.is_empty() || place + 1 < self.runs.len();
-            if has_newer && weight(run) <= negligible.max(newer * MERGE_RATIO) {
+            let ratio = if run.bytes >= large { LARGE_MERGE_RATIO } else { MERGE_RATIO };
+            if has_newer && weight(run) <= negligible.max(newer * ratio) {
                 kept = place;
             }
             newer += weight(run);

@@ -1,0 +1,121 @@
+//! Polls that wait for a change.
+
+use axum::body::Body;
+use axum::http::Response;
+use bytes::Bytes;
+use cellsync_cloud::Tuning;
+use cellsync_protocol::{Features, Next, Poll, PollReply, open, routes, seal};
+use serde_json::json;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use super::step;
+use crate::rig::*;
+
+/// A tablet that is in step, and what it last heard.
+#[derive(Clone)]
+struct Idle {
+    tablet: Tablet,
+    poll: Poll,
+    settings: String,
+}
+
+impl Idle {
+    async fn new(node: &Member, name: &str) -> Idle {
+        let (tablet, mut poll) = (Tablet::enroll(node, name, "north").await, Poll::default());
+        step(&tablet, node, &mut poll).await;
+        let settings = tablet.poll(node, &poll).await.unwrap().settings_tag();
+        Idle { tablet, poll, settings }
+    }
+
+    fn hold(&self, node: &Member, seconds: u64) -> JoinHandle<Response<Bytes>> {
+        let device = node.with_key(&self.tablet.token);
+        let request = device
+            .request(&format!("POST {}", routes::poll("north")))
+            .header(routes::FEATURES_HEADER, Features::ALL.to_string())
+            .header(routes::HOLD_HEADER, seconds)
+            .header(routes::SETTINGS_HEADER, &self.settings);
+        let request = request.body(Body::from(seal(&self.poll))).unwrap();
+        tokio::spawn(async move { device.send(request).await })
+    }
+}
+
+/// The message after any keep-alive bytes.
+fn message(answer: &Response<Bytes>) -> Option<PollReply> {
+    open(&answer.body()[answer.body().iter().position(|&byte| byte != 0)?..]).ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_ends_a_hold_on_any_node_within_two_seconds() {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = [cluster.start().await, cluster.start().await, cluster.start_idle().await];
+    nodes[0].upsert("north", &["a"]).await;
+    let mut idle = Idle::new(&nodes[0], "t").await;
+    for (holder, writer) in (0..3).flat_map(|holder| (0..2).map(move |writer| (holder, writer))) {
+        let held = idle.hold(&nodes[holder], 19);
+        wait(5).await;
+        assert!(!held.is_finished());
+        let written =
+            nodes[writer].ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await;
+        let (confirmed, reply) = (Instant::now(), message(&held.await.unwrap()).unwrap());
+        assert!(confirmed.elapsed() <= seconds(2), "held on {holder}, written on {writer}");
+        assert!(written["version"] == reply.head && matches!(reply.next, Next::Step(_)));
+        step(&idle.tablet, &nodes[holder], &mut idle.poll).await;
+        for node in &nodes {
+            idle.tablet.poll(node, &idle.poll).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_runs_out_is_answered_from_the_store_and_not_from_memory() {
+    let cluster = Cluster::new(Tuning::default());
+    let (holder, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    holder.upsert("north", &["a"]).await;
+    let idle = Idle::new(&holder, "t").await;
+    assert_eq!(message(&idle.hold(&holder, 10).await.unwrap()).unwrap().next, Next::InStep);
+
+    let held = idle.hold(&holder, 10);
+    wait(1).await;
+    *holder.link.complaint.lock() = Some("unreachable");
+    other.upsert("north", &["b"]).await;
+    assert_eq!(held.await.unwrap().status(), 503);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_tablet_gets_no_answer_to_the_poll_that_it_was_holding() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    for (name, waited) in [("early", 1), ("late", 120)] {
+        let held = Idle::new(&node, name).await.hold(&node, 900);
+        wait(waited).await;
+        assert!(!held.is_finished());
+        node.ok(&format!("DELETE /v1/devices/{name}"), json!(null)).await;
+        let answer = held.await.unwrap();
+        match waited {
+            1 => assert_eq!(answer.status(), 401),
+            _ => assert_eq!(answer.body()[..], [0, 0], "only the keep-alive bytes"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_settings_end_a_hold_and_keep_the_next_from_beginning() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    node.upsert("south", &["a"]).await;
+    let changes = [
+        ("PUT /v1/regions/north", json!({"keep_captures": 5})),
+        ("PUT /v1/devices/t", json!({"regions": ["north", "south"]})),
+    ];
+    let mut idle = Idle::new(&node, "t").await;
+    for (line, body) in changes {
+        let (began, held) = (Instant::now(), idle.hold(&node, 19));
+        wait(1).await;
+        node.ok(line, body).await;
+        let replies =
+            [held.await, idle.hold(&node, 19).await].map(|a| message(&a.unwrap()).unwrap());
+        assert!(began.elapsed() < seconds(3) && replies[0] == replies[1]);
+        assert_ne!(std::mem::replace(&mut idle.settings, replies[0].settings_tag()), idle.settings);
+    }
+}

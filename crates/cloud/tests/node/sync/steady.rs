@@ -1,0 +1,56 @@
+//! A region that is written without a pause, and faster than it is published.
+
+use std::time::Duration;
+
+use cellsync_cloud::{ImportPart, Tuning};
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::rig::*;
+
+/// Starts writers that each upsert `batch` new records at a time, until the set is dropped.
+fn write_steadily(node: &Member, batch: usize) -> JoinSet<()> {
+    *node.link.write_delay.lock() = Duration::from_millis(50);
+    let write = |writer| {
+        let node = node.clone();
+        async move {
+            for round in 0.. {
+                let ids = Vec::from_iter((0..batch).map(|n| format!("{writer}-{round}-{n}")));
+                node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+            }
+        }
+    };
+    (0..4).map(write).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_wait_is_bounded_by_what_was_confirmed_before_it() {
+    for batch in [1, 40] {
+        let node = Cluster::new(Tuning::tiny()).start().await;
+        node.upsert("north", &["a"]).await;
+        let _writers = write_steadily(&node, batch);
+        // Long enough for the node's own duties to publish the whole log too.
+        for round in 0..20 {
+            wait(2).await;
+            timeout(seconds(5), node.region("north")).await.expect("a read waited too long");
+            if round == 10 {
+                let retrain = timeout(seconds(20), node.ok("POST /v1/retrain", Value::Null));
+                retrain.await.expect("a retrain waited too long");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_that_may_not_overwrite_gets_its_turn() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let _writers = write_steadily(&node, 1);
+    let mut part = ImportPart::new();
+    part.push("imported", "", &vector("imported"));
+    let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let staged: Value = serde_json::from_slice(staged.body()).unwrap();
+    node.ok("POST /v1/regions/north/import", json!({"parts": [staged["part"]]})).await;
+    node.get("/v1/regions/north/records/imported").await;
+}

@@ -7,17 +7,21 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use cellsync_cloud::{Node, NodeParts, PublishTuning, Tuning};
 use cellsync_host::{Host, MemoryDisk};
+use cellsync_protocol::Digest;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
+use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 
 use crate::env::clock::WallClock;
 use crate::env::network::PeerLink;
 use crate::env::process::Process;
-use crate::env::store::FaultyStore;
+use crate::env::store::{FaultyStore, Outage};
 use crate::faults::Fault;
 use crate::model::Tag;
-use crate::world::{ADMIN_KEY, Payload, World};
+use crate::payload::Payload;
+use crate::world::{ADMIN_KEY, World};
 
 const NEVER: Duration = Duration::from_secs(3650 * 24 * 3600);
 
@@ -35,6 +39,7 @@ struct Machine {
     disk: Arc<MemoryDisk>,
     old_disk: Option<Arc<MemoryDisk>>,
     clock: Arc<WallClock>,
+    store_outage: Arc<Mutex<Option<Outage>>>,
     running: Option<(Node, Process)>,
 }
 
@@ -45,6 +50,7 @@ impl Cluster {
             disk: MemoryDisk::new(world.sim.seed()),
             old_disk: None,
             clock: WallClock::new(&world.sim),
+            store_outage: Arc::default(),
             running: None,
         };
         let machines = world.urls.iter().map(machine).collect();
@@ -57,7 +63,9 @@ impl Cluster {
             health_interval: Duration::from_secs(20),
             recent_requests: Tuning::default().recent_requests,
             publish: PublishTuning {
-                version_retention: world.sim.millis(5000..40_000),
+                rollback_window: world.rollback_window,
+                version_retention: world.rollback_window + world.sim.millis(2000..10_000),
+                merged_pack_retention: world.sim.millis(1000..20_000),
                 pack_retention: world.sim.millis(1000..60_000),
                 erase_every: world.sim.millis(5000..60_000),
                 ..PublishTuning::tiny()
@@ -65,6 +73,18 @@ impl Cluster {
             ..Tuning::tiny()
         };
         Cluster { world: world.clone(), objects: Arc::default(), machines, backup: None, tuning }
+    }
+
+    /// Starts the nodes. In some runs a node of 0.1.0 is about to leave, so the store keeps that
+    /// release's format until a call needs the current one.
+    pub async fn set_up(&mut self) -> Result<()> {
+        let path = Path::from("nodes/old");
+        if self.world.sim.allows(Fault::StoreInOldFormat) && self.world.sim.chance(0.25) {
+            self.world.sim.record(Fault::StoreInOldFormat);
+            self.objects.put(&path, heartbeat_of_0_1_0()?.into()).await?;
+        }
+        self.heal().await?;
+        Ok(self.objects.delete(&path).await?)
     }
 
     /// Injects faults until their period ends.
@@ -84,6 +104,11 @@ impl Cluster {
             *world.network.partitions.lock() = partitions;
 
             let number = sim.range(0..self.machines.len() as u64) as usize;
+            if sim.plans(Fault::NodeLostStore, 0.03) {
+                self.cut_off_store(number);
+            } else if sim.chance(0.5) {
+                self.machines[number].store_outage.lock().take();
+            }
             let machine = &mut self.machines[number];
             machine.clock.maybe_jump(0.02);
             if sim.chance(0.1) {
@@ -108,10 +133,19 @@ impl Cluster {
         Ok(())
     }
 
-    /// Ends partitions, and starts the nodes that are down.
+    /// Leaves a node running, and within the others' reach, but without the store.
+    pub fn cut_off_store(&self, number: usize) {
+        let machine = &self.machines[number];
+        let outage = self.world.sim.pick([Outage::Refusing, Outage::Silent]);
+        self.world.sim.trace(format_args!("{} loses the store: {outage:?}", machine.url));
+        *machine.store_outage.lock() = outage;
+    }
+
+    /// Ends partitions and outages, and starts the nodes that are down.
     pub async fn heal(&mut self) -> Result<()> {
         self.world.network.partitions.lock().clear();
         for number in 0..self.machines.len() {
+            self.machines[number].store_outage.lock().take();
             if self.machines[number].running.is_none() {
                 self.start(number).await?;
             }
@@ -136,14 +170,25 @@ impl Cluster {
         Ok(())
     }
 
-    /// Stops the nodes and puts the store back to its backup, if one was taken. Returns the writes
-    /// that had been replaced by then.
-    pub fn go_back(&mut self) -> Option<BTreeSet<Tag>> {
-        let (backup, replaced) = self.backup.take()?;
+    pub fn has_backup(&self) -> bool {
+        self.backup.is_some()
+    }
+
+    /// Stops the nodes and puts the store back to its backup. Returns the store that is lost, and
+    /// the writes that the backup has replaced.
+    pub fn go_back(&mut self) -> (Arc<InMemory>, BTreeSet<Tag>) {
+        let (backup, replaced) = self.backup.take().expect("there is a backup");
         self.world.sim.record(Fault::CloudRestored);
         self.stop();
-        self.objects = Arc::new(backup);
-        Some(replaced)
+        (std::mem::replace(&mut self.objects, Arc::new(backup)), replaced)
+    }
+
+    /// Any node that is running.
+    pub fn node(&self) -> Option<&Node> {
+        self.world
+            .sim
+            .pick(self.machines.iter().flat_map(|machine| &machine.running))
+            .map(|(node, _)| node)
     }
 
     pub fn stop(&mut self) {
@@ -162,6 +207,7 @@ impl Cluster {
                 objects: self.objects.clone(),
                 sim,
                 process: process.clone(),
+                outage: machine.store_outage.clone(),
             }),
             host: Host { clock: machine.clock.clone(), ..host },
             cache: "/cache".into(),
@@ -203,4 +249,11 @@ impl Machine {
         }
         Ok(())
     }
+}
+
+/// A node's URL, build, key and a random value, sealed in store format 1.
+fn heartbeat_of_0_1_0() -> Result<Vec<u8>> {
+    let value = postcard::to_stdvec(&("https://old", "0.1.0", Digest::default(), [0u8; 8]))?;
+    let sealed = [b"CSOB\x01".as_slice(), &(value.len() as u32).to_le_bytes(), &value].concat();
+    Ok([sealed.as_slice(), &Digest::of(&sealed).0].concat())
 }

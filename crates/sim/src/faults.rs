@@ -6,7 +6,7 @@ macro_rules! faults {
     ($($name:ident: $meaning:literal,)+) => {
         /// Something that the system must survive. Each counts only when it hits work in progress
         /// or stored data.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, clap::ValueEnum)]
         pub enum Fault {
             $(#[doc = $meaning] $name,)+
         }
@@ -34,6 +34,7 @@ faults! {
     RequestRepeated: "a tablet's request arrives again later",
     BitFlippedInFlight: "a bit of a tablet's request or reply flips",
     LoginPage: "a login page answers 200",
+    FeaturesIgnored: "a node ignores the features that a tablet names",
     TabletOffline: "a tablet's request finds its link down",
     TabletKilled: "a tablet is killed during a write",
     TabletPowerLost: "a tablet loses power during a write",
@@ -42,6 +43,8 @@ faults! {
     TabletSyncFailed: "a tablet's fsync fails and drops its data",
     TabletDiskFull: "a tablet's full disk refuses a write",
     IndexBitFlipped: "a bit flips in a tablet's index",
+    OpenIndexBitFlipped: "a bit flips in an index that is open",
+    IndexSectorUnreadable: "a sector of an index can no longer be read",
     IndexLost: "a tablet loses its indexes and keeps its captures",
     IndexOld: "a tablet's indexes go back, and its captures don't",
     LogBitFlipped: "a bit flips in a tablet's capture log",
@@ -51,6 +54,7 @@ faults! {
     NodeKilled: "a node is killed with a request under way",
     NodePaused: "a node is paused with a call under way",
     NodeCutOff: "a node can't reach another",
+    NodeLostStore: "a node's call finds the store out of its reach",
     NodeCacheOld: "a node comes back with an old cache",
     NodeCacheEmpty: "a node comes back with an empty cache",
     NodeCacheBitFlipped: "a bit flips in a node's cache",
@@ -61,11 +65,27 @@ faults! {
     Reassigned: "a tablet is reassigned with writes pending",
     TokenReplaced: "a tablet's token is replaced with writes pending",
     Revoked: "a tablet's token is revoked with writes pending",
+    Wiped: "a tablet is wiped with writes pending",
     Seeded: "a tablet takes a bundle, which may be old",
     ModeSwitched: "a region switches between sharing and holding",
+    Promoted: "a held capture is promoted",
+    PromotedTooLate: "a promotion meets a capture that has been deleted",
+    Patched: "a record gets a new payload and keeps its vector",
+    RolledBack: "a region is rolled back among tablets' writes",
+    StoreInOldFormat: "nodes start on a store in the format of 0.1.0",
+    FormatSwitched: "such a store gets the current format among the writes",
     Retrained: "a retrain runs among the writes",
     Collected: "garbage collection deletes an object among the writes",
+    KeyReused: "a tablet adds a key whose capture it searches",
+    OperatorMistake: "an operator misspells a region or a parameter, or sends an empty write",
+    FeedBrowsed: "an admin pages through the feed and acknowledges nothing",
+    SteadyWrites: "a region is read and synced while its writes never pause",
+    ShortLives: "an app lives for under two seconds at a time",
+    DeleteOnFullDisk: "a delete from the cloud meets a full disk",
+    IdleTabletOnline: "a delete or a revocation meets a tablet that is waiting for news",
+    RegionDeleted: "a region is deleted, and its name is used again",
     CloudRestored: "the store goes back to a backup",
+    LostStoreCarriedOver: "a restore carries over the revocations and deletes of the lost store",
 }
 
 /// How often each fault struck.

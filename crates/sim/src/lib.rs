@@ -9,6 +9,7 @@ mod cluster;
 mod env;
 mod faults;
 mod model;
+mod payload;
 mod run;
 mod sim;
 mod tablet;
@@ -41,8 +42,8 @@ thread_local! {
     static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
-/// Plays one seed on this thread. Its events go to `tracing`.
-pub fn simulate(seed: u64) -> Report {
+/// Plays one seed on this thread, with every kind of fault but the `excluded`. Its events go to `tracing`.
+pub fn simulate(seed: u64, excluded: &[Fault]) -> Report {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let report = std::panic::take_hook();
@@ -54,11 +55,11 @@ pub fn simulate(seed: u64) -> Report {
 
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_time().start_paused(true).build().expect("it needs no resource");
-    let world = runtime.block_on(async { world::World::new(seed) });
+    let world = runtime.block_on(async { world::World::new(seed, excluded) });
     let play = async { tokio::time::timeout(TIME_LIMIT, run::Run::new(&world).play()).await? };
     let played = std::panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(play)));
     let verdict = match (PANIC.take(), played) {
-        (None, Ok(verdict)) => verdict,
+        (None, Ok(verdict)) => world.sim.take_failure().map_or(verdict, Err),
         (panic, _) => Err(anyhow!(panic.unwrap_or_else(|| "a worker panicked".into()))),
     };
     let (tally, trace) = world.sim.summary();

@@ -24,15 +24,27 @@ struct State {
     start: Instant,
     /// Scales each fault's odds. Runs that lack some faults reach states that the rest would hide.
     weights: BTreeMap<Fault, f64>,
+    /// The kinds that the caller has ruled out.
+    excluded: Vec<Fault>,
     tally: Tally,
     trace: DefaultHasher,
+    /// The first broken promise that a link or a node's socket saw.
+    failure: Option<anyhow::Error>,
 }
 
 impl Sim {
-    pub fn new(seed: u64) -> Sim {
+    pub fn new(seed: u64, excluded: &[Fault]) -> Sim {
         let (start, trace) = (Instant::now(), DefaultHasher::new());
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        let state = State { rng, start, weights: BTreeMap::new(), tally: Tally::new(), trace };
+        let state = State {
+            rng,
+            start,
+            weights: BTreeMap::new(),
+            excluded: excluded.into(),
+            tally: Tally::new(),
+            trace,
+            failure: None,
+        };
         Sim(Arc::new(Mutex::new(state)))
     }
 
@@ -48,10 +60,14 @@ impl Sim {
         self.0.lock().weights.clear();
     }
 
+    pub fn allows(&self, fault: Fault) -> bool {
+        !self.0.lock().excluded.contains(&fault)
+    }
+
     /// Whether to set `fault` up now. Call [`Sim::record`] once it has hit something.
     pub fn plans(&self, fault: Fault, odds: f64) -> bool {
         let weight = self.0.lock().weights.get(&fault).copied().unwrap_or_default();
-        self.chance((odds * weight).min(1.))
+        self.chance((odds * weight).min(1.)) && self.allows(fault)
     }
 
     /// Whether to inject `fault` here, which also records it.
@@ -77,6 +93,16 @@ impl Sim {
         let (elapsed, event) = (self.elapsed(), event.to_string());
         tracing::info!("{:9.3} {event}", elapsed.as_secs_f64());
         (elapsed, event).hash(&mut self.0.lock().trace);
+    }
+
+    /// Fails the run from a place that has no caller to return an error to.
+    pub fn fail(&self, error: anyhow::Error) {
+        self.trace(format_args!("FAILURE: {error:#}"));
+        self.0.lock().failure.get_or_insert(error);
+    }
+
+    pub fn take_failure(&self) -> Option<anyhow::Error> {
+        self.0.lock().failure.take()
     }
 
     pub fn elapsed(&self) -> Duration {

@@ -2,21 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cellsync::{Hit, Metric};
 use cellsync_host::{Disk, MemoryDisk};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
-use serde_json::Deserializer;
+use tokio::sync::RwLock;
 
+use crate::env::balancer::Balancer;
 use crate::env::network::Network;
+use crate::faults::Fault;
 use crate::model::{Mode, Model, Tag};
+use crate::payload::{MAX_PAYLOAD_BYTES, tag_in};
 use crate::sim::Sim;
 
 pub(crate) const REGIONS: [&str; 2] = ["east", "west"];
@@ -27,31 +31,54 @@ pub(crate) const EVERYTHING: usize = cellsync::MAX_K;
 pub(crate) struct World {
     pub sim: Sim,
     pub network: Arc<Network>,
+    /// The nodes.
     pub urls: Vec<String>,
+    /// If there is one, tablets know only its URL.
+    pub balancer: Option<Arc<Balancer>>,
+    /// To tablets these are as nodes of 0.1.0, and tablets are as old to them.
+    pub nodes_without_features: BTreeSet<String>,
     pub dim: usize,
     pub metric: Metric,
     /// Whether the cloud and the tablets forget captures within seconds, or never.
     pub short_retention: bool,
+    /// For how long a region can be rolled back to a version.
+    pub rollback_window: Duration,
+    /// The back office shares this for its writes, and holds it alone for a rollback, whose result
+    /// depends on their order.
+    pub admin_writes: RwLock<()>,
     models: Mutex<BTreeMap<&'static str, Model>>,
     tags: AtomicU64,
+    /// For a write that changed only a payload, the tag that seeds its vector.
+    vector_tags: Mutex<BTreeMap<Tag, Tag>>,
     have_faults_ended: AtomicBool,
 }
 
 impl World {
-    pub fn new(seed: u64) -> Arc<World> {
-        let sim = Sim::new(seed);
+    pub fn new(seed: u64, excluded: &[Fault]) -> Arc<World> {
+        let sim = Sim::new(seed, excluded);
         let keep_captures = if sim.chance(0.2) { 6 } else { 200_000 };
         let modes = [Mode::Shares, Mode::Shares, Mode::Holds, Mode::Holds, Mode::Switches];
         let model = || Model::new(sim.pick(modes).unwrap_or_default(), keep_captures);
         let models = REGIONS.map(|region| (region, model()));
+        let network = Network::new(&sim);
+        let urls: Vec<_> = (0..sim.range(1..4)).map(|node| format!("https://n{node}")).collect();
         Arc::new(World {
-            network: Network::new(&sim),
-            urls: (0..sim.range(1..4)).map(|node| format!("https://n{node}")).collect(),
+            balancer: sim.chance(0.3).then(|| Balancer::start(&sim, &network, &urls)),
+            nodes_without_features: urls
+                .iter()
+                .filter(|_| sim.chance(0.15) && sim.allows(Fault::FeaturesIgnored))
+                .cloned()
+                .collect(),
+            network,
+            urls,
             dim: sim.range(2..20) as usize,
             metric: sim.pick([Metric::Cosine, Metric::L2, Metric::Dot]).unwrap_or_default(),
             short_retention: sim.chance(0.5),
+            rollback_window: sim.millis(3000..30_000),
+            admin_writes: RwLock::default(),
             models: Mutex::new(models.into()),
             tags: AtomicU64::new(1),
+            vector_tags: Mutex::default(),
             have_faults_ended: AtomicBool::new(false),
             sim,
         })
@@ -98,8 +125,20 @@ impl World {
         self.tags.fetch_add(1, Relaxed)
     }
 
+    /// A tag for a new payload on `old`'s vector.
+    pub fn new_tag_with_vector_of(&self, old: Tag) -> Tag {
+        let (tag, seed) = (self.new_tag(), self.vector_tag(old));
+        self.vector_tags.lock().insert(tag, seed);
+        tag
+    }
+
+    fn vector_tag(&self, tag: Tag) -> Tag {
+        self.vector_tags.lock().get(&tag).copied().unwrap_or(tag)
+    }
+
     /// Runs of tags share a topic, and every third run is a burst of near-duplicates.
     pub fn vector(&self, tag: Tag) -> Vec<f32> {
+        let tag = self.vector_tag(tag);
         let run = tag / 12;
         let (topic, noise) = if run.is_multiple_of(3) { (run, 0.01) } else { (run % 5, 0.4) };
         let (mut topic, mut own) =
@@ -125,28 +164,15 @@ impl World {
         }
     }
 
-    /// One region's hits by id, once each is seen to come once and to carry its own score.
-    pub fn tags_of(
-        &self,
-        query: &[f32],
-        hits: &[Hit],
-        region: &str,
-    ) -> Result<BTreeMap<String, Tag>> {
-        let mut tags = BTreeMap::new();
-        for hit in hits.iter().filter(|hit| &*hit.region == region) {
-            let tag = tag_in(hit.payload.as_deref())?;
-            ensure!(tags.insert(hit.id.clone(), tag).is_none(), "{} is a hit twice", hit.id);
-            let exact =
-                self.similarity(query, tag) * if self.metric == Metric::L2 { -1. } else { 1. };
-            let slack = if self.metric == Metric::Cosine { 0.05 } else { 0.05 * self.dim as f32 };
-            ensure!(
-                (hit.score - exact).abs() <= slack,
-                "{} scores {}, not {exact}",
-                hit.id,
-                hit.score
-            );
+    /// Checks that each hit carries its own score.
+    pub fn check_scores(&self, query: &[f32], hits: &[Hit]) -> Result<()> {
+        let sign = if self.metric == Metric::L2 { -1. } else { 1. };
+        let slack = if self.metric == Metric::Cosine { 0.05 } else { 0.05 * self.dim as f32 };
+        for Hit { id, score, payload, .. } in hits {
+            let exact = sign * self.similarity(query, tag_in(payload.as_deref())?);
+            ensure!((score - exact).abs() <= slack, "{id} scores {score}, not {exact}");
         }
-        Ok(tags)
+        Ok(())
     }
 
     /// Flips one bit of a file whose path `is_target`, if there is one. Returns what was within a
@@ -156,47 +182,25 @@ impl World {
         disk: &MemoryDisk,
         is_target: impl Fn(&str) -> bool,
     ) -> Result<Option<Bytes>> {
-        let mut files = disk.files();
-        files.retain(|(path, size)| *size > 0 && is_target(&path.to_string_lossy()));
-        let Some((path, size)) = self.sim.pick(files) else { return Ok(None) };
-        let bit = self.sim.range(0..8 * size);
-        let (byte, reach) = (bit / 8, 4 * self.dim as u64 + 100);
-        self.sim.trace(format_args!("flipping byte {byte} of {size} in {}", path.display()));
-        let around = disk.open(&path)?.map(byte.saturating_sub(reach)..size.min(byte + reach))?;
+        let Some((path, bit)) = self.pick_bit(disk, is_target) else { return Ok(None) };
+        let (file, byte) = (disk.open(&path)?, bit / 8);
+        let reach = 4 * self.dim as u64 + MAX_PAYLOAD_BYTES + 75;
+        let around = file.map(byte.saturating_sub(reach)..file.size()?.min(byte + reach))?;
         disk.flip_bit(&path, bit)?;
         Ok(Some(around))
     }
-}
 
-/// Every record's payload.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Payload {
-    pub tag: Tag,
-    /// For filters.
-    pub group: u64,
-}
-
-impl Payload {
-    pub const GROUPS: u64 = 3;
-
-    pub fn of(tag: Tag) -> Payload {
-        Payload { tag, group: tag % Payload::GROUPS }
+    /// A bit of a file whose path `is_target`, to be damaged.
+    pub fn pick_bit(
+        &self,
+        disk: &MemoryDisk,
+        is_target: impl Fn(&str) -> bool,
+    ) -> Option<(PathBuf, u64)> {
+        let mut files = disk.files();
+        files.retain(|(path, size)| *size > 0 && is_target(&path.to_string_lossy()));
+        let (path, size) = self.sim.pick(files)?;
+        let bit = self.sim.range(0..8 * size);
+        self.sim.trace(format_args!("damaging byte {} of {size} in {}", bit / 8, path.display()));
+        Some((path, bit))
     }
-
-    pub fn text(tag: Tag) -> String {
-        serde_json::json!(Payload::of(tag)).to_string()
-    }
-
-    /// The tags of the whole payloads that lie anywhere in `bytes`.
-    pub fn tags_in(bytes: &[u8]) -> BTreeSet<Tag> {
-        let starts = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"{\""));
-        let parse = |at| Payload::deserialize(&mut Deserializer::from_slice(&bytes[at..])).ok();
-        starts.filter_map(parse).map(|payload| payload.tag).collect()
-    }
-}
-
-pub(crate) fn tag_in(payload: Option<&str>) -> Result<Tag> {
-    let parsed = payload.and_then(|text| serde_json::from_str::<Payload>(text).ok());
-    let tag = parsed.map(|parsed| parsed.tag).filter(|&tag| payload == Some(&Payload::text(tag)));
-    tag.with_context(|| format!("{payload:?} was never sent"))
 }

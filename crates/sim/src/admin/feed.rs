@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use http::StatusCode;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::reads::RawRecord;
 use super::{Admin, Reply, escape};
+use crate::faults::Fault;
 use crate::model::Tag;
 
 #[derive(Deserialize)]
@@ -26,6 +27,45 @@ pub(crate) struct Feed {
 }
 
 impl Admin {
+    /// Follows the feed until the faults end, with breaks that may outlast its retention.
+    pub async fn follow_with_breaks(&self, region: &str, feed: &mut Feed) -> Result<()> {
+        let sim = &self.0.sim;
+        while !self.0.have_faults_ended() {
+            sim.sleep_ms(if sim.chance(0.03) { 0..20_000 } else { 0..1500 }).await;
+            self.follow(region, feed).await?;
+            if sim.chance(0.3) {
+                self.acknowledge(region, feed).await.or_none()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the captures that `feed` has passed expire.
+    pub async fn acknowledge(&self, region: &str, feed: &Feed) -> Reply<Value> {
+        let Some(cursor) = &feed.cursor else { return Reply::Done(Value::Null) };
+        if self.0.short_retention {
+            self.0.model(region).releases_feed();
+        }
+        let path = format!("regions/{region}/captures/ack");
+        match self.call("POST", &path, json!({"cursor": cursor})).await {
+            Reply::Refused(StatusCode::GONE, _) if self.0.short_retention => {
+                Reply::Done(Value::Null)
+            }
+            reply => reply,
+        }
+    }
+
+    /// Pages through the whole feed, as someone who is only curious does. That releases nothing.
+    pub(super) async fn browse(&self, region: &str) {
+        let mut cursor = None;
+        while let Reply::Done(page) = self.page(region, cursor.as_deref(), 1000).await
+            && !page.captures.is_empty()
+        {
+            self.0.sim.record(Fault::FeedBrowsed);
+            cursor = Some(page.next);
+        }
+    }
+
     /// Reads one page of the feed into the model, and says whether it was the end.
     pub async fn follow(&self, region: &str, feed: &mut Feed) -> Result<bool> {
         let page = match self.page(region, feed.cursor.as_deref(), self.0.sim.range(1..40)).await {

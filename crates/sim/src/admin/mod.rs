@@ -1,6 +1,7 @@
 //! The back office: a client of the admin API that checks each answer against the model.
 
 mod feed;
+mod mistakes;
 mod reads;
 mod reply;
 mod writes;
@@ -12,8 +13,9 @@ use anyhow::Result;
 use axum::body::Body;
 use bytes::Bytes;
 use cellsync_cloud::api::{IDEMPOTENCY_KEY, Tokens};
+use cellsync_protocol::{Digest, routes};
 pub(crate) use feed::Feed;
-use http::Request;
+use http::{Request, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 pub(crate) use reply::Reply;
 use serde::de::DeserializeOwned;
@@ -72,14 +74,19 @@ impl Admin {
         let collection = json!({"dim": self.0.dim, "metric": self.0.metric});
         self.call::<Value>("PUT", "collection", collection).await.required()?;
         for region in REGIONS {
-            let captures = if self.0.model(region).mode == Mode::Shares { "share" } else { "hold" };
-            let settings =
-                json!({"captures": captures, "keep_captures": self.0.model(region).keep_captures});
-            self.call::<Value>("PUT", &format!("regions/{region}"), settings).await.required()?;
+            self.create_region(region).await?;
         }
         // Some regions start big enough for several cells and leaves.
         let records = self.0.sim.pick([0, 20, 100, 300]).unwrap_or_default();
         if records > 0 { self.import(REGIONS[0], records).await } else { Ok(()) }
+    }
+
+    pub async fn create_region(&self, region: &str) -> Result<()> {
+        let captures = if self.0.model(region).mode == Mode::Shares { "share" } else { "hold" };
+        let settings =
+            json!({"captures": captures, "keep_captures": self.0.model(region).keep_captures});
+        self.call::<Value>("PUT", &format!("regions/{region}"), settings).await.required()?;
+        Ok(())
     }
 
     /// A new token, unless faults kept it from arriving.
@@ -98,6 +105,20 @@ impl Admin {
         self.call("PUT", &format!("devices/{name}"), json!({"regions": regions})).await
     }
 
+    pub async fn revoke(&self, name: &str, wipe: bool) -> Reply<Value> {
+        let query = if wipe { "?wipe=true" } else { "" };
+        self.call("DELETE", &format!("devices/{name}{query}"), Value::Null).await
+    }
+
+    /// Whether a healthy cloud lets a tablet with this token in.
+    pub async fn is_token_accepted(&self, token: &str) -> Result<bool> {
+        let request = Request::get(routes::pack(REGIONS[0], Digest::default()));
+        let request =
+            request.header("authorization", format!("Bearer {token}")).body(Body::empty())?;
+        let reply = self.0.network.exchange(&self.0.urls[0], request).await?;
+        Ok(reply.status() != StatusCode::UNAUTHORIZED)
+    }
+
     /// Writes and reads until the run is over.
     pub async fn work(&self) -> Result<()> {
         let (world, sim) = (&self.0, &self.0.sim);
@@ -111,22 +132,35 @@ impl Admin {
                     .await
                     .or_none()?;
             }
-            match sim.range(0..20) {
+            if sim.plans(Fault::RolledBack, 0.03) {
+                self.roll_back(region).await?;
+            }
+            let _no_rollback = world.admin_writes.read().await;
+            if world.have_faults_ended() {
+                break;
+            }
+            match sim.range(0..26) {
                 0..13 => self.change(region).await?,
                 13 => self.import(region, sim.range(1..30)).await?,
                 14..17 => _ = self.info(region).await?.or_none()?,
                 17..19 => drop(self.everything(region).await?.or_none()?),
-                _ if sim.plans(Fault::Retrained, 0.7) => {
-                    let outcome =
-                        self.call::<Value>("POST", "retrain", Value::Null).await.or_none()?;
-                    if outcome.is_some_and(|outcome| outcome["outcome"] == "published") {
-                        sim.record(Fault::Retrained);
-                    }
-                }
+                19 if sim.plans(Fault::Retrained, 0.7) => drop(self.retrain().await.or_none()?),
+                20 if sim.plans(Fault::OperatorMistake, 0.7) => self.make_mistake(region).await?,
+                21 if sim.plans(Fault::FeedBrowsed, 0.7) => self.browse(region).await,
+                22 | 23 if sim.plans(Fault::Promoted, 1.) => self.promote(region).await?,
+                24 | 25 if sim.plans(Fault::Patched, 1.) => self.patch(region).await?,
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    pub async fn retrain(&self) -> Reply<Value> {
+        let reply = self.call::<Value>("POST", "retrain", Value::Null).await;
+        if matches!(&reply, Reply::Done(answer) if answer["outcome"] == "published") {
+            self.0.sim.record(Fault::Retrained);
+        }
+        reply
     }
 }
 

@@ -11,7 +11,8 @@ use serde_json::{Value, json};
 
 use super::{Admin, Reply, escape};
 use crate::model::Tag;
-use crate::world::{EVERYTHING, Payload};
+use crate::payload::{Payload, tags_of};
+use crate::world::EVERYTHING;
 
 #[derive(Deserialize)]
 pub(super) struct RawRecord {
@@ -37,7 +38,8 @@ impl Admin {
         Ok(match self.call::<Found>("POST", &format!("regions/{region}/search"), body).await {
             Reply::Done(found) => {
                 ensure!(found.complete, "the cloud's search of {region} is incomplete");
-                Reply::Done((found.versions[region], self.0.tags_of(&query, &found.hits, region)?))
+                self.0.check_scores(&query, &found.hits)?;
+                Reply::Done((found.versions[region], tags_of(&found.hits, region)?))
             }
             Reply::Refused(status, why) => Reply::Refused(status, why),
             Reply::Unknown(why) => Reply::Unknown(why),

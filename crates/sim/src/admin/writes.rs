@@ -2,14 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cellsync_cloud::ImportPart;
 use cellsync_cloud::api::{RegionInfo, Staged, Written};
+use http::StatusCode;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Admin, Reply};
+use crate::faults::Fault;
 use crate::model::Tag;
-use crate::world::Payload;
+use crate::payload::Payload;
+
+#[derive(Deserialize)]
+struct Promoted {
+    version: u64,
+    promoted: Vec<String>,
+    skipped: Vec<String>,
+}
 
 impl Admin {
     /// New ids, overwrites, deletes, revivals, and promotions and deletes of captures.
@@ -40,21 +50,168 @@ impl Admin {
         writes.into_iter().collect()
     }
 
-    pub(super) async fn change(&self, region: &str) -> Result<()> {
-        let writes = self.choose_writes(region, self.0.sim.range(1..6), 0.7);
+    pub async fn change(&self, region: &str) -> Result<()> {
+        self.send_changes(region, &self.choose_writes(region, self.0.sim.range(1..6), 0.7)).await
+    }
+
+    /// Gives records new payloads, by a patch or by an upsert of the same vector, which may also
+    /// change nothing at all.
+    pub(super) async fn patch(&self, region: &str) -> Result<()> {
+        let (world, sim) = (&self.0, &self.0.sim);
+        let pick =
+            |_| sim.pick(world.model(region).records()).map(|(id, tag)| (id.to_owned(), tag));
+        let records: BTreeMap<_, _> = (0..sim.range(1..5)).filter_map(pick).collect();
+        let (mut writes, mut patch, mut upsert) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, old) in records {
+            let tag = if sim.chance(0.2) { old } else { world.new_tag_with_vector_of(old) };
+            match sim.chance(0.7) {
+                true => patch.push(json!({"id": id, "payload": Payload::of(tag)})),
+                false => upsert.push(self.record(&id, tag)),
+            }
+            writes.push((id, Some(tag)));
+        }
+        if writes.is_empty() {
+            return Ok(());
+        }
+        sim.record(Fault::Patched);
+        self.write(region, "changes", json!({"patch": patch, "upsert": upsert}), &writes).await
+    }
+
+    /// Promotes a few captures, whether or not their tablets have deleted them since.
+    pub(super) async fn promote(&self, region: &str) -> Result<()> {
+        let (world, sim) = (&self.0, &self.0.sim);
+        let pick = |_| {
+            let mut model = world.model(region);
+            let id = sim.pick(model.promotable())?.to_owned();
+            Some(model.promoting(&id))
+        };
+        let promotions: Vec<_> = (0..sim.range(1..5)).filter_map(pick).collect();
+        let ids: Vec<_> = promotions.iter().map(|one| &*one.id).chain(["t0/absent"]).collect();
+        sim.trace(format_args!("admin promotes in {region}: {ids:?}"));
+        let path = format!("regions/{region}/promote");
+        let Promoted { version, promoted, skipped } =
+            match self.call("POST", &path, json!({"ids": ids})).await {
+                Reply::Done(answer) => answer,
+                Reply::Unknown(_) => return Ok(()),
+                refusal => {
+                    refusal.or_none()?;
+                    return promotions
+                        .into_iter()
+                        .try_for_each(|one| world.model(region).refused_promotion(one));
+                }
+            };
+        let is_partition = promoted.len() + skipped.len() == ids.len();
+        ensure!(
+            is_partition && skipped.iter().any(|id| id == "t0/absent"),
+            "{ids:?} came to {promoted:?} and {skipped:?}"
+        );
+        for promotion in promotions {
+            if promoted.contains(&promotion.id) {
+                sim.record(Fault::Promoted);
+                world.model(region).promoted(promotion, version)?;
+            } else if world.model(region).skipped(promotion)? {
+                sim.record(Fault::PromotedTooLate);
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the region's version, lets others write for a while, and rolls back to about then.
+    pub(super) async fn roll_back(&self, region: &str) -> Result<()> {
+        let (world, sim, asked) = (&self.0, &self.0.sim, self.0.sim.elapsed());
+        let Some(RegionInfo { version: seen, .. }) = self.info(region).await?.or_none()? else {
+            return Ok(());
+        };
+        sim.sleep_ms(0..8000).await;
+        let _alone = world.admin_writes.write().await;
+        if world.have_faults_ended() {
+            return Ok(());
+        }
+        // It may be one that was never published, or that an earlier rollback undid.
+        let version = if sim.chance(0.7) { seen } else { sim.range(0..seen + 1) };
+        let Some(batch) = world.model(region).rolling_back(version) else { return Ok(()) };
+        sim.trace(format_args!("admin rolls {region} back to {version}"));
+        match self
+            .call("POST", &format!("regions/{region}/rollback"), json!({"version": version}))
+            .await
+        {
+            Reply::Done(Written { version }) => {
+                sim.record(Fault::RolledBack);
+                world.model(region).answered(batch, version)
+            }
+            Reply::Unknown(_) => {
+                // It may yet land, and undo whatever was written meanwhile.
+                while !world.have_faults_ended() {
+                    sim.sleep_ms(1000..1001).await;
+                }
+                Ok(())
+            }
+            Reply::Refused(StatusCode::GONE, why) => {
+                let is_recent = version == seen && sim.elapsed() - asked < world.rollback_window;
+                let is_excused = world.short_retention || sim.has_injected(Fault::ClockJumped);
+                ensure!(!is_recent || is_excused, "a recent version is refused: {why}");
+                world.model(region).refused(batch)
+            }
+            refusal => refusal.or_none().and_then(|_| world.model(region).refused(batch)),
+        }
+    }
+
+    /// Asks a healthy cloud to delete a region, and says whether it has.
+    pub async fn delete_region(&self, region: &str) -> Result<bool> {
+        let path = format!("regions/{region}");
+        let (_, records) = self.everything(region).await?.required()?;
+        let batch = self.0.model(region).clearing(&records);
+        match self.call::<Value>("DELETE", &path, Value::Null).await {
+            Reply::Refused(StatusCode::CONFLICT, _) => {
+                return self.0.model(region).refused(batch).map(|()| false);
+            }
+            reply => reply.required()?,
+        };
+        self.0.model(region).cleared(batch);
+        let reply = self.call::<Value>("GET", &path, Value::Null).await;
+        ensure!(
+            matches!(reply, Reply::Refused(StatusCode::NOT_FOUND, _)),
+            "{region} is still there"
+        );
+        Ok(true)
+    }
+
+    fn record(&self, id: &str, tag: Tag) -> Value {
+        json!({"id": id, "vector": self.0.vector(tag), "payload": Payload::of(tag)})
+    }
+
+    /// Deletes one of the records that a tablet shows, and says whether there was any to delete.
+    pub async fn delete_one_of(&self, region: &str, shown: &BTreeMap<String, Tag>) -> Result<bool> {
+        let id = {
+            let model = self.0.model(region);
+            let ids = model.writable(None).into_iter().map(|(id, _)| id);
+            self.0.sim.pick(ids.filter(|id| shown.contains_key(*id))).map(String::from)
+        };
+        let Some(id) = id else { return Ok(false) };
+        self.send_changes(region, &[(id, None)]).await.map(|()| true)
+    }
+
+    /// Writes one id again and again, without a pause. It ends only with an error.
+    pub async fn write_steadily(&self, region: &str) -> Result<()> {
+        let id = format!("r{}", self.0.new_tag());
+        loop {
+            self.send_changes(region, &[(id.clone(), Some(self.0.new_tag()))]).await?;
+            ensure!(self.0.model(region).is_settled(&id), "a healthy cloud failed a write");
+        }
+    }
+
+    async fn send_changes(&self, region: &str, writes: &[(String, Option<Tag>)]) -> Result<()> {
         let (mut upsert, mut delete) = (Vec::new(), Vec::new());
-        for (id, tag) in &writes {
+        for (id, tag) in writes {
             match *tag {
-                Some(tag) => upsert.push(
-                    json!({"id": id, "vector": self.0.vector(tag), "payload": Payload::of(tag)}),
-                ),
+                Some(tag) => upsert.push(self.record(id, tag)),
                 None => delete.push(id),
             }
         }
-        self.write(region, "changes", json!({"upsert": upsert, "delete": delete}), &writes).await
+        self.write(region, "changes", json!({"upsert": upsert, "delete": delete}), writes).await
     }
 
-    pub(super) async fn import(&self, region: &str, records: u64) -> Result<()> {
+    pub async fn import(&self, region: &str, records: u64) -> Result<()> {
         // Staging takes time, in which old ids might stop being safe to write, so these are new.
         let tags: Vec<Tag> = (0..records).map(|_| self.0.new_tag()).collect();
         let mut parts = Vec::new();

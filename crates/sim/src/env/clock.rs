@@ -16,10 +16,15 @@ pub(crate) struct WallClock {
 
 impl WallClock {
     const START_MS: u64 = 1_900_000_000_000;
-    const MONTH_MS: u64 = 30 * 24 * 3_600_000;
+    const DAY_MS: u64 = 24 * 3_600_000;
+    const MONTH_MS: u64 = 30 * WallClock::DAY_MS;
 
     pub fn new(sim: &Sim) -> Arc<WallClock> {
         Arc::new(WallClock { sim: sim.clone(), offset_ms: Mutex::new(WallClock::START_MS) })
+    }
+
+    pub fn skip_days(&self, days: u64) {
+        *self.offset_ms.lock() += days * WallClock::DAY_MS;
     }
 
     pub fn maybe_jump(&self, odds: f64) {

@@ -3,29 +3,38 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Context;
+use std::time::Duration;
 
+use anyhow::anyhow;
 use axum::Router;
 use axum::body::Body;
 use bytes::Bytes;
-use futures::StreamExt;
+use cellsync_protocol::routes::HOLD_HEADER;
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use http::{Request, Response};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 use tower::ServiceExt;
 
 use crate::env::process::Process;
 use crate::faults::Fault;
 use crate::sim::Sim;
-use crate::tablet::observer::LinkObserver;
 
 /// The odds of each fault in each request.
-const ODDS: f64 = 0.02;
+pub(crate) const ODDS: f64 = 0.02;
+/// A request that a node takes longer over has hung. This outlasts a whole period of faults, and
+/// then the longest pause and the longest store timeout.
+const LONGEST_REQUEST: Duration = Duration::from_secs(130);
 
-fn reset() -> io::Error {
+pub(crate) fn reset() -> io::Error {
     io::ErrorKind::ConnectionReset.into()
 }
+
+/// A reply's body, as it arrives.
+pub(crate) type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
 /// Where the nodes listen.
 #[derive(Debug)]
@@ -34,12 +43,14 @@ pub(crate) struct Network {
     listeners: Mutex<BTreeMap<String, (Router, Process)>>,
     /// From and to. One way is enough to be cut off.
     pub partitions: Mutex<BTreeSet<(String, String)>>,
+    /// Each request that a node is working on holds a clone.
+    in_progress: Mutex<Arc<()>>,
 }
 
 impl Network {
     pub fn new(sim: &Sim) -> Arc<Network> {
-        let (listeners, partitions) = Default::default();
-        Arc::new(Network { sim: sim.clone(), listeners, partitions })
+        let (listeners, partitions, in_progress) = Default::default();
+        Arc::new(Network { sim: sim.clone(), listeners, partitions, in_progress })
     }
 
     pub fn listen(&self, url: &str, router: Router, process: &Process) {
@@ -51,34 +62,78 @@ impl Network {
         self.listeners.lock().clear();
     }
 
-    /// A request whose reply may be lost or late. The node goes on with it if the caller gives up.
+    /// Waits for the requests in progress, so that one that hangs shows before the run ends.
+    pub async fn drain(&self) {
+        let earlier = std::mem::take(&mut *self.in_progress.lock());
+        while Arc::strong_count(&earlier) > 1 {
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    /// A request and its whole reply.
     pub async fn exchange(&self, url: &str, request: Request<Body>) -> io::Result<Response<Bytes>> {
+        let (head, chunks) = self.open(url, request).await?.into_parts();
+        Ok(Response::from_parts(head, chunks.try_collect::<Vec<_>>().await?.concat().into()))
+    }
+
+    /// A request whose reply may be lost or late. The node goes on with it if the caller gives up,
+    /// as behind a proxy, unless it is a held poll.
+    pub async fn open(&self, url: &str, request: Request<Body>) -> io::Result<Response<Chunks>> {
         self.sim.sleep_ms(1..30).await;
         let listener = self.listeners.lock().get(url).cloned();
         let (router, node) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
         // A server drops the handler of a connection that closes, at whatever point it has reached.
         let is_lost = self.sim.injects(Fault::ReplyLost, ODDS);
-        let patience = self.sim.millis(if is_lost { 0..200 } else { 600_000..600_001 });
-        let (sender, reply) = oneshot::channel();
-        let serving = node.clone();
+        let hold = hold_of(&request);
+        let limit = if is_lost { self.sim.millis(0..200) } else { LONGEST_REQUEST + hold };
+        let (head_sender, head) = oneshot::channel();
+        let (chunk_sender, mut chunks) = mpsc::unbounded_channel();
+        let (serving, sim, in_progress) =
+            (node.clone(), self.sim.clone(), self.in_progress.lock().clone());
         node.spawn(async move {
-            let _call = serving.call();
+            let _guards = (serving.call(), in_progress);
             serving.wait_until_running().await;
-            let handle = async {
+            let (uri, began) = (request.uri().clone(), sim.elapsed());
+            let serve = async {
                 let Ok(response) = router.oneshot(request).await;
                 let (head, body) = response.into_parts();
-                Some(Response::from_parts(head, axum::body::to_bytes(body, usize::MAX).await.ok()?))
-            };
-            if let Ok(Some(response)) = tokio::time::timeout(patience, handle).await {
                 serving.wait_until_running().await;
-                let _ = sender.send(response);
+                _ = head_sender.send(head);
+                let mut body = body.into_data_stream();
+                while let Ok(chunk) = body.try_next().await {
+                    serving.wait_until_running().await;
+                    let is_end = chunk.is_none();
+                    _ = chunk_sender.send(chunk);
+                    if is_end {
+                        break;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = serve => {}
+                () = chunk_sender.closed(), if !hold.is_zero() => {}
+                () = sleep(limit) => if !is_lost {
+                    sim.fail(anyhow!("a request for {uri} hangs, since {began:?}"));
+                }
             }
         });
-        let reply = reply.await.ok().filter(|_| !is_lost).ok_or_else(reset)?;
+        let head = head.await.ok().filter(|_| !is_lost).ok_or_else(reset)?;
         let is_late = self.sim.injects(Fault::ReplyLate, ODDS / 2.);
         self.sim.sleep_ms(if is_late { 1000..15_000 } else { 1..30 }).await;
-        Ok(reply)
+        // A body that was never ended is one whose connection broke.
+        let next = move |context: &mut Context| {
+            chunks.poll_recv(context).map(|chunk| chunk.ok_or_else(reset).transpose())
+        };
+        Ok(Response::from_parts(head, stream::poll_fn(next).boxed()))
     }
+}
+
+/// For how long a poll asks to be held. It is zero for any other request.
+pub(crate) fn hold_of<B>(request: &Request<B>) -> Duration {
+    let seconds =
+        request.headers().get(HOLD_HEADER).and_then(|text| text.to_str().ok()?.parse().ok());
+    Duration::from_secs(seconds.unwrap_or(0))
 }
 
 /// One node's way to the others.
@@ -91,90 +146,27 @@ pub(crate) struct PeerLink {
 #[async_trait::async_trait]
 impl cellsync_cloud::Peers for PeerLink {
     async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
-        let pass = async |from: &str, to: &str| {
-            self.process.wait_until_running().await;
-            if self.network.partitions.lock().contains(&(from.to_owned(), to.to_owned())) {
-                self.network.sim.record(Fault::NodeCutOff);
-                std::future::pending().await
-            }
-        };
-        pass(&self.url, url).await;
+        self.cross(&self.url, url).await?;
         let reply = self.network.exchange(url, request.map(Body::from)).await;
-        pass(url, &self.url).await;
+        self.cross(url, &self.url).await?;
         reply
     }
 }
 
-/// A tablet's way to the cloud, through whatever a field site has.
-#[derive(Debug)]
-pub(crate) struct TabletLink {
-    pub network: Arc<Network>,
-    pub process: Process,
-    pub offline: Arc<AtomicBool>,
-    pub observer: Arc<LinkObserver>,
-    /// The last reply for each path, for a bad cache to serve again.
-    pub replies: Mutex<BTreeMap<String, Response<Bytes>>>,
-}
-
-impl TabletLink {
-    /// Some of `bytes`, perhaps with a flipped bit, in pieces that take time to arrive.
-    fn carry(&self, bytes: Bytes, cut: Fault) -> BoxStream<'static, io::Result<Bytes>> {
-        let (sim, mut bytes) = (self.network.sim.clone(), Vec::from(bytes));
-        let len = bytes.len() as u64;
-        if len > 0 && sim.injects(Fault::BitFlippedInFlight, ODDS / 4.) {
-            bytes[sim.range(0..len) as usize] ^= 1 << sim.range(0..8);
-        }
-        let is_cut = len > 0 && sim.injects(cut, 3. * ODDS);
-        if is_cut {
-            bytes.truncate(sim.range(0..len) as usize);
-        }
-        let pieces = bytes.chunks(sim.range(len / 3..len + 1) as usize + 1);
-        let mut pieces: Vec<_> = pieces.map(|piece| Ok(Bytes::copy_from_slice(piece))).collect();
-        pieces.extend(is_cut.then(|| Err(reset())));
-        let delay = move |piece| {
-            let delay = sim.millis(0..60);
-            async move {
-                tokio::time::sleep(delay).await;
-                piece
-            }
-        };
-        stream::iter(pieces).then(delay).boxed()
-    }
-}
-
-#[async_trait::async_trait]
-impl cellsync::Transport for TabletLink {
-    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<cellsync::Body>> {
-        let (sim, _call) = (&self.network.sim, self.process.call());
+impl PeerLink {
+    /// A partition is silent. Once it heals, TCP either delivers what it held or resets.
+    async fn cross(&self, from: &str, to: &str) -> io::Result<()> {
+        let (sim, path) = (&self.network.sim, (from.to_owned(), to.to_owned()));
+        let is_cut = || self.network.partitions.lock().contains(&path);
         self.process.wait_until_running().await;
-        if self.offline.load(Relaxed) {
-            sim.record(Fault::TabletOffline);
-            return Err(io::ErrorKind::NetworkUnreachable.into());
+        if !is_cut() {
+            return Ok(());
         }
-        self.observer.sends(request.body());
-        let url = format!("https://{}", request.uri().host().unwrap_or_default());
-        let path = request.uri().path().to_owned();
-
-        if sim.injects(Fault::RequestRepeated, ODDS) {
-            let (network, url, repeat) = (self.network.clone(), url.clone(), request.clone());
-            tokio::spawn(async move {
-                network.sim.sleep_ms(0..25_000).await;
-                network.exchange(&url, repeat.map(Body::from)).await
-            });
+        sim.record(Fault::NodeCutOff);
+        while is_cut() {
+            sim.sleep_ms(1000..5000).await;
         }
-        let earlier = self.replies.lock().get(&path).cloned();
-        let reply = if sim.injects(Fault::LoginPage, ODDS / 2.) {
-            Response::new(Bytes::from("<html>Accept the terms to use the Wi-Fi</html>"))
-        } else if let Some(earlier) = earlier.filter(|_| sim.injects(Fault::ReplyRepeated, ODDS)) {
-            earlier
-        } else {
-            let request =
-                request.map(|body| Body::from_stream(self.carry(body, Fault::RequestCut)));
-            self.network.exchange(&url, request).await?
-        };
-        tracing::debug!("link: {url}{path}: {} {:.200?}", reply.status(), reply.body());
-        self.replies.lock().insert(path, reply.clone());
         self.process.wait_until_running().await;
-        Ok(reply.map(|body| self.carry(body, Fault::ReplyCut)))
+        if sim.chance(0.5) { Ok(()) } else { Err(reset()) }
     }
 }

@@ -12,6 +12,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
     Result,
 };
+use parking_lot::Mutex;
 
 use crate::env::process::Process;
 use crate::faults::Fault;
@@ -22,11 +23,21 @@ const ODDS: f64 = 0.004;
 /// Long enough for other nodes to take over, write on and collect what they wrote.
 const LONG_MS: std::ops::Range<u64> = 1000..30_000;
 
+/// How a machine that has lost the store sees it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Outage {
+    /// Each call fails at once.
+    Refusing,
+    /// No call is ever answered.
+    Silent,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct FaultyStore {
     pub objects: Arc<InMemory>,
     pub sim: Sim,
     pub process: Process,
+    pub outage: Arc<Mutex<Option<Outage>>>,
 }
 
 fn timeout() -> Error {
@@ -49,6 +60,15 @@ impl FaultyStore {
             self.process.pause(self.sim.millis(LONG_MS));
         }
         self.process.wait_until_running().await;
+        let outage = *self.outage.lock();
+        if let Some(outage) = outage {
+            self.sim.record(Fault::NodeLostStore);
+            self.travel().await;
+            return match outage {
+                Outage::Refusing => Err(timeout()),
+                Outage::Silent => std::future::pending().await,
+            };
+        }
         let is_refused = self.sim.injects(Fault::StoreRefused, ODDS);
         let is_late = is_write && !is_refused && self.sim.injects(Fault::StoreWriteLate, ODDS);
         let delay = self.sim.millis(if is_late { LONG_MS } else { 1..12 });
@@ -82,6 +102,12 @@ impl ObjectStore for FaultyStore {
         options: PutOptions,
     ) -> Result<PutResult> {
         let is_create = options.mode == PutMode::Create;
+        if bytes.iter().next().is_some_and(|head| head.starts_with(b"CSOB\x02"))
+            && self.sim.has_injected(Fault::StoreInOldFormat)
+            && !self.sim.has_injected(Fault::FormatSwitched)
+        {
+            self.sim.record(Fault::FormatSwitched);
+        }
         let (objects, target) = (self.objects.clone(), path.clone());
         let put = self.call(true, async move {
             let put = objects.put_opts(&target, bytes, options).await;

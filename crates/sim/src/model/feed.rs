@@ -19,9 +19,9 @@ impl Model {
         Ok(())
     }
 
-    /// The captures that the feed has shown.
-    pub fn feed(&self) -> &BTreeSet<Tag> {
-        &self.feed
+    /// What a reader who starts from the beginning must find, if nothing expires.
+    pub fn feed(&self) -> BTreeSet<Tag> {
+        &self.feed - &self.cleared_feed
     }
 
     /// The captures that were confirmed, or that a tablet had, and that the feed hasn't shown.
@@ -33,5 +33,10 @@ impl Model {
             Some((id.clone(), tag.filter(|_| is_owed)?))
         });
         owed.filter(|(_, tag)| !self.feed.contains(tag)).collect()
+    }
+
+    /// The back office is acknowledging all that the feed has shown, in a cloud that soon erases it.
+    pub fn releases_feed(&mut self) {
+        self.may_have_expired.clone_from(&self.feed);
     }
 }

@@ -8,10 +8,12 @@
 
 mod feed;
 mod outcome;
+mod promotions;
 mod searches;
 mod tablets;
 #[cfg(test)]
 mod tests;
+mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,6 +62,13 @@ pub(crate) struct Model {
     confirmed: Vec<Batch>,
     newest_version: u64,
     feed: BTreeSet<Tag>,
+    /// The part of it that went with a deletion of the region.
+    cleared_feed: BTreeSet<Tag>,
+    /// The captures that an acknowledgement may have let expire.
+    may_have_expired: BTreeSet<Tag>,
+    /// The ids with a promotion whose outcome is unknown.
+    being_promoted: BTreeSet<String>,
+    rollbacks: Vec<Batch>,
 }
 
 impl Model {
@@ -105,6 +114,12 @@ impl Model {
         }
     }
 
+    /// A version that holds one of the back office's writes from `since` on, and so is no older.
+    pub fn version_after(&self, since: Batch) -> u64 {
+        let later = self.outcomes[since.0..].iter().filter(|outcome| outcome.author.is_none());
+        later.map(|outcome| *outcome.versions.end()).min().unwrap_or(NEVER)
+    }
+
     /// The first batch that is yet to come.
     pub fn now(&self) -> Batch {
         Batch(self.outcomes.len())
@@ -140,20 +155,58 @@ impl Model {
         open.map(|(id, &(_, tag))| (id.as_str(), tag)).collect()
     }
 
+    /// Whether only the back office has written to `id`.
+    pub fn has_only_admin_writes(&self, id: &str) -> bool {
+        self.writes[id].iter().all(|(batch, _)| self.outcomes[batch.0].author.is_none())
+    }
+
     /// The writes that the cloud is known to have replaced.
     pub fn replaced(&self) -> BTreeSet<Tag> {
         let replaces = |(batch, _): &Write| {
             self.outcomes[batch.0].is_settled() && self.outcomes[batch.0].mode == Mode::Shares
         };
-        let earlier = self
-            .writes
-            .values()
-            .flat_map(|writes| &writes[..writes.iter().rposition(replaces).unwrap_or(0)]);
-        earlier.filter_map(|write| write.1).collect()
+        let mut replaced = BTreeSet::new();
+        for writes in self.writes.values() {
+            let (earlier, later) = writes.split_at(writes.iter().rposition(replaces).unwrap_or(0));
+            // A promotion or a rollback writes an earlier tag again.
+            let is_back = |tag: &Tag| later.iter().any(|write| write.1 == Some(*tag));
+            replaced.extend(earlier.iter().filter_map(|write| write.1).filter(|tag| !is_back(tag)));
+        }
+        replaced
+    }
+
+    /// The ids whose last write is a delete that has taken effect.
+    pub fn deleted(&self) -> BTreeSet<String> {
+        let is_deleted = |writes: &[Write]| matches!(writes, [.., (batch, None)] if self.outcomes[batch.0].is_settled() && !self.rollbacks.contains(batch));
+        self.writes
+            .iter()
+            .filter(|(_, writes)| is_deleted(writes))
+            .map(|(id, _)| id.clone())
+            .collect()
+    }
+
+    /// The ids that the region surely has as records, and that the back office can write now.
+    pub fn records(&self) -> Vec<(&str, Tag)> {
+        let is_shared = |id: &str| {
+            self.writes[id]
+                .last()
+                .is_some_and(|(batch, _)| self.outcomes[batch.0].mode == Mode::Shares)
+        };
+        let writable = self.writable(None).into_iter();
+        writable.filter_map(|(id, tag)| Some((id, tag.filter(|_| is_shared(id))?))).collect()
     }
 
     /// Any id that was ever written.
     pub fn ids(&self) -> impl Iterator<Item = &String> {
         self.writes.keys()
+    }
+
+    /// Whether every write to `id` is known to have taken effect.
+    pub fn is_settled(&self, id: &str) -> bool {
+        self.writes
+            .get(id)
+            .into_iter()
+            .flatten()
+            .all(|(batch, _)| self.outcomes[batch.0].is_settled())
     }
 }

@@ -116,4 +116,18 @@ impl Model {
         let kept = last.filter(|(_, (batch, _))| self.outcomes[batch.0].is_on_disk());
         kept.map(|(id, &(_, tag))| (id.clone(), tag)).collect()
     }
+
+    /// Whether the only write to `id` is a capture.
+    pub fn is_written_once_by_a_tablet(&self, id: &str) -> bool {
+        matches!(self.writes[id][..], [(batch, _)] if self.outcomes[batch.0].author.is_some())
+    }
+
+    /// The captures that a tablet has saved and never sent.
+    pub fn unsent_captures(&self, tablet: &str) -> impl Iterator<Item = (&str, Tag)> {
+        self.writes.iter().filter_map(move |(id, writes)| {
+            let outcome = &self.outcomes[writes.last()?.0.0];
+            let Some(Upload::Unsent(tag)) = outcome.upload else { return None };
+            (outcome.saved_on(Some(tablet)) == Saved::Yes).then_some((id.as_str(), tag))
+        })
+    }
 }

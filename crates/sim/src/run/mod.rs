@@ -1,25 +1,26 @@
 //! One run: work under faults, then healing, then proof that everything has converged.
 
 mod restore;
+mod scenarios;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellsync::Engine;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use crate::admin::{Admin, Feed};
 use crate::cluster::Cluster;
 use crate::faults::Fault;
-use crate::tablet::Tablet;
+use crate::model::Mode;
+use crate::tablet::{SYNC_TIME, Tablet};
 use crate::world::{REGIONS, World};
 
 /// Longer than any pause, and than any request or write can be on its way.
 const SETTLING: Duration = Duration::from_secs(32);
-pub(crate) const SYNC_TIME: Duration = Duration::from_secs(120);
+const SPARE: &str = "spare";
 const PROMISED_RECALL: f64 = 0.95;
 
 pub(crate) struct Run {
@@ -28,20 +29,32 @@ pub(crate) struct Run {
     pub admin: Admin,
     pub tablets: Vec<Tablet>,
     feeds: [Feed; REGIONS.len()],
+    /// The token of a tablet that is never switched on, to be revoked after a backup.
+    spare_token: String,
 }
 
 impl Run {
     pub fn new(world: &Arc<World>) -> Run {
         let (cluster, admin) = (Cluster::new(world), Admin(world.clone()));
-        Run { world: world.clone(), cluster, admin, tablets: Vec::new(), feeds: Default::default() }
+        Run {
+            world: world.clone(),
+            cluster,
+            admin,
+            tablets: Vec::new(),
+            feeds: Default::default(),
+            spare_token: String::new(),
+        }
     }
 
     pub async fn play(&mut self) -> Result<()> {
         self.set_up().await.context("setting up")?;
         self.work_under_faults().await?;
-        self.converge().await.context("after healing")?;
-        if let Some(ended) = self.cluster.go_back() {
-            self.restore(ended).await.context("after the store went back to a backup")?;
+        self.heal().await?;
+        self.catch_up().await.context("after healing")?;
+        self.play_scenario().await?;
+        self.check_convergence().await.context("after healing")?;
+        if self.cluster.has_backup() {
+            self.restore().await.context("after the store went back to a backup")?;
         } else if self.world.short_retention
             && !self.world.sim.has_injected(Fault::ClockJumped)
             && self.world.sim.chance(0.3)
@@ -49,17 +62,22 @@ impl Run {
             self.tablets.iter_mut().for_each(Tablet::stop);
             self.cluster.check_erasure().await?;
         }
+        self.admin.check_no_region_was_made().await?;
         self.admin.verify().await?;
-        self.tablets.iter_mut().try_for_each(Tablet::verify)
+        self.tablets.iter_mut().try_for_each(Tablet::verify)?;
+        self.world.network.drain().await;
+        Ok(())
     }
 
     async fn set_up(&mut self) -> Result<()> {
         let world = self.world.clone();
-        self.cluster.heal().await?;
+        self.cluster.set_up().await?;
         self.admin.set_up().await?;
         for (region, feed) in REGIONS.iter().zip(&mut self.feeds) {
             self.admin.follow(region, feed).await?;
         }
+        self.spare_token =
+            self.admin.enrol(SPARE, &REGIONS[..1], false).await?.context("enrolling")?;
         for number in 0..world.sim.range(1..4) {
             let (name, regions) = (format!("t{number}"), world.any_assignment());
             let token = self.admin.enrol(&name, &regions, false).await?.context("enrolling")?;
@@ -70,20 +88,14 @@ impl Run {
 
     async fn work_under_faults(&mut self) -> Result<()> {
         let (world, admin) = (&self.world, &self.admin);
-        let follow = async |(region, feed): (&&str, &mut Feed)| {
-            while !world.have_faults_ended() {
-                world.sim.sleep_ms(0..1500).await;
-                admin.follow(region, feed).await?;
-            }
-            Ok(())
-        };
+        let feeds = REGIONS.iter().zip(&mut self.feeds);
         tokio::try_join!(
             biased;
             world.fault_period(10_000..60_000),
             self.cluster.inject_faults(),
             admin.work(),
             admin.work(),
-            try_join_all(REGIONS.iter().zip(&mut self.feeds).map(follow)),
+            try_join_all(feeds.map(|(region, feed)| admin.follow_with_breaks(region, feed))),
             try_join_all(self.tablets.iter_mut().map(Tablet::work)),
         )
         .map(drop)
@@ -97,28 +109,32 @@ impl Run {
         Ok(())
     }
 
-    async fn converge(&mut self) -> Result<()> {
-        self.heal().await?;
+    /// Brings every tablet in step with all the others.
+    async fn catch_up(&mut self) -> Result<()> {
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {
             for tablet in &mut self.tablets {
-                let engine = running(tablet)?;
+                let engine = tablet.healthy_engine()?;
                 tablet.scrub(&engine)?;
-                tablet.sync(&engine, SYNC_TIME).await??;
-                tablet.check_view(&engine)?;
+                tablet.catch_up().await?;
             }
         }
+        Ok(())
+    }
 
+    async fn check_convergence(&mut self) -> Result<()> {
         let mut lost = BTreeSet::new();
         for (region, feed) in REGIONS.into_iter().zip(&mut self.feeds) {
             while !self.admin.follow(region, feed).await? {}
-            if !feed.has_gaps {
+            self.admin.acknowledge(region, feed).await.required()?;
+            // Only an acknowledgement lets a held capture expire.
+            if !feed.has_gaps || self.world.model(region).mode == Mode::Holds {
                 lost.extend(self.world.model(region).missing_from_feed());
             }
             if !self.world.short_retention {
                 let again = self.admin.whole_feed(region).await?;
-                ensure!(again == *self.world.model(region).feed(), "{region}'s feed has changed");
+                ensure!(again == self.world.model(region).feed(), "{region}'s feed has changed");
             }
             let (version, tags) = self.admin.everything(region).await?.required()?;
             let info = self.admin.info(region).await?.required()?;
@@ -130,7 +146,7 @@ impl Run {
         }
 
         for tablet in &mut self.tablets {
-            let engine = running(tablet)?;
+            let engine = tablet.healthy_engine()?;
             tablet.check_losses(&lost)?;
             let status = tablet.sync(&engine, SYNC_TIME).await??;
             ensure!(status.complete, "a sync left holes");
@@ -149,8 +165,4 @@ impl Drop for Run {
         self.tablets.iter_mut().for_each(Tablet::stop);
         self.cluster.stop();
     }
-}
-
-pub(crate) fn running(tablet: &mut Tablet) -> Result<Engine> {
-    tablet.engine()?.context("a healthy tablet doesn't start")
 }

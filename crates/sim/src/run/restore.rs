@@ -3,16 +3,21 @@
 //! The model describes the history that was lost, so here tablets are held to the cloud.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cellsync::{Error, SyncOptions};
+use cellsync_cloud::api::Restore;
 use futures::future::try_join_all;
+use object_store::memory::InMemory;
 use serde_json::{Value, json};
 
+use crate::admin::Reply;
+use crate::faults::Fault;
 use crate::model::{Mode, Tag};
-use crate::run::{Run, SYNC_TIME, running};
-use crate::tablet::Tablet;
+use crate::run::{Run, SPARE};
+use crate::tablet::{SYNC_TIME, Tablet};
 use crate::world::REGIONS;
 
 /// Where the two histories part.
@@ -21,24 +26,32 @@ struct Fork {
     time: Duration,
     /// The writes that the backup has replaced.
     ended: BTreeSet<Tag>,
+    /// In each region, the ids that the lost history deleted, if the restore has carried that over.
+    deleted: BTreeMap<&'static str, BTreeSet<String>>,
     /// The highest version that any tablet has seen.
     issued: u64,
 }
 
 impl Run {
-    pub async fn restore(&mut self, ended: BTreeSet<Tag>) -> Result<()> {
-        let time = self.world.sim.elapsed();
-        let fork = Fork { time, ended, issued: self.meet_old_store().await? };
+    pub async fn restore(&mut self) -> Result<()> {
+        self.admin.revoke(SPARE, false).await.required()?;
+        let deleted = REGIONS.map(|region| (region, self.world.model(region).deleted()));
+        let (time, (lost, ended)) = (self.world.sim.elapsed(), self.cluster.go_back());
+        let mut fork =
+            Fork { time, ended, deleted: deleted.into(), issued: self.meet_old_store().await? };
         // The operator repeats the assignments that were lost, so captures for them are taken.
         for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
             for regions in [&REGIONS[..1], &REGIONS[1..], &tablet.regions] {
                 self.admin.assign(&tablet.name, regions).await.required()?;
             }
         }
-        self.admin
-            .call::<Value>("POST", "restore", json!({"accept_loss": true}))
-            .await
-            .required()?;
+        if !self.run_restore_command(lost).await? {
+            fork.deleted.clear();
+        }
+        if self.world.sim.has_injected(Fault::RegionDeleted) {
+            // The backup is older than the deletion, and making the region anew isn't carried over.
+            self.admin.create_region(REGIONS[1]).await?;
+        }
 
         if self.world.sim.chance(0.5) {
             tokio::try_join!(
@@ -52,12 +65,37 @@ impl Run {
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {
             for tablet in &mut self.tablets {
-                let engine = running(tablet)?;
+                let engine = tablet.healthy_engine()?;
                 tablet.scrub(&engine)?;
                 engine.sync(SyncOptions::within(SYNC_TIME)).await?;
             }
         }
         self.check_restored(&fork).await
+    }
+
+    /// Returns whether it has carried over every delete of the `lost` store.
+    async fn run_restore_command(&self, lost: Arc<InMemory>) -> Result<bool> {
+        let (admin, sim) = (&self.admin, &self.world.sim);
+        let reply = admin.call::<Value>("POST", "restore", json!({})).await;
+        ensure!(
+            matches!(reply, Reply::Refused(..)),
+            "a restore undoes deletes without being told to"
+        );
+        // A backup that is older than the retention has deletes behind it that nobody knows.
+        let accept_loss = self.world.short_retention;
+        if sim.chance(0.5) || !sim.allows(Fault::LostStoreCarriedOver) {
+            admin
+                .call::<Value>("POST", "restore", json!({"accept_loss": true}))
+                .await
+                .required()?;
+            return Ok(false);
+        }
+        sim.record(Fault::LostStoreCarriedOver);
+        let node = self.cluster.node().context("no node is running")?;
+        let restored =
+            node.restore_after(lost, Restore { accept_loss, ..Restore::default() }).await?;
+        ensure!(!admin.is_token_accepted(&self.spare_token).await?, "a revoked token works again");
+        Ok(restored.carried.is_some_and(|carried| carried.faults.is_empty()))
     }
 
     /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
@@ -72,7 +110,7 @@ impl Run {
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
         let mut issued = 0;
         for tablet in &mut self.tablets {
-            let engine = running(tablet)?;
+            let engine = tablet.healthy_engine()?;
             let (before, was) = tablet.contents(&engine)?;
             let outcome = engine.sync(SyncOptions::within(SYNC_TIME)).await;
             let (after, is) = tablet.contents(&engine)?;
@@ -99,7 +137,9 @@ impl Run {
         let (mut feeds, mut owed) = (BTreeMap::new(), BTreeMap::new());
         for region in REGIONS {
             owed.insert(region, self.world.model(region).standing_writes());
-            if !self.world.short_retention {
+            let was_deleted =
+                region == REGIONS[1] && self.world.sim.has_injected(Fault::RegionDeleted);
+            if !self.world.short_retention && !was_deleted {
                 feeds.insert(region, self.admin.whole_feed(region).await?);
             }
         }
@@ -113,19 +153,27 @@ impl Run {
         }
 
         for tablet in &mut self.tablets {
-            let engine = running(tablet)?;
+            let engine = tablet.healthy_engine()?;
             let (contents, status) = tablet.contents(&engine)?;
             for region in &tablet.regions {
                 ensure!(status.versions[*region] > fork.issued, "a restore reused a version");
                 let (_, cloud) = self.admin.search(region).await?.required()?;
+                let mut deleted = fork.deleted.get(region).into_iter().flatten();
+                let revived = deleted.find(|id| contents[region].contains_key(*id));
+                ensure!(
+                    revived.is_none(),
+                    "{revived:?} is back, though its delete was carried over"
+                );
                 let lacks = cloud.keys().find(|id| !contents[region].contains_key(*id));
                 ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
 
                 let holds = self.world.model(region).mode != Mode::Shares;
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
-                    // A delete that has outlived the tablet's retention is lost with the store.
-                    let standing = owed[region].get(id).filter(|_| !self.world.short_retention);
+                    // A delete that has outlived the tablet's retention, or a wipe, is lost with the store.
+                    let standing = owed[region]
+                        .get(id)
+                        .filter(|_| !self.world.short_retention && !tablet.may_be_wiped());
                     let is_deleted =
                         is_own && standing == Some(&None) && !tablet.is_near_log_damage(id);
                     ensure!(!is_deleted && !fork.ended.contains(&tag), "{id} is back");
@@ -138,6 +186,7 @@ impl Run {
                     }
                 }
             }
+            lost.retain(|&(_, tag)| !tablet.may_have_wiped(tag, fork));
             tablet.check_losses(&lost)?;
         }
         Ok(())
@@ -154,5 +203,11 @@ impl Tablet {
             let has_expired = sent_at + self.retention() < rolled_back_at;
             sent_at < fork.time && (has_expired || (is_replaced && self.has_been_full))
         })
+    }
+
+    /// A wipe erases the confirmed captures, so they can't be sent again.
+    fn may_have_wiped(&self, tag: Tag, fork: &Fork) -> bool {
+        self.may_be_wiped()
+            && self.observer.uploads.lock().get(&tag).is_some_and(|&sent_at| sent_at < fork.time)
     }
 }

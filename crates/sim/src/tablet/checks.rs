@@ -2,15 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cellsync::{Engine, Filter, Scope, Search, Status, SyncOptions};
-use serde_json::json;
+use cellsync::{Engine, Filter, List, Scope, Search, Status, SyncOptions};
 
 use super::{FOLDER, Tablet};
 use crate::model::Tag;
-use crate::world::{EVERYTHING, Payload, REGIONS, tag_in};
+use crate::payload::{Payload, RandomFilter, tag_in, tags_of};
+use crate::world::{EVERYTHING, REGIONS};
+
+/// What a sync has when nothing stands in its way.
+pub(crate) const SYNC_TIME: Duration = Duration::from_secs(120);
 
 /// By region and id.
 pub(crate) type Contents = BTreeMap<&'static str, BTreeMap<String, Tag>>;
@@ -28,7 +32,7 @@ impl Tablet {
         self.world.sim.trace(format_args!("{} syncs: {summary:?}", self.name));
         match &outcome {
             Ok(status) => {
-                ensure!(!self.is_revoked, "{} syncs with a revoked token", self.name);
+                ensure!(self.revoked_at.is_none(), "{} syncs with a revoked token", self.name);
                 (self.rolled_back_at, self.forgotten_uploads) = (None, BTreeSet::new());
                 ensure!(status.pending == 0, "a sync left {} writes pending", status.pending);
                 for (region, sent) in
@@ -58,30 +62,43 @@ impl Tablet {
             && !self.may_have_index_damage
             && status.count != found.hits.len() as u64;
         ensure!(!is_short, "a search found {} of {} records", found.hits.len(), status.count);
-        let tags =
-            |&region: &&'static str| Ok((region, self.world.tags_of(&query, &found.hits, region)?));
+        if !self.may_have_damaged_mapping {
+            self.world.check_scores(&query, &found.hits)?;
+        }
+        let tags = |&region: &&'static str| Ok((region, tags_of(&found.hits, region)?));
         Ok((REGIONS.iter().map(tags).collect::<Result<_>>()?, status))
     }
 
-    /// A filter, a scope and `get` must each show their part of what a plain search does.
+    /// A filter, a scope, `list` and `get` must each show their part of what a plain search does.
     pub(super) fn cross_check(&self, engine: &Engine) -> Result<()> {
         if self.may_have_index_damage {
             return Ok(());
         }
         let (world, sim) = (&self.world, &self.world.sim);
         let ((contents, _), query) = (self.contents(engine)?, world.query());
-        let group = sim.range(0..Payload::GROUPS);
-        let filter: Filter = serde_json::from_value(json!({"group": group}))?;
+        let RandomFilter { json, accepts } = RandomFilter::new(sim);
+        let filter: Filter = serde_json::from_value(json.clone())?;
         let scope = if sim.chance(0.3) { Scope::Captures } else { Scope::All };
         let found = engine.search(Search::new(&query, EVERYTHING).filter(&filter).scope(scope))?;
+        world.check_scores(&query, &found.hits)?;
+        let listed =
+            self.list_all(engine, List { filter: Some(&filter), scope, ..List::default() })?;
+        let hits = found
+            .hits
+            .iter()
+            .map(|hit| Ok(((hit.region.clone(), hit.id.clone()), tag_in(hit.payload.as_deref())?)));
+        ensure!(
+            listed == hits.collect::<Result<_>>()?,
+            "a list of {json} in {scope:?} is {listed:?}"
+        );
+        self.check_pending_list(engine, &contents)?;
         for (region, all) in &contents {
             let mut wanted = all.clone();
             wanted.retain(|id, &mut tag| {
-                Payload::of(tag).group == group
-                    && (scope == Scope::All || id.starts_with(&self.name))
+                accepts(tag) && (scope == Scope::All || id.starts_with(&self.name))
             });
-            let seen = world.tags_of(&query, &found.hits, region)?;
-            ensure!(seen == wanted, "a filter of {scope:?} shows {seen:?}, not {wanted:?}");
+            let seen = tags_of(&found.hits, region)?;
+            ensure!(seen == wanted, "{json} in {scope:?} shows {seen:?}, not {wanted:?}");
         }
 
         let Some(id) = sim.pick(world.model(world.any_region()).ids()).cloned() else {
@@ -102,6 +119,44 @@ impl Tablet {
         Ok(())
     }
 
+    /// Pages through a list, in which each record must come once. The result is by region and id.
+    fn list_all(
+        &self,
+        engine: &Engine,
+        list: List<'_>,
+    ) -> Result<BTreeMap<(Arc<str>, String), Tag>> {
+        let (mut listed, mut after) = (BTreeMap::new(), None);
+        loop {
+            let limit = self.world.sim.range(1..60) as usize;
+            let page = engine.list(List { after: after.as_deref(), limit, ..list })?;
+            if page.records.is_empty() {
+                return Ok(listed);
+            }
+            for record in page.records {
+                let (key, tag) = ((record.region, record.id), tag_in(record.payload.as_deref())?);
+                ensure!(listed.insert(key, tag).is_none(), "a list has {tag} twice");
+            }
+            after = Some(page.next);
+        }
+    }
+
+    /// The list of pending captures has at least the searched ones that were never sent.
+    fn check_pending_list(&self, engine: &Engine, contents: &Contents) -> Result<()> {
+        let listed = match self.list_all(engine, List { pending: true, ..List::default() }) {
+            Err(_) if self.is_dead() => return Ok(()),
+            listed => listed?,
+        };
+        ensure!(listed.len() as u64 <= engine.status().pending, "too many are listed as pending");
+        for (&region, records) in contents {
+            for (id, tag) in self.world.model(region).unsent_captures(&self.name) {
+                let is_listed = listed.get(&(region.into(), id.into())) == Some(&tag);
+                let is_excused = records.get(id) != Some(&tag) || self.is_near_log_damage(id);
+                ensure!(is_listed || is_excused, "{id} isn't listed as pending");
+            }
+        }
+        Ok(())
+    }
+
     /// Searches for everything, and checks that against the model.
     pub fn check_view(&mut self, engine: &Engine) -> Result<Contents> {
         let (contents, status) = self.contents(engine).with_context(|| self.name.clone())?;
@@ -111,6 +166,7 @@ impl Tablet {
             "{name} is at {versions:?}: {count} records, {pending} pending, complete: {complete}, {last_error:?}"
         ));
         self.observer.note_departures();
+        self.check_revocation(versions)?;
         for (&region, seen) in &contents {
             let mut model = self.world.model(region);
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
@@ -137,6 +193,21 @@ impl Tablet {
             }
         }
         Ok(contents)
+    }
+
+    /// A revoked tablet learns of no later write, except from a bundle.
+    fn check_revocation(&self, versions: &BTreeMap<String, u64>) -> Result<()> {
+        for (region, since) in REGIONS.into_iter().zip(self.revoked_at.into_iter().flatten()) {
+            let Some(&version) = versions.get(region) else { continue };
+            let is_later = version >= self.world.model(region).version_after(since);
+            let is_seeded = self.seeded.contains(&(region.into(), version));
+            ensure!(
+                !is_later || is_seeded,
+                "{} got version {version} after its revocation",
+                self.name
+            );
+        }
+        Ok(())
     }
 
     /// The share of the exact top ten of `contents` that searches find.
@@ -182,10 +253,24 @@ impl Tablet {
 
     /// Stops the device and checks every byte of its folder.
     pub fn verify(&mut self) -> Result<()> {
-        self.stop();
-        let faults = Engine::verify(&self.host(), Path::new(FOLDER))?;
-        let is_excused = |fault: &String| self.log_damage.is_some() && !fault.starts_with("index/");
-        ensure!(faults.iter().all(is_excused), "{}'s folder is unsound: {faults:?}", self.name);
+        let faults = self.folder_faults()?;
+        ensure!(faults.is_empty(), "{}'s folder is unsound: {faults:?}", self.name);
         Ok(())
+    }
+
+    /// Stops the device, and lists the damage in its folder that it should have repaired.
+    pub(super) fn folder_faults(&mut self) -> Result<Vec<String>> {
+        self.stop();
+        let mut faults = Engine::verify(&self.host(), Path::new(FOLDER))?;
+        faults.retain(|fault| self.log_damage.is_none() || fault.starts_with("index/"));
+        Ok(faults)
+    }
+
+    /// Syncs, which must succeed, and checks what the tablet then shows.
+    pub async fn catch_up(&mut self) -> Result<Contents> {
+        let engine = self.healthy_engine()?;
+        let status = self.sync(&engine, SYNC_TIME).await?;
+        status.with_context(|| format!("{} fails to sync", self.name))?;
+        self.check_view(&engine)
     }
 }

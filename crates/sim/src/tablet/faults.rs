@@ -49,6 +49,11 @@ impl Tablet {
         {
             process.pause(sim.millis(500..20_000));
         }
+        for fault in [Fault::OpenIndexBitFlipped, Fault::IndexSectorUnreadable] {
+            if self.running.is_some() && !self.is_dead() && sim.plans(fault, 0.01) {
+                self.damage_index(fault)?;
+            }
+        }
         if self.has_opened
             && self.log_damage.is_none()
             && !self.may_have_index_damage
@@ -78,35 +83,24 @@ impl Tablet {
         if sim.chance(0.3) {
             self.disk.lose_power();
         }
-        let forget = |name: &str, since: [Batch; REGIONS.len()]| {
-            for (region, since) in REGIONS.into_iter().zip(since) {
-                world.model(region).forgot(name, since);
-            }
-        };
         let is_log = |path: &str| path.starts_with(LOG_FOLDER);
         if let Some(backup) = self.backup.take_if(|_| sim.injects(Fault::TabletDiskOld, 0.1)) {
-            forget(&self.name, backup.taken);
+            self.forget_writes(backup.taken);
             (self.disk, self.acknowledged) = (backup.disk, backup.acknowledged);
             self.rolled_back_at = Some(sim.elapsed());
             self.forgotten_uploads = &self.uploads() - &backup.uploads;
         } else if sim.injects(Fault::TabletDiskEmpty, 0.02) {
-            forget(&self.name, [Batch::FIRST; _]);
-            (self.disk, self.backup) = (MemoryDisk::new(sim.seed()), None);
-            self.acknowledged.clear();
-            self.has_opened = false;
+            self.empty_disk();
         } else if self.has_opened && sim.injects(Fault::IndexLost, 0.05) {
-            replace_indexes(&self.disk, &MemoryDisk::new(0))?;
+            self.lose_indexes()?;
         } else if let Some(backup) =
             self.backup.as_ref().filter(|_| sim.injects(Fault::IndexOld, 0.1))
         {
             replace_indexes(&self.disk, &backup.disk)?;
             self.acknowledged = backup.acknowledged.clone();
             REGIONS.iter().for_each(|region| world.model(region).given_old_replica(&self.name));
-        } else if sim.plans(Fault::IndexBitFlipped, 0.2)
-            && world.flip_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))?.is_some()
-        {
-            sim.record(Fault::IndexBitFlipped);
-            self.may_have_index_damage = true;
+        } else if sim.plans(Fault::IndexBitFlipped, 0.2) {
+            self.damage_index(Fault::IndexBitFlipped)?;
         } else if self.log_damage.is_none()
             && sim.plans(Fault::LogBitFlipped, 0.03)
             && let Some(around) = world.flip_bit(&self.disk, is_log)?
@@ -129,6 +123,40 @@ impl Tablet {
             .iter()
             .flat_map(|around| around.windows(key.len()))
             .any(|window| window == key)
+    }
+
+    pub(super) fn lose_indexes(&self) -> Result<()> {
+        replace_indexes(&self.disk, &MemoryDisk::new(0))
+    }
+
+    pub(super) fn empty_disk(&mut self) {
+        self.forget_writes([Batch::FIRST; _]);
+        (self.disk, self.backup) = (MemoryDisk::new(self.world.sim.seed()), None);
+        self.acknowledged.clear();
+        self.has_opened = false;
+    }
+
+    fn forget_writes(&self, since: [Batch; REGIONS.len()]) {
+        for (region, since) in REGIONS.into_iter().zip(since) {
+            self.world.model(region).forgot(&self.name, since);
+        }
+    }
+
+    /// Flips a bit of an index, or makes a sector of it unreadable.
+    pub(super) fn damage_index(&mut self, fault: Fault) -> Result<()> {
+        let Some((path, bit)) =
+            self.world.pick_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))
+        else {
+            return Ok(());
+        };
+        match fault {
+            Fault::IndexSectorUnreadable => self.disk.break_sector(&path, bit / 8)?,
+            _ => self.disk.flip_mapped_bit(&path, bit)?,
+        }
+        self.world.sim.record(fault);
+        self.may_have_index_damage = true;
+        self.may_have_damaged_mapping = self.running.is_some();
+        Ok(())
     }
 }
 

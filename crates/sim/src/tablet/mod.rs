@@ -2,27 +2,31 @@
 
 mod checks;
 mod faults;
-pub mod observer;
+mod link;
+mod observer;
+mod scenarios;
 mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellsync::{Engine, Error, ErrorKind, Options, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use cellsync_replica::Bundle;
+pub(crate) use checks::SYNC_TIME;
 use futures::executor::block_on;
 
+use crate::env::balancer::BALANCER_URL;
 use crate::env::clock::WallClock;
-use crate::env::network::TabletLink;
 use crate::env::process::Process;
 use crate::faults::Fault;
 use crate::model::{Batch, Tag};
+use crate::tablet::link::TabletLink;
 use crate::tablet::observer::LinkObserver;
 use crate::world::{REGIONS, World};
 
@@ -41,11 +45,13 @@ pub(crate) struct Tablet {
     pub acknowledged: BTreeMap<String, u64>,
     /// An index may have damage that no check has reached yet, so a search may miss a record.
     pub may_have_index_damage: bool,
+    /// That came after the index was opened and its anchors were checked, so scores may be off too.
+    may_have_damaged_mapping: bool,
     /// What lay around the bit that has flipped in the capture log's folder, if one has.
     log_damage: Option<Bytes>,
     pub token: String,
-    /// The cloud has confirmed that it revoked `token`.
-    pub is_revoked: bool,
+    /// When, in each region, the cloud confirmed that it had revoked `token`.
+    revoked_at: Option<[Batch; REGIONS.len()]>,
     pub observer: Arc<LinkObserver>,
     /// When its disk last went back, unless it has synced since.
     pub rolled_back_at: Option<Duration>,
@@ -60,6 +66,8 @@ pub(crate) struct Tablet {
     disk: Arc<MemoryDisk>,
     has_small_disk: bool,
     has_opened: bool,
+    /// Its next starts sync and check in the background, at the default intervals.
+    has_default_pace: bool,
     backup: Option<Backup>,
     clock: Arc<WallClock>,
     offline: Arc<AtomicBool>,
@@ -93,9 +101,10 @@ impl Tablet {
             is_reassigned: false,
             acknowledged: BTreeMap::new(),
             may_have_index_damage: false,
+            may_have_damaged_mapping: false,
             log_damage: None,
             token,
-            is_revoked: false,
+            revoked_at: None,
             rolled_back_at: None,
             forgotten_uploads: BTreeSet::new(),
             seeded: BTreeSet::new(),
@@ -104,6 +113,7 @@ impl Tablet {
             disk: MemoryDisk::new(world.sim.seed()),
             has_small_disk: false,
             has_opened: false,
+            has_default_pace: false,
             backup: None,
             clock: WallClock::new(&world.sim),
             offline: Arc::default(),
@@ -136,6 +146,11 @@ impl Tablet {
         Ok(self.running.as_ref().map(|(engine, _)| engine.clone()))
     }
 
+    /// The running device, when no fault can keep it down.
+    pub fn healthy_engine(&mut self) -> Result<Engine> {
+        self.engine()?.context("a healthy tablet doesn't start")
+    }
+
     fn start(&mut self) -> cellsync::Result<(Engine, Process)> {
         let (world, sim, process) = (&self.world, &self.world.sim, Process::default());
         sim.trace(format_args!("{} starts", self.name));
@@ -146,18 +161,25 @@ impl Tablet {
             segment_bytes: 256 << sim.range(0..6),
             retention: self.retention(),
             reserve_bytes: RESERVE_BYTES,
-            poll_interval: sim.millis(500..5000),
+            poll_interval: if self.has_default_pace {
+                Tuning::default().poll_interval
+            } else {
+                sim.millis(500..5000)
+            },
             frame_writes: sim.range(1..6) as usize,
             ..Tuning::default()
         };
         let token = Some(self.token.clone());
-        let options = Options { cloud: world.urls.clone(), token, tuning, ..Options::default() };
+        let cloud =
+            if world.balancer.is_some() { vec![BALANCER_URL.into()] } else { world.urls.clone() };
+        let options = Options { cloud, token, tuning, ..Options::default() };
         let link = TabletLink {
-            network: world.network.clone(),
+            world: world.clone(),
             process: process.clone(),
             offline: self.offline.clone(),
             observer: self.observer.clone(),
             replies: Default::default(),
+            connections: Default::default(),
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
         if let Some(bundle) = &self.bundle {
@@ -171,7 +193,7 @@ impl Tablet {
                 Err(error) => return Err(error),
             }
         }
-        if sim.chance(0.8) {
+        if self.has_default_pace || sim.chance(0.8) {
             let engine = engine.clone();
             process.spawn(async move {
                 tokio::join!(biased; engine.upload_forever(), engine.download_forever(), engine.maintain_forever());
@@ -203,7 +225,7 @@ impl Tablet {
     pub fn stop(&mut self) {
         // The disk goes first, so that nothing is saved on the way out.
         self.disk.restart();
-        self.armed = None;
+        (self.armed, self.may_have_damaged_mapping) = (None, false);
         self.observer.note_departures();
         self.observer.engine.lock().take();
         if let Some((_, process)) = self.running.take() {
@@ -230,5 +252,9 @@ impl Tablet {
         };
         ensure!(is_excused, "{} refuses a good write: {error}", self.name);
         Ok(false)
+    }
+
+    pub fn may_be_wiped(&self) -> bool {
+        self.observer.may_be_wiped.load(Relaxed)
     }
 }

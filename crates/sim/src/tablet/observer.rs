@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use cellsync::Engine;
+use cellsync_protocol::{Next, PollReply, open, routes};
 use parking_lot::Mutex;
 
+use crate::faults::Fault;
 use crate::model::Tag;
-use crate::world::{Payload, REGIONS, World};
+use crate::payload::Payload;
+use crate::world::{REGIONS, World};
 
 /// Watches one tablet's link, through all its restarts.
 pub(crate) struct LinkObserver {
@@ -18,6 +22,8 @@ pub(crate) struct LinkObserver {
     pub engine: Mutex<Option<Engine>>,
     /// When each capture was first sent. The cloud can't have confirmed it sooner.
     pub uploads: Mutex<BTreeMap<Tag, Duration>>,
+    /// An operator has ordered a wipe, which may have reached the cloud.
+    pub may_be_wiped: AtomicBool,
 }
 
 impl fmt::Debug for LinkObserver {
@@ -28,8 +34,14 @@ impl fmt::Debug for LinkObserver {
 
 impl LinkObserver {
     pub fn new(world: &Arc<World>, name: &str) -> Arc<LinkObserver> {
-        let (engine, uploads) = Default::default();
-        Arc::new(LinkObserver { world: world.clone(), name: name.into(), engine, uploads })
+        let (engine, uploads, may_be_wiped) = Default::default();
+        Arc::new(LinkObserver {
+            world: world.clone(),
+            name: name.into(),
+            engine,
+            uploads,
+            may_be_wiped,
+        })
     }
 
     /// The tablet is sending `body`.
@@ -44,14 +56,33 @@ impl LinkObserver {
         }
     }
 
-    /// Tells the model which regions the tablet has left. To come back it must send a request or
+    /// Tells the model which regions the tablet has left, or lost to a wipe. To come back it must send a request or
     /// restart, so calls at those times miss no departure.
     pub fn note_departures(&self) {
         let Some(status) = self.engine.lock().as_ref().map(Engine::status) else { return };
         for region in REGIONS {
-            if !status.regions.iter().any(|r| r == region) && !status.versions.contains_key(region)
-            {
+            let is_assigned = status.regions.iter().any(|assigned| assigned == region);
+            let may_have_left = !is_assigned || self.may_be_wiped.load(Relaxed);
+            if may_have_left && !status.versions.contains_key(region) {
                 self.world.model(region).left_by(&self.name);
+            }
+        }
+    }
+
+    /// Checks the reply to a request that is being sent to `path`. If it is a poll, the head that
+    /// the reply names must cover every write confirmed by now, whatever the node has cached.
+    pub fn reply_check(&self, path: &str) -> impl Fn(&[u8]) + use<> {
+        let world = self.world.clone();
+        let polled = REGIONS.into_iter().find(|region| routes::poll(region) == path);
+        let polled = polled.map(|region| (region, world.model(region).sent()));
+        move |chunk| {
+            if let Some((region, sent)) = polled
+                && let Ok(reply) = open::<PollReply>(chunk)
+                && reply.next != Next::Unassigned
+                && !world.sim.has_injected(Fault::CloudRestored)
+                && let Err(error) = world.model(region).covers(sent, reply.head)
+            {
+                world.sim.fail(error.context(format!("a poll of {region} has a stale answer")));
             }
         }
     }

@@ -1,14 +1,16 @@
 //! What a tablet's app does.
 
-use anyhow::{Context, Result};
-use cellsync::{Capture, Engine, SyncOptions};
-use serde_json::Value;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, ensure};
+use cellsync::{Capture, Engine, ErrorKind, SyncOptions};
 
 use super::Tablet;
 use crate::admin::Admin;
 use crate::faults::Fault;
 use crate::model::{Model, Saved, Tag};
-use crate::world::Payload;
+use crate::payload::Payload;
+use crate::world::REGIONS;
 
 const MAX_UPKEEP_STEPS: u32 = 10_000;
 
@@ -36,6 +38,7 @@ impl Tablet {
                     self.stop();
                     continue;
                 }
+                17 if sim.allows(Fault::KeyReused) => self.add_again(&engine)?,
                 14..17 => self.cross_check(&engine)?,
                 _ => {}
             }
@@ -64,34 +67,48 @@ impl Tablet {
 
     /// Has the back office give the tablet other regions or another token, or revoke it.
     async fn reenrol(&mut self, engine: &Engine) -> Result<()> {
-        let (admin, sim) = (Admin(self.world.clone()), self.world.sim.clone());
+        let sim = self.world.sim.clone();
         let fault = if sim.plans(Fault::Reassigned, 0.1) {
-            (self.regions, self.is_reassigned) = (self.world.any_assignment(), true);
-            admin.assign(&self.name, &self.regions).await.or_none()?;
+            self.reassign(self.world.any_assignment()).await?;
             Fault::Reassigned
-        } else if self.is_revoked || sim.plans(Fault::TokenReplaced, 0.1) {
+        } else if self.revoked_at.is_some() || sim.plans(Fault::TokenReplaced, 0.1) {
             self.replace_token().await?;
             Fault::TokenReplaced
         } else if sim.plans(Fault::Revoked, 0.05) {
-            let path = format!("devices/{}", self.name);
-            let reply = admin.call::<Value>("DELETE", &path, Value::Null).await;
-            self.is_revoked = reply.or_none()?.is_some();
+            self.revoke(false).await?;
             Fault::Revoked
+        } else if sim.plans(Fault::Wiped, 0.02) {
+            self.revoke(true).await?;
+            Fault::Wiped
         } else {
             return Ok(());
         };
-        self.is_reenrolled = true;
         if engine.status().pending > 0 {
             sim.record(fault);
         }
         Ok(())
     }
 
-    async fn replace_token(&mut self) -> Result<()> {
+    pub async fn reassign(&mut self, regions: Vec<&'static str>) -> Result<()> {
+        (self.regions, self.is_reassigned, self.is_reenrolled) = (regions, true, true);
+        Admin(self.world.clone()).assign(&self.name, &self.regions).await.or_none().map(drop)
+    }
+
+    pub(super) async fn revoke(&mut self, wipe: bool) -> Result<()> {
+        self.is_reenrolled = true;
+        self.observer.may_be_wiped.fetch_or(wipe, Relaxed);
+        if Admin(self.world.clone()).revoke(&self.name, wipe).await.or_none()?.is_some() {
+            self.revoked_at = Some(REGIONS.map(|region| self.world.model(region).now()));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn replace_token(&mut self) -> Result<()> {
+        self.is_reenrolled = true;
         if let Some(token) =
             Admin(self.world.clone()).enrol(&self.name, &self.regions, true).await?
         {
-            (self.token, self.is_revoked) = (token, false);
+            (self.token, self.revoked_at) = (token, None);
             self.stop();
         }
         Ok(())
@@ -114,12 +131,15 @@ impl Tablet {
         wanted.map(|(id, _)| id.to_owned()).collect()
     }
 
-    fn add(&self, engine: &Engine, reuse: f64) -> Result<()> {
+    pub fn add(&self, engine: &Engine, reuse: f64) -> Result<()> {
         let (world, sim) = (&self.world, &self.world.sim);
         let home = &engine.status().regions[0];
-        // It takes any record under its name for a shared capture, unless it knows better.
+        // A key is free once the tablet has deleted it, and until the back office's record arrives.
+        let is_unseen =
+            |id: &str| !self.may_have_index_damage && matches!(engine.get(id), Ok(None));
         let is_free = |model: &Model, id: &str, tag: Option<Tag>| {
-            tag.is_none() && model.is_last_writer(&self.name, id)
+            (tag.is_none() && model.is_last_writer(&self.name, id) && !model.is_being_promoted(id))
+                || (model.has_only_admin_writes(id) && is_unseen(id))
         };
         let mut reused = sim.pick(self.own_ids(home, is_free)).filter(|_| sim.chance(reuse));
         let count = if sim.chance(0.1) { sim.range(4..14) } else { sim.range(1..3) };
@@ -147,7 +167,43 @@ impl Tablet {
         Ok(())
     }
 
-    fn delete(&self, engine: &Engine) -> Result<()> {
+    /// Adds a key whose capture the tablet searches, which changes nothing. After the tablet was
+    /// re-imaged, that capture is only a record that the region shares.
+    pub(super) fn add_again(&self, engine: &Engine) -> Result<()> {
+        let (world, sim) = (&self.world, &self.world.sim);
+        let ((contents, before), prefix) = (self.contents(engine)?, format!("{}/", self.name));
+        let own = contents.iter().flat_map(|(region, records)| {
+            records.iter().filter(|(id, _)| {
+                id.starts_with(&prefix) && world.model(region).is_written_once_by_a_tablet(id)
+            })
+        });
+        let Some((id, &tag)) = sim.pick(own) else { return Ok(()) };
+        if self.may_have_index_damage || self.is_near_log_damage(id) {
+            return Ok(());
+        }
+        let new_tag = if sim.chance(0.5) { tag } else { world.new_tag() };
+        sim.trace(format_args!("{} adds {id} again, as {new_tag}", self.name));
+        sim.record(Fault::KeyReused);
+        let (vector, payload) = (world.vector(new_tag), Payload::text(new_tag));
+        let capture = Capture::new(&vector).key(&id[prefix.len()..]).payload(&payload);
+        let mut is_refused = false;
+        let has_returned = self.attempt(|| match engine.add(&[capture]) {
+            Err(error) if error.kind() == ErrorKind::Conflict => {
+                is_refused = true;
+                Ok(())
+            }
+            outcome => outcome.map(drop),
+        })?;
+        let is_right = !has_returned || is_refused == (new_tag != tag);
+        ensure!(
+            is_right,
+            "adding {id} again, first as {tag} and now as {new_tag}, is refused: {is_refused}"
+        );
+        ensure!(engine.status().pending == before.pending, "adding {id} again made a new write");
+        Ok(())
+    }
+
+    pub(super) fn delete(&self, engine: &Engine) -> Result<()> {
         let (home, other) = (&*engine.status().regions[0], self.world.any_region());
         // It may have captured for that region before a reassignment.
         let former = self.world.model(other).standing_captures(&self.name);
@@ -174,12 +230,17 @@ impl Tablet {
         for _ in 0..2 {
             while !engine.scrub(4096)? {}
         }
+        self.finish_upkeep(engine)?;
+        (self.may_have_index_damage, self.may_have_damaged_mapping) = (false, false);
+        Ok(())
+    }
+
+    pub(super) fn finish_upkeep(&self, engine: &Engine) -> cellsync::Result<()> {
         // No time passes here, so the run's own limit would never end it.
         let mut steps = 0..MAX_UPKEEP_STEPS;
         while engine.maintain()? {
             assert!(steps.next().is_some(), "{}'s upkeep never ends", self.name);
         }
-        self.may_have_index_damage = false;
         Ok(())
     }
 }

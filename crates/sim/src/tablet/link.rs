@@ -1,0 +1,144 @@
+//! A tablet's way to the cloud, through whatever a field site has.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use std::{fmt, io};
+
+use axum::body::Body;
+use bytes::Bytes;
+use cellsync_protocol::routes;
+use futures::{StreamExt, TryStreamExt, stream};
+use http::{Request, Response, StatusCode};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::observer::LinkObserver;
+use crate::env::balancer::Connections;
+use crate::env::network::{Chunks, ODDS, hold_of, reset};
+use crate::env::process::Process;
+use crate::faults::Fault;
+use crate::sim::Sim;
+use crate::world::World;
+
+pub(crate) struct TabletLink {
+    pub world: Arc<World>,
+    pub process: Process,
+    pub offline: Arc<AtomicBool>,
+    pub observer: Arc<LinkObserver>,
+    /// The last reply for each path, for a bad cache to serve again.
+    pub replies: Mutex<BTreeMap<String, Response<Bytes>>>,
+    pub connections: Connections,
+}
+
+impl fmt::Debug for TabletLink {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.observer.fmt(f)
+    }
+}
+
+#[async_trait::async_trait]
+impl cellsync::Transport for TabletLink {
+    async fn send(&self, mut request: Request<Bytes>) -> io::Result<Response<cellsync::Body>> {
+        let (world, sim, _call) = (&self.world, &self.world.sim, self.process.call());
+        self.process.wait_until_running().await;
+        if self.offline.load(Relaxed) {
+            sim.record(Fault::TabletOffline);
+            return Err(io::ErrorKind::NetworkUnreachable.into());
+        }
+        self.observer.sends(request.body());
+        let node = match &world.balancer {
+            Some(balancer) => self.connections.take().unwrap_or_else(|| balancer.choose_node()),
+            None => format!("https://{}", request.uri().host().unwrap_or_default()),
+        };
+        if world.nodes_without_features.contains(&node) {
+            sim.record(Fault::FeaturesIgnored);
+            for name in [routes::FEATURES_HEADER, routes::HOLD_HEADER, routes::SETTINGS_HEADER] {
+                request.headers_mut().remove(name);
+            }
+        }
+        if sim.injects(Fault::RequestRepeated, ODDS) {
+            self.repeat_later(node.clone(), request.clone());
+        }
+        let earlier = self.replies.lock().get(request.uri().path()).cloned();
+        let reply = if sim.injects(Fault::LoginPage, ODDS / 2.) {
+            Response::new(Bytes::from("<html>Accept the terms to use the Wi-Fi</html>"))
+                .map(one_chunk)
+        } else if let Some(earlier) = earlier.filter(|_| sim.injects(Fault::ReplyRepeated, ODDS)) {
+            earlier.map(one_chunk)
+        } else {
+            self.deliver(&node, request).await?
+        };
+        self.process.wait_until_running().await;
+        let sim = sim.clone();
+        let carry = move |chunk| carry(&sim, chunk, Fault::ReplyCut);
+        Ok(reply.map(|chunks| chunks.map_ok(carry).try_flatten().boxed()))
+    }
+}
+
+impl TabletLink {
+    fn repeat_later(&self, node: String, request: Request<Bytes>) {
+        let world = self.world.clone();
+        tokio::spawn(async move {
+            world.sim.sleep_ms(0..25_000).await;
+            let exchange = world.network.exchange(&node, request.map(Body::from));
+            // Nobody waits for the reply, so a held poll isn't held for long.
+            timeout(Duration::from_secs(10), exchange).await
+        });
+    }
+
+    /// The node's own reply. It comes in one chunk, except for a held poll's.
+    async fn deliver(&self, node: &str, request: Request<Bytes>) -> io::Result<Response<Chunks>> {
+        let (world, path) = (&self.world, request.uri().path().to_owned());
+        if world.nodes_without_features.contains(node) && path.contains("/records/") {
+            let mut unknown = Response::new(one_chunk(Bytes::new()));
+            *unknown.status_mut() = StatusCode::NOT_FOUND;
+            return Ok(unknown);
+        }
+        let (is_held, check) = (!hold_of(&request).is_zero(), self.observer.reply_check(&path));
+        let request =
+            request.map(|body| Body::from_stream(carry(&world.sim, body, Fault::RequestCut)));
+        let (head, chunks) = world.network.open(node, request).await?.into_parts();
+        let mut chunks = chunks.inspect_ok(move |chunk| check(chunk)).boxed();
+        let mut reply = Response::from_parts(head, Bytes::new());
+        if !is_held {
+            *reply.body_mut() = chunks.try_collect::<Vec<_>>().await?.concat().into();
+            self.replies.lock().insert(path.clone(), reply.clone());
+            chunks = one_chunk(reply.body().clone());
+        }
+        tracing::debug!("link: {node}{path}: {} {:.200?}", reply.status(), reply.body());
+        if world.balancer.is_some() {
+            self.connections.put_back(node, &reply);
+        }
+        Ok(reply.map(|_| chunks))
+    }
+}
+
+fn one_chunk(bytes: Bytes) -> Chunks {
+    stream::iter([Ok(bytes)]).boxed()
+}
+
+/// Some of `bytes`, perhaps with a flipped bit, in pieces that take time to arrive.
+fn carry(sim: &Sim, bytes: Bytes, cut: Fault) -> Chunks {
+    let (sim, mut bytes) = (sim.clone(), Vec::from(bytes));
+    let len = bytes.len() as u64;
+    if len > 0 && sim.injects(Fault::BitFlippedInFlight, ODDS / 4.) {
+        bytes[sim.range(0..len) as usize] ^= 1 << sim.range(0..8);
+    }
+    let is_cut = len > 0 && sim.injects(cut, 3. * ODDS);
+    if is_cut {
+        bytes.truncate(sim.range(0..len) as usize);
+    }
+    let pieces = bytes.chunks(sim.range(len / 3..len + 1) as usize + 1);
+    let mut pieces: Vec<_> = pieces.map(|piece| Ok(Bytes::copy_from_slice(piece))).collect();
+    pieces.extend(is_cut.then(|| Err(reset())));
+    let delay = move |piece| {
+        let delay = sim.millis(0..60);
+        async move {
+            tokio::time::sleep(delay).await;
+            piece
+        }
+    };
+    stream::iter(pieces).then(delay).boxed()
+}

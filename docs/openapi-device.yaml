@@ -236,15 +236,40 @@ components:
       description: False during a first download or a repair, when records may be missing.
       type: boolean
     Scalar: {type: [string, number, boolean, "null"]}
+    Scalars:
+      oneOf:
+        - {$ref: "#/components/schemas/Scalar"}
+        - {type: array, items: {$ref: "#/components/schemas/Scalar"}, description: Any of these.}
+    Bound: {type: [number, string]}
     Filter:
-      description: Top-level payload fields, all of which must match. It applies before the top k.
+      description: |
+        Top-level payload fields, all of which must match. A field that holds a list matches if one
+        of its items does. It applies before the top k. docs/filters.md has the limits.
       type: object
+      properties:
+        $or: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        $and: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        $not: {$ref: "#/components/schemas/Filter"}
       additionalProperties:
         oneOf:
-          - {$ref: "#/components/schemas/Scalar"}
-          - {type: array, items: {$ref: "#/components/schemas/Scalar"}, description: Any of these.}
+          - {$ref: "#/components/schemas/Scalars"}
           - type: object
-            description: A range of numbers.
+            description: A range of numbers, or of strings such as ISO dates.
             minProperties: 1
             additionalProperties: false
-            properties: {gt: {type: number}, gte: {type: number}, lt: {type: number}, lte: {type: number}}
+            properties:
+              gt: {$ref: "#/components/schemas/Bound"}
+              gte: {$ref: "#/components/schemas/Bound"}
+              lt: {$ref: "#/components/schemas/Bound"}
+              lte: {$ref: "#/components/schemas/Bound"}
+          - type: object
+            additionalProperties: false
+            required: [prefix]
+            properties: {prefix: {type: string}}
+          - type: object
+            description: Within `km` of a place, for a field that holds `lat` and `lon`.
+            additionalProperties: false
+            required: [near, km]
+            properties:
+              near: {type: object, required: [lat, lon], properties: {lat: {type: number}, lon: {type: number}}}
+              km: {type: number, minimum: 0}

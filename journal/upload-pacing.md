@@ -4,7 +4,7 @@
 floats leaves 20.9 MB, or 836 s. So round trips and cuts may cost 10% together.
 
 The figures are from `three_days_of_captures_drain_within_their_raw_time_through_cuts` in
-`crates/cloud/tests/field_faults`, with one value changed at a time: a real device and node on a virtual clock, a
+`crates/field`, with one value changed at a time: a real device and node on a virtual clock, a
 round trip of 200 ms, no HTTP or TCP overhead. Its cuts come at fixed intervals, so the waste depends a little on
 where they fall in a frame.
 
@@ -19,7 +19,7 @@ cloud keeps the whole frames of a request that is cut.
 | no cuts | 1,027 s | 913 s | 857 s | 842 s |
 | a cut every 30 s | 1,044 s | 925 s | 869 s | 857 s |
 
-8 s won. A link that goes silent is noticed only when the request is overdue, after twice its expected time plus 10 s.
+8 s won, until a lost node had to be left within 5 s ([failover on the tablet](tablet-failover.md)). A link that goes silent is noticed only when the request is overdue, after twice its expected time plus 10 s.
 At 30 s, one silent cut would cost more than the longer requests save in the whole drain.
 
 The size follows the measured speed, from 64 KB up to 2 MB. If a cut request turns out to have delivered nothing, a

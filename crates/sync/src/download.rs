@@ -169,6 +169,7 @@ impl<T: Tablet> Syncer<T> {
         }
         let is_in_step = match decision {
             Decision::Step(step) => {
+                region.note_head(head);
                 let reaches_head = step.target.version >= head;
                 self.take_step(turn, region, step, None).await? && reaches_head
             }
@@ -269,8 +270,12 @@ impl<T: Tablet> Syncer<T> {
         let part = match region.download(&mut download, &source).await {
             Ok(part) => part,
             Err(error @ cellsync_replica::Error::Source(_)) => {
-                turn.lane().work.insert(region.name().clone(), (step, download));
-                return Err(error.into());
+                let failure = Failure::from(error);
+                // After a fault of the device's own, such as a full disk, the step begins afresh.
+                if !matches!(failure, Failure::Local(_)) {
+                    turn.lane().work.insert(region.name().clone(), (step, download));
+                }
+                return Err(failure);
             }
             Err(error @ cellsync_replica::Error::Index(_)) => return Err(error.into()),
             Err(error) => {

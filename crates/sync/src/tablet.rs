@@ -113,6 +113,9 @@ pub trait Region: Send + Sync + 'static {
     /// The version that searches cover, if they cover all of it. Quick.
     fn version(&self) -> Option<u64>;
 
+    /// Learns the cloud's newest version, before a step towards it. Quick.
+    fn note_head(&self, _head: u64) {}
+
     /// Starts a step, or takes it up again after a restart.
     fn begin(&self, step: Step) -> cellsync_replica::Result<Self::Download>;
 

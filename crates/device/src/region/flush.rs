@@ -17,10 +17,11 @@ use crate::{Result, log, sealed};
 
 /// The vectors encoded at a time, which bounds a flush's memory.
 const CHUNK_BYTES: usize = 3 << 20;
-/// A plain index takes this many times as much, since fewer chunks rewrite fewer leaves.
-const PLAIN_CHUNK_FACTOR: usize = 16;
-/// The most chunks in one commit, so that an app which runs for seconds at a time gets through any backlog.
-const COMMIT_CHUNKS: usize = 4;
+/// A plain index's chunks and commits are this many times as large, which rewrites fewer leaves.
+const PLAIN_SIZE_FACTOR: usize = 16;
+/// A commit takes in at most this many full memtables, so that an app which runs for seconds at a
+/// time gets through any backlog.
+const COMMIT_MEMTABLES: usize = 32;
 /// The fewest vectors that are worth another thread.
 const THREAD_POINTS: usize = 256;
 /// The most that is put in the memtable by an open, or when the index can't take it.
@@ -253,10 +254,8 @@ impl Region {
         self.context.compute(|| self.flush_here(index))
     }
 
-    /// How many vectors are encoded at a time.
-    fn chunk_len(&self) -> usize {
-        let factor = if self.context.is_plain { PLAIN_CHUNK_FACTOR } else { 1 };
-        (factor * CHUNK_BYTES / self.point_bytes()).max(1)
+    fn size_factor(&self) -> usize {
+        if self.context.is_plain { PLAIN_SIZE_FACTOR } else { 1 }
     }
 
     /// Brings the index up to date with the write table.
@@ -270,7 +269,8 @@ impl Region {
         let mut state = self.state();
         state.drop_ended();
         let State { table, captures, .. } = &*state;
-        let most = COMMIT_CHUNKS * self.chunk_len();
+        let most = (self.size_factor() * COMMIT_MEMTABLES)
+            .saturating_mul(self.context.tuning.max_tail_records.max(1));
         let (stale, missing) = (captures.stale.clone(), captures.missing.len().min(most));
         let mut numbers: Vec<_> =
             captures.missing[..missing].iter().copied().filter(|&n| table.is_live(n)).collect();
@@ -312,7 +312,8 @@ impl Region {
         for &key in stale {
             change.remove(0, key)?;
         }
-        for chunk in numbers.chunks(self.chunk_len()) {
+        for chunk in numbers.chunks((self.size_factor() * CHUNK_BYTES / self.point_bytes()).max(1))
+        {
             let originals: Vec<_> =
                 self.originals(chunk)?.into_iter().map(|fresh| fresh.original).collect();
             change.upsert_originals(&originals, &|id| self.point_of(id, note.flushed))?;

@@ -55,8 +55,7 @@ pub struct State {
     pub table: WriteTable,
     /// How many records the latest download leads to.
     pub target_count: Option<u64>,
-    /// Whether that download is let onto a full disk, in case it brings deletes.
-    uses_reserve: bool,
+    admission: sync::Admission,
     segments: Vec<Segment>,
     /// The serials of segments that are waiting for compaction.
     to_compact: VecDeque<u32>,

@@ -190,7 +190,7 @@ impl Region {
         let state = State {
             table,
             target_count: None,
-            uses_reserve: false,
+            admission: Default::default(),
             segments,
             to_compact,
             captures,

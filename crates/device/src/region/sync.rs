@@ -15,19 +15,48 @@ const DISK_BYTES_PER_PACK_BYTE: u64 = 3;
 /// About what staging a step takes beside its pack: a folder, the receipts, and a commit.
 const STAGING_BYTES: u64 = 64 << 10;
 
+/// How downloads are let onto a full disk. A delete must reach it, so a step that fits the reserve is
+/// downloaded even then. It is installed unless it only adds records, and no later step waits behind it.
+#[derive(Debug, Default)]
+pub(super) struct Admission {
+    /// The cloud's newest version, as far as is known.
+    head: u64,
+    /// Whether the step under way was let in on those terms.
+    uses_reserve: bool,
+    /// The head for which a step was last turned down. It isn't downloaded again.
+    refused_head: Option<u64>,
+}
+
 impl Region {
-    /// Finds room for a step. A delete must reach a tablet whose disk is full, so a step that fits the
-    /// reserve is downloaded even then. [`cellsync_sync::Region::install`] refuses it if it has none.
     fn make_room(&self, step: &Step) -> crate::Result<()> {
         let reserve = &self.context.reserve;
         let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
         let bytes = pack_bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE);
         let admitted = reserve.admit(bytes);
-        let uses_reserve = matches!(admitted, Err(Error::DiskFull))
+        let fits_reserve = matches!(admitted, Err(Error::DiskFull))
             && step.route != Route::Compare
             && reserve.could_hold(bytes)?;
-        self.state().uses_reserve = uses_reserve;
-        if uses_reserve { reserve.release_for(pack_bytes + STAGING_BYTES) } else { admitted }
+        let mut state = self.state();
+        let Admission { head, uses_reserve, refused_head } = &mut state.admission;
+        *uses_reserve = fits_reserve && *refused_head != Some(*head);
+        if !*uses_reserve {
+            return admitted;
+        }
+        drop(state);
+        reserve.release_for(pack_bytes + STAGING_BYTES)
+    }
+
+    /// Gives the whole reserve to a step that deserves it, and turns down any other.
+    fn spend_reserve_on(&self, step: &Step, part: &Part) -> crate::Result<()> {
+        let head = self.state().admission.head;
+        let held = self.cursor()?.manifest.map_or(0, |manifest| manifest.count);
+        if step.target.count > held && step.target.version >= head && !part.removes_records() {
+            self.state().admission.refused_head = Some(head);
+            // The next poll may name a step that has deletes too.
+            self.abandon();
+            return Err(Error::DiskFull);
+        }
+        self.context.reserve.release_for(u64::MAX)
     }
 }
 
@@ -68,6 +97,10 @@ impl cellsync_sync::Region for Region {
         Some(version)
     }
 
+    fn note_head(&self, head: u64) {
+        self.state().admission.head = head;
+    }
+
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
         self.make_room(&step).map_err(|error| match error {
             Error::Io(error) => error,
@@ -85,7 +118,11 @@ impl cellsync_sync::Region for Region {
     }
 
     fn admit(&self, bytes: u64) -> Result<(), LocalError> {
-        if self.state().uses_reserve { Ok(()) } else { Ok(self.context.reserve.admit(bytes)?) }
+        if self.state().admission.uses_reserve {
+            Ok(())
+        } else {
+            Ok(self.context.reserve.admit(bytes)?)
+        }
     }
 
     fn install(
@@ -93,11 +130,8 @@ impl cellsync_sync::Region for Region {
         step: &Step,
         part: Part,
     ) -> Result<cellsync_replica::Result<bool>, LocalError> {
-        if self.state().uses_reserve {
-            if !part.removes_records() {
-                return Err(Error::DiskFull.into());
-            }
-            self.context.reserve.release_for(u64::MAX)?;
+        if self.state().admission.uses_reserve {
+            self.spend_reserve_on(step, &part)?;
         }
         let is_last = part.is_last();
         Ok(Region::install(self, step, part, true)?.map(|()| is_last))

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cellsync::{Engine, Tuning};
-use cellsync_host::{Disk, MemoryDisk};
+use cellsync_host::{Disk, Fault, MemoryDisk};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -25,7 +25,7 @@ fn three_calls() -> (Arc<MemoryDisk>, PathBuf, [u64; 3]) {
     (disk, segment, sizes)
 }
 
-/// A device with captures in the index, the tail and many segments, and with some deleted.
+/// A device with captures in the index, the memtable and many segments, and with some deleted.
 fn busy_device() -> Arc<MemoryDisk> {
     let disk = MemoryDisk::new(1);
     let engine = open(&disk, &enrolled(tiny())).unwrap();
@@ -207,4 +207,43 @@ proptest! {
         let found = found(&engine);
         prop_assert!(found.is_subset(&set(10..62)) && found.len() >= 49, "{:?}", found);
     }
+}
+
+#[test]
+fn an_unreadable_sector_in_any_file_stops_no_open_add_or_delete_and_no_loss_goes_unreported() {
+    let original = busy_device();
+    for (path, _) in original.files().into_iter().filter(|(_, size)| *size > 0) {
+        let disk = original.copy(1);
+        disk.break_sector(&path, 0).unwrap();
+        let engine = open(&disk, &enrolled(tiny())).unwrap_or_else(|e| panic!("{path:?}: {e}"));
+        // The first try may be what meets the sector.
+        add(&engine, [100]).or_else(|_| add(&engine, [100])).unwrap();
+        delete(&engine, [20]).unwrap();
+        scrub(&engine);
+        engine.flush().unwrap();
+        let (kept, all) = (found(&engine), set((10..20).chain(21..62).chain([100])));
+        let is_reported =
+            path.extension() == Some("log".as_ref()) && !engine.status().damage.is_empty();
+        assert!(kept == all || (is_reported && kept.contains(&100)), "{path:?}: {kept:?}");
+    }
+}
+
+#[test]
+fn a_lost_index_of_many_captures_is_rebuilt_by_lives_that_are_each_cut_short() {
+    let (disk, options) = (MemoryDisk::new(1), enrolled(tiny()));
+    add(&open(&disk, &options).unwrap(), 0..1000).unwrap();
+    disk.remove_dir_all(Path::new(INDEXES)).unwrap();
+    let whole = disk.copy(1);
+    let before = whole.counters().changes;
+    let live = |disk| open(disk, &options).and_then(|engine| engine.maintain());
+    live(&whole).unwrap();
+    let life = (whole.counters().changes - before) * 2 / 3;
+
+    let is_rebuilt = (0..4).any(|_| {
+        disk.restart();
+        disk.inject(life, Fault::Kill);
+        live(&disk).is_ok() && !disk.is_halted()
+    });
+    disk.restart();
+    assert!(is_rebuilt && found(&open(&disk, &options).unwrap()) == set(0..1000));
 }

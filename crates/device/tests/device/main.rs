@@ -1,4 +1,4 @@
-//! A device with no cloud in reach. Tests that need one are in `cellsync-cloud`.
+//! A device with no cloud in reach. Tests that need one are in `cellsync-field`.
 
 #![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
 
@@ -6,6 +6,7 @@ mod calls;
 mod crashes;
 mod damage;
 mod fixture;
+mod listing;
 mod opening;
 mod space;
 mod threads;

@@ -1,11 +1,15 @@
 //! What goes wrong in the field, played by a real device against a real node on a virtual clock.
 
 mod bundles;
+mod failover;
 mod histories;
+mod idle;
 mod link;
 mod links;
+mod listing;
 mod months;
 mod regions;
 mod sharing;
 mod site;
 mod tablets;
+mod wipes;

@@ -25,6 +25,7 @@ use tower::ServiceExt;
 use crate::link::Link;
 
 const ADMIN_KEY: &str = "the-admin-key-of-these-tests";
+pub const SECOND: Duration = Duration::from_secs(1);
 pub const MINUTE: Duration = Duration::from_secs(60);
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -245,6 +246,14 @@ impl Tablet {
         let status = self.try_sync(60 * MINUTE).await.unwrap();
         assert!(status.complete && status.pending == 0, "{status:?}");
         status
+    }
+
+    /// Starts its upload and download loops.
+    pub fn run_in_background(&self) {
+        let engine = self.engine.clone();
+        tokio::spawn(
+            async move { tokio::join!(engine.upload_forever(), engine.download_forever()) },
+        );
     }
 
     pub fn finish_upkeep(&self) {

@@ -1,14 +1,16 @@
 //! Tablets that die, fill up, lose files or keep bad time.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use cellsync::{Engine, ErrorKind};
-use cellsync_host::{Clock, Disk, Fault, Host};
+use cellsync::{Engine, ErrorKind, Progress, Watcher};
+use cellsync_host::{Clock, Disk, Fault, Host, MemoryDisk};
 use cellsync_replica::Bundle;
-use serde_json::Value;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
 
 use crate::link::Fate;
 use crate::site::*;
@@ -225,4 +227,149 @@ async fn a_bundle_seeds_a_tablet_with_no_network_and_never_shows_a_deleted_captu
     }
     let stranger = Site::new("hold").await.tablet().await;
     assert_eq!(stranger.engine.seed(&bundle).await.unwrap_err().kind(), ErrorKind::Invalid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_from_the_cloud_reach_a_tablet_whose_disk_is_full() {
+    let site = Site::with_dim("hold", 256).await;
+    let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    tablet.add(100..300);
+    tablet.sync().await;
+    (0..5).for_each(|_| tablet.finish_upkeep());
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    let mut expected = tablet.found();
+    for (id, number, also_inserts) in [("r0", 0, false), ("t/100", 100, false), ("r1", 1, true)] {
+        assert_eq!(tablet.try_add("late", 300).unwrap_err().kind(), ErrorKind::DiskFull);
+        if also_inserts {
+            site.insert("r", 50..55).await;
+            assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::DiskFull);
+            expected.extend(50..55);
+        }
+        let version = site.delete(&[id]).await;
+        expected.remove(&number);
+        assert_eq!(tablet.sync().await.versions["r"], version);
+        assert_eq!(tablet.found(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reimaged_tablet_tells_a_retry_from_a_conflict_by_the_shared_record() {
+    let site = Site::new("share").await;
+    let first = site.tablet().await;
+    first.add(100..103);
+    first.sync().await;
+    let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
+    for is_seeded in [false, true] {
+        let tablet = Tablet::on(MemoryDisk::new(2), first.link.clone(), first.options.clone());
+        if is_seeded {
+            tablet.engine.seed(&bundle).await.unwrap()
+        } else {
+            drop(tablet.sync().await)
+        }
+        let check = |tablet: &Tablet| {
+            tablet.add([100]);
+            assert_eq!(tablet.try_add("101", 999).unwrap_err().kind(), ErrorKind::Conflict);
+            assert_eq!(tablet.engine.status().pending, 0);
+        };
+        check(&tablet);
+
+        // It still can once it has forgotten writes of its own.
+        tablet.engine.delete(&["t/none"]).unwrap();
+        tablet.sync().await;
+        for _ in 0..10 {
+            tablet.finish_upkeep();
+            tokio::time::advance(DAY).await;
+        }
+        check(&tablet.restart(|disk, _| disk.lose_power()));
+    }
+    assert_eq!(site.feed("r").await, [100, 101, 102]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_is_damaged_after_its_confirmation_is_let_go_like_any_other() {
+    let site = Site::new("hold").await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 5})).await;
+    let tablet = site.tablet().await;
+    tablet.add(100..105);
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    let logs = tablet
+        .disk
+        .files()
+        .into_iter()
+        .filter(|(path, _)| path.extension() == Some("log".as_ref()));
+    tablet.disk.flip_bit(&logs.min().unwrap().0, 300).unwrap();
+    while !tablet.engine.scrub(1 << 20).unwrap() {}
+    assert!(tablet.engine.status().damage[0].contains("the cloud has it"));
+    tablet.add(105..110);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain(105..110)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_daily_check_ends_in_an_app_that_lives_for_ten_seconds_at_a_time() {
+    let site = Site::new("hold").await;
+    // At one part a second, its 24 logs and indexes take three lives.
+    let regions = ["r", "s", "t", "u", "v", "w", "x", "z"];
+    for region in &regions[1..] {
+        site.insert(region, [777]).await;
+    }
+    let tablet = site.tablet().await;
+    site.call("PUT", "devices/t", json!({"regions": ["z"]})).await;
+    tablet.sync().await;
+    tablet.add(100..120);
+    site.call("PUT", "devices/t", json!({"regions": regions})).await;
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    let mut tablet = tablet.restart(|disk, _| {
+        let is_log = |(path, _): &(PathBuf, u64)| {
+            path.starts_with("/tablet/captures/z") && path.extension() == Some("log".as_ref())
+        };
+        disk.flip_bit(&disk.files().into_iter().filter(is_log).min().unwrap().0, 300).unwrap();
+    });
+    for life in 1.. {
+        assert!(life <= 4, "the check never gets there");
+        // Each life's calendar starts at the same moment.
+        tablet = tablet.restart(|_, options| options.tuning.scrub_interval = Duration::ZERO);
+        tokio::time::timeout(10 * SECOND, tablet.engine.maintain_forever()).await.unwrap_err();
+        if !tablet.engine.status().damage.is_empty() {
+            assert!(life > 1, "the test needs more to check");
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn seeding_shows_its_progress_and_goes_on_from_where_a_crash_stopped_it() {
+    let site = Site::new("hold").await;
+    for first in (50..110_050).step_by(10_000) {
+        site.insert("r", first..first + 10_000).await;
+    }
+    let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
+    let counts = Arc::new(Mutex::new(Vec::new()));
+    let watcher = |disk: Option<Arc<MemoryDisk>>| -> Watcher {
+        let counts = counts.clone();
+        Arc::new(move |Progress { count, target_count, .. }| {
+            assert_eq!(target_count, 110_050);
+            counts.lock().push(count);
+            disk.iter().filter(|_| count > 0).for_each(|disk| disk.inject(3, Fault::PowerLoss));
+        })
+    };
+    let tablet = site.tablet().await;
+    tablet
+        .engine
+        .seed_watched(&bundle, Some(&watcher(Some(tablet.disk.clone()))))
+        .await
+        .unwrap_err();
+    let reached = counts.lock().drain(..).next_back().unwrap();
+    assert!(reached > 0);
+
+    let tablet = tablet.restart(|_, _| {});
+    tablet.engine.seed_watched(&bundle, Some(&watcher(None))).await.unwrap();
+    let counts = counts.lock();
+    assert!(
+        counts.is_sorted() && counts[0] == reached && counts.last() == Some(&110_050),
+        "{counts:?}"
+    );
+    assert!(tablet.engine.status().complete);
 }

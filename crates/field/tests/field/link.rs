@@ -2,19 +2,24 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{Request, Response};
+use axum::http::{HeaderMap, Request, Response};
 use bytes::Bytes;
 use cellsync::{Body, Transport};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
 
 const PACKET_BYTES: usize = 1000;
+/// What a short write costs beside its data: a TLS record, and IPv6 and TCP headers for its packet
+/// and for the acknowledgement.
+const WRITE_OVERHEAD_BYTES: usize = 22 + 2 * 72;
+/// The first line, and the headers that HTTP itself adds, such as `Host`, `Date` and the length.
+const HEAD_OVERHEAD_BYTES: usize = 90;
 
 /// What befalls one request.
 pub enum Fate {
@@ -44,6 +49,20 @@ pub struct Link {
     pub silent: Mutex<Option<String>>,
     /// When each request was made, and to which URL.
     pub requests: Mutex<Vec<(Instant, String)>>,
+    /// When each upload that the node has answered set off.
+    pub uploads_that_arrived: Mutex<Vec<Instant>>,
+    /// How long the node takes over an upload that has arrived.
+    pub confirmation_time: Mutex<Duration>,
+    /// How long a proxy that passes on only whole replies waits for one, if there is such a proxy.
+    pub buffering_limit: Mutex<Option<Duration>>,
+    /// How often the tablet has dropped its connections.
+    pub reconnects: AtomicU64,
+    /// The connections made before this many reconnects lead to a lost node.
+    lost_before: AtomicU64,
+    /// All that the link has carried, with the overhead of HTTP, TLS and TCP.
+    pub wire_bytes: Arc<AtomicU64>,
+    /// The longest that a reply has kept a connection idle.
+    pub longest_silence: Arc<Mutex<Duration>>,
     /// How many processes have used it.
     pub opens: AtomicU64,
 }
@@ -65,6 +84,13 @@ impl Link {
             meddler: Mutex::new(Box::new(|_| Fate::Passes)),
             silent: Mutex::default(),
             requests: Mutex::default(),
+            uploads_that_arrived: Mutex::default(),
+            confirmation_time: Mutex::default(),
+            buffering_limit: Mutex::default(),
+            reconnects: 0.into(),
+            lost_before: 0.into(),
+            wire_bytes: Arc::default(),
+            longest_silence: Arc::default(),
             opens: 0.into(),
         })
     }
@@ -76,6 +102,17 @@ impl Link {
 
     pub fn meddle(&self, meddler: impl FnMut(&mut Request<Bytes>) -> Fate + Send + 'static) {
         *self.meddler.lock() = Box::new(meddler);
+    }
+
+    /// Silences the connections that are open now, as when a balancer's node is destroyed.
+    pub fn lose_connections(&self) {
+        self.lost_before.store(self.reconnects.load(Relaxed) + 1, Relaxed);
+    }
+
+    fn count_head(&self, headers: &HeaderMap, more: usize) {
+        let lines = headers.iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
+        let bytes = lines.sum::<usize>() + more + HEAD_OVERHEAD_BYTES + WRITE_OVERHEAD_BYTES;
+        self.wire_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     pub fn heal(&self) {
@@ -127,10 +164,15 @@ impl Transport for Link {
     async fn send(&self, mut request: Request<Bytes>) -> io::Result<Response<Body>> {
         self.requests.lock().push((Instant::now(), request.uri().to_string()));
         let (fate, (per_byte, round_trip)) = (self.meddler.lock()(&mut request), *self.pace.lock());
-        let host = request.uri().host().map(str::to_owned);
+        let (host, connection) =
+            (request.uri().host().map(str::to_owned), self.reconnects.load(Relaxed));
+        let is_silent =
+            || host == *self.silent.lock() || connection < self.lost_before.load(Relaxed);
+        let (sent, is_upload) = (Instant::now(), carries_writes(&request));
+        self.count_head(request.headers(), request.uri().path().len() + request.body().len());
         sleep(round_trip / 2).await;
         let (request_cut, reply_cut) = match fate {
-            _ if host == *self.silent.lock() => return std::future::pending().await,
+            _ if is_silent() => return std::future::pending().await,
             Fate::Passes => (usize::MAX, usize::MAX),
             Fate::RequestCut(bytes) => (bytes, 0),
             Fate::ReplyCut(bytes) => (usize::MAX, bytes),
@@ -141,19 +183,54 @@ impl Transport for Link {
             axum::body::Body::from_stream(paced(body, request_cut, per_byte, self.uplink.clone()))
         });
         let node = self.node.lock().clone();
-        let Ok(reply) = tokio::spawn(node.oneshot(request)).await?;
+        let answered = async {
+            let Ok(reply) = tokio::spawn(node.oneshot(request)).await?;
+            io::Result::Ok(reply)
+        };
+        let limit = *self.buffering_limit.lock();
+        let (mut head, body) = match limit {
+            Some(limit) => match timeout(limit, async { buffered(answered.await?).await }).await {
+                Ok(reply) => reply?.into_parts(),
+                Err(_) => return Ok(reply(504, &[], "")),
+            },
+            None => answered.await?.into_parts(),
+        };
+        let confirmation_time = *self.confirmation_time.lock();
+        if is_upload && !confirmation_time.is_zero() {
+            sleep(confirmation_time).await;
+            head.headers
+                .insert("cellsync-logging-ms", (confirmation_time.as_millis() as u64).into());
+        }
         sleep(round_trip / 2).await;
-        if host == *self.silent.lock() {
+        if is_silent() {
             return std::future::pending().await;
         }
-        let (head, body) = reply.into_parts();
-        let body = axum::body::to_bytes(body, usize::MAX).await.map_err(io::Error::other)?;
         if reply_cut == 0 {
             return Err(reset());
         }
-        Ok(Response::from_parts(
-            head,
-            paced(body, reply_cut, per_byte, self.downlink.clone()).boxed(),
-        ))
+        self.uploads_that_arrived.lock().extend(is_upload.then_some(sent));
+        self.count_head(&head.headers, 0);
+
+        let (air, wire_bytes) = (self.downlink.clone(), self.wire_bytes.clone());
+        let (silence, mut heard, mut left) = (self.longest_silence.clone(), sent, reply_cut);
+        let body = body.into_data_stream().map_err(io::Error::other).map_ok(move |chunk| {
+            wire_bytes.fetch_add((chunk.len() + WRITE_OVERHEAD_BYTES) as u64, Relaxed);
+            let mut silence = silence.lock();
+            *silence = std::mem::replace(&mut heard, Instant::now()).elapsed().max(*silence);
+            let cut = left;
+            left = left.saturating_sub(chunk.len());
+            paced(chunk, cut, per_byte, air.clone())
+        });
+        Ok(Response::from_parts(head, body.try_flatten().boxed()))
     }
+
+    fn reconnect(&self) {
+        self.reconnects.fetch_add(1, Relaxed);
+    }
+}
+
+async fn buffered(reply: Response<axum::body::Body>) -> io::Result<Response<axum::body::Body>> {
+    let (head, body) = reply.into_parts();
+    let body = axum::body::to_bytes(body, usize::MAX).await.map_err(io::Error::other)?;
+    Ok(Response::from_parts(head, body.into()))
 }

@@ -12,6 +12,7 @@ use crate::site::*;
 async fn a_tablet_searches_all_its_regions_and_writes_to_the_first() {
     let site = Site::new("hold").await;
     site.insert("s", 500..520).await;
+    site.call("PUT", "regions/empty", json!({})).await;
     let (tablet, token) = (site.tablet().await, site.token("t", &["s", "r", "empty"]).await);
     let tablet = tablet.restart(|_, options| options.token = Some(token));
     tablet.add(100..103);

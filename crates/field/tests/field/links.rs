@@ -14,8 +14,6 @@ use tokio::time::{Instant, sleep};
 use crate::link::{Fate, carries_writes, reply};
 use crate::site::*;
 
-const SECOND: Duration = Duration::from_secs(1);
-
 #[tokio::test(start_paused = true)]
 async fn fifty_lost_replies_leave_one_copy() {
     let site = Site::new("share").await;
@@ -102,8 +100,7 @@ async fn draining_for(site: &Site, time: Duration) -> Tablet {
     });
     tablet.add(100..3100);
     tablet.link.throttle();
-    let engine = tablet.engine.clone();
-    tokio::spawn(async move { tokio::join!(engine.upload_forever(), engine.download_forever()) });
+    tablet.run_in_background();
     sleep(time).await;
     tablet
 }
@@ -131,7 +128,7 @@ async fn a_node_that_goes_silent_in_mid_upload_is_soon_left() {
     }
     waits.sort();
     println!("from {:?} to {:?}, median {:?}", waits[0], waits[31], waits[16]);
-    assert!(waits[31] < 12 * SECOND, "{waits:?}");
+    assert!(waits[31] < 5 * SECOND, "{waits:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -158,8 +155,7 @@ async fn retry_after_is_honoured_and_a_link_that_returns_is_used_at_once() {
 
     tablet.link.meddle(|_| Fate::RequestCut(0));
     tablet.add([100]);
-    let engine = tablet.engine.clone();
-    tokio::spawn(async move { tokio::join!(engine.upload_forever(), engine.download_forever()) });
+    tablet.run_in_background();
     sleep(10 * MINUTE).await;
     tablet.link.heal();
     sleep(2 * SECOND).await;

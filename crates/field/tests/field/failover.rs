@@ -1,0 +1,85 @@
+//! Nodes that are lost behind a balancer, which gives the tablet one URL for all of them.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::link::{Fate, reply};
+use crate::site::*;
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_lost_behind_one_url_stalls_a_drain_for_under_five_seconds() {
+    let mut stalls = Vec::new();
+    for quarter_seconds in 60..76 {
+        let site = Site::with_dim("hold", 384).await;
+        let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+        tablet.add(100..1100);
+        tablet.link.throttle();
+        tablet.run_in_background();
+        sleep(SECOND * quarter_seconds / 4).await;
+        let lost = Instant::now();
+        tablet.link.lose_connections();
+        sleep(30 * SECOND).await;
+        tablet.sync().await;
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..1100));
+        let uploads = tablet.link.uploads_that_arrived.lock();
+        stalls.push(*uploads.iter().find(|&&sent| sent >= lost).unwrap() - lost);
+    }
+    stalls.sort();
+    println!("from {:?} to {:?}", stalls[0], stalls[15]);
+    assert!(stalls[15] < 5 * SECOND, "{stalls:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_over_a_connection_to_a_lost_node_takes_under_five_seconds() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    site.delete(&["r0"]).await;
+    tablet.add([100]);
+    tablet.link.lose_connections();
+    tablet.try_sync(5 * SECOND).await.unwrap();
+    assert_eq!((tablet.found(), site.feed("r").await), (set((1..50).chain([100])), vec![100]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_to_a_node_that_has_lost_its_store_is_not_used_again() {
+    for status in [500, 502, 503, 504] {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        let link = std::sync::Arc::downgrade(&tablet.link);
+        tablet.link.meddle(move |_| match link.upgrade().unwrap().reconnects.load(Relaxed) {
+            0 => Fate::Answered(reply(status, &[], r#"{"error": {"message": "no store"}}"#)),
+            _ => Fate::Passes,
+        });
+        tablet.try_sync(SECOND).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cloud_that_is_slow_to_confirm_is_not_sent_everything_twice() {
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    tablet.add(100..2100);
+    tablet.link.throttle();
+    *tablet.link.confirmation_time.lock() = Duration::from_secs(4);
+    let sent = tablet.sync().await.sent_bytes;
+    assert!(sent < 2000 * 1400, "{sent} bytes were sent");
+}
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn the_link_stays_full_while_confirmations_take_a_second() {
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    tablet.add(100..6100);
+    tablet.link.throttle();
+    *tablet.link.confirmation_time.lock() = SECOND;
+    let started = Instant::now();
+    let sent = tablet.sync().await.sent_bytes;
+    let used = sent as f64 / 25_000.0 / started.elapsed().as_secs_f64();
+    assert!(used > 0.96 && sent < 6000 * 1330, "{sent} bytes used {used} of the link");
+}

@@ -1,0 +1,111 @@
+//! A tablet that is online with nothing to do. The times here are virtual.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use cellsync_protocol::routes::FEATURES_HEADER;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::link::Fate;
+use crate::site::*;
+
+/// A tablet of these regions that has been syncing by itself for a minute.
+async fn online(site: &Site, regions: &[&str], prepare: impl FnOnce(&Tablet)) -> Tablet {
+    let tablet = site.tablet().await;
+    let token = site.token("t", regions).await;
+    let tablet = tablet.restart(|_, options| options.token = Some(token));
+    tablet.link.throttle();
+    prepare(&tablet);
+    tablet.run_in_background();
+    sleep(MINUTE).await;
+    tablet
+}
+
+/// Deletes a record of each of ten minutes, and gives the longest that one took to reach the tablet.
+async fn slowest_delete(site: &Site, tablet: &Tablet) -> Duration {
+    let mut slowest = Duration::ZERO;
+    for number in 0..10 {
+        sleep(SECOND * (7 + 83 * number as u32)).await;
+        site.delete(&[&format!("r{number}")]).await;
+        let deleted = Instant::now();
+        while tablet.found().contains(&number) {
+            assert!(deleted.elapsed() < 2 * MINUTE, "the delete never arrives");
+            sleep(SECOND / 20).await;
+        }
+        slowest = slowest.max(deleted.elapsed());
+    }
+    slowest
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unchanged_region_costs_under_half_a_megabyte_a_day_and_a_delete_takes_under_two_seconds()
+ {
+    let site = Site::new("hold").await;
+    let tablet = online(&site, &["r"], |_| {}).await;
+    let before = tablet.link.wire_bytes.load(Relaxed);
+    sleep(DAY / 4).await;
+    let bytes = 4 * (tablet.link.wire_bytes.load(Relaxed) - before);
+    let slowest = slowest_delete(&site, &tablet).await;
+    println!("{bytes} bytes a day; a delete takes {slowest:?} at most");
+    assert!(bytes < 500_000 && slowest < 2 * SECOND);
+    assert!(*tablet.link.longest_silence.lock() < 55 * SECOND);
+    assert_eq!(tablet.engine.status().last_error, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_sync_or_other_region_waits_behind_a_held_poll() {
+    let site = Site::new("share").await;
+    site.insert("s", 200..210).await;
+    let tablet = online(&site, &["s", "r"], |_| {}).await;
+    assert!(slowest_delete(&site, &tablet).await < 2 * SECOND);
+    tablet.add([300]);
+    sleep(2 * SECOND).await;
+    assert_eq!((site.feed("s").await, tablet.engine.status().pending), (vec![300], 0));
+    tablet.try_sync(2 * SECOND).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reassignment_and_a_revocation_end_a_held_poll() {
+    let site = Site::new("hold").await;
+    site.insert("s", 200..210).await;
+    let tablet = online(&site, &["r"], |_| {}).await;
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    sleep(5 * SECOND).await;
+    assert_eq!(tablet.found(), set(200..210));
+    sleep(2 * MINUTE).await;
+    site.call("DELETE", "devices/t", json!({})).await;
+    sleep(5 * SECOND).await;
+    assert!(tablet.engine.status().revoked);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cloud_that_holds_no_poll_is_asked_every_five_seconds() {
+    let site = Site::new("hold").await;
+    let as_of_old = |tablet: &Tablet| {
+        tablet.link.meddle(|request| {
+            request.headers_mut().remove(FEATURES_HEADER);
+            Fate::Passes
+        });
+    };
+    let tablet = online(&site, &["r"], as_of_old).await;
+    let before = tablet.link.requests.lock().len();
+    sleep(10 * MINUTE).await;
+    assert!((100..140).contains(&(tablet.link.requests.lock().len() - before)));
+    assert!(slowest_delete(&site, &tablet).await < 9 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn holds_fit_a_proxy_that_buffers_replies_and_soon_gives_up() {
+    for limit in [60, 30, 15] {
+        let site = Site::new("hold").await;
+        let buffer = |tablet: &Tablet| *tablet.link.buffering_limit.lock() = Some(limit * SECOND);
+        let tablet = online(&site, &["r"], buffer).await;
+        sleep(MINUTE).await;
+        let before = tablet.link.requests.lock().len();
+        sleep(30 * MINUTE).await;
+        assert!(tablet.link.requests.lock().len() - before < 3600 / limit as usize);
+        assert_eq!(tablet.engine.status().last_error, None);
+        assert!(slowest_delete(&site, &tablet).await < 2 * SECOND, "{limit}");
+    }
+}

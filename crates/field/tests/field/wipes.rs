@@ -1,0 +1,118 @@
+//! Tablets whose token is revoked, with or without an order to wipe.
+
+use std::path::Path;
+
+use cellsync::{Bundle, ErrorKind};
+use cellsync_host::{Disk, Fault};
+use serde_json::Value;
+
+use crate::link::{Fate, reply};
+use crate::site::*;
+
+/// A tablet with 50 records, 20 confirmed captures and 3 pending ones.
+async fn in_use(site: &Site) -> Tablet {
+    let tablet = site.tablet().await;
+    tablet.add(7_000_100..7_000_120);
+    tablet.sync().await;
+    tablet.add(7_000_200..7_000_203);
+    tablet.finish_upkeep();
+    tablet
+}
+
+fn has_bytes(tablet: &Tablet, text: &str) -> bool {
+    tablet.disk.files().into_iter().any(|(path, size)| {
+        let bytes = tablet.disk.open(&path).unwrap().map(0..size).unwrap();
+        bytes.windows(text.len()).any(|window| window == text.as_bytes())
+    })
+}
+
+fn assert_wiped(tablet: &Tablet, story: &str) {
+    let status = tablet.engine.status();
+    assert!(status.revoked && status.wiped && status.versions.is_empty(), "{story}: {status:?}");
+    assert_eq!((tablet.found(), status.pending), (set(7_000_200..7_000_203), 3), "{story}");
+    assert!(has_bytes(tablet, "7000200") && !has_bytes(tablet, "70001"), "{story}");
+    assert!(!has_bytes(tablet, "r49"), "{story}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_leaves_only_unconfirmed_captures_which_a_new_token_delivers() {
+    for mode in ["hold", "share"] {
+        let site = Site::new(mode).await;
+        let tablet = in_use(&site).await;
+        assert!(has_bytes(&tablet, "70001") && has_bytes(&tablet, "r49"));
+        let bundle =
+            Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
+        site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+        assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::Cloud);
+        assert_wiped(&tablet, mode);
+
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        tablet.engine.seed(&bundle).await.unwrap();
+        assert_wiped(&tablet, mode);
+
+        let token = site.token("t", &["r"]).await;
+        let tablet = tablet.restart(|_, options| options.token = Some(token));
+        let status = tablet.sync().await;
+        assert!(!status.revoked && !status.wiped);
+        assert_eq!(
+            site.feed("r").await,
+            Vec::from_iter((7_000_100..7_000_120).chain(7_000_200..7_000_203))
+        );
+        assert_eq!(tablet.found().len(), if mode == "hold" { 53 } else { 73 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_at_any_point_of_a_wipe_leaves_it_undone_or_done() {
+    let site = Site::new("hold").await;
+    let original = in_use(&site).await;
+    let everything = original.found();
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    for fault in [Fault::PowerLoss, Fault::Kill, Fault::Error, Fault::SyncError] {
+        for after in 0.. {
+            let (tablet, story) =
+                (original.copy(after), format!("{fault:?} after {after} changes"));
+            tablet.disk.inject(after, fault);
+            tablet.try_sync(MINUTE).await.unwrap_err();
+            if tablet.disk.counters().faults == 0 {
+                break;
+            }
+            let tablet = tablet.restart(|disk, _| disk.lose_power());
+            if tablet.found() == everything {
+                tablet.try_sync(MINUTE).await.unwrap_err();
+            }
+            assert_wiped(&tablet, &story);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_does_not_stop_a_wipe() {
+    let site = Site::new("hold").await;
+    let tablet = in_use(&site).await;
+    tablet.disk.remove_file(Path::new("/tablet/reserve")).unwrap();
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert_wiped(&tablet, "on a full disk");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_bare_refusal_erases_anything_and_the_status_remembers_it() {
+    let site = Site::new("hold").await;
+    let tablet = in_use(&site).await;
+    let (everything, last_sync_ms) = (tablet.found(), tablet.engine.status().last_sync_ms);
+    assert!(last_sync_ms.is_some());
+
+    tablet.link.meddle(|_| Fate::Answered(reply(401, &[], "<html>wipe</html>")));
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert!(!tablet.engine.status().revoked);
+
+    tablet.link.heal();
+    site.call("DELETE", "devices/t", Value::Null).await;
+    assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::Cloud);
+    let tablet = tablet.restart(|disk, _| disk.lose_power());
+    let status = tablet.engine.status();
+    assert_eq!((status.revoked, status.wiped, status.last_sync_ms), (true, false, last_sync_ms));
+    assert_eq!(tablet.found(), everything);
+}

@@ -16,6 +16,9 @@ use bytes::Bytes;
 /// The least that the page cache reads, and so loses to one bad sector.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
+/// The size and the alignment of a huge page.
+pub const HUGE_PAGE_BYTES: u64 = 2 << 20;
+
 /// Whether the disk refused to read or write a sector.
 pub fn is_unreadable(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::EIO)
@@ -100,7 +103,7 @@ pub trait File: Debug + Send + Sync {
     ///
     /// A page that the disk refuses to read shows as zeros, so they need a checksum.
     fn map(&self, range: Range<u64>) -> io::Result<Bytes>;
-    /// Says how large the file will grow, so that one mapping can serve it until then.
+    /// Says how large the file will grow, so that one mapping serves it, and it lies in few pieces.
     fn expect_size(&self, _bytes: u64) {}
     /// Stops counting against the process's limit of open files, until the next write. Call it
     /// only when all is synced. From then on the file must keep its name; lent bytes stay valid.
@@ -123,7 +126,7 @@ pub trait File: Debug + Send + Sync {
 pub enum Advice {
     /// Searches will read this: load and map it now, so that they take no page faults.
     Warm,
-    /// Like `Warm`, in huge pages if there are any. It can take milliseconds for each.
+    /// Like `Warm`, for a range that is one huge page. It can take milliseconds.
     Hot,
     /// This was read or written in passing: free its memory, except where it has been mapped.
     Passed,

@@ -58,6 +58,10 @@ thread_local! {
     static BLOCKS_APART: Cell<i64> = const { Cell::new(0) };
 }
 
+fn blocks_read() -> i64 {
+    system::blocks_read() - BLOCKS_APART.get()
+}
+
 /// How many bytes all of this process's [`Paging`]s have seen read from the disk.
 pub fn paged_bytes() -> u64 {
     PAGED_BYTES.load(Relaxed)
@@ -73,7 +77,7 @@ pub struct Paging {
 impl Paging {
     /// Begins a round of work, such as a search, and says whether recent ones read from the disk.
     pub fn is_likely(&mut self) -> bool {
-        let now = system::blocks_read() - BLOCKS_APART.get();
+        let now = blocks_read();
         let before = std::mem::replace(&mut self.blocks_read, now);
         self.end_round(now - before);
         self.rounds_left > 0
@@ -82,9 +86,9 @@ impl Paging {
     /// Runs a round of `work` on bytes that may be on the disk while all others are in memory. It
     /// is told whether recent rounds read from the disk, and no other `Paging` sees what it reads.
     pub fn apart<T>(&mut self, work: impl FnOnce(bool) -> T) -> T {
-        let before = system::blocks_read();
+        let before = blocks_read();
         let outcome = work(self.rounds_left > 0);
-        let blocks = system::blocks_read() - before;
+        let blocks = blocks_read() - before;
         BLOCKS_APART.set(BLOCKS_APART.get() + blocks);
         self.end_round(blocks);
         outcome

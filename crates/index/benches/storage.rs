@@ -34,6 +34,9 @@ struct Options {
     /// A .npy file of float32 queries, for the tasks that search beside other work.
     #[arg(long, global = true)]
     queries: Option<PathBuf>,
+    /// Milliseconds between those searches.
+    #[arg(long, global = true, default_value_t = 1)]
+    pause_ms: u64,
     /// Passed by `cargo bench`.
     #[arg(long, global = true, hide = true)]
     bench: bool,
@@ -73,10 +76,11 @@ enum Task {
 
 fn main() -> Result<()> {
     cellsync_host::return_freed_memory();
-    let Options { index: dir, task, queries, .. } = Options::parse();
+    let Options { index: dir, task, queries, pause_ms, .. } = Options::parse();
     let mut index = measure("open", &dir, || open(&dir))?;
     let rng = &mut ChaCha8Rng::seed_from_u64(index.snapshot().note().len() as u64);
-    let searches = |index: &Index| Searches::new(index, queries.as_deref());
+    let searches =
+        |index: &Index| Searches::new(index, queries.as_deref(), Duration::from_millis(pause_ms));
     if matches!(task, Task::Start) {
         return time_start(searches(&index)?, &mut index, &dir);
     }
@@ -257,14 +261,15 @@ fn time_filters(snapshot: &Snapshot, rng: &mut ChaCha8Rng) -> Result<()> {
     Ok(())
 }
 
-/// Searches on a thread of their own, a millisecond apart, in the latest commit that they were shown.
+/// Searches on a thread of their own, in the latest commit that they were shown.
 struct Searches {
     queries: Vec<Vec<f32>>,
+    pause: Duration,
     current: Mutex<Snapshot>,
 }
 
 impl Searches {
-    fn new(index: &Index, queries: Option<&Path>) -> Result<Searches> {
+    fn new(index: &Index, queries: Option<&Path>, pause: Duration) -> Result<Searches> {
         let (snapshot, path) = (index.snapshot(), queries.context("--queries is needed")?);
         let (space, bytes) = (snapshot.anchors().space(), std::fs::read(path)?);
         let project = |vector| {
@@ -273,7 +278,7 @@ impl Searches {
         };
         let values = npyz::NpyFile::new(&bytes[..])?.into_vec::<f32>()?;
         let queries = values.chunks(space.dim()).map(project).collect::<Result<_, _>>()?;
-        Ok(Searches { queries, current: Mutex::new(snapshot) })
+        Ok(Searches { queries, pause, current: Mutex::new(snapshot) })
     }
 
     fn show(&self, index: &Index) {
@@ -315,7 +320,7 @@ impl Searches {
             let point = &self.queries[rng.random_range(0..self.queries.len())];
             let snapshot = self.current.lock().expect("no thread panics").clone();
             times.push(timed(|| search(&[&snapshot], Query { point, k: 10, filter: None })));
-            std::thread::sleep(Duration::from_millis(1));
+            std::thread::sleep(self.pause);
         }
         let read = (proc_number("thread-self/io", "read_bytes:")? - read_before) / 1e3;
         let huge = proc_number("self/smaps_rollup", "FilePmdMapped:")? / 1024.0;

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use memmap2::MmapOptions;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
 
 // The bindings to some C libraries, such as Android's, lack these.
 const MADV_POPULATE_READ: i32 = 22;
@@ -26,15 +26,26 @@ pub fn evict(file: &fs::File, range: Range<u64>) {
     let _ = fadvise(file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
 }
 
-/// Loads whatever of `range` is not cached at all as huge pages, where the file system has them.
+/// Asks for `range` to lie in one piece on the disk, if there is ample room. ext4 reads a huge page
+/// that doesn't a block at a time.
+pub fn preallocate(file: &fs::File, range: Range<u64>) {
+    const AMPLE_BYTES: u64 = 256 << 20;
+    if fstatvfs(file).is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) > AMPLE_BYTES) {
+        let _ = fallocate(file, FallocateFlags::KEEP_SIZE, range.start, range.end - range.start);
+    }
+}
+
+/// Loads `range` as one huge page, if none of it is cached and the file system has them.
 #[allow(unsafe_code)]
 pub fn load_huge(file: &fs::File, range: Range<u64>) -> io::Result<()> {
     let len = (range.end - range.start) as usize;
     // SAFETY: the range is inside the file and unchanging, like any that `File::map` hands out.
     let mapping = unsafe { MmapOptions::new().offset(range.start).len(len).map(file)? };
     // This advice can't be on the mapping that searches use: each fault would read 2 MB.
-    let advice = [libc::MADV_HUGEPAGE, libc::MADV_RANDOM, MADV_POPULATE_READ];
-    advice.into_iter().try_for_each(|advice| super::advise_memory(&mapping, advice))
+    super::advise_memory(&mapping, libc::MADV_HUGEPAGE)?;
+    super::advise_memory(&mapping, libc::MADV_RANDOM)?;
+    // If no huge page is free, each further fault would be a request of its own.
+    super::advise_memory(&mapping[..1], MADV_POPULATE_READ)
 }
 
 /// Copies mapped small pages into huge ones.

@@ -8,10 +8,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellsync_host::{Advice, paged_bytes};
+use cellsync_host::{Advice, HUGE_PAGE_BYTES, paged_bytes};
 
 use super::kind::Stream;
-use super::segment_files::{HUGE_PAGE_BYTES, SegmentFiles};
+use super::segment_files::SegmentFiles;
 
 /// What searches read, the most valuable first. A search reads ten times as many pages of leaves
 /// as of codes, and ten times as many codes as texts.
@@ -23,8 +23,8 @@ const SEARCHED: [Stream; 6] = {
 const HOT_STREAMS: usize = 4;
 /// Memory left out of the plan, for the program and for all that passes through.
 const SLACK_BYTES: u64 = 24 << 20;
-/// How much may pass through the cache between two touches.
-const TOUCH_EVERY_BYTES: u64 = 4 << 20;
+/// How much may pass through the cache between two reviews, when memory is tight.
+const REVIEW_EVERY_BYTES: u64 = 4 << 20;
 /// If searches read this much from the disk, something else may have taken the memory.
 const MOST_PAGED_BYTES: u64 = 40 << 20;
 /// With this much memory to spare, touching is not worth its time.
@@ -45,6 +45,10 @@ impl Extent {
         self.end - self.start
     }
 
+    fn is_hot(&self) -> bool {
+        self.rank < HOT_STREAMS
+    }
+
     fn is_whole(&self) -> bool {
         self.len() == HUGE_PAGE_BYTES
     }
@@ -59,23 +63,56 @@ impl Extent {
     }
 }
 
+/// What should be in memory.
+#[derive(Debug, Default)]
+struct Plan {
+    /// The most valuable first.
+    extents: Vec<Extent>,
+    /// How many of the first are kept.
+    kept: usize,
+    /// The memory that those leave for all else, if it has a limit that matters.
+    spare_bytes: Option<u64>,
+    is_tight: bool,
+}
+
+impl Plan {
+    /// Takes as many of the `searched` extents as fit in a page cache of `limit` bytes.
+    fn new(mut searched: Vec<Extent>, limit: Option<u64>) -> Plan {
+        let bytes = |extents: &[Extent]| extents.iter().map(Extent::len).sum::<u64>();
+        let room = limit.map_or(u64::MAX, |limit| limit.saturating_sub(SLACK_BYTES));
+        let is_tight = room < bytes(&searched) + AMPLE_BYTES;
+        // When most of it can't stay, searches would soon evict whatever was loaded for them.
+        let hot = bytes(&searched[..searched.partition_point(Extent::is_hot)]);
+        let (mut planned, most) = (0, if room < hot / 2 { 0 } else { room });
+        let fits = |extent: &&Extent| {
+            planned += extent.len();
+            planned <= most
+        };
+        let fitting = searched.iter().take_while(fits).count();
+        let whole_ranks = searched.get(fitting).map_or(SEARCHED.len(), |left_out| left_out.rank);
+        let kept = searched.partition_point(|extent| extent.rank < whole_ranks);
+        searched.truncate(fitting);
+        let spare_bytes = limit.map(|limit| limit - bytes(&searched[..kept]));
+        Plan { extents: searched, kept, spare_bytes, is_tight }
+    }
+
+    /// The least valuable first, since what is touched first is evicted first.
+    fn kept(&self) -> impl Iterator<Item = &Extent> {
+        self.extents[..self.kept].iter().rev()
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Cache {
-    plan: Vec<Extent>,
-    /// How many of the plan's first extents are kept.
-    kept: usize,
-    /// The memory that those leave for all else.
-    spare_bytes: u64,
-    /// [`paged_bytes`] at the last touch.
-    paged_bytes: u64,
+    plan: Plan,
     /// The part of the plan that is yet to be warmed.
     cold: BTreeSet<Extent>,
     /// Each segment file's size at the last review, if there was one.
     sizes: Option<BTreeMap<u32, u64>>,
-    /// What the page cache could hold then, if it matters.
-    limit: Option<u64>,
-    is_tight: bool,
+    /// What the writer has read and written since then.
     passed_bytes: u64,
+    /// [`paged_bytes`] at that time.
+    paged_bytes: u64,
 }
 
 impl Cache {
@@ -86,28 +123,16 @@ impl Cache {
         cache_bytes: impl FnOnce() -> u64,
         are_searches_paging: bool,
     ) {
-        let mut plan = searched_extents(segments);
-        let total: u64 = plan.iter().map(Extent::len).sum();
-        self.limit = (total >= HUGE_PAGE_BYTES).then(cache_bytes).filter(|&bytes| bytes < u64::MAX);
-        let room = self.limit.map_or(u64::MAX, |limit| limit.saturating_sub(SLACK_BYTES));
-        // When most of it can't stay, searches would soon evict whatever was loaded for them.
-        let hot: u64 = plan.iter().filter(|one| one.rank < HOT_STREAMS).map(Extent::len).sum();
-        let (mut planned, most) = (0, if room < hot / 2 { 0 } else { room });
-        let first_left_out = plan.iter().position(|extent| {
-            planned += extent.len();
-            planned > most
-        });
-        self.kept = first_left_out
-            .map_or(plan.len(), |first| plan.partition_point(|one| one.rank < plan[first].rank));
-        plan.truncate(first_left_out.unwrap_or(usize::MAX));
-        let kept_bytes: u64 = plan[..self.kept].iter().map(Extent::len).sum();
-        self.spare_bytes = (room - kept_bytes).saturating_add(SLACK_BYTES);
-        let is_tight = room < total + AMPLE_BYTES;
+        let searched = searched_extents(segments);
+        let is_large = searched.iter().map(Extent::len).sum::<u64>() >= HUGE_PAGE_BYTES;
+        let limit = is_large.then(cache_bytes).filter(|&bytes| bytes < u64::MAX);
+        let old = std::mem::replace(&mut self.plan, Plan::new(searched, limit));
+        self.plan.is_tight |= are_searches_paging;
 
-        let was_warm: BTreeSet<_> =
-            self.plan.iter().filter(|old| !self.cold.contains(old)).collect();
         let mut cold = BTreeSet::new();
-        for extent in plan.iter().filter(|extent| !was_warm.contains(extent)) {
+        let was_warm =
+            |extent| old.extents.binary_search(extent).is_ok() && !self.cold.contains(extent);
+        for extent in self.plan.extents.iter().filter(|extent| !was_warm(extent)) {
             let old_size =
                 self.sizes.as_ref().map(|sizes| *sizes.get(&extent.segment).unwrap_or(&0));
             let first_new = old_size.filter(|&size| size < extent.end);
@@ -117,39 +142,37 @@ impl Cache {
                 cold.insert(*extent);
             }
         }
-        self.sizes = Some(SEARCHED.into_iter().flat_map(|stream| segments.of(stream)).collect());
-        (self.plan, self.cold, self.is_tight) = (plan, cold, is_tight || are_searches_paging);
-        self.touch(segments);
-    }
-
-    /// Notes that `bytes` were read or written.
-    pub fn pass(&mut self, bytes: u64, segments: &SegmentFiles) {
-        self.passed_bytes += bytes;
-        if self.passed_bytes >= TOUCH_EVERY_BYTES {
-            self.touch(segments);
+        // Left to itself, the kernel would as soon evict codes as the payloads that no longer fit.
+        let is_left_out = |extent: &&Extent| self.plan.extents.last() < Some(*extent);
+        for extent in old.extents.iter().filter(is_left_out).filter(|extent| !extent.is_hot()) {
+            extent.advise(segments, extent.start, Advice::Cold);
         }
-    }
-
-    /// Evicts the tables, and touches what is kept. What is touched first would be evicted first.
-    fn touch(&mut self, segments: &SegmentFiles) {
-        (self.passed_bytes, self.paged_bytes) = (0, paged_bytes());
-        if self.is_tight {
+        if self.plan.is_tight {
             for (segment, size) in segments.of(Stream::Tables) {
                 segments.file(segment).inspect(|file| file.advise(0..size, Advice::Cold));
             }
-            let kept = self.plan[..self.kept].iter().rev();
-            self.cold.extend(kept.filter(|extent| !extent.touch(segments)));
+            cold.extend(self.plan.kept().filter(|extent| !extent.touch(segments)));
         }
+        self.sizes = Some(SEARCHED.into_iter().flat_map(|stream| segments.of(stream)).collect());
+        (self.cold, self.passed_bytes, self.paged_bytes) = (cold, 0, paged_bytes());
+    }
+
+    /// Notes that the writer has read or written `bytes`, and says whether a review is due.
+    pub fn pass(&mut self, bytes: u64) -> bool {
+        self.passed_bytes += bytes;
+        self.passed_bytes >= if self.plan.is_tight { REVIEW_EVERY_BYTES } else { AMPLE_BYTES / 2 }
     }
 
     /// Whether searches have read so much from the disk that what is kept may be evicted next.
     pub fn is_threatened(&self) -> bool {
-        let allowed = (self.spare_bytes / 2).min(MOST_PAGED_BYTES);
-        self.limit.is_some() && paged_bytes() - self.paged_bytes > allowed
+        let paged = paged_bytes() - self.paged_bytes;
+        self.plan
+            .spare_bytes
+            .is_some_and(|spare| paged > (spare / 2).clamp(REVIEW_EVERY_BYTES, MOST_PAGED_BYTES))
     }
 
     pub fn is_starved(&self) -> bool {
-        self.limit.is_some() && self.plan.is_empty()
+        self.plan.spare_bytes.is_some() && self.plan.extents.is_empty()
     }
 
     pub fn is_cold(&self) -> bool {
@@ -161,8 +184,8 @@ impl Cache {
         let Some(extent) = self.cold.pop_first() else { return };
         let advice = if extent.is_whole() { Advice::Hot } else { Advice::Warm };
         extent.advise(segments, extent.start, advice);
-        if self.cold.is_empty() && self.is_tight {
-            self.plan[..self.kept].iter().rev().for_each(|extent| _ = extent.touch(segments));
+        if self.cold.is_empty() && self.plan.is_tight {
+            self.plan.kept().for_each(|extent| _ = extent.touch(segments));
         }
     }
 }
@@ -178,4 +201,31 @@ fn searched_extents(segments: &SegmentFiles) -> Vec<Extent> {
         }
     }
     extents
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// How many MiB are planned and kept, of 8 brief, 2 of anchors, 220 of leaves, 600 of codes,
+    /// 150 of texts and 100 of filters.
+    fn planned_and_kept(limit_mib: u64) -> (usize, usize) {
+        let ranks = [8, 2, 220, 600, 150, 100].into_iter().enumerate();
+        let extents = ranks.flat_map(|(rank, count)| {
+            (0..count).map(move |segment| Extent { rank, segment, start: 0, end: MIB })
+        });
+        let plan = Plan::new(extents.collect(), Some(limit_mib * MIB + SLACK_BYTES));
+        (plan.extents.len(), plan.kept)
+    }
+
+    #[test]
+    fn whole_streams_are_kept_by_rank_and_nothing_is_loaded_when_little_fits() {
+        assert_eq!(planned_and_kept(2000), (1080, 1080));
+        assert_eq!(planned_and_kept(1000), (1000, 980));
+        assert_eq!(planned_and_kept(900), (900, 830));
+        assert_eq!(planned_and_kept(450), (450, 230));
+        assert_eq!(planned_and_kept(400), (0, 0));
+    }
 }

@@ -14,7 +14,6 @@ use super::{FORMAT, Location};
 
 /// Blobs start on cache lines. A segment file's header takes the first.
 pub(super) const ALIGNMENT: u64 = 64;
-pub(super) const HUGE_PAGE_BYTES: u64 = 2 << 20;
 const MAGIC: &[u8] = b"cellsync volume\n";
 const LEAST_LIMIT_BYTES: u64 = 256 << 10;
 const MOST_LIMIT_BYTES: u64 = 16 << 20;

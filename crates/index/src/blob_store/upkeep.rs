@@ -120,7 +120,9 @@ impl BlobStore {
 
     /// Notes that about `bytes` were read that searches don't need.
     pub fn pass(&mut self, bytes: usize) {
-        self.cache.pass(bytes as u64, &self.segments);
+        if self.cache.pass(bytes as u64) {
+            self.review_cache(false);
+        }
     }
 
     /// Whether [`BlobStore::warm`] has anything to do.

@@ -1,12 +1,14 @@
 //! Reading records by row, and asking the disk for them ahead of time.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use cellsync_codec::Record;
 use cellsync_host::{Paging, fetch, fetch_all};
 use cellsync_kernels::prefetch;
 
 use super::{FETCH_GAP_BYTES, Records, Row, StoredRecord};
+
+const VISITED_AT_ONCE: usize = 256;
 
 impl Records {
     /// Where a row's code lies, found without touching the disk. The bytes are not checked.
@@ -64,12 +66,25 @@ impl Records {
         PAGING.with_borrow_mut(|paging| paging.apart(read))
     }
 
-    /// [`Records::checked`] for each of `rows`, without a copy.
+    /// [`Records::checked`] for each of `rows`, without a copy. It asks the disk for many at once.
     pub fn visit(&self, rows: impl Iterator<Item = Row>, mut visit: impl FnMut(Row, Record<'_>)) {
-        let mut buffer = Vec::new();
-        for row in rows {
-            self.read(row, &mut buffer).inspect(|&record| visit(row, record));
+        thread_local!(static PAGING: Cell<Paging> = Cell::default());
+        let (mut rows, mut buffer, mut paging) = (rows.peekable(), Vec::new(), PAGING.take());
+        while rows.peek().is_some() {
+            let batch: Vec<Row> = rows.by_ref().take(VISITED_AT_ONCE).collect();
+            paging.apart(|is_paging| {
+                if is_paging {
+                    let parts = batch
+                        .iter()
+                        .flat_map(|&row| [self.code(row), self.pages.texts_around(row)]);
+                    fetch_all(parts.flatten(), FETCH_GAP_BYTES);
+                }
+                for row in batch {
+                    self.read(row, &mut buffer).inspect(|&record| visit(row, record));
+                }
+            });
         }
+        PAGING.set(paging);
     }
 
     fn read<'a>(&'a self, row: Row, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {

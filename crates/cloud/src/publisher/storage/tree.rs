@@ -130,10 +130,10 @@ impl Tree {
         let large = LARGE_RUN_BLOCKS * writer.blobs().tuning.block_bytes as u64;
         let size =
             |edits: &Edits| edits.values().flatten().map(|value| value.len() as u64).sum::<u64>();
-        // Keys beyond all others overlap nothing, so a large run of them needs no merging.
+        // Keys beyond all others overlap nothing, so many of them can just extend a large run.
         let end = self.runs.iter().map(|run| run.last.saturating_add(1)).max().unwrap_or(0);
         let mut beyond = edits.split_off(&end);
-        if size(&beyond) < large {
+        if size(&beyond) < large || self.runs.iter().all(|run| run.bytes < large) {
             edits.append(&mut beyond);
         }
         self.merge_newest(writer, edits, large).await?;

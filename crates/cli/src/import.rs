@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::{env, fs, mem};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cellsync_cloud::api::{CollectionSettings, Import, Imported};
+use cellsync_cloud::api::{CollectionSettings, Import, ImportPreview, Imported};
 use cellsync_cloud::{Client, ClientError, ImportPart};
 use cellsync_codec::Space;
 use cellsync_protocol::check_name;
@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::connect::{Connection, ask};
 use crate::console::{Progress, note, print, waiting};
-use crate::input::{IdSource, Input, InputOptions};
+use crate::input::{IdSource, Input, InputOptions, Row};
 
 const PARTS_AT_ONCE: usize = 12;
 /// The sizes at which parts are cut, in turn, while a proxy refuses them. A part passes its size by
@@ -43,6 +43,9 @@ pub struct Args {
     /// Replace records that have the same ids; without it the import is refused
     #[arg(long)]
     overwrite: bool,
+    /// Check the file, show its first record and count what would change, but change nothing
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     input: InputOptions,
     #[command(flatten)]
@@ -51,12 +54,15 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let Args { file, region, overwrite, input, cloud } = self;
+        let Args { file, region, overwrite, dry_run, input, cloud } = self;
         let cloud = cloud.client()?;
         let steps = async {
             check_name(&region)?;
             let input = waiting("opening", async { block_in_place(|| Input::open(&file, &input)) });
             let input = Arc::new(input.await?);
+            if dry_run {
+                return preview(&cloud, &region, &input, overwrite).await;
+            }
             let (rows, Imported { version, count }) =
                 import(&cloud, &region, &input, overwrite).await?;
             anyhow::Ok(format!(
@@ -78,6 +84,40 @@ pub async fn import(
     let size = block_in_place(|| check(input, &collection))?;
     let request = Import { parts: send(cloud, region, input, size).await?, overwrite };
     Ok((size.rows, waiting("encoding and publishing", commit(cloud, region, &request)).await?))
+}
+
+/// Describes what an import would do, or fails if it would be refused.
+async fn preview(
+    cloud: &Client,
+    region: &str,
+    input: &Arc<Input>,
+    overwrite: bool,
+) -> Result<String> {
+    let collection = ask(cloud.collection()).await?;
+    let size = block_in_place(|| check(input, &collection))?;
+    let Row { id, vector, payload, .. } = input.rows()?.next().context("it has no rows")??;
+    let has_records = match cloud.region(region).await {
+        Err(error) if error.status().is_some_and(|status| status == 404) => false,
+        outcome => outcome?.count > 0,
+    };
+    // With nothing to compare them to, no part is sent: the first would fix the collection's `dim`.
+    let ImportPreview { added, changed, unchanged } = if has_records {
+        let request = Import { parts: send(cloud, region, input, size).await?, overwrite };
+        waiting("comparing", cloud.preview_import(region, &request)).await?
+    } else {
+        ImportPreview { added: size.rows, ..ImportPreview::default() }
+    };
+    let counts = format!("{added} records, change {changed} and leave {unchanged} as they are");
+    ensure!(
+        overwrite || added == size.rows,
+        "{region} has some of its ids already. With --overwrite it would add {counts}"
+    );
+    let payload = if payload.is_empty() { "null" } else { &payload };
+    Ok(format!(
+        "row 0 has the id {id:?}, {} values and the payload {payload}\n\
+         an import into {region} would add {counts}",
+        vector.len()
+    ))
 }
 
 /// How much a file holds.

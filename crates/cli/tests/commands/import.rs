@@ -125,6 +125,26 @@ fn row_numbers_never_overwrite_unless_asked() {
 }
 
 #[test]
+fn a_dry_run_counts_what_would_change_and_changes_nothing() {
+    let (site, rows) = (Site::with_cloud(), vectors(30, 1));
+    site.write("first.npy", npy(&rows[..20]));
+    site.write("second.npy", npy(&[&vectors(5, 2), &rows[5..]].concat()));
+    let said = site.run("import --region north first.npy --dry-run");
+    assert!(said.contains("the id \"0\"") && said.contains("add 20 records, change 0"), "{said}");
+    let status = site.cloud().get("/v1/status");
+    assert_eq!((&status["regions"], &status["collection"]["dim"]), (&json!([]), &json!(null)));
+
+    site.run("import --region north first.npy");
+    let (before, counts) =
+        (site.cloud().get("/v1/regions/north"), "add 10 records, change 5 and leave 15");
+    site.refuses("import --region north second.npy --dry-run", &["--overwrite", counts]);
+    assert!(site.run("import --region north second.npy --dry-run --overwrite").contains(counts));
+    assert!(site.run("import --region south second.npy --dry-run").contains("add 30 records"));
+    assert_eq!(site.cloud().get("/v1/regions/north"), before);
+    assert_eq!(site.cloud().get("/v1/status")["regions"].as_array().map(Vec::len), Some(1));
+}
+
+#[test]
 fn a_killed_import_is_all_or_nothing_and_can_be_run_again() {
     let site = Site::with_cloud();
     let line = |row| format!("{}\n", json!({"vector": row, "note": "n".repeat(4000)}));

@@ -291,7 +291,7 @@ def test_csv_of_any_layout(tmp_path: Path, vectors: Floats) -> None:
         assert imported(path) == numbered(vectors), delimiter
     frames = [
         pd.DataFrame(vectors),
-        pd.DataFrame(vectors).add_prefix("emb_"),
+        pd.DataFrame(vectors).add_prefix("emb_").sort_index(axis=1),
         pd.DataFrame({"embedding": list(vectors)}),
     ]
     for frame in frames:
@@ -309,6 +309,7 @@ def test_a_csv_column_has_one_type(tmp_path: Path) -> None:
     for delimiter, encoding in ((",", "utf-8"), (";", "utf-8-sig"), ("\t", "utf-16")):
         frame.to_csv(path := tmp_path / "a.csv", sep=delimiter, encoding=encoding)
         assert imported(path) == labelled(np.eye(2, dtype="f4"), [101, 102], rows)
+    assert imported(path, "--text-fields", "m,id")["101.0"][1]["m"] == "1.5"
 
 
 def test_ids_as_people_save_them(tmp_path: Path, vectors: Floats) -> None:

@@ -6,10 +6,11 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
+use super::Origin;
 use super::fields::LEAVE_OUT;
 
-/// How R, pandas, databases and spreadsheets write a missing number.
-const MISSING: [&str; 7] = ["na", "nan", "n/a", "#n/a", "null", "none", "\\n"];
+/// How R, pandas, databases and spreadsheets write a number that JSON doesn't have.
+const MISSING: [&str; 9] = ["na", "nan", "n/a", "#n/a", "null", "none", "\\n", "inf", "-inf"];
 
 /// The type of a column: the narrowest that fits all of its cells. One type for each cell would
 /// make the asset `123` a number and `123A` text, and no filter would find both.
@@ -28,7 +29,11 @@ pub enum CellType {
 impl CellType {
     /// The narrowest type that fits `cell` too.
     pub fn widened(self, cell: &str) -> CellType {
-        match (self, CellType::of(cell.trim())) {
+        self.with(CellType::of(cell.trim()))
+    }
+
+    fn with(self, other: CellType) -> CellType {
+        match (self, other) {
             (known, CellType::Missing) | (CellType::Missing, known) => known,
             (one, other) if one == other => one,
             _ => CellType::Text,
@@ -53,8 +58,8 @@ impl CellType {
     pub fn json(self, cell: &str) -> Result<Box<RawValue>> {
         let value = cell.trim();
         Ok(match self {
-            _ if cell.is_empty() => RawValue::NULL.to_owned(),
-            CellType::Text | CellType::Missing => to_raw_value(cell)?,
+            _ if value.is_empty() => RawValue::NULL.to_owned(),
+            CellType::Text | CellType::Missing => to_raw_value(value)?,
             _ if CellType::of(value) == CellType::Missing => RawValue::NULL.to_owned(),
             CellType::Boolean => to_raw_value(&value.eq_ignore_ascii_case("true"))?,
             CellType::Number | CellType::Json => {
@@ -63,6 +68,53 @@ impl CellType {
                 )?
             }
         })
+    }
+}
+
+/// What a column's cells have been.
+#[derive(Default)]
+pub(super) struct Tally {
+    kind: CellType,
+    /// Those that are numbers, or would be in some country.
+    numeric: u64,
+    others: u64,
+    /// Whether one is digits with a leading zero, which makes them all codes.
+    has_codes: bool,
+    first_text: Option<(Origin, String)>,
+}
+
+impl Tally {
+    pub fn add(&mut self, cell: &str, origin: &Origin) {
+        let (cell, kind) = (cell.trim(), CellType::of(cell.trim()));
+        self.kind = self.kind.with(kind);
+        match kind {
+            CellType::Missing => {}
+            CellType::Number => self.numeric += 1,
+            _ => {
+                let is_separator = |c: char| c == ',' || c == '\u{a0}' || c == '\u{202f}';
+                let is_grouped = cell.contains(is_separator)
+                    && cell.replace(is_separator, "").replace('.', "").parse::<i128>().is_ok();
+                let is_wide = cell.chars().all(|c| c.is_numeric() && !c.is_ascii() || c == '．');
+                *(if is_grouped || is_wide { &mut self.numeric } else { &mut self.others }) += 1;
+                self.has_codes |= cell.bytes().all(|byte| byte.is_ascii_digit());
+                self.first_text.get_or_insert_with(|| (origin.clone(), cell.to_owned()));
+            }
+        }
+    }
+
+    pub fn kind(&self) -> CellType {
+        self.kind
+    }
+
+    /// A few bad cells must not turn a column of numbers into text, which no range would match.
+    pub fn check(&self) -> Result<()> {
+        match &self.first_text {
+            Some((origin, cell)) if self.numeric > self.others && !self.has_codes => bail!(
+                "it is mostly numbers, but {origin} has {cell:.40?}: write that as a plain number \
+                 with a decimal point, or give --text-fields to keep the column as text"
+            ),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -115,7 +167,7 @@ pub fn float32_json(value: f32) -> Value {
 
 pub fn parse_float(text: &str) -> Result<f32> {
     text.trim().parse().ok().with_context(|| match text.contains(',') {
-        true => format!("{text:.40?} is not a number: save it with a decimal point, not a comma"),
+        true => format!("{text:.40?} is not a number: save it with a decimal point and no comma"),
         false => format!("{text:.40?} is not a number"),
     })
 }

@@ -2,20 +2,23 @@
 //!
 //! Opening reads the whole file once, to find each column's type.
 
+use std::collections::BTreeMap;
 use std::io::Read;
-use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::cells::{self, CellType, parse_float, parse_list};
+use super::cells::{self, CellType, Tally, parse_float, parse_list};
 use super::fields::{UNNAMED_INDEX, check_distinct};
 use super::parallel::map_ahead;
 use super::{Entry, Fields, Origin, Source, Stream, Text};
 
 /// The first line's start shows the delimiter.
 const SAMPLE_BYTES: u64 = 64 << 10;
+/// A first line of 0,1,2 and so on could be a vector, if it were shorter than this.
+const SURE_HEADER_COLUMNS: usize = 8;
+const NAME_COLUMNS: &str = "name the columns in its first line, such as id,v0,v1 or v0,v1,v2";
 
 pub struct Csv {
     text: Text,
@@ -23,7 +26,7 @@ pub struct Csv {
     has_header: bool,
     width: usize,
     /// One column that holds lists, or a column for each value.
-    vector: Range<usize>,
+    vector: Vec<usize>,
     columns: Vec<Column>,
     /// A data frame's index, if it gives the ids.
     index: Option<Column>,
@@ -36,26 +39,28 @@ struct Column {
     holds: Holds,
 }
 
-#[derive(Clone, Copy)]
 enum Holds {
     Ids { are_floats: bool },
-    Values(CellType),
+    Text,
+    Values(Tally),
 }
 
 impl Column {
-    fn widen(&mut self, row: &StringRecord) {
+    fn add(&mut self, row: &StringRecord, origin: &Origin) {
         let cell = &row[self.position];
         match &mut self.holds {
             Holds::Ids { are_floats } => *are_floats = *are_floats && cells::is_float_id(cell),
-            Holds::Values(kind) => *kind = kind.widened(cell),
+            Holds::Text => {}
+            Holds::Values(tally) => tally.add(cell, origin),
         }
     }
 
     fn json(&self, row: &StringRecord) -> Result<Box<RawValue>> {
         let cell = &row[self.position];
-        let json = match self.holds {
-            Holds::Ids { are_floats } => Ok(to_raw_value(&cells::id(cell, are_floats)?)?),
-            Holds::Values(kind) => kind.json(cell),
+        let json = match &self.holds {
+            Holds::Ids { are_floats } => Ok(to_raw_value(&cells::id(cell, *are_floats)?)?),
+            Holds::Text => CellType::Text.json(cell),
+            Holds::Values(tally) => tally.kind().json(cell),
         };
         json.with_context(|| format!("the column {:?}", self.name))
     }
@@ -66,12 +71,17 @@ impl Csv {
         let delimiter = delimiter(&text)?;
         let (_, first) = records(&text, delimiter)?.next().context("it has no rows")??;
         let names: Vec<&str> = first.iter().map(str::trim).collect();
-        let (width, has_header) = (names.len(), is_header(&names));
-        let (vector, columns) = (0..width, Vec::new());
+        let (width, has_header) = (names.len(), is_header(&names)?);
+        let (vector, columns) = Default::default();
         let mut csv =
             Csv { text, delimiter, has_header, width, vector, columns, index: None, rows: 0 };
         if has_header {
             csv.name_columns(&names, fields)?;
+        } else {
+            let values = width - usize::from(names.last() == Some(&""));
+            let unnamed = |position| Column { position, name: String::new(), holds: Holds::Text };
+            (csv.vector, csv.columns) =
+                ((0..values).collect(), (values..width).map(unnamed).collect());
         }
         csv.survey()?;
         Ok(csv)
@@ -79,13 +89,15 @@ impl Csv {
 
     fn name_columns(&mut self, names: &[&str], fields: &Fields) -> Result<()> {
         check_distinct(names.iter().copied().filter(|name| !name.is_empty()))?;
+        if let Some(name) = fields.text_fields().find(|name| !names.contains(name)) {
+            bail!("it has no column {name:?}, which --text-fields names");
+        }
         self.vector = match fields.vector(names.iter().copied()) {
-            Ok(name) => names.iter().position(|&other| other == name).map_or(0..0, |at| at..at + 1),
+            Ok(name) => Vec::from_iter(names.iter().position(|&other| other == name)),
             Err(error) => numbered_columns(names, fields.required_vector())
                 .ok_or(error)
                 .context("the first line must name the columns")?,
         };
-        let ids = Holds::Ids { are_floats: true };
         let takes_index = fields.takes_index(names.iter().copied());
         for (position, &name) in names.iter().enumerate() {
             // pandas and R write the index first, with no name. Read back, it gets this one.
@@ -95,11 +107,13 @@ impl Csv {
             if self.vector.contains(&position) {
                 continue;
             } else if is_index && takes_index {
-                self.index = Some(column(ids));
+                self.index = Some(column(Holds::Ids { are_floats: true }));
+            } else if fields.text_fields().any(|text| text == name) {
+                self.columns.push(column(Holds::Text));
             } else if fields.may_be_id(name) {
-                self.columns.push(column(ids));
+                self.columns.push(column(Holds::Ids { are_floats: true }));
             } else if fields.wants(name) && !is_index {
-                self.columns.push(column(Holds::Values(CellType::Missing)));
+                self.columns.push(column(Holds::Values(Tally::default())));
             }
         }
         Ok(())
@@ -108,27 +122,32 @@ impl Csv {
     /// Reads every row, to count them and to find each column's type.
     fn survey(&mut self) -> Result<()> {
         let (mut is_index_counted, mut starts_whole, mut has_fractions) = (true, true, false);
-        let is_whole = |cell: &str| cell.trim().parse::<f64>().is_ok_and(|x| x.fract() == 0.0);
-        let mut previous_start = String::new();
+        let number = |cell: &str| cell.trim().parse::<f64>().ok();
+        let mut previous_start = None;
         for row in self.rows()? {
             let (origin, row) = row.with_context(|| format!("row {}", self.rows))?;
             for column in self.columns.iter_mut().chain(&mut self.index) {
-                column.widen(&row);
+                column.add(&row, &origin);
                 // A delimiter at the end of each line makes an empty column with no name.
                 let is_lost = column.name.is_empty() && !row[column.position].trim().is_empty();
                 ensure!(!is_lost, "{origin}: column {} has no name", column.position + 1);
             }
-            is_index_counted = is_index_counted && row[0] == self.rows.to_string();
-            starts_whole = starts_whole && is_whole(&row[0]) && row[0] != previous_start;
-            has_fractions = has_fractions || row.iter().any(|cell| !is_whole(cell));
-            row[0].clone_into(&mut previous_start);
-            self.rows += 1;
+            let start = number(&row[0]);
+            is_index_counted &= start == Some(self.rows as f64) || row[0].is_empty();
+            starts_whole &= start.is_some_and(|x| x.fract() == 0.0) && start != previous_start;
+            has_fractions = has_fractions
+                || starts_whole && row.iter().filter_map(number).any(|x| x.fract() != 0.0);
+            (previous_start, self.rows) = (start, self.rows + 1);
         }
         ensure!(
-            self.has_header || self.width == 1 || !(starts_whole && has_fractions),
-            "it has no header, and its first column looks like ids: add a first line that names \
-             the columns, such as id,v0,v1 or, if they are all the vector's, v0,v1,v2"
+            self.has_header || !(starts_whole && has_fractions),
+            "it has no header, and its first column looks like ids: {NAME_COLUMNS}"
         );
+        for Column { name, holds, .. } in &self.columns {
+            if let Holds::Values(tally) = holds {
+                tally.check().with_context(|| format!("the column {name:?}"))?;
+            }
+        }
         self.columns.retain(|column| !column.name.is_empty());
         self.index.take_if(|_| is_index_counted);
         Ok(())
@@ -145,9 +164,9 @@ impl Csv {
     }
 
     fn entry(&self, row: &StringRecord) -> Result<Entry> {
-        let vector = match self.vector.len() {
-            1 => parse_list(&row[self.vector.start])?,
-            _ => self.vector.clone().map(|at| parse_float(&row[at])).collect::<Result<_>>()?,
+        let vector = match &self.vector[..] {
+            &[list] => parse_list(&row[list])?,
+            values => values.iter().map(|&at| parse_float(&row[at])).collect::<Result<_>>()?,
         };
         let field = |column: &Column| Ok((column.name.clone(), column.json(row)?));
         let fields = self.columns.iter().map(field).collect::<Result<_>>()?;
@@ -200,31 +219,41 @@ fn records(text: &Text, delimiter: u8) -> Result<Stream<'static, (Origin, String
     Ok(Box::new(text.lines()?.map(move |line| line.map(split))))
 }
 
-/// A first line of numbers is a vector, unless it is 0,1,2, as pandas names a matrix's columns.
-fn is_header(cells: &[&str]) -> bool {
-    let is_number = |cell: &&str| parse_float(&cell.replace(',', ".")).is_ok();
-    !cells.iter().all(is_number)
-        || numbered_columns(cells, None) == Some(0..cells.len()) && cells[0] == "0"
+/// A first line that is mostly numbers is a vector, unless it is how pandas names a matrix's columns.
+fn is_header(cells: &[&str]) -> Result<bool> {
+    let numbers = cells.iter().filter(|cell| parse_float(&cell.replace(',', ".")).is_ok()).count();
+    let is_counted =
+        |run: &Vec<usize>| cells[run[0]] == "0" && run.len() == numbers && run.is_sorted();
+    if numbered_columns(cells, Some("")).is_some_and(|run| is_counted(&run)) {
+        let has_names = cells.iter().any(|cell| ["", "id"].contains(cell));
+        ensure!(
+            has_names || numbers >= SURE_HEADER_COLUMNS,
+            "its first line could be a header or a vector: {NAME_COLUMNS}"
+        );
+        return Ok(true);
+    }
+    Ok(2 * numbers <= cells.len())
 }
 
-/// The one run of columns that are named like `v0`, `v1`, `v2`, with `prefix` if there is one.
-fn numbered_columns(names: &[&str], prefix: Option<&str>) -> Option<Range<usize>> {
-    let split = |name: &&str| {
+/// The one set of columns that are named like `v0`, `v1`, `v2`, with `prefix` if there is one.
+fn numbered_columns(names: &[&str], prefix: Option<&str>) -> Option<Vec<usize>> {
+    let mut by_stem = BTreeMap::<_, Vec<_>>::new();
+    for (position, name) in names.iter().enumerate() {
         let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
-        Some((stem.to_owned(), name[stem.len()..].parse::<usize>().ok()?))
-    };
-    let parts: Vec<_> = names.iter().map(split).collect();
-    let follows = |a: &Option<(String, usize)>, b: &Option<(String, usize)>| matches!((a, b), (Some(a), Some(b)) if a.0 == b.0 && b.1.checked_sub(a.1) == Some(1));
-    let (mut found, mut end) = (Vec::new(), 0);
-    for run in parts.chunk_by(follows) {
-        end += run.len();
-        // A run must have every column of its stem, or the vector would lack some values.
-        if let [Some((stem, 0 | 1)), _, ..] = run
-            && parts.iter().flatten().filter(|(other, _)| other == stem).count() == run.len()
-            && prefix.is_none_or(|prefix| [prefix, &format!("{prefix}_")].contains(&&stem[..]))
-        {
-            found.push(end - run.len()..end);
+        if let Ok(number) = name[stem.len()..].parse::<usize>() {
+            by_stem.entry(stem).or_default().push((number, position));
         }
     }
-    found.pop().filter(|_| found.is_empty())
+    by_stem.retain(|stem, columns| {
+        columns.sort_unstable();
+        let is_named =
+            prefix.is_none_or(|prefix| stem.trim_end_matches('_') == prefix.trim_end_matches('_'));
+        is_named && columns.len() > 1
+    });
+    let (_, columns) = by_stem.pop_first().filter(|_| by_stem.is_empty())?;
+    // With a gap in the numbers, the vector would lack a value.
+    let first = columns[0].0;
+    let is_whole =
+        first <= 1 && columns.iter().zip(first..).all(|(column, number)| column.0 == number);
+    is_whole.then(|| columns.iter().map(|&(_, position)| position).collect())
 }

@@ -31,6 +31,9 @@ pub struct Fields {
     /// The fields that make up the payload [default: the field `payload`, or else all the others]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', num_args = 0..=1)]
     payload_fields: Option<Vec<String>>,
+    /// Columns of a CSV file to keep as text, even if they look like numbers
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    text_fields: Vec<String>,
     /// Whether the usual names will do for a row that lacks `vector_field`.
     #[arg(skip)]
     or_usual: bool,
@@ -58,6 +61,11 @@ impl Fields {
     /// What `--payload-fields` names.
     pub fn named_for_payload(&self) -> impl Iterator<Item = &String> {
         self.payload_fields.iter().flatten()
+    }
+
+    /// What `--text-fields` names.
+    pub fn text_fields(&self) -> impl Iterator<Item = &str> {
+        self.text_fields.iter().map(String::as_str)
     }
 
     /// The vector's field, among `names`.

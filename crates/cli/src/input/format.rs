@@ -89,7 +89,9 @@ pub(super) fn open(path: &Path, given: Option<Format>, fields: &Fields) -> Resul
         return Ok(Box::new(Parquet::open_folder(path, fields)?));
     }
     let vecs = |element| Vecs::open(seekable(path)?, element);
-    Ok(match Format::by_content(path)?.or(given).map_or_else(|| Format::by_name(path), Ok)? {
+    let format = Format::by_content(path)?.or(given).map_or_else(|| Format::by_name(path), Ok)?;
+    ensure!(format == Format::Csv || fields.text_fields().count() == 0, "--text-fields is for CSV");
+    Ok(match format {
         Format::Npy => Box::new(Npy::new(Array::open(seekable(path)?)?)?),
         Format::Npz => Box::new(Npz::open(seekable(path)?, fields)?),
         Format::Parquet => Box::new(Parquet::open(seekable(path)?, fields)?),

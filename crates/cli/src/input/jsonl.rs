@@ -103,7 +103,7 @@ fn parse_line(line: &str, fields: &Fields) -> Result<Parsed> {
 }
 
 /// Python writes a missing number as `NaN`, which is not JSON. It becomes null, as in Parquet.
-fn with_nulls(line: &str) -> String {
+pub fn with_nulls(line: &str) -> String {
     let mut line = line.to_owned();
     for _ in 0..MOST_NON_FINITE {
         let Err(error) = serde_json::from_str::<IgnoredAny>(&line) else { break };

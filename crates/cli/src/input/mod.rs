@@ -183,7 +183,9 @@ impl Input {
 fn read_payloads(text: &Text) -> Result<Stream<'_, String>> {
     Ok(Box::new(text.lines()?.map(|line| {
         let (origin, line) = line?;
-        let payload = serde_json::from_str::<Payload>(&line).map_err(text::within_line);
+        let payload = serde_json::from_str::<Payload>(&line)
+            .or_else(|_| serde_json::from_str(&jsonl::with_nulls(&line)))
+            .map_err(text::within_line);
         let advice = || format!("{origin}: each line must be one JSON value");
         Ok(payload.with_context(advice)?.0)
     })))

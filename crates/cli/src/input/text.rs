@@ -54,6 +54,8 @@ impl Text {
                 if length == 0 {
                     return Ok(None);
                 }
+                let has_bare_cr = line.trim().contains('\r');
+                ensure!(!has_bare_cr, "line {number} ends in a bare CR: save it with LF or CRLF");
                 if !line.trim().is_empty() {
                     return Ok(Some((Origin::Line(number), line.trim().to_owned())));
                 }

@@ -24,6 +24,8 @@ fn a_bad_file_is_explained_and_changes_nothing() {
         ("ragged.csv", b"id,v0,v1\na,1,2\nb,1\n".into(), &["row 1", "line 3", "2 columns"]),
         ("quote.csv", b"v0,v1,note\n1,2,\"a\n3,4,b\n".into(), &["line 2", "not closed"]),
         ("comma.csv", b"v0;v1\n1,5;2\n".into(), &["line 2", "decimal point"]),
+        ("height.csv", b"v0;v1;m\n1;2;3\n1;2;4,5\n".into(), &["line 3", "4,5", "--text-fields"]),
+        ("toy.csv", b"0,1\n1,0\n".into(), &["a header or a vector"]),
         ("twice.csv", b"v0,v1,a,a\n1,2,3,4\n".into(), &["two columns"]),
         ("gap.csv", b"v0,v1,v3\n1,2,3\n".into(), &["--vector-field"]),
         ("ids.csv", b"7,0.5,1\n8,1,0.5\n".into(), &["first column looks like ids"]),

@@ -3,6 +3,8 @@
 //! Payloads are about 200 bytes, with several fields that differ in nearly every record. Vectors
 //! are tiny and are never searched. Caches are flushed before each filter, as a pause would do.
 
+#![allow(clippy::disallowed_methods, reason = "a benchmark times real threads")]
+
 use std::f64::consts::TAU;
 use std::fs;
 use std::hint::black_box;

@@ -4,7 +4,8 @@ info:
   version: "1"
   description: |
     The local API that `cellsync device` serves. Only a sync waits for the network. After a 4xx
-    nothing has changed; after a 5xx the outcome is unknown.
+    nothing has changed; after a 5xx the outcome is unknown. Unknown fields are refused, and so is
+    any query parameter.
 
     Vectors are float32, and come back bit for bit. A payload comes back as it was written, less the
     white space between its tokens and with `\u` escapes written out. Its limit applies to that form.
@@ -70,6 +71,56 @@ paths:
             example: {ids: [tablet-1/photo-16]}
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/list:
+    post:
+      summary: A page of the records that match, captures included, with no vector
+      description: |
+        The order never changes, so paging gives a record once, whatever syncs meanwhile. At the end
+        there are no records, and `next` is the same as `after`.
+      requestBody:
+        description: 1 MiB at most.
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                filter: {$ref: "#/components/schemas/Filter"}
+                limit: {type: integer, minimum: 1, maximum: 10000, default: 100}
+                after: {type: [string, "null"], description: The `next` of the page before.}
+                region: {type: string, description: List only this region.}
+                own_captures:
+                  type: boolean
+                  default: false
+                  description: List only the ids under the device's own name. Not with `region`.
+                pending:
+                  type: boolean
+                  default: false
+                  description: List only the captures that the cloud has yet to confirm, or has refused.
+            example: {filter: {$or: [{kind: {prefix: pho}}, {day: {gte: "2025-03-15"}}]}, pending: true}
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [records, next]
+                properties:
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id, region, payload]
+                      properties:
+                        id: {type: string}
+                        region: {type: string}
+                        payload: {$ref: "#/components/schemas/Payload"}
+                  next: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/records/{id}:
     get:

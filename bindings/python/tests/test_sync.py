@@ -1,7 +1,9 @@
 """A device and the cloud's client, against a real cloud."""
 
+import json
 import signal
 import socket
+import subprocess
 import threading
 from pathlib import Path
 
@@ -40,6 +42,34 @@ def test_writes_travel_both_ways(cloud: Cloud, tmp_path: Path, vectors: Floats) 
     assert [(c.id, c.payload) for c in captures] == list(zip(ids, range(100), strict=True))
     assert np.stack([c.vector for c in captures]).tobytes() == vectors[100:].tobytes()
     assert list(cloud.captures("north", after=pages[-1].next)) == []
+
+
+def test_a_seeded_tablet_lists_and_exports(cloud: Cloud, tmp_path: Path, vectors: Floats) -> None:
+    cloud.upsert("north", map(str, range(100)), vectors[:100], [{"n": n} for n in range(100)])
+    bundle, folder = tmp_path / "bundle", tmp_path / "t"
+    subprocess.run(["cellsync", "bundle", "--region", "north", bundle], check=True)
+    seen: list[cellsync.Progress] = []
+    token = cloud.enroll("tablet", "north")
+    with cellsync.Device.open(
+        folder, token=token, seed=bundle, seed_progress=seen.append
+    ) as device:
+        assert [(now.count, now.target_count) for now in seen] == [(0, 100), (100, 100)]
+        ids = device.add(vectors[100:103])
+        first = device.list({"n": {"lt": 30}}, limit=20)
+        rest = device.list({"n": {"lt": 30}}, after=first.next)
+        assert sorted(record.payload["n"] for record in first.records + rest.records) == [
+            *range(30)
+        ]
+        assert {record.id for record in device.list(pending=True).records} == set(ids)
+        status = device.status()
+        assert (status.last_sync_ms, status.revoked, status.wiped) == (None, False, False)
+
+    assert cellsync.Device.export(folder, tmp_path / "out.jsonl").captures == 3
+    lines = [json.loads(line) for line in (tmp_path / "out.jsonl").read_text().splitlines()]
+    assert (
+        np.array([line["vector"] for line in lines], np.float32).tobytes()
+        == vectors[100:103].tobytes()
+    )
 
 
 def test_the_client_administers(cloud: Cloud, vectors: Floats) -> None:

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use cellsync::{Device, Metric, Options, Watcher};
-use cellsync_server::{device_router, serve};
+use cellsync_local::{device_router, serve};
 use tokio::net::{TcpListener, lookup_host};
 use tokio::task::spawn_blocking;
 

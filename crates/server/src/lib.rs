@@ -1,4 +1,4 @@
-//! The HTTP conventions that a cloud node and a device share, and a device's local API.
+//! The HTTP conventions that a cloud node and a device's local API share.
 //!
 //! Bodies are [JSON](Json) of a stated size, every request carries a [`Key`], and every failure is
 //! an [`ApiError`].
@@ -7,8 +7,6 @@ mod body;
 mod error;
 mod json;
 mod key;
-mod listen;
-mod local;
 mod query;
 mod search;
 mod values;
@@ -17,8 +15,6 @@ pub use body::{MAX_BODY_BYTES, MAX_RECORDS, check_count, discard, read_body};
 pub use error::{ApiError, ErrorBody, ErrorDetail, with_json_errors};
 pub use json::{Json, parse, parse_optional};
 pub use key::{Key, KeyError, bearer};
-pub use listen::serve;
-pub use local::device_router;
 pub use query::{Query, refuse_query};
 pub use search::{DEFAULT_K, HitView, MAX_SEARCH_BYTES, SearchRequest, search_response};
 pub use values::{Payload, Vector};

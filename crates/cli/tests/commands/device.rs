@@ -1,4 +1,4 @@
-//! `cellsync device` as a plain embedded index, and what its local API refuses.
+//! `cellsync device`, and what its local API refuses.
 
 use serde_json::{Value, json};
 
@@ -122,4 +122,39 @@ fn a_device_that_cannot_start_says_why() {
     site.refuses(&format!("device --dir other --dim 8 --listen {taken}"), &[taken, "in use"]);
     drop(first);
     site.refuses(&format!("{DEVICE} --dim 9"), &["dim"]);
+}
+
+#[test]
+fn an_empty_body_and_any_query_parameter_are_refused() {
+    let site = Site::offline();
+    let device = embedded(&site);
+    for route in ["add", "delete", "search", "list"] {
+        device.refuses(&format!("POST /v1/{route}"), "", 400, &["empty"]);
+    }
+    let record = add([json!({"vector": vectors(1, 1)[0]})]);
+    device.refuses("POST /v1/add?dry_run=true", record, 400, &["dry_run"]);
+    device.refuses("GET /v1/status?region=r", "", 400, &["region"]);
+    device.refuses("POST /v1/list", json!({"limit": 10_001}), 400, &["10000"]);
+    assert_eq!(device.call("POST /v1/list", json!({})), json!({"records": [], "next": ""}));
+}
+
+#[test]
+fn pending_captures_are_listed_and_can_be_exported_into_a_cloud() {
+    let (site, rows) = (Site::with_cloud(), vectors(3, 1));
+    site.cloud().call("PUT /v1/collection", json!({"dim": DIM}));
+    let tablet = site.tablet("t", &site.run("enroll t --region north"), "");
+    let record = |n: usize| json!({"vector": rows[n], "key": n.to_string(), "payload": {"n": n}});
+    tablet.call("POST /v1/add", add((0..3).map(record)));
+    let page = tablet.call("POST /v1/list", json!({"pending": true, "filter": {"n": 1}}));
+    assert_eq!(page["records"], json!([{"id": "t/1", "region": "north", "payload": {"n": 1}}]));
+    site.refuses("export --device t rescued.jsonl", &["already open"]);
+    drop(tablet);
+
+    site.run("export --device t rescued.jsonl");
+    site.run("import --region north rescued.jsonl");
+    let rescued = site.cloud().get("/v1/regions/north/records/t%2F2");
+    assert_eq!(
+        (floats(&rescued["vector"]), &rescued["payload"]),
+        (rows[2].to_vec(), &json!({"n": 2}))
+    );
 }

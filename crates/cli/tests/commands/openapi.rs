@@ -29,7 +29,7 @@ fn names(object: &Value) -> BTreeSet<&str> {
 #[test]
 fn it_has_the_routers_paths() {
     // A router can't list its routes, so they are read from its table.
-    let table = include_str!("../../../server/src/local.rs").replace("{*", "{");
+    let table = include_str!("../../../local/src/routes.rs").replace("{*", "{");
     let routed: BTreeSet<_> =
         table.split('"').skip(1).filter(|text| text.starts_with('/')).collect();
     assert_eq!(routed, names(&document()["paths"]));

@@ -154,7 +154,7 @@ impl Control {
         let theirs = &lost.devices[name];
         let device = match self.devices.get(name).filter(|_| was_edited) {
             Some(own) if own.secret.is_some_and(|secret| lost.has_retired(name, secret)) => {
-                Device { secret: None, ..own.clone() }
+                theirs.clone()
             }
             Some(own) if own.issued_by == theirs.issued_by && theirs.is_revoked() => {
                 Device { secret: None, ..own.clone() }

@@ -1,18 +1,24 @@
 //! Comparing two histories of one log, such as a backup and the store that went on after it.
 
-use super::{Log, State};
+use cellsync_protocol::Digest;
+
+use super::{Log, State, Tip};
 use crate::Result;
 use crate::store::stored;
 
 impl<S: State> Log<S> {
-    /// The newest slot that both histories have. If one of them has collected the slots that would
-    /// tell, it is the newest that they may both have.
-    pub async fn last_common_slot(&self, other: &Log<S>) -> Result<u64> {
+    /// The newest slot that both histories have, unless they part before a slot that both still keep.
+    pub async fn last_common_slot(&self, other: &Log<S>) -> Result<Option<u64>> {
         let (own, theirs) = tokio::try_join!(biased; self.refresh(), other.refresh())?;
         let (own_floor, their_floor) = tokio::try_join!(biased; self.floor(), other.floor())?;
-        let last = own.slot.min(theirs.slot);
+        let (mut common, last) = (own_floor.max(their_floor) - 1, own.slot.min(theirs.slot));
+        if common > last
+            || self.digest_of(common, &own).await? != other.digest_of(common, &theirs).await?
+        {
+            return Ok(None);
+        }
         // Each digest covers all the slots before it, so the histories agree up to some slot.
-        let (mut common, mut differs) = ((own_floor.max(their_floor) - 1).min(last), last + 1);
+        let mut differs = last + 1;
         while common + 1 < differs {
             let middle = common.midpoint(differs);
             let (own, theirs) =
@@ -22,7 +28,15 @@ impl<S: State> Log<S> {
                 false => differs = middle,
             }
         }
-        Ok(common)
+        Ok(Some(common))
+    }
+
+    /// The digest of a slot up to `tip`, which may itself have been collected if the next has not.
+    async fn digest_of(&self, number: u64, tip: &Tip<S>) -> Result<Digest> {
+        match number == tip.slot {
+            true => Ok(tip.digest),
+            false => Ok(self.read(number + 1, number + 1).await?[0].parent),
+        }
     }
 
     /// Fails if slots are stored beyond the end, as when one in the middle is missing.

@@ -11,6 +11,7 @@ mod authors;
 mod batch;
 mod bodies;
 mod commit;
+mod copy_uploads;
 mod feed;
 pub(crate) mod history;
 mod id_index;

@@ -111,3 +111,42 @@ async fn a_lost_store_that_is_damaged_or_is_not_the_lost_one_is_refused() {
     assert_eq!(restore(&restored, &lost, true).await.unwrap().faults.len(), 1);
     assert_eq!(present(&restored, "a b c").await, "b c");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_was_deleted_stays_so_when_its_tablet_sends_it_again() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let backup = lost.backup();
+    let frames = [
+        Tablet::frame((1, 1), None, &[add("gone"), add("reused"), add("kept")]),
+        Tablet::frame((1, 4), None, &[add("reused")]),
+    ];
+    tablet.upload(&node, &[], &frames[..1]).await;
+    node.ok(CHANGE, json!({"delete": ["t/gone", "t/reused"]})).await;
+    tablet.upload(&node, &[], &frames[1..]).await;
+
+    let restored = backup.start_idle().await;
+    restore(&restored, &lost, false).await.unwrap();
+    tablet.upload(&restored, &[], &frames).await;
+    assert_eq!(present(&restored, "t%2Fgone t%2Freused t%2Fkept").await, "t%2Freused t%2Fkept");
+    assert_eq!(restored.captured("north").await, node.captured("north").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_store_that_has_erased_some_of_its_deletes_is_refused() {
+    let lost = Cluster::new(Tuning::tiny());
+    let node = lost.start().await;
+    node.upsert("north", &["a", "b"]).await;
+    let restored = lost.backup().start_idle().await;
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    wait(1800).await;
+    node.ok(CHANGE, json!({"delete": ["b"]})).await;
+    for id in ["c", "d", "e", "f"] {
+        restored.upsert("north", &[id]).await;
+    }
+    let refusal = restore(&restored, &lost, false).await.unwrap_err().to_string();
+    assert!(refusal.contains("retention"), "{refusal}");
+    restore(&restored, &lost, true).await.unwrap();
+    assert_eq!(present(&restored, "a b c").await, "a c");
+}

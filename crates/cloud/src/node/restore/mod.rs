@@ -4,6 +4,7 @@
 //! lost store, or else the operator has to accept that they are undone.
 
 mod lost_store;
+mod sequel;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -53,7 +54,7 @@ impl Cloud {
         }
         let restore = async {
             let carried = match lost {
-                Some(lost) => Some(self.carry_over(lost, accept_loss, command).await?),
+                Some(lost) => Some(self.carry_over(lost, accept_loss, command.author).await?),
                 None => None,
             };
             Ok(Restored { versions: self.jump_versions(above, command).await?, carried })

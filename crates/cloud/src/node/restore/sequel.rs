@@ -1,0 +1,147 @@
+//! What a lost history did to one region after the backup, as far as a restore repeats it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellsync_protocol::{Digest, split_capture_id};
+
+use crate::api::RegionSettings;
+use crate::region::history::{Change, Commit, History};
+use crate::region::{Head, Region, Replay};
+use crate::{Error, Result};
+
+/// The part of a lost region's log that the backup lacks.
+#[derive(Default)]
+pub(super) struct Sequel {
+    /// The digest of the lost log's head.
+    history: Digest,
+    /// The last version that both histories have.
+    common_version: u64,
+    settings: Option<RegionSettings>,
+    /// The back office's deletes, rollbacks and deletions of the region, in order, with their versions.
+    removals: Vec<(u64, Change)>,
+    device_deletes: BTreeSet<String>,
+    /// By device, the slots that have its uploads.
+    uploads: BTreeMap<String, Vec<u64>>,
+}
+
+/// The writes that repeat a [`Sequel`].
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    /// It goes into each write's request id, so that a second restore doesn't do it all again.
+    pub history: Digest,
+    pub settings: Option<RegionSettings>,
+    pub deletes_region: bool,
+    /// A version from before the backup that the region went back to.
+    pub rollback: Option<u64>,
+    /// Each id, with the lost version that deleted it.
+    pub deletes: BTreeMap<String, u64>,
+    /// By lost slot, the devices whose uploads are logged again. A tablet would send those itself,
+    /// but after the deletes, and so bring back a capture that the back office has deleted.
+    pub uploads: BTreeMap<u64, BTreeSet<String>>,
+}
+
+impl Sequel {
+    /// Reads what `lost` has and `own` lacks. After an error it keeps as much as could be read.
+    pub async fn read(&mut self, own: &Region, lost: &Replay) -> Result<()> {
+        let log = lost.region.log();
+        let (own_head, head, floor) = (own.head().await?, log.refresh().await?, log.floor().await?);
+        let common = own.log().last_common_slot(log).await?;
+        let too_old = || Error::Gone("the backup is older than the logs' retention".into());
+        // The lost log's slots are otherwise not known to come after the backup.
+        let mut slot = common.or((floor >= own.log().floor().await?).then(|| floor - 1));
+        let slot = slot.as_mut().ok_or_else(too_old)?;
+
+        let settings = |head: &Head| RegionSettings {
+            captures: Some(head.state.mode),
+            keep_captures: Some(head.state.keep_captures),
+        };
+        let is_untouched = own_head.slot <= *slot && !head.state.is_deleted();
+        self.settings =
+            Some(settings(&head)).filter(|&lost| is_untouched && lost != settings(&own_head));
+        self.history = head.digest;
+        if *slot < head.slot {
+            let version = log.read(*slot + 1, *slot + 1).await?[0].entry.version;
+            self.common_version = version.min(own_head.state.version);
+        }
+        while *slot < head.slot {
+            for commit in lost.after(*slot).await? {
+                *slot = commit.slot;
+                self.note(commit);
+            }
+        }
+        if common.is_none() {
+            // They would follow uploads that are lost.
+            self.uploads.clear();
+            return Err(too_old());
+        }
+        // A missing slot looks like the end of the log.
+        log.check_end().await
+    }
+
+    fn note(&mut self, Commit { slot, changes, .. }: Commit) {
+        for (version, change) in changes {
+            match change {
+                Change::Delete(_) | Change::Rollback { .. } | Change::Clear => {
+                    self.removals.push((version, change));
+                }
+                Change::DeviceDelete(id) => _ = self.device_deletes.insert(id),
+                Change::Logged { device, .. } => self.uploads.entry(device).or_default().push(slot),
+                _ => {}
+            }
+        }
+    }
+
+    /// Leaves out the removals that a later rollback undid.
+    pub fn plan(mut self) -> Plan {
+        let mut plan = Plan { history: self.history, settings: self.settings, ..Plan::default() };
+        for (version, change) in self.removals.into_iter().rev() {
+            match change {
+                _ if plan.rollback.is_some_and(|to| version > to) => {}
+                Change::Delete(id) => _ = plan.deletes.entry(id).or_insert(version),
+                Change::Rollback { to } => plan.rollback = Some(to),
+                _ => {
+                    (plan.deletes_region, plan.rollback) = (true, None);
+                    self.uploads.values_mut().for_each(Vec::clear);
+                    break;
+                }
+            }
+        }
+        // A rollback to a later version undid only writes that are lost anyway.
+        plan.rollback.take_if(|to| *to >= self.common_version);
+
+        let owner = |id: &str| split_capture_id(id).map(|(device, _)| device.to_owned());
+        let owners = BTreeSet::from_iter(plan.deletes.keys().filter_map(|id| owner(id)));
+        self.uploads.retain(|device, slots| owners.contains(device) && !slots.is_empty());
+        for id in self.device_deletes {
+            if owner(&id).is_none_or(|device| !self.uploads.contains_key(&device)) {
+                plan.deletes.entry(id).or_insert(u64::MAX);
+            }
+        }
+        for (device, slots) in self.uploads {
+            for slot in slots {
+                plan.uploads.entry(slot).or_default().insert(device.clone());
+            }
+        }
+        plan
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delete_counts_unless_a_rollback_that_still_holds_has_undone_it() {
+        let delete = |id: &str| Change::Delete(id.into());
+        let removals = vec![
+            (5, delete("kept")),
+            (6, delete("undone, and then redone")),
+            (7, Change::Rollback { to: 5 }),
+            (8, delete("undone")),
+            (9, Change::Rollback { to: 6 }),
+        ];
+        let plan = Sequel { removals, common_version: 4, ..Sequel::default() }.plan();
+        assert_eq!(Vec::from_iter(plan.deletes.keys()), ["kept", "undone, and then redone"]);
+        assert_eq!(plan.rollback, None);
+    }
+}

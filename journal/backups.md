@@ -36,3 +36,22 @@ node whose clock was in the past would make all before it look old.
 The simulator jumped a calendar, staged parts expired between an import's check and its log entry,
 and the import answered 200 with none of its records. The log holds only the parts' names, so it
 can't confirm an import alone. The answer now waits until the publisher has shown that it took them.
+
+## What a backup doesn't know
+
+A restore brought back a revoked tablet, a revoked key and a deleted record, and the manual only said to do those again. Now it
+reads them from the lost store, or refuses.
+
+- **Comparing the two stores' records** finds every removal, but reads every region twice, and misses a held capture.
+- **Replaying all of the lost log** is no restore: it repeats the bad write that the operator is going back from.
+- **Replaying its removals** reads only what came after the backup. We do this.
+
+Four things were wrong in the first version, and the simulator found or foresaw the last two.
+
+1. A mass delete that the lost history had rolled back was carried over, which lost live records. The removals are now walked
+   backwards, and a rollback skips those that it undid.
+2. Carrying only revocations would send a reassigned tablet back to its old region, at 12 hours of download, and lock out an operator
+   who had rotated the admin key. All of the devices and keys are carried.
+3. The search for the last common slot took the slot under the higher floor for common. It now proves that by the next slot's parent.
+4. A tablet sends its recent captures again after a restore, so an add came after the carried delete of it. The restore now logs such a
+   tablet's uploads itself, in their order with the deletes.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::records::field_index::{Circle, Kind, Matches, Payload, Shard, Value, for_each_value};
+use crate::records::field_index::{
+    Circle, Dictionary, Kind, Matches, Payload, Places, Shard, Value, for_each_value,
+};
 
 #[derive(Clone, Debug)]
 pub(super) struct Condition {
@@ -44,39 +46,58 @@ impl Condition {
         is_met
     }
 
-    /// Starts reading from the disk what [`Condition::mark`] will need.
+    /// Starts reading from the disk what [`Condition::fetch`] reads.
+    pub fn fetch_tables(&self, shard: &Shard) {
+        self.for_each_column(shard, |column| match column {
+            Column::Keys(dictionary, _) => dictionary.fetch_tables(true),
+            Column::Range(dictionary, _) => dictionary.fetch_tables(false),
+            Column::Places(places, _) => places.fetch_tables(),
+        });
+    }
+
+    /// Starts reading from the disk what [`Condition::mark`] reads.
     pub fn fetch(&self, shard: &Shard) {
-        let dictionary = |kind| shard.dictionary(kind, &self.field);
-        match &self.test {
-            Test::AnyOf(keys) => {
-                for (&kind, keys) in keys {
-                    dictionary(kind).inspect(|one| one.fetch_keys(keys));
-                }
-            }
-            Test::Within(kind, keys) => {
-                dictionary(*kind).inspect(|one| one.fetch_range(&keys.start..&keys.end));
-            }
-            Test::Near(circle) => {
-                shard.places(&self.field).inspect(|one| one.fetch(circle));
-            }
-        }
+        self.for_each_column(shard, |column| match column {
+            Column::Keys(dictionary, keys) => dictionary.fetch_keys(keys),
+            Column::Range(dictionary, keys) => dictionary.fetch_range(keys),
+            Column::Places(places, circle) => places.fetch(circle),
+        });
     }
 
     /// Marks the rows of a shard that meet it.
     pub fn mark(&self, shard: &Shard, matches: &mut Matches) {
-        let dictionary = |kind| shard.dictionary(kind, &self.field);
+        self.for_each_column(shard, |column| match column {
+            Column::Keys(dictionary, keys) => dictionary.mark_keys(keys, matches),
+            Column::Range(dictionary, keys) => dictionary.mark_range(keys, matches),
+            Column::Places(places, circle) => places.mark(circle, matches),
+        });
+    }
+
+    fn for_each_column<'a>(&'a self, shard: &'a Shard, visit: impl FnMut(Column<'a>)) {
+        let dictionary = |kind: &Kind| shard.dictionary(*kind, &self.field);
         match &self.test {
-            Test::AnyOf(keys) => {
-                for (&kind, keys) in keys {
-                    dictionary(kind).inspect(|one| one.mark_keys(keys, matches));
-                }
+            Test::AnyOf(kinds) => {
+                let column =
+                    |(kind, keys): (_, &'a Vec<_>)| Some(Column::Keys(dictionary(kind)?, keys));
+                kinds.iter().filter_map(column).for_each(visit);
             }
-            Test::Within(kind, keys) => {
-                dictionary(*kind).inspect(|one| one.mark_range(&keys.start..&keys.end, matches));
+            Test::Within(kind, Range { start, end }) => {
+                dictionary(kind)
+                    .map(|one| Column::Range(one, start..end))
+                    .into_iter()
+                    .for_each(visit);
             }
             Test::Near(circle) => {
-                shard.places(&self.field).inspect(|one| one.mark(circle, matches));
+                let places = shard.places(&self.field);
+                places.map(|places| Column::Places(places, circle)).into_iter().for_each(visit);
             }
         }
     }
+}
+
+/// One of a shard's columns, and what a condition wants of it.
+enum Column<'a> {
+    Keys(Dictionary<'a>, &'a [Vec<u8>]),
+    Range(Dictionary<'a>, Range<&'a [u8]>),
+    Places(Places<'a>, &'a Circle),
 }

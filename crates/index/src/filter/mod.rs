@@ -53,6 +53,16 @@ impl Default for Expression {
 }
 
 impl Expression {
+    fn for_each_condition(&self, visit: &mut impl FnMut(&Condition)) {
+        match self {
+            Expression::Condition(condition) => visit(condition),
+            Expression::All(parts) | Expression::Any(parts) => {
+                parts.iter().for_each(|part| part.for_each_condition(visit));
+            }
+            Expression::Not(part) => part.for_each_condition(visit),
+        }
+    }
+
     fn accepts<'a>(&'a self, payload: &Payload<'a>) -> bool {
         match self {
             Expression::Condition(condition) => condition.accepts(payload),

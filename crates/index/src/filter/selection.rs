@@ -6,7 +6,7 @@ use cellsync_codec::Record;
 use cellsync_host::Paging;
 use cellsync_kernels::{Isa, signs};
 
-use super::{Expression, Filter};
+use super::{Condition, Expression, Filter};
 use crate::records::field_index::{Bitmap, Kind, Matches, Payload, Shard};
 use crate::records::{Records, Row, count_set, is_set};
 
@@ -66,24 +66,19 @@ impl Selection {
 }
 
 fn apply_to_shards(filter: &Filter, records: &Records, is_paging: bool, bits: &mut [u64]) {
-    // Asking for all the pages at once spares a wait for the disk in each shard.
+    // Each wave's pages say which the next needs. That is three waits for the disk, not hundreds.
     if is_paging {
-        records.shards().for_each(|shard| fetch(&filter.expression, shard));
+        records.shards().for_each(Shard::fetch_labels);
+        for wave in [Condition::fetch_tables, Condition::fetch] {
+            for shard in records.shards() {
+                filter.expression.for_each_condition(&mut |condition| wave(condition, shard));
+            }
+        }
     }
     for shard in records.shards() {
         let [start, end] =
             [shard.rows().start, shard.rows().end].map(|row| bits.len().min(row as usize / 64));
         Evaluator { records, shard }.apply(filter, &mut bits[start..end]);
-    }
-}
-
-fn fetch(expression: &Expression, shard: &Shard) {
-    match expression {
-        Expression::Condition(condition) => condition.fetch(shard),
-        Expression::All(parts) | Expression::Any(parts) => {
-            parts.iter().for_each(|part| fetch(part, shard))
-        }
-        Expression::Not(part) => fetch(part, shard),
     }
 }
 

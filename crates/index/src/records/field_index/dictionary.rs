@@ -10,17 +10,16 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use cellsync_host::fetch;
+use cellsync_host::fetch_all;
 use cellsync_kernels::{prefetch, prefetch_start};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::postings::{Matches, Postings, PostingsWriter};
+use super::shard::{Sections, section, values};
 
 const BLOCK_KEYS: usize = 32;
 /// A byte for each key lets about 3% of absent keys through.
 const BLOOM_KEYS_PER_WORD: usize = 8;
-const PAGE_BYTES: usize = 4096;
 /// A key is whole if its bytes, after it has become unique, are this many for each of its rows.
 const WHOLE_BYTES_PER_ROW: usize = 8;
 /// What a truncated key keeps after it has become unique.
@@ -101,18 +100,21 @@ struct Found {
 }
 
 /// A view of stored bytes, which may hold flipped bits.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Dictionary<'a> {
     /// What all of its keys start with.
     common: &'a [u8],
-    bloom: &'a [u8],
-    blocks: &'a [u8],
-    #[serde(borrow)]
+    bloom: &'a [[u8; 8]],
+    blocks: &'a [Block],
     postings: Postings<'a>,
     entries: &'a [u8],
 }
 
-impl Dictionary<'_> {
+impl<'a> Dictionary<'a> {
+    pub(super) fn new((postings, [common, blocks, bloom, entries]): Sections<&'a [u8]>) -> Self {
+        let postings = Postings::new(postings);
+        Dictionary { common, bloom: values(bloom), blocks: values(blocks), postings, entries }
+    }
+
     /// Marks the rows that have one of `keys`, which rise.
     pub fn mark_keys(&self, keys: &[Vec<u8>], matches: &mut Matches) {
         // Finding all the blocks first lets the processor load them at once.
@@ -150,31 +152,38 @@ impl Dictionary<'_> {
         self.postings.mark(std::slice::from_ref(&(start..to.positions.start)), &mut matches.sure);
     }
 
-    /// Starts reading from the disk what marking one of `keys` will need.
-    pub fn fetch_keys(&self, keys: &[Vec<u8>]) {
-        let keys = self.plausible(keys);
-        if keys.len() * PAGE_BYTES >= self.entries.len() {
-            [self.entries, self.postings.stored(0..self.postings.len()).as_flattened()]
-                .into_iter()
-                .for_each(fetch);
-            return;
-        }
-        keys.iter().for_each(|key| fetch(self.entries_of(self.find_block(key, None))));
+    /// Starts reading from the disk the tables that the other two `fetch` methods read.
+    pub fn fetch_tables(&self, with_bloom: bool) {
+        let bloom = if with_bloom { self.bloom.as_flattened() } else { &[] };
+        self.postings.fetch_chunks();
+        fetch_all([self.common, bytemuck::cast_slice(self.blocks), bloom], 0);
     }
 
     /// Starts reading from the disk what marking `keys` will need.
+    pub fn fetch_keys(&self, keys: &[Vec<u8>]) {
+        let blocks = self.plausible(keys).into_iter().map(|key| self.find_block(key, None));
+        let mut blocks = Vec::from_iter(blocks);
+        blocks.dedup();
+        blocks.into_iter().for_each(|block| self.fetch_blocks(block, block));
+    }
+
+    /// Starts reading from the disk what marking the range `keys` will need.
     pub fn fetch_range(&self, keys: Range<&[u8]>) {
-        let numbers = [keys.start, keys.end].map(|key| self.find_block(key, None));
-        numbers.iter().for_each(|&number| fetch(self.entries_of(number)));
-        let position = |number: usize| {
-            self.blocks().get(number).map_or(self.postings.len(), |block| block.position as usize)
-        };
-        self.postings.fetch(position(numbers[0])..position(numbers[1] + 1));
+        self.fetch_blocks(self.find_block(keys.start, None), self.find_block(keys.end, None));
+    }
+
+    fn fetch_blocks(&self, first: usize, last: usize) {
+        fetch_all([first, last].into_iter().map(|block| self.entries_of(block)), 0);
+        self.postings.fetch(self.position_of(first)..self.position_of(last + 1));
+    }
+
+    fn position_of(&self, block: usize) -> usize {
+        self.blocks.get(block).map_or(self.postings.len(), |block| block.position as usize)
     }
 
     /// Those that pass the Bloom filter.
     fn plausible<'k>(&self, keys: &'k [Vec<u8>]) -> Vec<&'k [u8]> {
-        let words = self.bloom.as_chunks().0;
+        let words = self.bloom;
         let (mut passed, mut count) = (vec![&[][..]; keys.len()], 0);
         // With no branch on what it loads, the loads overlap.
         for key in keys {
@@ -188,20 +197,16 @@ impl Dictionary<'_> {
         passed
     }
 
-    fn blocks(&self) -> &[Block] {
-        bytemuck::try_cast_slice(self.blocks).unwrap_or_default()
-    }
-
     fn entries_of(&self, number: usize) -> &[u8] {
         let offset = |number: usize| {
-            self.blocks().get(number).map_or(self.entries.len(), |block| block.offset as usize)
+            self.blocks.get(number).map_or(self.entries.len(), |block| block.offset as usize)
         };
         self.entries.get(offset(number)..offset(number + 1)).unwrap_or_default()
     }
 
     /// The block that `key` would be in, which it starts to load. `last` is that of a lower key.
     fn find_block(&self, key: &[u8], last: Option<usize>) -> usize {
-        let blocks = self.blocks();
+        let blocks = self.blocks;
         let Some(lead) = key.strip_prefix(self.common).map(lead) else {
             return if key < self.common { 0 } else { blocks.len().saturating_sub(1) };
         };
@@ -221,7 +226,7 @@ impl Dictionary<'_> {
     }
 
     fn cursor(&self, block: usize) -> Cursor<'_> {
-        let position = self.blocks().get(block).map_or(0, |block| block.position as usize);
+        let position = self.position_of(block);
         Cursor { block, entries: self.entries_of(block), position, passed: &[] }
     }
 }
@@ -316,7 +321,7 @@ impl DictionaryWriter {
         keys.into_iter().map(|(_, stored)| stored).collect()
     }
 
-    pub fn finish(&self, shard_rows: usize) -> Vec<u8> {
+    pub fn finish(&self, shard_rows: usize) -> Sections<Vec<u8>> {
         let (mut blocks, mut entries) = (Vec::new(), Vec::new());
         let (mut postings, mut rows) = (PostingsWriter::new(shard_rows), Vec::new());
         let common = self.common();
@@ -352,9 +357,6 @@ impl DictionaryWriter {
             Entry { shared, suffix: &kept[shared..], is_truncated, positions }.write(&mut entries);
             shared = shared_with_next;
         }
-        let (blocks, postings) = (bytemuck::cast_slice(&blocks), postings.finish());
-        let bloom = bytemuck::cast_slice(&bloom);
-        let dictionary = Dictionary { common, bloom, blocks, postings, entries: &entries };
-        postcard::to_stdvec(&dictionary).expect("plain data")
+        (postings.finish(), [common.to_vec(), section(&blocks), section(&bloom), entries])
     }
 }

@@ -12,9 +12,9 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use cellsync_host::fetch;
 use cellsync_kernels::prefetch;
-use serde::{Deserialize, Serialize};
 
 use super::postings::{Matches, Postings, PostingsWriter};
+use super::shard::{Sections, section, values};
 use super::value::Place;
 
 /// The Earth's mean radius.
@@ -100,50 +100,54 @@ impl Ball {
 struct Offsets([[i16; BUCKET_POINTS]; 3]);
 
 /// A view of stored bytes, which may hold flipped bits.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Places<'a> {
-    groups: &'a [u8],
-    buckets: &'a [u8],
-    #[serde(borrow)]
+    groups: &'a [Ball],
+    buckets: &'a [Ball],
     postings: Postings<'a>,
-    offsets: &'a [u8],
+    offsets: &'a [Offsets],
 }
 
-impl Places<'_> {
+impl<'a> Places<'a> {
+    pub(super) fn new((postings, [groups, buckets, offsets, _]): Sections<&'a [u8]>) -> Self {
+        let postings = Postings::new(postings);
+        Places {
+            groups: values(groups),
+            buckets: values(buckets),
+            postings,
+            offsets: values(offsets),
+        }
+    }
+
+    /// Starts reading from the disk the tables that [`Places::fetch`] reads.
+    pub fn fetch_tables(&self) {
+        self.postings.fetch_chunks();
+        fetch(bytemuck::cast_slice(self.groups));
+    }
+
     /// Starts reading from the disk what marking `circle` will need.
     pub fn fetch(&self, circle: &Circle) {
-        let groups: &[Ball] = bytemuck::try_cast_slice(self.groups).unwrap_or_default();
-        let verdicts = Vec::from_iter(groups.iter().map(|group| circle.contains_ball(group)));
-        let rows = self.postings.stored(0..self.postings.len()).as_flattened();
+        let verdicts = Vec::from_iter(self.groups.iter().map(|group| circle.contains_ball(group)));
         let mut end = 0;
         for alike in verdicts.chunk_by(|a, b| a == b) {
-            let start = end;
-            end += alike.len() * GROUP_BUCKETS;
-            let fetch_part = |bytes: &[u8], per_bucket: usize| {
-                fetch(
-                    bytes
-                        .get(start * per_bucket..bytes.len().min(end * per_bucket))
-                        .unwrap_or_default(),
-                );
-            };
+            let buckets = end..self.buckets.len().min(end + alike.len() * GROUP_BUCKETS);
+            end = buckets.end;
             if alike[0] != Some(false) {
-                fetch_part(rows, size_of::<u16>() * BUCKET_POINTS);
+                fetch(self.postings.stored(self.positions(buckets.clone())).as_flattened());
             }
             if alike[0].is_none() {
-                fetch_part(self.buckets, size_of::<Ball>());
-                fetch_part(self.offsets, size_of::<Offsets>());
+                fetch(bytemuck::cast_slice(&self.buckets[buckets.clone()]));
+                fetch(bytemuck::cast_slice(self.offsets.get(buckets).unwrap_or_default()));
             }
         }
     }
 
+    fn positions(&self, buckets: Range<usize>) -> Range<usize> {
+        buckets.start * BUCKET_POINTS..self.postings.len().min(buckets.end * BUCKET_POINTS)
+    }
+
     /// Marks the rows that have a place in `circle`.
     pub fn mark(&self, circle: &Circle, matches: &mut Matches) {
-        let [groups, buckets]: [&[Ball]; 2] = [self.groups, self.buckets]
-            .map(|bytes| bytemuck::try_cast_slice(bytes).unwrap_or_default());
-        let offsets: &[Offsets] = bytemuck::try_cast_slice(self.offsets).unwrap_or_default();
-        let positions = |buckets: Range<usize>| {
-            buckets.start * BUCKET_POINTS..self.postings.len().min(buckets.end * BUCKET_POINTS)
-        };
+        let Places { groups, buckets, offsets, .. } = *self;
         let (mut inside, mut across) = (Vec::<Range<usize>>::new(), Vec::new());
         let mut add = |more: Range<usize>| match inside.last_mut() {
             Some(last) if last.end == more.start => last.end = more.end,
@@ -152,11 +156,11 @@ impl Places<'_> {
         let groups = groups.iter().zip(buckets.chunks(GROUP_BUCKETS));
         for (first, (group, members)) in (0..).step_by(GROUP_BUCKETS).zip(groups) {
             if let Some(is_inside) = circle.contains_ball(group) {
-                is_inside.then(|| add(positions(first..first + members.len())));
+                is_inside.then(|| add(self.positions(first..first + members.len())));
                 continue;
             }
             for (number, ball) in (first..offsets.len()).zip(members) {
-                let own = positions(number..number + 1);
+                let own = self.positions(number..number + 1);
                 match circle.contains_ball(ball) {
                     Some(true) => add(own),
                     Some(false) => {}
@@ -215,7 +219,7 @@ impl PlacesWriter {
         size_of::<(Point, u16)>()
     }
 
-    pub fn finish(mut self, shard_rows: usize) -> Vec<u8> {
+    pub fn finish(mut self, shard_rows: usize) -> Sections<Vec<u8>> {
         sort_as_tree(&mut self.0);
         let balls = |points: usize| Vec::from_iter(self.0.chunks(points).map(Ball::around));
         let (groups, buckets) = (balls(BUCKET_POINTS * GROUP_BUCKETS), balls(BUCKET_POINTS));
@@ -229,13 +233,7 @@ impl PlacesWriter {
         let offsets: Vec<_> = self.0.chunks(BUCKET_POINTS).zip(&buckets).map(offsets_of).collect();
         let mut postings = PostingsWriter::new(shard_rows);
         self.0.iter().for_each(|&(_, row)| postings.push(row));
-        let places = Places {
-            groups: bytemuck::cast_slice(&groups),
-            buckets: bytemuck::cast_slice(&buckets),
-            postings: postings.finish(),
-            offsets: bytemuck::cast_slice(&offsets),
-        };
-        postcard::to_stdvec(&places).expect("plain data")
+        (postings.finish(), [section(&groups), section(&buckets), section(&offsets), Vec::new()])
     }
 }
 

@@ -8,10 +8,9 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use cellsync_host::fetch;
-use serde::{Deserialize, Serialize};
+use cellsync_host::{fetch, fetch_all};
 
-use super::shard::SHARD_ROWS;
+use super::shard::{SHARD_ROWS, section, values};
 
 /// A bit for each row of a shard.
 pub(crate) type Bitmap = [u64; SHARD_ROWS / 64];
@@ -49,16 +48,19 @@ struct Chunk {
 }
 
 /// A view of stored bytes, which may hold flipped bits.
-#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Postings<'a> {
-    chunks: &'a [u8],
-    bitmaps: &'a [u8],
-    rows: &'a [u8],
+    rows: &'a [[u8; 2]],
+    bitmaps: &'a [[u8; 8]],
+    chunks: &'a [Chunk],
 }
 
 impl<'a> Postings<'a> {
+    pub fn new([rows, bitmaps, chunks]: [&'a [u8]; 3]) -> Postings<'a> {
+        Postings { rows: values(rows), bitmaps: values(bitmaps), chunks: values(chunks) }
+    }
+
     pub fn len(&self) -> usize {
-        self.rows.len() / 2
+        self.rows.len()
     }
 
     /// The rows at some positions, none of which is a frequent value's.
@@ -67,29 +69,41 @@ impl<'a> Postings<'a> {
     }
 
     pub fn stored(&self, positions: Range<usize>) -> &'a [[u8; 2]] {
-        self.rows.as_chunks().0.get(positions).unwrap_or_default()
+        self.rows.get(positions).unwrap_or_default()
     }
 
-    /// Starts reading from the disk what marking about these `positions` will need: the rows near
-    /// its ends, and the bitmaps between.
-    pub fn fetch(&self, Range { start, end }: Range<usize>) {
-        const REACH: usize = CHUNK_POSTINGS_PER_WORD * SHARD_ROWS / 64 / 2;
-        if end.saturating_sub(start) <= REACH {
-            return fetch(self.stored(start..end).as_flattened());
+    fn bitmap(&self, chunk: &Chunk) -> &'a [[u8; 8]] {
+        let start = chunk.bitmap_start as usize;
+        self.bitmaps.get(start..start + usize::from(chunk.bitmap_words)).unwrap_or_default()
+    }
+
+    /// Starts reading from the disk what [`Postings::fetch`] reads.
+    pub fn fetch_chunks(&self) {
+        fetch(bytemuck::cast_slice(self.chunks));
+    }
+
+    /// Starts reading from the disk what marking about these `positions` will need.
+    pub fn fetch(&self, positions: Range<usize>) {
+        let (mut start, mut wanted) = (0, Vec::new());
+        for chunk in self.chunks {
+            let end = chunk.end as usize;
+            let inside = positions.start.max(start)..positions.end.min(end);
+            let (is_most, is_all) = (2 * inside.len() > (start..end).len(), inside == (start..end));
+            if is_most {
+                wanted.push(self.bitmap(chunk).as_flattened());
+            }
+            if !is_all || chunk.bitmap_words == 0 {
+                wanted.push(self.stored(if is_most { start..end } else { inside }).as_flattened());
+            }
+            start = end;
         }
-        for edge in [start, end] {
-            fetch(
-                self.stored(edge.saturating_sub(REACH)..self.len().min(edge + REACH))
-                    .as_flattened(),
-            );
-        }
-        fetch(self.bitmaps);
+        fetch_all(wanted, 0);
     }
 
     /// Sets the bits of the rows at `ranges` of positions, which rise and don't overlap.
     pub fn mark(&self, mut ranges: &[Range<usize>], bits: &mut Bitmap) {
         let mut start = 0;
-        for chunk in bytemuck::try_cast_slice::<_, Chunk>(self.chunks).unwrap_or_default() {
+        for chunk in self.chunks {
             let end = chunk.end as usize;
             let inside = ranges.iter().take_while(|range| range.start < end);
             let inside = inside.map(|range| range.start.max(start)..range.end.min(end));
@@ -108,9 +122,8 @@ impl<'a> Postings<'a> {
     ) {
         let wanted: usize = ranges.clone().map(|range| range.len()).sum();
         let unwanted = whole.len().saturating_sub(wanted);
-        let (start, words) = (chunk.bitmap_start as usize, usize::from(chunk.bitmap_words));
-        let stored = self.bitmaps.as_chunks().0.get(start..start + words).unwrap_or_default();
-        let bitmap = stored.iter().copied().map(u64::from_le_bytes);
+        let bitmap = self.bitmap(chunk).iter().copied().map(u64::from_le_bytes);
+        let words = bitmap.len();
         if words > 0 && unwanted == 0 {
             bits.iter_mut().zip(bitmap).for_each(|(word, more)| *word |= more);
         } else if words > 0 && chunk.is_distinct == 1 && unwanted + words < wanted {
@@ -193,12 +206,8 @@ impl PostingsWriter {
         self.bitmaps.extend(&bitmap[..words]);
     }
 
-    pub fn finish(&mut self) -> Postings<'_> {
+    pub fn finish(mut self) -> [Vec<u8>; 3] {
         self.close_chunk();
-        Postings {
-            chunks: bytemuck::cast_slice(&self.chunks),
-            bitmaps: bytemuck::cast_slice(&self.bitmaps),
-            rows: bytemuck::cast_slice(&self.rows),
-        }
+        [section(&self.rows), section(&self.bitmaps), section(&self.chunks)]
     }
 }

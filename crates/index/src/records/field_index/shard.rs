@@ -1,8 +1,8 @@
 //! The field index of consecutive rows, in one blob.
 //!
 //! After a header comes the offset of each *column's* label, in order of kind and field. A label
-//! is that kind, that field and the column's offset. A column is a dictionary or places. Labels and
-//! columns are in postcard.
+//! is that kind, that field and where the column's *sections* lie, in postcard. A column is a
+//! dictionary or places.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,25 +10,29 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cellsync_codec::Record;
+use cellsync_host::fetch;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::places::{Places, PlacesWriter};
 use super::value::{Kind, Payload, Value, for_each_value};
 use crate::records::Row;
 
+/// Shards of any other layout fail their header's checksum, and so are made again. 0.1.0's was 1.
+const LAYOUT: u64 = 2;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;
 /// A shard of payloads with very many values ends early, once they take this much heap.
 const MOST_HEAP_BYTES: usize = 20 << 20;
 /// About the heap that an empty column takes.
 const COLUMN_BYTES: usize = 768;
+const USUAL_LABEL_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 struct Header {
-    /// Of the rest of the header. It also tells a shard from one of 0.1.0's.
+    /// Of the rest of the header.
     checksum: u64,
     rows: u32,
     /// How many rows were live when it was written.
@@ -40,9 +44,12 @@ struct Header {
 
 impl Header {
     fn true_checksum(&self) -> u64 {
-        xxh3_64(&bytemuck::bytes_of(self)[size_of::<u64>()..])
+        xxh3_64_with_seed(&bytemuck::bytes_of(self)[size_of::<u64>()..], LAYOUT)
     }
 }
+
+/// The parts of a column: its postings, and its own.
+pub(super) type Sections<T> = ([T; 3], [T; 4]);
 
 #[derive(Serialize, Deserialize)]
 struct Label<'a> {
@@ -50,6 +57,7 @@ struct Label<'a> {
     field: &'a [u8],
     /// Where its column starts.
     bytes_from_end: u32,
+    section_bytes: Sections<u32>,
 }
 
 /// Stored bytes, which past the header may hold flipped bits.
@@ -80,17 +88,25 @@ impl Shard {
         self.header.is_full == 1
     }
 
+    /// Starts reading its labels from the disk.
+    pub fn fetch_labels(&self) {
+        fetch(
+            &self.bytes
+                [..self.bytes.len().min(USUAL_LABEL_BYTES * (1 + self.header.columns as usize))],
+        );
+    }
+
     /// A field's keys of one kind, if it has any.
     pub fn dictionary(&self, kind: Kind, field: &str) -> Option<Dictionary<'_>> {
-        self.column(kind, field)
+        self.column(kind, field).map(Dictionary::new)
     }
 
     /// A field's places, if it has any.
     pub fn places(&self, field: &str) -> Option<Places<'_>> {
-        self.column(Kind::Place, field)
+        self.column(Kind::Place, field).map(Places::new)
     }
 
-    fn column<'a, T: Deserialize<'a>>(&'a self, kind: Kind, field: &str) -> Option<T> {
+    fn column(&self, kind: Kind, field: &str) -> Option<Sections<&[u8]>> {
         let offsets = self.bytes.get(size_of::<Header>()..)?.as_chunks().0;
         let offsets = offsets.get(..self.header.columns as usize)?;
         let label = |offset: &[u8; 4]| {
@@ -101,8 +117,10 @@ impl Shard {
         };
         let name = |offset| label(offset).map(|label| (label.kind, label.field));
         let at = offsets.binary_search_by_key(&Some((kind, field.as_bytes())), name).ok()?;
-        let start = self.bytes.len().checked_sub(label(&offsets[at])?.bytes_from_end as usize)?;
-        postcard::from_bytes(&self.bytes[start..]).ok()
+        let Label { bytes_from_end, section_bytes: (postings, own), .. } = label(&offsets[at])?;
+        let mut rest = &self.bytes[self.bytes.len().checked_sub(bytes_from_end as usize)?..];
+        let mut take = |len: u32| rest.split_off(..len as usize).unwrap_or_default();
+        Some((postings.map(&mut take), own.map(take)))
     }
 }
 
@@ -169,14 +187,27 @@ impl ShardWriter {
         header.checksum = header.true_checksum();
         let labels_start = size_of::<Header>() + size_of::<u32>() * columns.len();
         let (mut offsets, mut labels) = (Vec::new(), Vec::new());
-        let mut bytes_from_end = columns.values().map(|column| column.len() as u32).sum();
-        for ((kind, field), column) in &columns {
+        let sections = columns.values().flat_map(|(postings, own)| postings.iter().chain(own));
+        let mut bytes_from_end = sections.clone().map(|section| section.len() as u32).sum();
+        for ((kind, field), (postings, own)) in &columns {
+            let len = |section: &Vec<u8>| section.len() as u32;
+            let section_bytes = (postings.each_ref().map(len), own.each_ref().map(len));
             offsets.push((labels_start + labels.len()) as u32);
-            let label = Label { kind: *kind, field: field.as_bytes(), bytes_from_end };
+            let label =
+                Label { kind: *kind, field: field.as_bytes(), bytes_from_end, section_bytes };
             labels = postcard::to_extend(&label, labels).expect("plain data");
-            bytes_from_end -= column.len() as u32;
+            bytes_from_end -= postings.iter().chain(own).map(len).sum::<u32>();
         }
         let directory = [bytemuck::bytes_of(&header), bytemuck::cast_slice(&offsets), &labels];
-        Vec::from_iter(directory.into_iter().chain(columns.values().map(Vec::as_slice))).concat()
+        Vec::from_iter(directory.into_iter().chain(sections.map(Vec::as_slice))).concat()
     }
+}
+
+pub(super) fn section<T: Pod>(values: &[T]) -> Vec<u8> {
+    bytemuck::cast_slice(values).to_vec()
+}
+
+/// Bytes that make no sense give no values.
+pub(super) fn values<T: Pod>(section: &[u8]) -> &[T] {
+    bytemuck::try_cast_slice(section).unwrap_or_default()
 }

@@ -11,6 +11,7 @@ mod leaves;
 mod originals;
 mod records;
 mod search;
+mod search_index;
 mod snapshot;
 mod transaction;
 mod writer;

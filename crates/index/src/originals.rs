@@ -13,7 +13,7 @@ use cellsync_codec::{AnchorId, Anchors, Encoded, Record, encode_group};
 use rayon::prelude::*;
 
 use crate::blob_store::Purpose;
-use crate::leaves::Homes;
+use crate::leaves::Assignment;
 use crate::records::{Row, StoredRecord};
 use crate::transaction::{check_text, invalid};
 use crate::{Result, Snapshot, Transaction};
@@ -91,7 +91,7 @@ impl Transaction<'_> {
         let first_free = anchors.iter().last().map_or(0, |(id, _)| id + 1);
         let points = Vec::from_iter(batch.iter().map(|original| &*original.point));
         let k = (GROUP_NEIGHBOURS / batch.len()).max(LEAST_NEIGHBOURS);
-        let around = before.leaves.survey(&points, k);
+        let around = before.search_index.survey(&points, k);
         let group_points =
             if before.count() < 4 * GROUP_NEIGHBOURS { usize::MAX } else { GROUP_POINTS };
         let group = |part: &Vec<usize>| Group::new(part, batch, &around, &before);
@@ -152,7 +152,7 @@ impl<'a> Group<'a> {
     fn new(
         positions: &[usize],
         batch: &[&'a Original],
-        around: &[(Homes, Vec<Row>)],
+        around: &[(Assignment, Vec<Row>)],
         Snapshot { records, .. }: &'a Snapshot,
     ) -> Group<'a> {
         let near = positions.iter().filter_map(|&at| around.get(at)).flat_map(|(_, rows)| rows);

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member};
 
-use crate::leaves::Leaves;
 use crate::records::{Records, StoredRecord};
+use crate::search_index::SearchIndex;
 
 /// Immutable, and cheap to clone. It stays readable whatever the writer does next.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     pub(crate) records: Records,
-    pub(crate) leaves: Leaves,
+    pub(crate) search_index: SearchIndex,
     pub(crate) note: Bytes,
 }
 
@@ -72,6 +72,6 @@ impl Snapshot {
 
     /// The share of the true top ten that calibration last saw a search find.
     pub fn estimated_recall(&self) -> Option<f32> {
-        self.leaves.estimated_recall()
+        self.search_index.estimated_recall(&self.records)
     }
 }

@@ -8,8 +8,9 @@ use cellsync_codec::{
 };
 
 use crate::blob_store::{BlobStore, Label, Purpose};
-use crate::leaves::{Homes, Leaves};
+use crate::leaves::Assignment;
 use crate::records::{Draft, Row};
+use crate::search_index::SearchIndex;
 use crate::{Error, Result, Snapshot};
 
 /// Changes that become visible and durable together. Each call sees the ones before it. Records
@@ -20,7 +21,7 @@ use crate::{Error, Result, Snapshot};
 pub struct Transaction<'a> {
     pub(crate) store: &'a mut BlobStore,
     pub(crate) draft: Draft,
-    pub(crate) leaves: Leaves,
+    pub(crate) search_index: SearchIndex,
     /// The rows from here on are not in the leaves yet.
     searchable_end: Row,
     last: &'a mut Snapshot,
@@ -29,9 +30,9 @@ pub struct Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     pub(crate) fn new(store: &'a mut BlobStore, last: &'a mut Snapshot) -> Transaction<'a> {
-        let (draft, leaves) = (Draft::new(last.records.clone()), last.leaves.clone());
+        let (draft, search_index) = (Draft::new(last.records.clone()), last.search_index.clone());
         let searchable_end = last.records.end();
-        Transaction { store, draft, leaves, searchable_end, last, has_failed: false }
+        Transaction { store, draft, search_index, searchable_end, last, has_failed: false }
     }
 
     /// Runs a step that leaves the draft half changed if the disk fails.
@@ -88,11 +89,11 @@ impl<'a> Transaction<'a> {
         self.draft.records.anchors()
     }
 
-    /// Puts the first records inserted since the last preview in the leaves, at `homes`.
-    pub(crate) fn place(&mut self, homes: &[Homes]) -> Result<()> {
+    /// Puts the first records inserted since the last preview in the leaves, at `assignments`.
+    pub(crate) fn place(&mut self, assignments: &[Assignment]) -> Result<()> {
         self.draft.flush(self.store)?;
-        let rows = Vec::from_iter((self.searchable_end..).take(homes.len()));
-        self.leaves.insert_at(&rows, homes, &self.draft.records, self.store)?;
+        let rows = Vec::from_iter((self.searchable_end..).take(assignments.len()));
+        self.search_index.insert_at(&rows, assignments, &self.draft.records, self.store)?;
         self.searchable_end += rows.len() as Row;
         Ok(())
     }
@@ -101,9 +102,9 @@ impl<'a> Transaction<'a> {
     pub(crate) fn preview(&mut self, note: Bytes) -> Result<Snapshot> {
         self.draft.flush(self.store)?;
         let records = self.draft.records.clone();
-        self.leaves.insert(self.searchable_end..records.end(), &records, self.store)?;
+        self.search_index.insert(self.searchable_end..records.end(), &records, self.store)?;
         self.searchable_end = records.end();
-        Ok(Snapshot { records, leaves: self.leaves.clone(), note })
+        Ok(Snapshot { records, search_index: self.search_index.clone(), note })
     }
 
     /// Makes the change durable, with a `note` of the caller's. After an error the index is as it

@@ -9,8 +9,8 @@ use cellsync_codec::Space;
 use cellsync_host::Disk;
 
 use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
-use crate::leaves::Leaves;
 use crate::records::{Draft, Records};
+use crate::search_index::{Maintenance, SearchIndex};
 use crate::{Error, Result, Snapshot, Transaction};
 
 /// A chore that found the disk full is tried again with this much more room, or with ample room.
@@ -25,6 +25,7 @@ const AMPLE_ROOM_BYTES: u64 = 128 << 20;
 pub struct Index {
     store: BlobStore,
     last: Snapshot,
+    maintenance: Maintenance,
     /// How far the key table has been purged.
     purge_cursor: usize,
     /// Chores that found the disk full wait for more room, or for a change. Each try leaves
@@ -54,10 +55,17 @@ impl Index {
         if !is_intact || store.missing().iter().any(|id| !id.is_of_leaves()) {
             draft.audit(&mut store)?;
         }
-        let leaves = Leaves::load(&space, &draft.records, &mut store)?;
-        let last = Snapshot { records: draft.records, leaves, note: store.label().note.clone() };
+        let search_index = SearchIndex::load(&space, &draft.records, &mut store)?;
+        let last =
+            Snapshot { records: draft.records, search_index, note: store.label().note.clone() };
         let damaged = store.missing();
-        let mut index = Index { store, last, purge_cursor: 0, room_needed: BTreeMap::new() };
+        let mut index = Index {
+            store,
+            last,
+            maintenance: Maintenance::default(),
+            purge_cursor: 0,
+            room_needed: BTreeMap::new(),
+        };
         index.act_on(&Findings::of_damage(damaged))?;
         Ok(index)
     }
@@ -80,7 +88,7 @@ impl Index {
 
     /// What is due, the most urgent first.
     fn chores(&self) -> impl Iterator<Item = Chore> + use<> {
-        let Index { store, last: Snapshot { records, leaves, .. }, .. } = self;
+        let Index { store, last: Snapshot { records, search_index, .. }, .. } = self;
         let garbage = store.garbage(&records.dead_bytes());
         let chores = [
             (Chore::Audit, records.is_damaged()),
@@ -89,7 +97,7 @@ impl Index {
             (Chore::Compact, garbage == Garbage::Pressing),
             (Chore::SaveFromHeap, store.has_blobs_on_heap()),
             (Chore::Convert, records.needs_conversion()),
-            (Chore::TendLeaves, leaves.has_work(records)),
+            (Chore::TendLeaves, self.maintenance.has_work(search_index, records)),
             (Chore::Purge, records.needs_purge()),
             (Chore::Compact, garbage == Garbage::Due),
         ];
@@ -118,7 +126,7 @@ impl Index {
 
     fn carry_out(&mut self, chore: Chore) -> Result<()> {
         let mut change = Transaction::new(&mut self.store, &mut self.last);
-        let Transaction { store, draft, leaves, .. } = &mut change;
+        let Transaction { store, draft, search_index, .. } = &mut change;
         match chore {
             Chore::Audit => draft.audit(store)?,
             Chore::Warm => {
@@ -148,7 +156,12 @@ impl Index {
             }
             Chore::TendLeaves => {
                 store.set_purpose(Purpose::Growing);
-                leaves.maintain(&draft.records, store)?;
+                // A job that fails, or whose commit does, starts again.
+                let mut maintenance = std::mem::take(&mut self.maintenance);
+                maintenance.step(search_index, &draft.records, store)?;
+                change.commit_upkeep()?;
+                self.maintenance = maintenance;
+                return Ok(());
             }
         }
         change.commit_upkeep()
@@ -181,12 +194,12 @@ impl Index {
 impl Transaction<'_> {
     /// Passes the blob store's findings to the owners of the blobs.
     fn act_on(&mut self, findings: &Findings) -> Result<()> {
-        let Transaction { store, draft, leaves, .. } = self;
+        let Transaction { store, draft, search_index, .. } = self;
         for &id in &findings.moved {
             if !id.is_of_leaves() {
                 draft.records.moved(id, store);
             } else if let Some(bytes) = store.get(id).filter(|_| !findings.damaged.contains(&id)) {
-                leaves.moved(id, bytes);
+                search_index.moved(id, bytes);
             }
         }
         findings.to_repack.iter().try_for_each(|&id| draft.repack_page(id, store))?;
@@ -196,7 +209,7 @@ impl Transaction<'_> {
             draft.audit(store)?;
         }
         if !of_leaves.is_empty() {
-            leaves.mend(&of_leaves, &draft.records, store)?;
+            search_index.mend(&of_leaves, &draft.records, store)?;
         }
         Ok(())
     }

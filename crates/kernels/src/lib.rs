@@ -6,6 +6,7 @@
 
 mod cache;
 pub mod dense;
+pub mod groups;
 mod isa;
 pub mod signs;
 mod simd;

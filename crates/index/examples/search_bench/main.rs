@@ -1,8 +1,8 @@
-//! Builds an index of the vectors in a folder, and measures its recall and speed on one core.
+//! Builds an index of the vectors in a folder, and measures its recall and speed.
 //!
-//! The folder holds `base.npy` and `queries.npy` (float32) and `truth.npy` (int32: each query's
-//! nearest rows, best first), as `tools/make_real_embeddings.py` writes them. Figures in threes
-//! are the median, p99 and p99.9.
+//! The folder holds `base.npy`, and for each kind of query `kinds/KIND.npy` and its nearest rows,
+//! as `python -m tools.embeddings` writes them. Figures in threes are the median, p99 and p99.9.
+#![allow(clippy::disallowed_methods, reason = "a benchmark times real threads")]
 
 mod corpus;
 mod measure;
@@ -27,7 +27,10 @@ struct Options {
     data: PathBuf,
     /// Where the index is kept. It is built if it is empty.
     index: PathBuf,
-    /// The metric that truth.npy was made with.
+    /// The kinds of query to run. The default is all of them.
+    #[arg(long, value_delimiter = ',')]
+    kinds: Vec<String>,
+    /// The metric that the nearest rows were found with.
     #[arg(long, default_value_t)]
     metric: Metric,
     /// Measure filters, captures, a hot cell and mass deletes instead, in an empty index folder.
@@ -36,11 +39,11 @@ struct Options {
     /// Measure the index as it is, without finishing its upkeep.
     #[arg(long)]
     no_upkeep: bool,
-    /// How many hits to ask for, up to as many as truth.npy has.
+    /// How many hits to ask for, up to 100.
     #[arg(short, default_value_t = 10)]
     k: usize,
     /// How many times to run the queries.
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 1)]
     passes: usize,
     /// Milliseconds to sleep before each query, in which the processor's caches cool.
     #[arg(long, default_value_t = 0)]
@@ -62,16 +65,7 @@ fn main() -> Result<()> {
     if options.stress {
         return stress::run(corpus, &options.index);
     }
-    let (truth, k) = (Matrix::open(&options.data.join("truth.npy"), "'<i4'")?, options.k);
-    ensure!((1..=truth.columns).contains(&k), "k must be from 1 to {}", truth.columns);
-    let chosen = options.query.map_or(0..corpus.queries.len(), |query| query..query + 1);
-    let queries = corpus.queries.get(chosen.clone()).context("there is no such query")?;
-    let kth = |query: usize| -> Result<f32> {
-        let kth = corpus.points(&[truth.row::<i32>(query)[k - 1] as usize])?;
-        Ok(corpus.space.distance(&corpus.project(&corpus.queries[query])?, &kth))
-    };
-    let kth = chosen.map(kth).collect::<Result<Vec<f32>>>()?;
-
+    let k = options.k;
     let started = Instant::now();
     let mut index = Index::open(Host::real().disk, &options.index, corpus.space.clone())?;
     println!("open: {:.1?}", started.elapsed());
@@ -92,12 +86,48 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let (pause, counts_pages) = (Duration::from_millis(options.pause_ms), options.count_pages);
-    for _ in 0..options.passes {
-        let outcome = Run { parts: &[&snapshot], queries, k, filter: None, pause, counts_pages }
-            .measure(&corpus, &kth)?;
-        println!("{outcome}, p99 query {}", outcome.p99_query());
+    let folder = options.data.join("kinds");
+    let kinds = if options.kinds.is_empty() { kinds_in(&folder)? } else { options.kinds };
+    for kind in &kinds {
+        let (queries, kth) = read_kind(&corpus, &folder, kind, k, options.query)?;
+        let run =
+            Run { parts: &[&snapshot], queries: &queries, k, filter: None, pause, counts_pages };
+        for _ in 0..options.passes {
+            let outcome = run.measure(&corpus, &kth)?;
+            println!("{kind:15} {outcome}, p99 query {}", outcome.p99_query());
+        }
     }
     Ok(())
+}
+
+fn kinds_in(folder: &Path) -> Result<Vec<String>> {
+    let mut kinds = Vec::new();
+    for entry in std::fs::read_dir(folder).with_context(|| folder.display().to_string())? {
+        let name = entry?.file_name();
+        kinds.extend(name.to_string_lossy().strip_suffix(".truth.npy").map(String::from));
+    }
+    kinds.sort();
+    Ok(kinds)
+}
+
+/// A kind's queries, or `only` one of them, and the exact distance of each one's `k`th nearest row.
+fn read_kind(
+    corpus: &Corpus,
+    folder: &Path,
+    kind: &str,
+    k: usize,
+    only: Option<usize>,
+) -> Result<(Vec<Vec<f32>>, Vec<f32>)> {
+    let queries = Matrix::open(&folder.join(format!("{kind}.npy")), "'<f4'")?;
+    let truth = Matrix::open(&folder.join(format!("{kind}.truth.npy")), "'<i4'")?;
+    ensure!((1..=truth.columns).contains(&k), "k must be from 1 to {}", truth.columns);
+    ensure!(only.is_none_or(|query| query < queries.rows), "there is no such query");
+    let read = |query: usize| {
+        let kth = corpus.points(&[truth.row::<i32>(query)[k - 1] as usize])?;
+        let vector: &[f32] = queries.row(query);
+        Ok((vector.to_vec(), corpus.space.distance(&corpus.project(vector)?, &kth)))
+    };
+    only.map_or(0..queries.rows, |query| query..query + 1).map(read).collect()
 }
 
 fn disk_bytes(dir: &Path) -> Result<u64> {

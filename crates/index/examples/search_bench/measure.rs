@@ -81,10 +81,11 @@ impl Display for Outcome {
         let work = |count: fn(&Work) -> u32| spread(self.work.iter().map(count).collect());
         let [leaves, scanned, rescored] =
             [work(|w| w.leaves), work(|w| w.scanned), work(|w| w.rescored)];
-        let (recall, times) = (self.recall, spread(self.times.clone()));
+        let (recall, times) =
+            (self.recall, spread(self.times.iter().map(Duration::as_micros).collect()));
         write!(
             out,
-            "recall {recall:.4}, time {times}, leaves {leaves}, scanned {scanned}, rescored {rescored}"
+            "recall {recall:.4}, time {times} µs, leaves {leaves}, scanned {scanned}, rescored {rescored}"
         )?;
         match self.pages.is_empty() {
             true => Ok(()),
@@ -97,7 +98,7 @@ impl Display for Outcome {
 fn spread<T: Ord + Debug>(mut values: Vec<T>) -> String {
     values.sort();
     let [p50, p99, p999] = [500, 990, 999].map(|rank| &values[values.len() * rank / 1000]);
-    format!("{p50:.1?}/{p99:.1?}/{p999:.1?}")
+    format!("{p50:.0?}/{p99:.0?}/{p999:.0?}")
 }
 
 /// Searches for the vectors of `count` stored rows, and returns those rows that are no hit although

@@ -420,11 +420,6 @@ impl BlobStore {
         Ok(self.folder.free_bytes()? + self.reserve.size())
     }
 
-    /// Whether `bytes` more can be written without the reserve.
-    pub fn has_room_for(&self, bytes: usize) -> Result<bool> {
-        Ok(self.room()? >= self.reserve_target() + bytes as u64)
-    }
-
     /// Whether the disk is so full that the reserve has been broken into.
     pub fn is_short_of_space(&self) -> bool {
         !self.locations.is_empty() && self.reserve.size() < self.reserve_target()

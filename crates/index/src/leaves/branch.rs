@@ -1,14 +1,14 @@
 //! Leaves, and the branches that a search finds them through.
 //!
-//! A branch is to its leaves' centres what a leaf is to its records: one-bit codes around a centre.
+//! A branch is to its leaves' centroids what a leaf is to its records: one-bit codes around a centroid.
 //! Its blob holds:
 //!
 //! | Bytes | Content |
 //! | --- | --- |
-//! | whole blocks | the codes of the leaves' centres, for squared distance |
+//! | whole blocks | the codes of the leaves' centroids, for squared distance |
 //! | as many again, under dot | the same, for the product |
-//! | a multiple of 64 each | the coordinates of its own centre, then of each leaf's |
-//! | 20 each | the [`Head`] of its own centre, then of each leaf's |
+//! | a multiple of 64 each | the coordinates of its own centroid, then of each leaf's |
+//! | 20 each | the [`Head`] of its own centroid, then of each leaf's |
 //! | 4 | how many leaves it has |
 
 use bytemuck::{Pod, Zeroable};
@@ -16,33 +16,38 @@ use bytes::Bytes;
 use cellsync_codec::{Metric, Space};
 use cellsync_kernels::signs::{Factors, LANES, block_bytes};
 
-use super::centre::{Centre, Encoder, Shape};
+use super::centroid::{Centroid, Encoder, Shape};
 use super::points::Points;
-use super::sheet::{Blocks, Sheet};
+use super::posting_list::{Blocks, PostingList};
 
-/// The records that are nearest to one centre, and second copies of others nearby.
+/// The records that are nearest to one centroid, and spilled copies of others nearby.
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub(crate) struct Leaf {
-    pub centre: Centre,
+    pub centroid: Centroid,
     pub number: u32,
-    /// A [`Sheet`], and a short or empty one that takes inserts so that the first needn't change.
+    /// A [`PostingList`], and a short or empty one that takes inserts so that the first needn't change.
     pub blobs: [Bytes; 2],
 }
 
 impl Leaf {
     /// Positions in [`Leaf::blobs`].
     pub const BASE: usize = 0;
-    pub const TAIL: usize = 1;
+    pub const DELTA: usize = 1;
 
     /// A leaf whose blobs are yet to be attached.
-    pub fn bare(number: u32, centre: Centre) -> Leaf {
-        Leaf { centre, number, blobs: Default::default() }
+    pub fn bare(number: u32, centroid: Centroid) -> Leaf {
+        Leaf { centroid, number, blobs: Default::default() }
     }
 
     #[inline]
-    pub fn sheets(&self, width: usize) -> [Sheet<'_>; 2] {
-        self.blobs.each_ref().map(|blob| Sheet::new(blob, width))
+    pub fn list(&self, which: usize, width: usize) -> PostingList<'_> {
+        PostingList::new(&self.blobs[which], width)
+    }
+
+    #[inline]
+    pub fn lists(&self, width: usize) -> [PostingList<'_>; 2] {
+        self.blobs.each_ref().map(|blob| PostingList::new(blob, width))
     }
 }
 
@@ -53,26 +58,26 @@ struct Head {
     shape: Shape,
 }
 
-/// What routing needs to know of a leaf that has strays.
+/// A leaf that has a [`Shape::radius`].
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Strays {
+pub(crate) struct LooseLeaf {
     /// Its position in the branch.
     pub leaf: u32,
     pub shape: Shape,
-    /// [`Branch::scale`].
+    /// The [`Factors::scale`] of its centroid's code.
     pub scale: f32,
 }
 
 /// Some leaves that lie near each other.
 #[derive(Clone, Debug)]
 pub(crate) struct Branch {
-    pub centre: Centre,
+    pub centroid: Centroid,
     pub number: u32,
     by_distance: Bytes,
     by_product: Bytes,
-    /// Each leaf's [`Shape::spread`].
-    pub spreads: Vec<f32>,
-    pub strays: Vec<Strays>,
+    /// Each leaf's [`Shape::variance`], padded to whole blocks.
+    pub variances: Vec<f32>,
+    pub loose: Vec<LooseLeaf>,
     /// By rising number.
     pub leaves: Vec<Leaf>,
 }
@@ -80,26 +85,26 @@ pub(crate) struct Branch {
 impl Branch {
     /// The blob of a branch of one leaf or more.
     pub fn write(space: &Space, number: u32, leaves: &[Leaf]) -> Vec<u8> {
-        let points = Points::of_centres(space.width(), leaves.iter());
-        let mut centre = Centre::of(space.metric(), points.iter());
+        let points = Points::of_centroids(space.width(), leaves.iter());
+        let mut centroid = Centroid::of(space.metric(), points.iter());
         if space.metric() == Metric::Dot {
-            centre.shape.spread +=
-                leaves.iter().map(|leaf| leaf.centre.shape.spread).fold(0.0, f32::max);
+            centroid.shape.variance +=
+                leaves.iter().map(|leaf| leaf.centroid.shape.variance).fold(0.0, f32::max);
         }
         let mut blob = Vec::new();
         for metric in metrics(space) {
-            let mut encoder = Encoder::new(&centre, space.width(), *metric);
+            let mut encoder = Encoder::new(&centroid, space.width(), *metric);
             let mut blocks = Blocks::new(space.width());
             points.iter().for_each(|point| blocks.encode(&mut encoder, point));
             blob.append(&mut blocks.bytes);
         }
-        let own = Leaf::bare(number, centre);
+        let own = Leaf::bare(number, centroid);
         let all = || [&own].into_iter().chain(leaves);
         for leaf in all() {
-            blob.extend_from_slice(&leaf.centre.coordinates);
+            blob.extend_from_slice(&leaf.centroid.coordinates);
         }
         for leaf in all() {
-            let head = Head { number: leaf.number, shape: leaf.centre.shape };
+            let head = Head { number: leaf.number, shape: leaf.centroid.shape };
             blob.extend_from_slice(bytemuck::bytes_of(&head));
         }
         blob.extend((leaves.len() as u32).to_le_bytes());
@@ -121,18 +126,26 @@ impl Branch {
         let mut leaves = heads.iter().map(|&Head { number, shape }| {
             Some(Leaf::bare(
                 number,
-                Centre { shape, coordinates: take(shape.bytes(space.width()))? },
+                Centroid { shape, coordinates: take(shape.bytes(space.width()))? },
             ))
         });
-        let Leaf { centre, number, .. } = leaves.next()??;
+        let Leaf { centroid, number, .. } = leaves.next()??;
         let leaves: Vec<Leaf> = leaves.collect::<Option<_>>()?;
-        let spreads = leaves.iter().map(|leaf| leaf.centre.shape.spread).collect();
-        let mut branch =
-            Branch { centre, number, by_distance, by_product, spreads, strays: Vec::new(), leaves };
+        let mut variances = Vec::from_iter(leaves.iter().map(|leaf| leaf.centroid.shape.variance));
+        variances.resize(leaves.len().next_multiple_of(LANES), 0.0);
+        let mut branch = Branch {
+            centroid,
+            number,
+            by_distance,
+            by_product,
+            variances,
+            loose: Vec::new(),
+            leaves,
+        };
         for (leaf, &Head { shape, .. }) in (0..).zip(&heads[1..]) {
-            if shape.strays >= 0.0 {
+            if shape.radius >= 0.0 {
                 let scale = branch.scale(space.metric(), space.width(), leaf);
-                branch.strays.push(Strays { leaf, shape, scale });
+                branch.loose.push(LooseLeaf { leaf, shape, scale });
             }
         }
         Some(branch)
@@ -149,13 +162,13 @@ impl Branch {
         (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
     }
 
-    /// The [`Factors::scale`] of the code of a leaf's centre.
-    pub fn scale(&self, metric: Metric, width: usize, leaf: u32) -> f32 {
+    /// The [`Factors::scale`] of the code of a leaf's centroid.
+    fn scale(&self, metric: Metric, width: usize, leaf: u32) -> f32 {
         let (block, lane) = (leaf as usize / LANES, leaf as usize % LANES);
         Factors::read(&self.codes(metric)[..(block + 1) * block_bytes(width)], lane).scale
     }
 
-    /// The blocks of the codes of its leaves' centres.
+    /// The blocks of the codes of its leaves' centroids.
     #[inline]
     pub fn codes(&self, metric: Metric) -> &[u8] {
         if metric == Metric::Dot { &self.by_product } else { &self.by_distance }
@@ -172,26 +185,26 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::leaves::centre::aligned;
+    use crate::leaves::centroid::aligned;
 
     proptest! {
         #[test]
         fn a_branch_reads_back_and_a_damaged_one_never_panics(
-            offsets in prop::collection::vec(0.0_f32..20.0, 1..40),
+            residuals in prop::collection::vec(0.0_f32..20.0, 1..40),
             dot: bool,
             damage: (prop::sample::Index, u8),
         ) {
             let space = Space::new(64, if dot { Metric::Dot } else { Metric::L2 }, 1).unwrap();
-            // The greater offsets make tight leaves, whose centres are floats.
+            // The greater residuals make tight leaves, whose centroids are floats.
             let leaf = |(number, offset): (u32, &f32)| {
                 let members = [[offset - 1.0; 64], [offset + 1.0; 64]];
-                Leaf::bare(number, Centre::of(space.metric(), members.iter().map(|m| &m[..])))
+                Leaf::bare(number, Centroid::of(space.metric(), members.iter().map(|m| &m[..])))
             };
-            let leaves: Vec<Leaf> = (1..).zip(&offsets).map(leaf).collect();
+            let leaves: Vec<Leaf> = (1..).zip(&residuals).map(leaf).collect();
             let mut blob = Branch::write(&space, 0, &leaves);
             let branch = Branch::read_for(&space, &aligned(&blob), &leaves).unwrap();
             for (read, leaf) in branch.leaves.iter().zip(&leaves) {
-                prop_assert_eq!(&read.centre.coordinates, &leaf.centre.coordinates);
+                prop_assert_eq!(&read.centroid.coordinates, &leaf.centroid.coordinates);
             }
 
             let at = damage.0.index(blob.len());
@@ -199,8 +212,8 @@ mod tests {
             for bytes in [&blob[..], &blob[..at]] {
                 let read = Branch::read(&space, &aligned(bytes));
                 prop_assert!(read.is_none_or(|branch| branch.leaves.len() <= bytes.len() / 64));
-                let sheet = Sheet::new(bytes, 64);
-                prop_assert!((0..sheet.block_count()).all(|at| !sheet.block(at as usize).1.is_empty()));
+                let list = PostingList::new(bytes, 64);
+                prop_assert!((0..list.block_count()).all(|at| !list.block(at as usize).1.is_empty()));
             }
         }
     }

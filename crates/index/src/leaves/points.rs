@@ -12,6 +12,9 @@ use crate::records::{Records, Row};
 /// The memory that one piece of points takes.
 const PIECE_BYTES: usize = 12 << 20;
 
+/// The rounds of k-means that divide some points into leaves. A rebuild does the rest.
+const ROUNDS: usize = 4;
+
 /// The fewest points that are worth another thread.
 pub(super) const THREAD_POINTS: usize = 64;
 
@@ -57,10 +60,13 @@ impl Points {
         Points { width, values }
     }
 
-    pub fn of_centres<'a>(width: usize, leaves: impl ExactSizeIterator<Item = &'a Leaf>) -> Points {
+    pub fn of_centroids<'a>(
+        width: usize,
+        leaves: impl ExactSizeIterator<Item = &'a Leaf>,
+    ) -> Points {
         let mut values = vec![0.0; leaves.len() * width];
         for (point, leaf) in values.chunks_mut(width).zip(leaves) {
-            leaf.centre.decode(point);
+            leaf.centroid.decode(point);
         }
         Points { width, values }
     }
@@ -79,7 +85,7 @@ impl Points {
         if parts <= 1 {
             return cap(vec![(0..count).collect()], count, 1);
         }
-        let centroids = Centroids::train(self.width, &self.values, parts, count as u64);
+        let centroids = Centroids::train_for(self.width, &self.values, parts, ROUNDS, count as u64);
         cap(kmeans::members(centroids.count(), &centroids.assign(&self.values)), count, parts)
     }
 }

@@ -9,52 +9,52 @@ use serde::{Deserialize, Serialize};
 
 use super::branch::{Branch, Leaf};
 use super::points::{Points, divide};
-use super::route::Place;
-use super::sheet::Sheet;
+use super::posting_list::PostingList;
+use super::route::LeafPosition;
 use crate::blob_store::{BlobId, BlobStore};
 use crate::{Error, Result};
 
 /// The kinds of blob: from 64 on they are short-lived. Leaves and branches are numbered from one counter.
-pub(super) const STATE: u8 = 64;
-pub(super) const BRANCH: u8 = 33;
+const BRANCH: u8 = 33;
 /// By position in [`Leaf::blobs`].
-pub(super) const SHEETS: [u8; 2] = [32, 65];
+pub(super) const LISTS: [u8; 2] = [32, 65];
 
 /// How many leaves a branch is made with. It is divided at three times as many.
 pub(super) const BRANCH_LEAVES: usize = 128;
 
-/// Totals over the sheets, kept so that nobody has to read them all.
+/// Totals over the lists, kept so that nobody has to read them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Tally {
+pub(crate) struct Totals {
     /// The number of the next leaf or branch.
     pub next: u32,
     /// First copies, of live and dead rows.
-    pub firsts: usize,
+    pub primaries: usize,
     pub bytes: usize,
 }
 
 /// Cheap to clone. An edit copies only the list of branches, and the branch that it changes.
 #[derive(Clone, Debug)]
-pub(super) struct Tree {
+pub(crate) struct Tree {
     pub space: Space,
     pub branches: Arc<Vec<Arc<Branch>>>,
-    pub tally: Tally,
-    /// Whether damage may have left live rows without a first copy.
+    pub totals: Totals,
+    /// Whether damage may have left live rows without a primary copy.
     pub has_gaps: bool,
 }
 
 impl Tree {
     /// Starts afresh, without whatever the blob store had.
     pub fn clear(space: &Space, store: &mut BlobStore) -> Tree {
-        let (branches, tally) = Default::default();
-        let tree = Tree { space: space.clone(), branches, tally, has_gaps: false };
-        tree.drop_strays(store);
+        let (branches, totals) = Default::default();
+        let tree = Tree { space: space.clone(), branches, totals, has_gaps: false };
+        tree.drop_unused_blobs(store);
         tree
     }
 
-    /// Maps the branches that are intact, and their sheets. It reads no sheet.
-    pub fn read(space: &Space, tally: Tally, store: &mut BlobStore) -> Tree {
+    /// Maps the branches that are intact, and their lists. It reads no list.
+    pub fn read(space: &Space, totals: Totals, store: &mut BlobStore) -> Tree {
         let (mut branches, mut bytes, mut blobs) = (Vec::new(), 0, 0);
+        store.fetch(BRANCH);
         for (number, blob) in store.list(BRANCH) {
             let intact = store.is_intact(BlobId { kind: BRANCH, number });
             let Some(mut branch) = intact.then(|| Branch::read(space, &blob)).flatten() else {
@@ -68,12 +68,27 @@ impl Tree {
             }
             branches.push(Arc::new(branch));
         }
-        let has_gaps = bytes != tally.bytes;
-        let tree = Tree { space: space.clone(), branches: Arc::new(branches), tally, has_gaps };
-        if has_gaps || store.list(SHEETS[Leaf::BASE]).len() != blobs {
-            tree.drop_strays(store);
+        let has_gaps = bytes != totals.bytes;
+        let tree = Tree { space: space.clone(), branches: Arc::new(branches), totals, has_gaps };
+        if has_gaps || store.list(LISTS[Leaf::BASE]).len() != blobs {
+            tree.drop_unused_blobs(store);
         }
         tree
+    }
+
+    /// Carries on without some `damaged` blobs, which the store has dropped. That may leave gaps.
+    pub fn forget(&mut self, damaged: &[BlobId], store: &mut BlobStore) {
+        if damaged.iter().any(|id| id.kind == BRANCH) {
+            *self = Tree::read(&self.space, self.totals, store);
+        }
+        self.has_gaps = true;
+    }
+
+    /// About how many codes a leaf has, going by their bytes.
+    pub fn codes_per_leaf(&self) -> f32 {
+        let leaves: usize = self.branches.iter().map(|branch| branch.leaves.len()).sum();
+        let code_bytes = 1.09 * (self.width() / 8 + 8) as f32;
+        (self.totals.bytes as f32 / code_bytes / leaves.max(1) as f32).max(1.0)
     }
 
     pub fn width(&self) -> usize {
@@ -84,74 +99,80 @@ impl Tree {
         self.branches.iter().flat_map(|branch| &branch.leaves)
     }
 
-    pub fn leaf(&self, place: Place) -> &Leaf {
-        place.of(&self.branches)
+    pub fn leaf(&self, position: LeafPosition) -> &Leaf {
+        position.of(&self.branches)
     }
 
-    /// The places of one branch's leaves.
-    pub fn places(&self, branch: u32) -> impl Iterator<Item = Place> + use<> {
+    /// The positions of one branch's leaves.
+    pub fn positions(&self, branch: u32) -> impl Iterator<Item = LeafPosition> + use<> {
         let leaves = self.branches[branch as usize].leaves.len() as u32;
-        (0..leaves).map(move |leaf| Place { branch, leaf })
+        (0..leaves).map(move |leaf| LeafPosition { branch, leaf })
     }
 
-    fn leaf_mut(&mut self, place: Place) -> &mut Leaf {
-        let branch = &mut Arc::make_mut(&mut self.branches)[place.branch as usize];
-        &mut Arc::make_mut(branch).leaves[place.leaf as usize]
+    fn leaf_mut(&mut self, position: LeafPosition) -> &mut Leaf {
+        let branch = &mut Arc::make_mut(&mut self.branches)[position.branch as usize];
+        &mut Arc::make_mut(branch).leaves[position.leaf as usize]
     }
 
     pub fn take_number(&mut self) -> u32 {
-        self.tally.next = self.tally.next.wrapping_add(1);
-        self.tally.next
+        self.totals.next = self.totals.next.wrapping_add(1);
+        self.totals.next
     }
 
     /// A leaf's blob, fit to be copied from: a damaged one reads as empty, and leaves a gap.
-    pub fn checked(&mut self, place: Place, which: usize, store: &mut BlobStore) -> Result<Bytes> {
-        let leaf = self.leaf(place);
-        let id = BlobId { kind: SHEETS[which], number: leaf.number };
+    pub fn checked(
+        &mut self,
+        position: LeafPosition,
+        which: usize,
+        store: &mut BlobStore,
+    ) -> Result<Bytes> {
+        let leaf = self.leaf(position);
+        let id = BlobId { kind: LISTS[which], number: leaf.number };
         if !leaf.blobs[which].is_empty() && !store.is_intact(id) {
             self.has_gaps = true;
-            self.put(place, which, &[], store)?;
+            self.put(position, which, &[], store)?;
         }
-        Ok(self.leaf(place).blobs[which].clone())
+        Ok(self.leaf(position).blobs[which].clone())
     }
 
     /// Replaces a leaf's blob. An empty one takes no room in the blob store.
     pub fn put(
         &mut self,
-        place: Place,
+        position: LeafPosition,
         which: usize,
         blob: &[u8],
         store: &mut BlobStore,
     ) -> Result<()> {
-        let id = BlobId { kind: SHEETS[which], number: self.leaf(place).number };
+        let id = BlobId { kind: LISTS[which], number: self.leaf(position).number };
         let stored = if blob.is_empty() {
             store.remove(id);
             Bytes::new()
         } else {
             store.put(id, blob)?
         };
-        let old = std::mem::replace(&mut self.leaf_mut(place).blobs[which], stored);
-        let firsts = |blob| Sheet::new(blob, self.space.width()).firsts();
-        self.tally.firsts = (self.tally.firsts + firsts(blob)).saturating_sub(firsts(&old));
-        self.tally.bytes = (self.tally.bytes + blob.len()).saturating_sub(old.len());
+        let old = std::mem::replace(&mut self.leaf_mut(position).blobs[which], stored);
+        let primaries = |blob| PostingList::new(blob, self.space.width()).primaries();
+        self.totals.primaries =
+            (self.totals.primaries + primaries(blob)).saturating_sub(primaries(&old));
+        self.totals.bytes = (self.totals.bytes + blob.len()).saturating_sub(old.len());
         Ok(())
     }
 
     /// Takes the leaves at `gone` out of a branch, with their blobs, and puts `fresh` ones in. The
-    /// branches before it keep their places.
+    /// branches before it keep their positions.
     pub fn replace(
         &mut self,
         branch: u32,
-        gone: &[Place],
+        gone: &[LeafPosition],
         fresh: Vec<Leaf>,
         store: &mut BlobStore,
     ) -> Result<()> {
-        for &place in gone {
-            self.put(place, Leaf::BASE, &[], store)?;
-            self.put(place, Leaf::TAIL, &[], store)?;
+        for &position in gone {
+            self.put(position, Leaf::BASE, &[], store)?;
+            self.put(position, Leaf::DELTA, &[], store)?;
         }
-        let kept = self.places(branch).filter(|place| !gone.contains(place));
-        let mut leaves: Vec<Leaf> = kept.map(|place| self.leaf(place).clone()).collect();
+        let kept = self.positions(branch).filter(|position| !gone.contains(position));
+        let mut leaves: Vec<Leaf> = kept.map(|position| self.leaf(position).clone()).collect();
         self.count_in(&fresh);
         leaves.extend(fresh);
         let old = Arc::make_mut(&mut self.branches).swap_remove(branch as usize);
@@ -190,24 +211,24 @@ impl Tree {
 
     fn count_in<'a>(&mut self, leaves: impl IntoIterator<Item = &'a Leaf>) {
         for blob in leaves.into_iter().flat_map(|leaf| &leaf.blobs) {
-            self.tally.firsts += Sheet::new(blob, self.width()).firsts();
-            self.tally.bytes += blob.len();
+            self.totals.primaries += PostingList::new(blob, self.width()).primaries();
+            self.totals.bytes += blob.len();
         }
     }
 
-    /// Makes the tally true again, whatever damage did to it.
+    /// Makes the totals true again, whatever damage did to it.
     pub fn recount(&mut self) {
-        (self.tally.firsts, self.tally.bytes) = (0, 0);
+        (self.totals.primaries, self.totals.bytes) = (0, 0);
         let branches = self.branches.clone();
         self.count_in(branches.iter().flat_map(|branch| &branch.leaves));
     }
 
     /// Removes the blobs that belong to no branch or leaf of this tree.
-    pub fn drop_strays(&self, store: &mut BlobStore) {
+    pub fn drop_unused_blobs(&self, store: &mut BlobStore) {
         let branches = self.branches.iter().map(|branch| branch.number);
         let numbers: BTreeSet<u32> =
             branches.chain(self.leaves().map(|leaf| leaf.number)).collect();
-        for kind in [BRANCH, SHEETS[0], SHEETS[1]] {
+        for kind in [BRANCH, LISTS[0], LISTS[1]] {
             for (number, _) in store.list(kind) {
                 if !numbers.contains(&number) {
                     store.remove(BlobId { kind, number });
@@ -226,10 +247,10 @@ impl Tree {
                 }
                 return;
             }
-            if let Some(which) = SHEETS.iter().position(|&kind| kind == id.kind)
+            if let Some(which) = LISTS.iter().position(|&kind| kind == id.kind)
                 && let Ok(leaf) = branch.leaves.binary_search_by_key(&id.number, |leaf| leaf.number)
             {
-                self.leaf_mut(Place { branch: at, leaf: leaf as u32 }).blobs[which] = blob;
+                self.leaf_mut(LeafPosition { branch: at, leaf: leaf as u32 }).blobs[which] = blob;
                 return;
             }
         }
@@ -239,7 +260,7 @@ impl Tree {
 /// Gives a leaf the blobs that the blob store has for it.
 pub(super) fn attach(leaf: &mut Leaf, store: &BlobStore) {
     leaf.blobs =
-        SHEETS.map(|kind| store.get(BlobId { kind, number: leaf.number }).unwrap_or_default());
+        LISTS.map(|kind| store.get(BlobId { kind, number: leaf.number }).unwrap_or_default());
 }
 
 /// Sorts leaves into groups of a branch's size.
@@ -252,7 +273,8 @@ fn group(space: &Space, leaves: &[Leaf], parts: usize) -> Vec<Vec<Leaf>> {
         return Vec::new();
     }
     let width = space.width();
-    let mut groups = divide(leaves, parts, width, |piece| Points::of_centres(width, piece.iter()));
+    let mut groups =
+        divide(leaves, parts, width, |piece| Points::of_centroids(width, piece.iter()));
     groups.iter_mut().for_each(|group| group.sort_by_key(|leaf| leaf.number));
     groups
 }

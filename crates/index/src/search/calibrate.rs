@@ -1,211 +1,191 @@
-//! Choosing the cheapest [`Rule`] that finds enough of the true neighbours.
+//! Choosing an index's [`StopRule`] from the index itself.
 //!
-//! Stored rows stand in for queries. Each is searched far past any rule, noting its progress and where its top ten
-//! turned up. Any rule can then be judged by arithmetic alone.
+//! A *trial* searches far past any rule, and notes where its top ten turned up. Any rule can then be
+//! judged by arithmetic alone. Half of the trials are stored rows, which are as easy as queries get.
+//! The others ask for a row's *residual*: what sets it apart from its leaf. Their neighbours are
+//! scattered as those of a typed word are, and no real kind of query that we know of is as hard.
 
+use cellsync_codec::kmeans;
+use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 
-use super::rescore::Best;
-use super::rule::{Brake, Progress, Rule, STILL_FINDING, scored_late};
-use super::{Part, Searcher, Task, Work};
-use crate::leaves::Points;
+use super::Part;
+use super::searcher::{Searcher, Task};
+use super::stop::{FLOOR, Progress, StopRule, least_ceiling};
+use crate::leaves::{Leaf, Points};
 use crate::records::Row;
 
 const K: usize = 10;
 
-/// The share of the top ten that the leaves scanned must hold. Codes and bounds lose a little more.
-const TARGET: f32 = 0.972;
+/// How many trials a calibration has at most, and how many it runs in a step.
+const TRIALS: usize = 768;
+const STEP_TRIALS: usize = 16;
 
-/// The share of the top ten that may be lost by not scoring every candidate.
-const SCORING_LOSS: f32 = 0.003;
+/// The share of their top ten that residual trials may miss at the ceiling, and that stored rows may.
+/// Typed queries miss under half as much as residuals do.
+const RESIDUAL_LOSS: f32 = 0.035;
+const ROW_LOSS: f32 = 0.01;
 
-/// The cap, over the least that would do if every query ran up to it. More lets the easy queries
-/// stop sooner, so it trades the median against p99.
-const SLACK: f32 = 1.15;
+/// The share of its top ten that a search may expect to miss when it only just stops early.
+const EARLY_LOSS: f32 = 0.012;
 
-/// About what a query's own leaves hold.
-const LEAST_CAP: f32 = 1536.0;
+/// Each round of a trial takes it this many times as far.
+const GROWTH: f32 = 1.5;
 
-/// Stored rows can be far easier than any real query, so they can't talk the reach under this.
-const LEAST_REACH: f32 = 0.2;
-
-/// A gap that is safe for queries unlike any trial, such as new scenes among stored bursts.
-const SAFE_GAP: f32 = 0.35;
-
-/// A sample of `n` trials may lose only `1 - CAUTION / sqrt(n)` of what is allowed, which is about
-/// two standard errors less.
-const CAUTION: f32 = 5.5;
+/// A rule, and the share of stored rows' neighbours that it found.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Calibrated {
+    pub rule: StopRule,
+    pub recall: f32,
+}
 
 /// A calibration under way.
 #[derive(Debug)]
-pub(crate) struct Calibration {
-    /// Stored rows that are yet to stand in for queries.
-    rows: Vec<Row>,
+pub(crate) struct Trials {
+    /// The rows that are yet to be tried, each with its point or its residual.
+    queries: Vec<TrialQuery>,
     trials: Vec<Trial>,
 }
 
 #[derive(Debug)]
-struct Trial {
-    progress: Vec<Progress>,
-    /// The true neighbours, and how many candidates were scored to be sure of them.
-    best: Vec<Best>,
-    scored: u32,
+struct TrialQuery {
+    row: Row,
+    point: Vec<f32>,
+    is_residual: bool,
 }
 
-impl Calibration {
-    /// One that takes many steps, and wastes little speed on doubt.
-    pub fn full(part: Part<'_>) -> Calibration {
-        Calibration::of(part, (part.records.count() / 16).min(2048))
-    }
+#[derive(Debug)]
+struct Trial {
+    is_residual: bool,
+    /// How it stood after each round, and the share of its top ten that it had yet to meet.
+    rounds: Vec<(Progress, f32)>,
+}
 
-    /// One with fewer trials, for when each reads from the disk or a commit waits for them.
-    pub fn brief(part: Part<'_>) -> Calibration {
-        Calibration::of(part, (part.records.count() / 16).min(512))
-    }
-
-    /// A wider rule, from few trials and at once.
-    pub fn hasty(part: Part<'_>) -> Rule {
-        let mut calibration = Calibration::of(part, 160);
-        loop {
-            if let Some(rule) = calibration.step(part) {
-                return rule;
-            }
-        }
-    }
-
-    fn of(part: Part<'_>, trials: usize) -> Calibration {
-        let live = (0..part.records.end()).filter(|&row| part.records.is_live(row));
-        // An odd stride is less likely to fall in step with the order that rows came in.
-        let rows = live.step_by((part.records.count() / trials) | 1).collect();
-        Calibration { rows, trials: Vec::new() }
+impl Trials {
+    /// Picks rows evenly from all the leaves.
+    pub fn new(part: Part<'_>) -> Trials {
+        let width = part.records.anchors().space().width();
+        let leaves = || part.branches.iter().flat_map(|branch| &branch.leaves);
+        let primaries = leaves().flat_map(|leaf| {
+            let rows = leaf.lists(width).into_iter().flat_map(|list| list.primary_rows());
+            rows.map(move |row| (leaf, Row::from_le_bytes(*row)))
+        });
+        let count = part.records.count();
+        let live = primaries.filter(|&(_, row)| part.records.is_live(row));
+        let (homes, rows): (Vec<&Leaf>, Vec<Row>) =
+            live.step_by((count / TRIALS.min(count / 16).max(1)).max(1)).unzip();
+        let points = Points::of_rows(part.records, &rows);
+        let centroids = Points::of_centroids(width, homes.into_iter());
+        let middle = if rows.is_empty() { Vec::new() } else { kmeans::mean(points.iter()) };
+        let query = |(at, row)| {
+            let (point, is_residual) = (points.get(at), at % 2 == 1);
+            let point = match is_residual {
+                true => residual_query(part, point, centroids.get(at), &middle),
+                false => point.to_vec(),
+            };
+            TrialQuery { row, point, is_residual }
+        };
+        Trials { queries: rows.into_iter().enumerate().map(query).collect(), trials: Vec::new() }
     }
 
     /// Runs a few trials, and gives the rule after the last.
-    pub fn step(&mut self, part: Part<'_>) -> Option<Rule> {
-        const TRIALS: usize = 24;
-        if self.rows.is_empty() {
-            return Some(self.choose(part));
+    pub fn step(&mut self, part: Part<'_>) -> Option<Calibrated> {
+        if self.queries.is_empty() {
+            return Some(self.choose(part.rows));
         }
-        let rows = self.rows.split_off(self.rows.len().saturating_sub(TRIALS));
-        let points = Points::of_rows(part.records, &rows);
+        let queries = self.queries.split_off(self.queries.len().saturating_sub(STEP_TRIALS));
+        let run = |searcher: &mut _, query: &_| Trial::run(searcher, part, query);
         // A trial's scratch grows far past a search's, so no thread keeps it.
-        let run = |searcher: &mut _, (at, &row)| Trial::run(searcher, part, points.get(at), row);
-        self.trials.par_extend(rows.par_iter().enumerate().map_init(Searcher::default, run));
+        self.trials.par_extend(queries.par_iter().map_init(Searcher::default, run));
         None
     }
 
-    fn choose(&self, part: Part<'_>) -> Rule {
-        let trials = &self.trials;
-        let meets = |share: f32, reach: f32, cap: f32, depth: f32| {
-            let target = share + (1.0 - share) * CAUTION / (trials.len() as f32).sqrt();
-            Limits { reach, cap, depth: depth as usize }.judge(trials).0 >= target
+    fn choose(&self, rows: usize) -> Calibrated {
+        let loss = |rule: StopRule, is_residual: bool| {
+            let trials = self.trials.iter().filter(|trial| trial.is_residual == is_residual);
+            trials.clone().map(|trial| trial.loss(rule)).sum::<f32>() / trials.count().max(1) as f32
         };
-        let (rows, any) = (part.firsts.max(1) as f32, f32::INFINITY);
-        let depth = least(32.0, rows.max(64.0), |depth| meets(1.0 - SCORING_LOSS, any, any, depth));
-        let cap = SLACK * least(LEAST_CAP, 4.0 * rows, |cap| meets(TARGET, any, cap, depth));
-        let reach = least(LEAST_REACH, 1e4, |reach| meets(TARGET, reach, cap, depth));
-        let limits = Limits { reach, cap, depth: depth as usize };
-        let ((recall, forgone), least_gap) = (limits.judge(trials), limits.least_gap(trials));
-        let depth = least_gap.map_or(u32::MAX, |_| depth as u32);
-        Rule {
-            reach,
-            least_gap: least_gap.unwrap_or(SAFE_GAP),
-            cap: cap / rows,
-            depth,
-            forgone,
-            recall,
+        let mut rule = StopRule { ceiling: least_ceiling(rows), tolerance: 0.0 };
+        while rule.ceiling < rows as f32
+            && (loss(rule, true) > RESIDUAL_LOSS || loss(rule, false) > ROW_LOSS)
+        {
+            rule.ceiling *= 1.03;
         }
-    }
-}
-
-/// About the least value from `low` to `high` that `suffices`, as all greater ones do.
-fn least(mut low: f32, mut high: f32, suffices: impl Fn(f32) -> bool) -> f32 {
-    while high > 1.01 * low {
-        let middle = low.sqrt() * high.sqrt();
-        *(if suffices(middle) { &mut high } else { &mut low }) = middle;
-    }
-    high
-}
-
-/// A [`Rule`] that is being tried.
-struct Limits {
-    reach: f32,
-    cap: f32,
-    depth: usize,
-}
-
-impl Limits {
-    /// Where a trial would have ended, if it wouldn't have run on.
-    fn stop<'a>(&self, trial: &'a Trial) -> Option<&'a Progress> {
-        let capped = |now: &Progress| now.scanned as f32 >= self.cap && now.late < STILL_FINDING;
-        trial.progress.iter().find(|now| {
-            now.is_past_luck(K as f32) && (now.pressure(self.cap) > self.reach || capped(now))
-        })
+        rule.tolerance = self.tolerance(rule);
+        Calibrated { rule, recall: 1.0 - loss(rule, false) }
     }
 
-    /// [`Rule::least_gap`]: one that only about one trial in 200 would have ended under. Trials
-    /// in bursts say nothing of a query that is in none, so if most were there is no telling.
-    fn least_gap(&self, trials: &[Trial]) -> Option<f32> {
-        let stops: Vec<&Progress> = trials.iter().filter_map(|trial| self.stop(trial)).collect();
-        let mut gaps: Vec<f32> =
-            stops.iter().filter(|stop| !stop.in_burst).map(|stop| stop.gap).collect();
-        gaps.sort_by(f32::total_cmp);
-        (3 * gaps.len() > stops.len()).then(|| (0.9 * gaps[gaps.len() / 200]).min(SAFE_GAP))
-    }
-
-    /// The mean recall, and [`Rule::forgone`].
-    fn judge(&self, trials: &[Trial]) -> (f32, f32) {
-        let Limits { reach, cap, depth } = *self;
-        let (mut lost, mut forgone) = (0, 0.0);
-        for trial @ Trial { best, scored, .. } in trials {
-            let stop = self.stop(trial);
-            let end = stop.map_or(u32::MAX, |stop| stop.scanned);
-            lost += best
-                .iter()
-                .filter(|best| best.candidate.found_at >= end || best.position >= depth)
-                .count();
-            forgone +=
-                stop.filter(|stop| stop.pressure(cap) <= reach).map_or(0.0, |stop| stop.late);
-            if *scored as usize > depth {
-                forgone += scored_late(depth, best).min(STILL_FINDING);
+    /// The plausible codes left for each one scanned, up to which trials missed under [`EARLY_LOSS`].
+    /// That must hold at the threshold itself, since all of a user's queries may lie there.
+    fn tolerance(&self, rule: StopRule) -> f32 {
+        let rounds = self.trials.iter().flat_map(|trial| &trial.rounds);
+        let could_stop = |now: &Progress| {
+            now.budget_for_chance() <= now.scanned && now.scanned < rule.budget(now)
+        };
+        let early = rounds.filter(|(now, _)| could_stop(now));
+        let mut stops =
+            Vec::from_iter(early.map(|(now, loss)| (now.plausible / now.scanned, *loss)));
+        stops.sort_by(|a, b| a.0.total_cmp(&b.0));
+        // Losses rise with the risk, so their running slack peaks where they cross the allowance.
+        let (mut slack, mut peak) = (0.0, (0.0, 0.0));
+        for (risk, loss) in stops {
+            slack += EARLY_LOSS - loss;
+            if slack > peak.0 {
+                peak = (slack, risk);
             }
         }
-        (1.0 - lost as f32 / (K * trials.len()) as f32, forgone / trials.len() as f32)
+        peak.1
     }
 }
 
-/// Lets a search go on far past any rule, and notes its progress.
-struct Recorder {
-    progress: Vec<Progress>,
-    /// Codes that are scanned in any case.
-    least: u32,
-    /// Codes scanned when something had last been found in the second half of them.
-    last_late: u32,
-}
-
-impl Brake for Recorder {
-    const DATES_ROWS: bool = true;
-
-    fn ends_scan(&mut self, _: u32, now: Progress) -> bool {
-        self.progress.push(now);
-        if now.late > 0.0 {
-            self.last_late = now.scanned;
-        }
-        // Nothing has turned up in the last seven eighths of a long scan.
-        now.scanned > self.least && now.scanned / 4 > self.last_late
+/// A point as far from the `middle` of the data as `point` is, but in the direction of its residual.
+fn residual_query(part: Part<'_>, point: &[f32], centroid: &[f32], middle: &[f32]) -> Vec<f32> {
+    let squared = |other| dense::squared_distance(Isa::best(), point, other);
+    let stretch = (squared(middle) / squared(centroid)).sqrt();
+    if !stretch.is_finite() {
+        return point.to_vec();
     }
+    let values = point.iter().zip(centroid).zip(middle);
+    let mut query = Vec::from_iter(values.map(|((p, c), m)| m + stretch * (p - c)));
+    if part.records.anchors().space().metric() == cellsync_codec::Metric::Cosine {
+        let length = dense::dot(Isa::best(), &query, &query).sqrt().max(f32::MIN_POSITIVE);
+        query.iter_mut().for_each(|value| *value /= length);
+    }
+    query
 }
 
 impl Trial {
-    /// Searches for `point`, as if the row that it is `itself` weren't stored.
-    fn run(searcher: &mut Searcher, part: Part<'_>, point: &[f32], itself: Row) -> Trial {
-        let least = (part.firsts as u32 / 16).max(1 << 15);
-        let (mut recorder, mut work) =
-            (Recorder { progress: Vec::new(), least, last_late: 0 }, Work::default());
-        let task = Task { parts: &[part], point, k: K, selections: None };
-        let wanted = |_, row| row != itself && part.records.is_live(row);
-        searcher.scan(task, wanted, &mut recorder, &mut work);
-        let best = searcher.rescorer.best().to_vec();
-        Trial { progress: recorder.progress, best, scored: work.rescored }
+    fn run(searcher: &mut Searcher, part: Part<'_>, query: &TrialQuery) -> Trial {
+        let share = if query.is_residual { 0.5 } else { 0.1 };
+        let far =
+            StopRule { ceiling: (share * part.rows as f32).max(32.0 * FLOOR), tolerance: 0.0 };
+        // Trials whose rounds ended at the same budgets would say nothing of those between.
+        let mut growth = GROWTH * (1.0 + (query.row % 8) as f32 / 16.0);
+        let mut rounds = Vec::new();
+        let task = Task {
+            parts: &[part],
+            point: &query.point,
+            k: K,
+            selections: None,
+            hidden: Some(query.row),
+        };
+        searcher.scan(task, |_, now, candidates| {
+            rounds.push((*now, candidates));
+            far.budget(now).min(std::mem::replace(&mut growth, GROWTH) * now.scanned)
+        });
+        let first_met = |row| searcher.candidates().iter().position(|one| one.row == row);
+        let met = Vec::from_iter(searcher.best().iter().filter_map(|hit| first_met(hit.row)));
+        let unmet =
+            |candidates| met.iter().filter(|&&at| at >= candidates).count() as f32 / K as f32;
+        let rounds = rounds.into_iter().map(|(now, candidates)| (now, unmet(candidates)));
+        Trial { is_residual: query.is_residual, rounds: rounds.collect() }
+    }
+
+    /// The share of its top ten that it would have missed under `rule`.
+    fn loss(&self, rule: StopRule) -> f32 {
+        // A real search would end between two of its rounds, so take whichever is nearer.
+        let last =
+            self.rounds.iter().find(|(now, _)| rule.budget(now) <= GROWTH.sqrt() * now.scanned);
+        last.map_or(0.0, |&(_, loss)| loss)
     }
 }

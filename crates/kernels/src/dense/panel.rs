@@ -21,6 +21,30 @@ pub struct Panel {
     squared_lengths: Vec<[f32; LANES]>,
 }
 
+/// Points, measured from an origin and rounded to 8 bits.
+#[derive(Clone, Debug)]
+pub struct Rounded {
+    /// Both are padded to whole batches.
+    values: Vec<i8>,
+    steps: Vec<f32>,
+    squared_lengths: Vec<f32>,
+}
+
+impl Rounded {
+    /// Rounds `points`, each as wide as `origin`.
+    pub fn new(isa: Isa, points: &[f32], origin: &[f32]) -> Rounded {
+        let (width, points) = (origin.len(), points.chunks(origin.len()));
+        let padded = points.len().next_multiple_of(BATCH);
+        let (mut values, mut steps) = (vec![0; padded * width], vec![0.0; padded]);
+        for ((point, values), step) in points.clone().zip(values.chunks_mut(width)).zip(&mut steps)
+        {
+            *step = quantize(isa, point, origin, values);
+        }
+        let squared_lengths = points.map(|point| squared_distance(isa, point, origin)).collect();
+        Rounded { values, steps, squared_lengths }
+    }
+}
+
 impl Panel {
     /// Prepares `centres`, each as wide as `origin`. The nearer the origin, the smaller the errors.
     pub fn new(isa: Isa, centres: &[f32], origin: &[f32]) -> Panel {
@@ -49,6 +73,24 @@ impl Panel {
     /// The length of a row of estimates: the number of centres, rounded up to a multiple of 16.
     pub fn row_len(&self) -> usize {
         self.steps.len() * LANES
+    }
+
+    /// A row for each of `points`, with about its squared distance to every centre. Each of the two
+    /// stands for its offset from its own origin.
+    pub fn distances(&self, isa: Isa, points: &Rounded) -> Vec<f32> {
+        let row_len = self.row_len().max(1);
+        let mut rows = vec![0.0; points.steps.len() * self.row_len()];
+        let batches = points.values.chunks(BATCH * self.width).zip(points.steps.as_chunks().0);
+        for (((values, steps), rows), squares) in
+            batches.zip(rows.chunks_mut(BATCH * row_len)).zip(points.squared_lengths.chunks(BATCH))
+        {
+            self.estimate(isa, values, steps, rows);
+            for (row, square) in rows.chunks_mut(row_len).zip(squares) {
+                row.iter_mut().for_each(|distance| *distance += square);
+            }
+        }
+        rows.truncate(points.squared_lengths.len() * row_len);
+        rows
     }
 
     /// Writes a row for each of [`BATCH`] points: its squared distance to every centre, less that

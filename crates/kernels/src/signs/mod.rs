@@ -65,6 +65,18 @@ impl Factors {
         Factors { scale: half(at), add: half(at + 2) }
     }
 
+    /// The scales of all a block's lanes.
+    #[inline(always)]
+    pub fn scales(block: &[u8]) -> [f32; LANES] {
+        let words: [u32; LANES] =
+            bytemuck::pod_read_unaligned(&block[block.len() - FACTOR_BYTES..]);
+        let mut scales = [0.0; LANES];
+        for lane in 0..LANES {
+            scales[lane] = f32::from_bits(u32::from_le(words[lane]) << 16);
+        }
+        scales
+    }
+
     /// Stores them, rounded, for a block's `lane`.
     pub fn write(self, block: &mut [u8], lane: usize) {
         let at = block.len() - FACTOR_BYTES + 4 * lane;

@@ -7,14 +7,19 @@ use crate::Isa;
 use crate::dense::append_at_most;
 use crate::simd::{Simd, dispatch};
 
-/// Many values are first cut down to the least of each of this many groups for each one wanted.
+/// When few values are wanted, all are first cut down to the least of each of this many groups for
+/// each one wanted.
 const GROUPS_EACH: usize = 6;
 
 /// The most vectors of such groups.
 const STRIPES: usize = 128;
 
-/// Replaces `positions` with those of the `count` smallest finite `values`, or of all if there are
-/// fewer, and perhaps of an eighth more. `values` has a multiple of [`LANES`], and no NaN.
+/// When many are wanted, the threshold comes from a sample that has about this many of them.
+const SAMPLED: usize = 160;
+
+/// Replaces `positions` with those of about the `count` smallest finite `values`, or of all if there
+/// are fewer. There may be an eighth more, or past 300 a few less. `values` has a multiple of
+/// [`LANES`], and no NaN.
 pub fn smallest(isa: Isa, values: &[f32], count: usize, positions: &mut Vec<u32>) {
     assert!(values.len().is_multiple_of(LANES) && count > 0);
     let most = count + count / 8;
@@ -24,6 +29,7 @@ pub fn smallest(isa: Isa, values: &[f32], count: usize, positions: &mut Vec<u32>
         let value = |at: &u32| values[*at as usize];
         positions.select_nth_unstable_by(count, |a, b| value(a).total_cmp(&value(b)));
         positions.truncate(count);
+        positions.sort_unstable();
     }
 }
 
@@ -33,16 +39,22 @@ fn pick<S: Simd>(s: S, values: &[f32], count: usize, positions: &mut Vec<u32>) {
     // Few of the smallest share a group, so the groups' least values give nearly their threshold.
     let (mut groups, stripes) =
         ([[f32::INFINITY; LANES]; STRIPES], GROUPS_EACH * count / LANES + 1);
-    let mut sample = vectors;
-    if stripes <= STRIPES && 2 * stripes <= vectors.len() {
+    let threshold = if stripes <= STRIPES && 2 * stripes <= vectors.len() {
         for vectors in vectors.chunks(stripes) {
             for (least, vector) in groups.iter_mut().zip(vectors) {
                 *least = cast(s.min(s.load(least), s.load(vector)));
             }
         }
-        sample = &groups[..stripes];
-    }
-    append_at_most(s, values, threshold(s, sample, count), positions);
+        threshold(s, &groups[..stripes], count)
+    } else if count > 2 * SAMPLED && vectors.len() >= 2 * STRIPES {
+        // An odd stride doesn't fall in step with the values' own grouping.
+        let stride = (count / SAMPLED).min(vectors.len() / STRIPES) | 1;
+        let sample = Vec::from_iter(vectors.iter().step_by(stride).copied());
+        threshold(s, &sample, count * sample.len() / vectors.len())
+    } else {
+        threshold(s, vectors, count)
+    };
+    append_at_most(s, values, threshold, positions);
 }
 
 /// A finite number that `count` of the values are at most, and few more, or else all the finite.
@@ -68,7 +80,7 @@ fn threshold<S: Simd>(s: S, vectors: &[[f32; LANES]], count: usize) -> f32 {
         } else {
             (high, threshold) = (middle, middle);
         }
-        if (count..=count + count / 12).contains(&under) {
+        if (count..=count + count / 24).contains(&under) {
             break;
         }
     }

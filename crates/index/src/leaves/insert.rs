@@ -8,13 +8,13 @@ use cellsync_kernels::signs::LANES;
 use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 
+use super::assign::Assignment;
 use super::branch::Leaf;
-use super::centre::Encoder;
-use super::homes::{self, Homes};
+use super::centroid::Encoder;
+use super::new_leaf::{Batch, LEAF_ROWS, NewLeaf, parts_for};
 use super::points::{Points, divide, piece_len};
-use super::route::Place;
-use super::sheet::{self, Entry, Sheet};
-use super::sprout::{Batch, LEAF_ROWS, Sprout, parts_for};
+use super::posting_list::{self, Entry, PostingList};
+use super::route::{LeafPosition, Router};
 use super::tree::Tree;
 use crate::Result;
 use crate::blob_store::BlobStore;
@@ -23,9 +23,9 @@ use crate::records::{Records, Row};
 /// The fewest rows that are tried as new leaves.
 const BULK_ROWS: usize = 4096;
 
-/// The most codes in a tail. A longer one costs more to rewrite, and a shorter one makes its base
+/// The most codes in a delta. A longer one costs more to rewrite, and a shorter one makes its base
 /// be rewritten more often.
-const TAIL_CODES: usize = 2 * LANES;
+const DELTA_CODES: usize = 2 * LANES;
 
 /// How many of a new leaf's members are asked whether they would rather join the old leaves.
 const ASKED: usize = 6;
@@ -33,14 +33,14 @@ const ASKED: usize = 6;
 /// How many leaves' new blobs are made side by side before they are stored. Bases take about 20 KB.
 const MERGED_AT_ONCE: usize = 128;
 const SPLIT_AT_ONCE: usize = 64;
-/// The fewest tails that are worth another thread.
+/// The fewest deltas that are worth another thread.
 const THREAD_LEAVES: usize = 4;
 
 /// A leaf, and the entries that it is to get.
-type Arrivals = (Place, Vec<Entry>);
+type Arrivals = (LeafPosition, Vec<Entry>);
 
 impl Tree {
-    /// Adds live rows, and says how many went into new leaves, with no second copy.
+    /// Adds live rows, and says how many went into new leaves, with no spilled copy.
     pub fn insert(
         &mut self,
         rows: &[Row],
@@ -50,25 +50,29 @@ impl Tree {
         let mut left = Vec::new();
         if rows.len() >= BULK_ROWS || (self.branches.is_empty() && !rows.is_empty()) {
             let rivals = self.clone();
-            self.plant(rows, &rivals, &mut left, records, store)?;
+            self.bulk_load(rows, &rivals, &mut left, records, store)?;
         } else {
             left.extend(rows);
         }
-        self.house(&left, records, store)?;
+        self.insert_singly(&left, records, store)?;
         Ok(rows.len() - left.len())
     }
 
     /// Adds live rows to the leaves that there are.
-    pub fn house(&mut self, rows: &[Row], records: &Records, store: &mut BlobStore) -> Result<()> {
+    pub fn insert_singly(
+        &mut self,
+        rows: &[Row],
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
         for piece in rows.chunks(piece_len(self.width())) {
-            let homes = homes::of_rows(&self.branches, piece, records);
-            self.scatter(piece, &homes, records, store)?;
+            self.insert_at(piece, &self.assign(piece, records), records, store)?;
         }
         Ok(())
     }
 
     /// Clusters `rows` into new leaves. Those that fit the leaves of `rivals` better are `left`.
-    fn plant(
+    fn bulk_load(
         &mut self,
         rows: &[Row],
         rivals: &Tree,
@@ -82,20 +86,20 @@ impl Tree {
             let groups = divide(rows, parts, self.width(), |rows| Points::of_rows(records, rows));
             return groups
                 .iter()
-                .try_for_each(|rows| self.plant(rows, rivals, left, records, store));
+                .try_for_each(|rows| self.bulk_load(rows, rivals, left, records, store));
         }
-        let entries: Vec<Entry> = rows.iter().map(|&row| Entry { row, first: true }).collect();
+        let entries: Vec<Entry> = rows.iter().map(|&row| Entry { row, is_primary: true }).collect();
         let batch = Batch::decode(&entries, records);
         let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
         let judge = |cluster: &Vec<usize>| {
-            let sprout = batch.sprout(&self.space, cluster);
-            rivals.yields_to(&sprout, cluster, &batch.points).then_some(sprout)
+            let leaf = batch.leaf(&self.space, cluster);
+            rivals.yields_to(&leaf, cluster, &batch.points).then_some(leaf)
         };
-        let sprouts: Vec<_> = clusters.par_iter().map(judge).collect();
+        let new_leaves: Vec<_> = clusters.par_iter().map(judge).collect();
         let mut leaves = Vec::new();
-        for (sprout, cluster) in sprouts.into_iter().zip(clusters) {
-            match sprout {
-                Some(sprout) => leaves.push(sprout.store(self, store)?),
+        for (leaf, cluster) in new_leaves.into_iter().zip(clusters) {
+            match leaf {
+                Some(leaf) => leaves.push(leaf.store(self, store)?),
                 None => left.extend(cluster.into_iter().map(|at| rows[at])),
             }
         }
@@ -104,55 +108,57 @@ impl Tree {
 
     /// Whether a new leaf suits its members about as well as this tree's leaves do. A few rows on
     /// every topic make wide leaves, which a search for one of those rows would rank too low.
-    fn yields_to(&self, sprout: &Sprout, cluster: &[usize], points: &Points) -> bool {
+    fn yields_to(&self, leaf: &NewLeaf, cluster: &[usize], points: &Points) -> bool {
         if self.branches.is_empty() {
             return true;
         }
         let asked = cluster.iter().step_by(cluster.len().div_ceil(ASKED));
         let asked: Vec<&[f32]> = asked.map(|&at| points.get(at)).collect();
-        let mut centre = vec![0.0; self.width()];
-        sprout.centre.decode(&mut centre);
-        let own: f32 = asked.iter().map(|p| dense::squared_distance(Isa::best(), p, &centre)).sum();
+        let mut centroid = vec![0.0; self.width()];
+        leaf.centroid.decode(&mut centroid);
+        let own: f32 =
+            asked.iter().map(|p| dense::squared_distance(Isa::best(), p, &centroid)).sum();
+        let mut router = Router::default();
         let rival: f32 =
-            homes::find(&self.branches, &asked, false).iter().map(|h| h.distance).sum();
-        // A centre has been pulled towards each of its own members.
+            asked.iter().map(|p| router.assign(&self.branches, p, false).distance).sum();
+        // A centroid has been pulled towards each of its own members.
         let unpulled = 1.0 - 1.0 / cluster.len() as f32;
         own < 1.05 * rival * unpulled * unpulled
     }
 
-    /// Adds each of `rows` to its homes. Leaves that they outgrow are made anew.
-    pub fn scatter(
+    /// Adds each of `rows` to its leaves. Leaves that they outgrow are made anew.
+    pub fn insert_at(
         &mut self,
         rows: &[Row],
-        homes: &[Homes],
+        assignments: &[Assignment],
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let mut arrivals: BTreeMap<Place, Vec<Entry>> = BTreeMap::new();
+        let mut arrivals: BTreeMap<LeafPosition, Vec<Entry>> = BTreeMap::new();
         let mut outgrown = BTreeSet::new();
-        for (&row, homes) in rows.iter().zip(homes) {
+        for (&row, assigned) in rows.iter().zip(assignments) {
             // Under dot a leaf is ranked by its radius, so a member far beyond that would be missed.
-            let spread = self.leaf(homes.first).centre.shape.spread;
-            if self.space.metric() == Metric::Dot && homes.distance > 1.5 * spread {
-                outgrown.insert(homes.first);
+            let variance = self.leaf(assigned.primary).centroid.shape.variance;
+            if self.space.metric() == Metric::Dot && assigned.distance > 1.5 * variance {
+                outgrown.insert(assigned.primary);
             }
-            for (place, first) in homes.places().zip([true, false]) {
-                arrivals.entry(place).or_default().push(Entry { row, first });
+            for (position, is_primary) in assigned.leaves().zip([true, false]) {
+                arrivals.entry(position).or_default().push(Entry { row, is_primary });
             }
         }
         let arrivals = Vec::from_iter(arrivals);
         self.merge(&arrivals, records, store)?;
-        for &(place, _) in &arrivals {
-            let sheets = self.leaf(place).sheets(self.width());
-            let firsts = sheets.iter().map(Sheet::firsts).sum();
-            if parts_for(firsts, sheets.iter().map(|sheet| sheet.rows.len()).sum()) > 1 {
-                outgrown.insert(place);
+        for &(position, _) in &arrivals {
+            let lists = self.leaf(position).lists(self.width());
+            let primaries = lists.iter().map(PostingList::primaries).sum();
+            if parts_for(primaries, lists.iter().map(|list| list.rows.len()).sum()) > 1 {
+                outgrown.insert(position);
             }
         }
         self.split(&Vec::from_iter(outgrown), records, store)
     }
 
-    /// Puts fresh entries in their leaves' tails, or with those in the bases. A leaf that gets none
+    /// Puts fresh entries in their leaves' deltas, or with those in the bases. A leaf that gets none
     /// becomes one base. Whatever is written again loses its dead entries.
     pub fn merge(
         &mut self,
@@ -170,22 +176,23 @@ impl Tree {
         store: &mut BlobStore,
     ) -> Result<()> {
         let mut olds = Vec::with_capacity(arrivals.len());
-        for (place, fresh) in arrivals {
-            let tail = self.checked(*place, Leaf::TAIL, store)?;
-            let fits = Sheet::new(&tail, self.width()).rows.len() + fresh.len() <= TAIL_CODES;
+        for (position, fresh) in arrivals {
+            let delta = self.checked(*position, Leaf::DELTA, store)?;
+            let fits =
+                PostingList::new(&delta, self.width()).rows.len() + fresh.len() <= DELTA_CODES;
             olds.push(match fits && !fresh.is_empty() {
-                true => (Leaf::TAIL, [Bytes::new(), tail]),
-                false => (Leaf::BASE, [self.checked(*place, Leaf::BASE, store)?, tail]),
+                true => (Leaf::DELTA, [Bytes::new(), delta]),
+                false => (Leaf::BASE, [self.checked(*position, Leaf::BASE, store)?, delta]),
             });
         }
         let pairs = arrivals.par_iter().zip(&olds).with_min_len(THREAD_LEAVES);
         let blobs: Vec<_> = pairs
-            .map(|((place, fresh), (_, old))| self.merged(*place, old, fresh, records))
+            .map(|((position, fresh), (_, old))| self.merged(*position, old, fresh, records))
             .collect();
-        for (((place, _), (which, _)), blob) in arrivals.iter().zip(olds).zip(blobs) {
-            self.put(*place, which, &blob, store)?;
+        for (((position, _), (which, _)), blob) in arrivals.iter().zip(olds).zip(blobs) {
+            self.put(*position, which, &blob, store)?;
             if which == Leaf::BASE {
-                self.put(*place, Leaf::TAIL, &[], store)?;
+                self.put(*position, Leaf::DELTA, &[], store)?;
             }
         }
         Ok(())
@@ -193,16 +200,17 @@ impl Tree {
 
     fn merged(
         &self,
-        place: Place,
+        position: LeafPosition,
         old: &[Bytes; 2],
         fresh: &[Entry],
         records: &Records,
     ) -> Vec<u8> {
-        let mut encoder = Encoder::new(&self.leaf(place).centre, self.width(), self.space.metric());
-        let old = old.each_ref().map(|blob| Sheet::new(blob, self.width()));
+        let mut encoder =
+            Encoder::new(&self.leaf(position).centroid, self.width(), self.space.metric());
+        let old = old.each_ref().map(|blob| PostingList::new(blob, self.width()));
         let live = |row| records.is_live(row);
         let points = Batch::decode(fresh, records).points;
-        sheet::write(
+        posting_list::write(
             self.width(),
             &old,
             live,
@@ -214,44 +222,51 @@ impl Tree {
     /// The live entries of a leaf.
     pub fn entries(
         &mut self,
-        place: Place,
+        position: LeafPosition,
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<Vec<Entry>> {
         let mut entries = Vec::new();
-        for which in [Leaf::BASE, Leaf::TAIL] {
-            let blob = self.checked(place, which, store)?;
-            let all = Sheet::new(&blob, self.width()).entries();
+        for which in [Leaf::BASE, Leaf::DELTA] {
+            let blob = self.checked(position, which, store)?;
+            let all = PostingList::new(&blob, self.width()).entries();
             entries.extend(all.filter(|entry| records.is_live(entry.row)));
         }
         Ok(entries)
     }
 
-    /// Replaces leaves, whose `places` rise, by as many as their entries need.
-    fn split(&mut self, places: &[Place], records: &Records, store: &mut BlobStore) -> Result<()> {
+    /// Replaces leaves, whose `positions` rise, by as many as their entries need.
+    fn split(
+        &mut self,
+        positions: &[LeafPosition],
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
         let mut fresh: BTreeMap<u32, Vec<Leaf>> = BTreeMap::new();
         let mut evicted = Vec::new();
-        for some in places.chunks(SPLIT_AT_ONCE) {
-            let entries =
-                some.iter().map(|&place| Ok((place, self.entries(place, records, store)?)));
+        for some in positions.chunks(SPLIT_AT_ONCE) {
+            let entries = some
+                .iter()
+                .map(|&position| Ok((position, self.entries(position, records, store)?)));
             let entries = entries.collect::<Result<Vec<_>>>()?;
-            let pieces = entries.par_iter().flat_map_iter(|(place, entries)| {
+            let pieces = entries.par_iter().flat_map_iter(|(position, entries)| {
                 entries.chunks(piece_len(self.width())).map(|entries| {
-                    let (batch, old) = (Batch::decode(entries, records), &self.leaf(*place).centre);
-                    (place.branch, batch.heirs(&self.space, old, &self.branches))
+                    let (batch, old) =
+                        (Batch::decode(entries, records), &self.leaf(*position).centroid);
+                    (position.branch, batch.successors(&self.space, old, &self.branches))
                 })
             });
-            for (branch, sprouts) in pieces.collect::<Vec<_>>() {
-                for sprout in sprouts {
-                    evicted.extend(&sprout.evicted);
-                    fresh.entry(branch).or_default().push(sprout.store(self, store)?);
+            for (branch, new_leaves) in pieces.collect::<Vec<_>>() {
+                for leaf in new_leaves {
+                    evicted.extend(&leaf.evicted);
+                    fresh.entry(branch).or_default().push(leaf.store(self, store)?);
                 }
             }
         }
-        places.chunk_by(|a, b| a.branch == b.branch).rev().try_for_each(|gone| {
+        positions.chunk_by(|a, b| a.branch == b.branch).rev().try_for_each(|gone| {
             let branch = gone[0].branch;
             self.replace(branch, gone, fresh.remove(&branch).unwrap_or_default(), store)
         })?;
-        self.house(&evicted, records, store)
+        self.insert_singly(&evicted, records, store)
     }
 }

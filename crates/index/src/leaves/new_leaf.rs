@@ -1,0 +1,109 @@
+//! Making new leaves out of entries.
+
+use std::sync::Arc;
+
+use cellsync_codec::Space;
+
+use super::assign;
+use super::branch::{Branch, Leaf};
+use super::centroid::{Centroid, Encoder, Shape};
+use super::points::Points;
+use super::posting_list::{self, Entry};
+use super::tree::{LISTS, Tree};
+use crate::Result;
+use crate::blob_store::{BlobId, BlobStore};
+use crate::records::{Records, Row};
+
+/// How many primary copies a leaf is made with.
+pub(super) const LEAF_ROWS: usize = 192;
+
+/// A leaf with fewer live primary copies isn't worth a visit.
+pub(super) const FEWEST_ROWS: usize = LEAF_ROWS / 4;
+
+/// Into how many leaves these entries should go. A spilled copy weighs half as much as a first, and
+/// a leaf is left whole until it weighs almost twice what it was made with.
+pub(super) fn parts_for(primaries: usize, entries: usize) -> usize {
+    let (weight, usual) = (primaries + entries, 3 * LEAF_ROWS);
+    if 4 * weight < 7 * usual { 1 } else { (weight + usual / 2) / usual }
+}
+
+/// Entries and their points.
+pub(super) struct Batch<'a> {
+    pub entries: &'a [Entry],
+    pub points: Points,
+}
+
+/// A leaf that is yet to be stored.
+pub(super) struct NewLeaf {
+    pub centroid: Centroid,
+    blob: Vec<u8>,
+    /// Rows whose primary copies were left out, and must be inserted anew.
+    pub evicted: Vec<Row>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn decode(entries: &'a [Entry], records: &Records) -> Batch<'a> {
+        let rows: Vec<_> = entries.iter().map(|entry| entry.row).collect();
+        Batch { entries, points: Points::of_rows(records, &rows) }
+    }
+
+    /// The positions of the entries, in as many clusters as they need leaves.
+    fn clusters(&self) -> Vec<Vec<usize>> {
+        let primaries = self.entries.iter().filter(|entry| entry.is_primary).count();
+        self.points.cluster(parts_for(primaries, self.entries.len()))
+    }
+
+    /// The centroid of a cluster's primary copies, or of its spilled ones if it has no others.
+    pub fn centroid(&self, space: &Space, cluster: &[usize]) -> Centroid {
+        let has_primary = cluster.iter().any(|&at| self.entries[at].is_primary);
+        let members = cluster.iter().filter(|&&at| self.entries[at].is_primary == has_primary);
+        Centroid::of(space.metric(), members.map(|&at| self.points.get(at)))
+    }
+
+    pub fn leaf(&self, space: &Space, cluster: &[usize]) -> NewLeaf {
+        self.leaf_around(space, self.centroid(space, cluster), cluster)
+    }
+
+    fn leaf_around(&self, space: &Space, centroid: Centroid, cluster: &[usize]) -> NewLeaf {
+        let mut encoder = Encoder::new(&centroid, space.width(), space.metric());
+        let members = cluster.iter().map(|&at| (self.entries[at], self.points.get(at)));
+        let blob = posting_list::write(space.width(), &[], |_| true, &mut encoder, members);
+        NewLeaf { centroid, blob, evicted: Vec::new() }
+    }
+
+    /// The leaves that succeed one in `branches`, which had these entries around its `old` centroid.
+    /// If that had no radius, misplaced members are left out so that they need none either.
+    pub fn successors(
+        &self,
+        space: &Space,
+        old: &Centroid,
+        branches: &[Arc<Branch>],
+    ) -> Vec<NewLeaf> {
+        let successor = |cluster: Vec<usize>| {
+            if old.shape.radius >= 0.0 {
+                return self.leaf(space, &cluster);
+            }
+            let mut centroid = self.centroid(space, &cluster);
+            centroid.shape.radius = Shape::NO_RADIUS;
+            let (misplaced, kept): (Vec<usize>, Vec<usize>) = {
+                let mut is_misplaced = assign::misplacement_test(branches, [old, &centroid]);
+                cluster.iter().partition(|&&at| {
+                    self.entries[at].is_primary && is_misplaced(self.points.get(at))
+                })
+            };
+            let evicted = misplaced.into_iter().map(|at| self.entries[at].row).collect();
+            NewLeaf { evicted, ..self.leaf_around(space, centroid, &kept) }
+        };
+        self.clusters().into_iter().map(successor).collect()
+    }
+}
+
+impl NewLeaf {
+    /// Puts it in the blob store. It is in no branch yet.
+    pub fn store(self, tree: &mut Tree, store: &mut BlobStore) -> Result<Leaf> {
+        let mut leaf = Leaf::bare(tree.take_number(), self.centroid);
+        let id = BlobId { kind: LISTS[Leaf::BASE], number: leaf.number };
+        leaf.blobs[Leaf::BASE] = store.put(id, &self.blob)?;
+        Ok(leaf)
+    }
+}

@@ -1,0 +1,207 @@
+//! A blob of one-bit codes and the rows that they stand for.
+//!
+//! | Bytes | Content |
+//! | --- | --- |
+//! | whole blocks | the *block_centroids*: a code for the mean of each block below, if there are over two |
+//! | 4 for each lane of those | that block's variance, as in [`super::centroid::Shape`] |
+//! | whole blocks | the codes, the rows' primary copies before their spilled ones |
+//! | 4 for each code | its row |
+//! | 4 | how many are primary copies |
+
+use cellsync_codec::kmeans;
+use cellsync_kernels::prefetch;
+use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
+
+use super::arrange;
+use super::centroid::{Encoder, variance};
+use crate::records::Row;
+
+/// So few blocks are as quickly scanned as ranked.
+const FEW_BLOCKS: usize = 2;
+
+/// One code's row, and which of the row's copies it is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub row: Row,
+    pub is_primary: bool,
+}
+
+/// A view of such a blob. Any bytes make one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PostingList<'a> {
+    /// The block centroids and their variances together.
+    pub head: &'a [u8],
+    pub block_centroids: &'a [u8],
+    pub variances: &'a [[u8; 4]],
+    pub blocks: &'a [u8],
+    pub block_bytes: usize,
+    pub rows: &'a [[u8; 4]],
+    primaries: &'a [u8; 4],
+}
+
+impl<'a> PostingList<'a> {
+    /// Finds the parts of a blob from its length, without touching it.
+    #[inline]
+    pub fn new(blob: &'a [u8], width: usize) -> PostingList<'a> {
+        let (mut body, primaries) = blob.split_last_chunk().unwrap_or((&[], &[0; 4]));
+        let block_bytes = block_bytes(width);
+        let all = body.len().div_ceil(block_bytes + 4 * LANES);
+        let block_centroids = if all > FEW_BLOCKS { all.div_ceil(LANES + 1) } else { 0 };
+        let sizes = [
+            block_centroids * block_bytes,
+            block_centroids * 4 * LANES,
+            (all - block_centroids) * block_bytes,
+        ];
+        let head = body.get(..sizes[0] + sizes[1]).unwrap_or_default();
+        let [block_centroids, variances, blocks] =
+            sizes.map(|size| body.split_off(..size).unwrap_or_default());
+        let rows = if blocks.is_empty() { &[] } else { body.as_chunks().0 };
+        PostingList {
+            head,
+            block_centroids,
+            variances: variances.as_chunks().0,
+            blocks,
+            block_bytes,
+            rows,
+            primaries,
+        }
+    }
+
+    pub fn primaries(&self) -> usize {
+        (u32::from_le_bytes(*self.primaries) as usize).min(self.rows.len())
+    }
+
+    #[inline]
+    pub fn block_count(&self) -> u32 {
+        self.rows.len().div_ceil(LANES) as u32
+    }
+
+    /// A block's codes and its rows, of which there is one at least.
+    #[inline]
+    pub fn block(&self, at: usize) -> (&'a [u8], &'a [[u8; 4]]) {
+        let rows = &self.rows[at * LANES..];
+        (&self.blocks[at * self.block_bytes..][..self.block_bytes], &rows[..rows.len().min(LANES)])
+    }
+
+    /// The rows of the primary copies.
+    #[inline]
+    pub fn primary_rows(&self) -> &'a [[u8; 4]] {
+        &self.rows[..self.primaries()]
+    }
+
+    /// Starts loading the count of primary copies.
+    #[inline]
+    pub fn prefetch_primaries(&self) {
+        prefetch(self.primaries);
+    }
+
+    pub fn entries(self) -> impl Iterator<Item = Entry> + Clone {
+        let primaries = self.primaries();
+        let entry = move |(at, row): (usize, &[u8; 4])| Entry {
+            row: Row::from_le_bytes(*row),
+            is_primary: at < primaries,
+        };
+        self.rows.iter().enumerate().map(entry)
+    }
+}
+
+/// Blocks of codes, filled one lane at a time.
+#[derive(Debug)]
+pub(super) struct Blocks {
+    block_bytes: usize,
+    count: usize,
+    pub bytes: Vec<u8>,
+}
+
+impl Blocks {
+    pub fn new(width: usize) -> Blocks {
+        Blocks { block_bytes: block_bytes(width), count: 0, bytes: Vec::new() }
+    }
+
+    pub fn encode(&mut self, encoder: &mut Encoder, point: &[f32]) {
+        let (block, lane) = self.next_lane();
+        encoder.encode(point, block, lane);
+    }
+
+    fn encode_residual(&mut self, encoder: &mut Encoder, residual: &[f32]) {
+        let (block, lane) = self.next_lane();
+        encoder.encode_residual(residual, block, lane);
+    }
+
+    /// Appends a lane of another block.
+    fn copy(&mut self, from: &[u8], from_lane: usize) {
+        let (block, lane) = self.next_lane();
+        signs::copy_lane(from, from_lane, block, lane);
+    }
+
+    fn next_lane(&mut self) -> (&mut [u8], usize) {
+        let (start, lane) = (self.count / LANES * self.block_bytes, self.count % LANES);
+        if lane == 0 {
+            self.bytes.resize(start + self.block_bytes, 0);
+            (0..LANES).for_each(|lane| Factors::UNUSED.write(&mut self.bytes[start..], lane));
+        }
+        self.count += 1;
+        (&mut self.bytes[start..], lane)
+    }
+}
+
+/// Makes a blob of the entries of `old` lists that `keep` accepts, and of `fresh` points. It is
+/// empty if there are none.
+pub(super) fn write<'a>(
+    width: usize,
+    old: &[PostingList<'_>],
+    keep: impl Fn(Row) -> bool,
+    encoder: &mut Encoder,
+    fresh: impl Iterator<Item = (Entry, &'a [f32])> + Clone,
+) -> Vec<u8> {
+    let (mut blocks, mut rows, mut primaries) = (Blocks::new(width), Vec::new(), 0);
+    let mut arranged: Vec<f32> = Vec::new();
+    for is_primary in [true, false] {
+        primaries = rows.len() as u32;
+        // Each member's row and any code that it has, and its residual from the centroid.
+        let (mut members, mut residuals) = (Vec::new(), Vec::new());
+        for list in old {
+            for (at, entry) in list.entries().enumerate() {
+                if entry.is_primary == is_primary && keep(entry.row) {
+                    let (block, lane) = (list.block(at / LANES).0, at % LANES);
+                    members.push((entry.row, Some((block, lane))));
+                    encoder.guess_residual(block, lane, &mut residuals);
+                }
+            }
+        }
+        for (entry, point) in fresh.clone().filter(|(entry, _)| entry.is_primary == is_primary) {
+            members.push((entry.row, None));
+            residuals.extend(encoder.residual(point));
+        }
+        for at in arrange::order(width, &residuals, rows.len()) {
+            let ((row, code), residual) = (members[at], &residuals[at * width..][..width]);
+            match code {
+                Some((block, lane)) => blocks.copy(block, lane),
+                None => blocks.encode_residual(encoder, residual),
+            }
+            rows.push(row);
+            arranged.extend(residual);
+        }
+    }
+    let mut blob = block_centroids(width, &arranged, encoder);
+    if !rows.is_empty() {
+        blob.append(&mut blocks.bytes);
+        blob.extend(rows.into_iter().chain([primaries]).flat_map(u32::to_le_bytes));
+    }
+    blob
+}
+
+/// The block_centroids and variances for blocks whose members have these `residuals`.
+fn block_centroids(width: usize, residuals: &[f32], encoder: &mut Encoder) -> Vec<u8> {
+    let (mut block_centroids, mut variances) = (Blocks::new(width), Vec::new());
+    if residuals.len() > FEW_BLOCKS * LANES * width {
+        for members in residuals.chunks(LANES * width) {
+            let mean = kmeans::mean(members.chunks(width));
+            block_centroids.encode_residual(encoder, &mean);
+            variances.push(variance(encoder.metric(), &mean, members.chunks(width)));
+        }
+        variances.resize(variances.len().next_multiple_of(LANES), 0.0);
+    }
+    block_centroids.bytes.extend(variances.into_iter().flat_map(f32::to_le_bytes));
+    block_centroids.bytes
+}

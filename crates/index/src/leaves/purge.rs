@@ -1,0 +1,60 @@
+//! Taking dead rows and dwindled leaves out of a tree, and making up for damage.
+
+use super::new_leaf::FEWEST_ROWS;
+use super::tree::Tree;
+use crate::Result;
+use crate::blob_store::BlobStore;
+use crate::records::{Records, Row};
+
+/// A purge starts when one primary copy in this many is dead, and rewrites the leaves that have half
+/// that share. A lower share would buy a little speed with many more bytes written.
+const DEAD_ONE_IN: usize = 10;
+
+impl Tree {
+    pub fn needs_purge(&self, records: &Records) -> bool {
+        self.totals.primaries.saturating_sub(records.count()) * DEAD_ONE_IN > self.totals.primaries
+    }
+
+    /// Purges one branch's leaves, and moves the rows of those that have dwindled to their
+    /// neighbours. The branches before it keep their positions, unless those rows split them.
+    pub fn purge(&mut self, branch: u32, records: &Records, store: &mut BlobStore) -> Result<()> {
+        let (mut worn, mut dwindled, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
+        for position in self.positions(branch) {
+            let lists = self.leaf(position).lists(self.width());
+            let held: usize = lists.iter().map(|list| list.primaries()).sum();
+            let entries = self.entries(position, records, store)?;
+            let live: Vec<Row> = entries.iter().filter(|e| e.is_primary).map(|e| e.row).collect();
+            if live.len() < FEWEST_ROWS && live.len() * 2 <= held {
+                dwindled.push(position);
+                unplaced.extend(live);
+            } else if held.saturating_sub(live.len()) * 2 * DEAD_ONE_IN > held {
+                worn.push((position, Vec::new()));
+            }
+        }
+        self.merge(&worn, records, store)?;
+        if !dwindled.is_empty() {
+            self.replace(branch, &dwindled, Vec::new(), store)?;
+            self.insert(&unplaced, records, store)?;
+        }
+        Ok(())
+    }
+
+    /// Drops every damaged list, and adds each live row that then has no primary copy. Returns how
+    /// many that was.
+    pub fn fill_gaps(&mut self, records: &Records, store: &mut BlobStore) -> Result<usize> {
+        let mut held = vec![false; records.end() as usize];
+        for branch in 0..self.branches.len() as u32 {
+            for position in self.positions(branch) {
+                for entry in self.entries(position, records, store)? {
+                    held[entry.row as usize] |= entry.is_primary;
+                }
+            }
+        }
+        self.recount();
+        self.has_gaps = false;
+        let missing = (0..records.end()).filter(|&row| !held[row as usize] && records.is_live(row));
+        let missing: Vec<Row> = missing.collect();
+        self.insert(&missing, records, store)?;
+        Ok(missing.len())
+    }
+}

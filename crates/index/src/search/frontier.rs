@@ -1,0 +1,121 @@
+//! The leaves, or the blocks, that a search knows of and has yet to look into.
+
+use cellsync_codec::Metric;
+use cellsync_kernels::Isa;
+use cellsync_kernels::groups::{self, Optimism, Reach, greater, lesser};
+use cellsync_kernels::signs::{self, Factors, LANES, Sink};
+
+use crate::leaves::{PreparedQuery, SIGN_ERROR};
+
+/// Groups of codes, by lane: see [`groups`]. Reusing one avoids allocation.
+#[derive(Debug, Default)]
+pub(super) struct Frontier {
+    means: Vec<f32>,
+    variances: Vec<f32>,
+    /// Scratch.
+    ranks: Vec<f32>,
+}
+
+impl Frontier {
+    pub fn clear(&mut self) {
+        self.means.clear();
+        self.variances.clear();
+    }
+
+    pub fn lanes(&self) -> usize {
+        self.means.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.means.iter().all(|mean| !mean.is_finite())
+    }
+
+    /// A group's mean distance, which is infinite once it has been taken.
+    pub fn mean(&self, lane: usize) -> f32 {
+        self.means[lane]
+    }
+
+    pub fn remove(&mut self, lane: usize) {
+        self.means[lane] = f32::INFINITY;
+    }
+
+    pub fn append(&mut self, other: &mut Frontier) {
+        self.means.append(&mut other.means);
+        self.variances.append(&mut other.variances);
+    }
+
+    /// Replaces `lanes` with those of about the best `count` groups.
+    pub fn pick(&mut self, count: usize, by: Optimism, lanes: &mut Vec<u32>) {
+        lanes.clear();
+        if count > 0 {
+            groups::rank(Isa::best(), &self.means, &self.variances, by, &mut self.ranks);
+            signs::smallest(Isa::best(), &self.ranks, count, lanes);
+        }
+    }
+
+    /// Picks groups and takes them out. Returns their average mean and variance, if there were any.
+    pub fn take(&mut self, count: usize, by: Optimism, lanes: &mut Vec<u32>) -> Option<(f32, f32)> {
+        self.pick(count, by, lanes);
+        let (mut mean, mut variance) = (0.0, 0.0);
+        for lane in lanes.iter().map(|&lane| lane as usize) {
+            mean += self.means[lane];
+            variance += self.variances[lane];
+            self.remove(lane);
+        }
+        (!lanes.is_empty()).then(|| (mean / lanes.len() as f32, variance / lanes.len() as f32))
+    }
+
+    /// [`groups::weigh`], for members nearer than `limit`.
+    pub fn weigh(&self, query: &PreparedQuery, limit: f32, dimensions: [f32; 2]) -> [f32; 2] {
+        let residual = match query.metric() {
+            Metric::L2 => [0.0, f32::INFINITY],
+            // On a sphere, only the query's part at right angles to the centroid counts.
+            Metric::Cosine => [0.0, 1.0],
+            // A product moves half as far as a squared distance does.
+            Metric::Dot => [query.squared_length() / 4.0; 2],
+        };
+        let reach = Reach { limit, residual };
+        groups::weigh(Isa::best(), &self.means, &self.variances, reach, dimensions)
+    }
+
+    /// Takes in the estimates of the centroids of groups with these `variances`.
+    pub fn intake<'a>(&'a mut self, query: &PreparedQuery, variances: &'a [[u8; 4]]) -> Intake<'a> {
+        let is_dot = query.metric() == Metric::Dot;
+        let scale = if is_dot { SIGN_ERROR } else { SIGN_ERROR / 2.0 };
+        Intake {
+            frontier: self,
+            variances: variances.as_chunks().0,
+            variance_in_mean: if is_dot { 0.0 } else { 1.0 },
+            code_noise: scale * scale * query.width() as f32,
+        }
+    }
+}
+
+/// Adds groups to a [`Frontier`].
+pub(super) struct Intake<'a> {
+    frontier: &'a mut Frontier,
+    /// Those of the groups to come, as they are stored.
+    variances: &'a [[[u8; 4]; LANES]],
+    /// Members are farther than their centroid by their variance, except under dot.
+    variance_in_mean: f32,
+    /// Times the square of a code's scale, the variance that would blur distances as its error does.
+    code_noise: f32,
+}
+
+impl Sink for Intake<'_> {
+    #[inline(always)]
+    fn take(&mut self, estimates: [f32; LANES], _: u16, factors: &[u8]) {
+        let stored = self.variances.split_off_first().unwrap_or(&[[0; 4]; LANES]);
+        let scales = Factors::scales(factors);
+        let (mut means, mut variances) = ([0.0; LANES], [0.0; LANES]);
+        // An unused lane's estimate is NaN, and damage can make anything so.
+        for lane in 0..LANES {
+            let variance = lesser(greater(f32::from_le_bytes(stored[lane]), 0.0), f32::MAX);
+            means[lane] = lesser(estimates[lane] + self.variance_in_mean * variance, f32::INFINITY);
+            let noise = self.code_noise * scales[lane] * scales[lane];
+            variances[lane] = greater(lesser(noise, f32::MAX), variance);
+        }
+        self.frontier.means.extend(means);
+        self.frontier.variances.extend(variances);
+    }
+}

@@ -1,0 +1,156 @@
+//! The search loop: scan, rerank, and ask the stop rule for the next budget.
+
+use std::cell::RefCell;
+
+use cellsync_host::Paging;
+
+use super::blocks::Harvest;
+use super::rerank::{Candidate, Reranker, Scored};
+use super::scan::{Scan, ScanMemory, Scope};
+use super::stop::{FLOOR, Progress};
+use super::{Part, Work};
+use crate::filter::Selection;
+use crate::leaves::PreparedQuery;
+use crate::records::Row;
+
+/// A round takes a scan this many times as far at least and at most. It scans against the limit
+/// that it began with, so a longer one would let in too many candidates.
+const GROWTH: [f32; 2] = [1.15, 8.0];
+
+/// How many standard errors a row's lower bound lies under its estimate. About one true neighbour in
+/// 500 is lost to that.
+const MARGIN: f32 = 2.1;
+
+/// Among this few rows, a margin that loses none costs next to nothing.
+const FEW_ROWS: usize = 2048;
+const SURE_MARGIN: f32 = 5.0;
+
+/// An index of no more rows is taken to be in memory: asking costs a system call.
+const RESIDENT_ROWS: usize = 150_000;
+
+/// How many candidates' memory a thread keeps from one search to the next.
+const KEPT_CANDIDATES: usize = 1 << 14;
+
+/// A query, made ready.
+#[derive(Clone, Copy)]
+pub(super) struct Task<'a> {
+    pub parts: &'a [Part<'a>],
+    pub point: &'a [f32],
+    pub k: usize,
+    /// Under a filter, each part's live matches.
+    pub selections: Option<&'a [Selection]>,
+    /// A row of the first part that is not to be found.
+    pub hidden: Option<Row>,
+}
+
+/// A thread's scratch memory.
+#[derive(Default)]
+pub(super) struct Searcher {
+    query: PreparedQuery,
+    memories: Vec<ScanMemory>,
+    harvest: Harvest,
+    reranker: Reranker,
+    paging: Paging,
+}
+
+impl Searcher {
+    pub fn with<T>(work: impl FnOnce(&mut Searcher) -> T) -> T {
+        thread_local!(static SEARCHER: RefCell<Searcher> = RefCell::default());
+        SEARCHER.with_borrow_mut(work)
+    }
+
+    /// The best rows of the last search, nearest first.
+    pub fn best(&self) -> &[Scored] {
+        self.reranker.best()
+    }
+
+    /// Its candidates, in the order that they were met in.
+    pub fn candidates(&self) -> &[Candidate] {
+        &self.harvest.candidates
+    }
+
+    /// Searches the leaves. Between rounds, `budget` is given a part, its progress and the number
+    /// of candidates so far, and says how many of that part's codes to scan in all.
+    pub fn scan(
+        &mut self,
+        task: Task<'_>,
+        mut budget: impl FnMut(&Part<'_>, &Progress, usize) -> f32,
+    ) -> Work {
+        let Task { parts, point, k, selections, .. } = task;
+        let is_paging = self.start(task);
+        let Searcher { query, memories, harvest, reranker, .. } = self;
+        query.set(point, parts[0].records.anchors().space().metric());
+        let scopes = (0..).zip(parts).map(|(number, &part)| Scope {
+            part,
+            number,
+            query,
+            selection: selections.map(|selections| &selections[number as usize]),
+            margin: if part.rows <= FEW_ROWS { SURE_MARGIN } else { MARGIN },
+            is_paging,
+        });
+        let has_rows = |scope: &Scope<'_>| {
+            scope.selection.map_or(scope.part.records.count(), Selection::at_most) > 0
+        };
+        let scan = |scope| Scan::new(scope, memories.pop().unwrap_or_default());
+        let mut scans = Vec::from_iter(scopes.filter(has_rows).map(scan));
+        scans.iter_mut().for_each(|scan| scan.start(harvest));
+
+        let (mut reranked, mut is_done) = (0, false);
+        while !std::mem::replace(&mut is_done, true) {
+            // Only the likely winners are scored now, which is enough to bring the limit down.
+            reranker.rerank(parts, &harvest.candidates[reranked..], |one| one.estimate);
+            reranked = harvest.candidates.len();
+            for scan in &mut scans {
+                let (limit, scanned) = (reranker.limit(), scan.chosen() as f32);
+                let wanted = match (scan.is_exhaustive(), scan.has_due()) {
+                    (true, true) => f32::INFINITY,
+                    (true, false) => 0.0,
+                    (false, true) => FLOOR.max(GROWTH[0] * scanned),
+                    (false, false) => budget(&scan.scope.part, &scan.progress(k, limit), reranked),
+                };
+                if wanted >= GROWTH[0] * scanned {
+                    let target = wanted.min((GROWTH[1] * scanned).max(FLOOR));
+                    scan.plan(target);
+                    scan.advance(target as usize, limit, harvest);
+                    is_done = false;
+                }
+            }
+        }
+        let leaves: usize = scans.iter().map(Scan::leaves).sum();
+        memories.extend(scans.into_iter().rev().map(Scan::into_memory));
+        reranker.rerank(parts, &harvest.candidates, |one| one.bound);
+        Work {
+            leaves: leaves as u32,
+            scanned: harvest.scanned as u32,
+            rescored: reranker.scored as u32,
+        }
+    }
+
+    /// Scores every live or selected row that is `wanted`.
+    pub fn score_all(&mut self, task: Task<'_>, wanted: impl Fn(u32, Row) -> bool) -> Work {
+        self.start(task);
+        for (part, Part { records, .. }) in (0..).zip(task.parts) {
+            let rows: &mut dyn Iterator<Item = Row> = match task.selections {
+                Some(selections) => &mut selections[part as usize].rows(),
+                None => &mut (0..records.end()).filter(|&row| records.is_live(row)),
+            };
+            let mut rows = rows.filter(|&row| wanted(part, row)).map(|row| (part, row)).peekable();
+            while rows.peek().is_some() {
+                self.reranker.score(task.parts, &Vec::from_iter(rows.by_ref().take(1024)));
+            }
+        }
+        Work { rescored: self.reranker.scored as u32, ..Work::default() }
+    }
+
+    /// Forgets the last search, and says whether this one is likely to read from the disk.
+    fn start(&mut self, Task { parts, point, k, hidden, .. }: Task<'_>) -> bool {
+        let is_large = parts.iter().any(|part| part.rows > RESIDENT_ROWS);
+        let is_paging = is_large && self.paging.is_likely();
+        self.reranker.start(parts, point, k, is_paging);
+        hidden.into_iter().for_each(|row| self.reranker.exclude(0, row));
+        self.harvest.candidates.clear();
+        self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
+        (self.harvest.scanned, self.harvest.matched) = (0, 0);
+        is_paging
+    }
+}

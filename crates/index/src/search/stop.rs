@@ -1,0 +1,60 @@
+//! The stop rule: how many codes a search of one index scans.
+
+use serde::{Deserialize, Serialize};
+
+/// Every search scans this many codes, which take less time than ranking the leaves does.
+pub(super) const FLOOR: f32 = 2048.0;
+
+/// How many codes within reach by chance alone may be left unscanned, for each ten hits. Most rows
+/// have two codes, and only one need be scanned, so far fewer hits are lost than this.
+const LEFT_TO_CHANCE: f32 = 0.45;
+
+/// The thresholds that calibration chose for an index.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StopRule {
+    /// The budget for the top ten of a hard query.
+    pub ceiling: f32,
+    /// How many [`Progress::plausible`] codes may be left for each that was scanned.
+    pub tolerance: f32,
+}
+
+/// Where a search of one index stands.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Progress {
+    /// The codes scanned so far.
+    pub scanned: f32,
+    /// The hits wanted, over ten. A filter that passes one row in `n` multiplies it by `n`.
+    pub depth: f32,
+    /// The unscanned codes, each weighed by how plausibly it is nearer than the worst hit.
+    pub plausible: f32,
+    /// How many of them would be nearer if they lay around their centroids in random directions.
+    pub by_chance: f32,
+}
+
+impl StopRule {
+    /// For an index that calibration has yet to see: every query counts as a very hard one.
+    pub fn cautious(rows: usize) -> StopRule {
+        StopRule { ceiling: (rows as f32 / 3.0).max(least_ceiling(rows)), tolerance: 0.0 }
+    }
+
+    /// The codes that the search needs in all. It ends once it has scanned that many.
+    pub(super) fn budget(&self, now: &Progress) -> f32 {
+        let ceiling = self.ceiling * now.depth.max(1.0).cbrt();
+        // It stops short of the ceiling only if little that is left could hold a better hit.
+        let early = (now.scanned * now.plausible / self.tolerance).sqrt();
+        // It goes past the ceiling only if its hits are no nearer than chance brings rows.
+        ceiling.min(early).max(now.budget_for_chance()).max(FLOOR)
+    }
+}
+
+/// No ceiling is lower, whatever calibration sees: real queries can be unlike all its trials.
+pub(super) fn least_ceiling(rows: usize) -> f32 {
+    40.0 * (rows as f32).sqrt()
+}
+
+impl Progress {
+    /// The part of the budget that needs no calibration.
+    pub fn budget_for_chance(&self) -> f32 {
+        self.scanned * self.by_chance / (LEFT_TO_CHANCE * self.depth)
+    }
+}

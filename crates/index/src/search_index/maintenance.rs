@@ -1,0 +1,122 @@
+//! When the search index is purged, rebuilt and calibrated. Each job runs in short steps.
+
+use super::{CALIBRATION, Calibration, LOOSE_ONE_IN, SearchIndex, Wear, churn};
+use crate::Result;
+use crate::blob_store::BlobStore;
+use crate::leaves::Rebuild;
+use crate::records::Records;
+use crate::search::Trials;
+
+/// With fewer rows, every search scans every leaf, and their arrangement doesn't matter.
+const SMALL_ROWS: usize = 2048;
+
+/// A rebuild starts when one row in this many has come or gone. Rows on a new topic lie scattered
+/// until then, since no centroid is theirs. It writes no more than the purges that it saves.
+const CHANGED_ONE_IN: usize = 10;
+
+/// The writer's state between steps. After a step whose commit fails, it must start afresh.
+#[derive(Debug, Default)]
+pub(crate) struct Maintenance {
+    /// The job under way, and the [`SearchIndex::generation`] that it began in.
+    job: Option<(Job, u64)>,
+    /// The [`churn`] when the last purge ended. Another would free nothing until more rows change.
+    purged_at: Option<u64>,
+}
+
+#[derive(Debug)]
+enum Job {
+    /// The branches before this one are still to be purged.
+    Purge(u32),
+    Rebuild(Rebuild),
+    Calibrate(Trials),
+}
+
+#[derive(Clone, Copy)]
+enum Need {
+    Purge,
+    Rebuild,
+    Calibration,
+}
+
+impl Maintenance {
+    /// Whether [`Maintenance::step`] has anything to do. It is quick.
+    pub fn has_work(&self, index: &SearchIndex, records: &Records) -> bool {
+        self.job.is_some() || self.need(index, records).is_some()
+    }
+
+    fn need(&self, index: &SearchIndex, records: &Records) -> Option<Need> {
+        let (now, count) = (churn(records), records.count());
+        let changed = now.saturating_sub(index.wear.rebuilt_at) as usize;
+        let is_calibrated = index.calibrated(records).is_some()
+            && index.calibration.is_some_and(|last| last.churn >= index.wear.rebuilt_at)
+            && index.calibration.is_some_and(|last| last.loose <= index.wear.loose);
+        if self.purged_at != Some(now) && index.tree.needs_purge(records) {
+            Some(Need::Purge)
+        } else if count < SMALL_ROWS {
+            None
+        } else if (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * index.wear.loose) > count {
+            Some(Need::Rebuild)
+        } else {
+            (!is_calibrated).then_some(Need::Calibration)
+        }
+    }
+
+    /// Takes one short step.
+    pub fn step(
+        &mut self,
+        index: &mut SearchIndex,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
+        let current = self.job.take().filter(|&(_, generation)| generation == index.generation);
+        let job = match (current, self.need(index, records)) {
+            (Some((job, _)), _) => job,
+            (None, Some(Need::Purge)) => Job::Purge(u32::MAX),
+            (None, Some(Need::Rebuild)) => Job::Rebuild(Rebuild::new(&index.tree, records, store)),
+            (None, Some(Need::Calibration)) => Job::Calibrate(Trials::new(index.part(records))),
+            (None, None) => return Ok(()),
+        };
+        let before = index.tree.totals;
+        self.job = self.advance(job, index, records, store)?.map(|job| (job, index.generation));
+        if self.job.is_some() && index.tree.totals == before && !index.tree.has_gaps {
+            return Ok(());
+        }
+        index.finish(records, store)
+    }
+
+    /// Returns what is left of the job.
+    fn advance(
+        &mut self,
+        job: Job,
+        index: &mut SearchIndex,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<Option<Job>> {
+        match job {
+            Job::Purge(end) => {
+                if let Some(branch) = end.min(index.tree.branches.len() as u32).checked_sub(1) {
+                    index.tree.purge(branch, records, store)?;
+                    return Ok(Some(Job::Purge(branch)));
+                }
+                index.tree.recount();
+                self.purged_at = Some(churn(records));
+            }
+            Job::Rebuild(rebuild) => {
+                if let Some(rest) = rebuild.step(&mut index.tree, records, store)? {
+                    return Ok(Some(Job::Rebuild(rest)));
+                }
+                index.wear = Wear { rebuilt_at: churn(records), loose: 0 };
+            }
+            Job::Calibrate(mut trials) => {
+                let Some(result) = trials.step(index.part(records)) else {
+                    return Ok(Some(Job::Calibrate(trials)));
+                };
+                let (churn, end, loose) = (churn(records), records.end(), index.wear.loose);
+                let calibration =
+                    index.calibration.insert(Calibration { result, churn, end, loose });
+                CALIBRATION.write(calibration, store)?;
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,197 @@
+//! What makes search quick, all of which can be made again from the records: the leaves, and the
+//! stop rule that calibration chose for them.
+
+mod maintenance;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cellsync_codec::Space;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::maintenance::Maintenance;
+use crate::Result;
+use crate::blob_store::{BlobId, BlobStore};
+use crate::leaves::{Assignment, Totals, Tree};
+use crate::records::{Records, Row};
+use crate::search::{Calibrated, Part, StopRule};
+
+/// A small blob, and the version of its content. One of any other version is made again.
+struct Saved {
+    id: BlobId,
+    format: u32,
+}
+
+/// The tree's totals and [`Wear`]. Its version is also that of the tree's own blobs.
+const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 8 };
+const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 1 };
+
+/// A stop rule no longer holds once one row in this many has been added since its calibration, or
+/// one in that many has come in bulk.
+const ADDED_ONE_IN: usize = 4;
+const LOOSE_ONE_IN: usize = 16;
+
+/// What has happened to the leaves since they were last rebuilt.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Wear {
+    /// The [`churn`] at that time.
+    rebuilt_at: u64,
+    /// Rows added in bulk. They have no spilled copies, and a nearer leaf may exist.
+    loose: usize,
+}
+
+/// A calibration, and the index as it then was.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Calibration {
+    result: Calibrated,
+    churn: u64,
+    end: Row,
+    loose: usize,
+}
+
+/// Immutable once shared, and cheap to clone. Each change also goes to the blob store.
+#[derive(Clone, Debug)]
+pub(crate) struct SearchIndex {
+    tree: Tree,
+    wear: Wear,
+    calibration: Option<Calibration>,
+    /// Counts the changes that leave a job of [`Maintenance`] out of date.
+    generation: u64,
+}
+
+/// How many rows have ever been added, plus how many have died. It tells the time in an index.
+fn churn(records: &Records) -> u64 {
+    2 * u64::from(records.end()) - records.count() as u64
+}
+
+impl SearchIndex {
+    /// Maps what was saved, reading little. What is unusable is made again from `records`.
+    pub fn load(space: &Space, records: &Records, store: &mut BlobStore) -> Result<SearchIndex> {
+        let (tree, wear, calibration) = match LEAVES.read::<(Totals, Wear)>(store) {
+            Some((totals, wear)) => {
+                (Tree::read(space, totals, store), wear, CALIBRATION.read(store))
+            }
+            None => (Tree::clear(space, store), Wear::default(), None),
+        };
+        let mut index = SearchIndex { tree, wear, calibration, generation: 0 };
+        index.tree.has_gaps |= index.tree.totals.primaries < records.count();
+        if index.tree.has_gaps {
+            index.finish(records, store)?;
+        }
+        Ok(index)
+    }
+
+    /// Makes new rows searchable, at the promised recall: one row or millions.
+    pub fn insert(
+        &mut self,
+        rows: Range<Row>,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
+        let rows = Vec::from_iter(rows.filter(|&row| records.is_live(row)));
+        if rows.is_empty() && !self.tree.has_gaps {
+            return Ok(());
+        }
+        self.wear.loose += self.tree.insert(&rows, records, store)?;
+        self.finish_adding(rows.len(), records, store)
+    }
+
+    /// Each point's leaves and about its `k` nearest rows, or nothing if there are no leaves.
+    pub fn survey(&self, points: &[&[f32]], k: usize) -> Vec<(Assignment, Vec<Row>)> {
+        if self.tree.branches.is_empty() { Vec::new() } else { self.tree.survey(points, k) }
+    }
+
+    /// [`SearchIndex::insert`] for live rows with the assignments of a survey, since which nothing
+    /// has changed.
+    pub fn insert_at(
+        &mut self,
+        rows: &[Row],
+        assignments: &[Assignment],
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
+        self.tree.insert_at(rows, assignments, records, store)?;
+        // Gaps wait for the insert that follows, or its rows would be taken for lost and put in twice.
+        let has_gaps = std::mem::take(&mut self.tree.has_gaps);
+        self.finish_adding(rows.len(), records, store)?;
+        self.tree.has_gaps = has_gaps;
+        Ok(())
+    }
+
+    fn finish_adding(
+        &mut self,
+        added: usize,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
+        self.generation += u64::from(added * LOOSE_ONE_IN >= records.count());
+        self.finish(records, store)
+    }
+
+    /// Ends every change: no gap may reach a snapshot.
+    fn finish(&mut self, records: &Records, store: &mut BlobStore) -> Result<()> {
+        if self.tree.has_gaps {
+            self.wear.loose += self.tree.fill_gaps(records, store)?;
+        }
+        LEAVES.write(&(self.tree.totals, self.wear), store)
+    }
+
+    /// Compaction has moved one of its blobs.
+    pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
+        self.tree.moved(id, bytes);
+    }
+
+    /// Makes up for blobs that failed their checksums.
+    pub fn mend(
+        &mut self,
+        damaged: &[BlobId],
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
+        damaged.iter().for_each(|&id| store.remove(id));
+        self.tree.forget(damaged, store);
+        self.generation += 1;
+        self.finish(records, store)
+    }
+
+    /// The last calibration, unless the index has outgrown it.
+    fn calibrated(&self, records: &Records) -> Option<Calibrated> {
+        let Calibration { result, end, loose, .. } = self.calibration?;
+        let added = records.end().saturating_sub(end) as usize;
+        let loosened = self.wear.loose.saturating_sub(loose);
+        ((ADDED_ONE_IN * added).max(LOOSE_ONE_IN * loosened) <= records.count()).then_some(result)
+    }
+
+    /// The share of stored rows' true top ten that calibration saw a search find.
+    pub fn estimated_recall(&self, records: &Records) -> Option<f32> {
+        self.calibrated(records).map(|calibrated| calibrated.recall)
+    }
+
+    /// What a search needs.
+    pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
+        let rows = self.tree.totals.primaries;
+        let rule = self.calibrated(records).map_or(StopRule::cautious(rows), |it| it.rule);
+        Part {
+            records,
+            branches: &self.tree.branches,
+            rows,
+            codes_per_leaf: self.tree.codes_per_leaf(),
+            rule,
+        }
+    }
+}
+
+impl Saved {
+    /// Any bytes that follow the value are ignored.
+    fn read<T: DeserializeOwned>(&self, store: &mut BlobStore) -> Option<T> {
+        let blob = store.get(self.id).filter(|_| store.is_intact(self.id))?;
+        let (format, value) = postcard::from_bytes::<(u32, T)>(&blob).ok()?;
+        (format == self.format).then_some(value)
+    }
+
+    fn write(&self, value: &impl Serialize, store: &mut BlobStore) -> Result<()> {
+        let bytes = postcard::to_stdvec(&(self.format, value)).expect("numbers always serialize");
+        store.put(self.id, &bytes).map(drop)
+    }
+}

@@ -103,7 +103,7 @@ pub trait File: Debug + Send + Sync {
     ///
     /// A page that the disk refuses to read shows as zeros, so they need a checksum.
     fn map(&self, range: Range<u64>) -> io::Result<Bytes>;
-    /// Says how large the file will grow, so that one mapping serves it, and it lies in few pieces.
+    /// Says how large the file will grow, so that one mapping can serve it until then.
     fn expect_size(&self, _bytes: u64) {}
     /// Stops counting against the process's limit of open files, until the next write. Call it
     /// only when all is synced. From then on the file must keep its name; lent bytes stay valid.

@@ -14,7 +14,7 @@ use rustix::param::page_size;
 use super::mapping::Mapping;
 use super::{advise_memory, flush, system};
 use crate::disk::overwrites_lent_bytes;
-use crate::{Advice, File, HUGE_PAGE_BYTES, fetch, is_unreadable};
+use crate::{Advice, File, fetch, is_unreadable};
 
 const MOST_WARMING_REQUESTS: usize = 2;
 
@@ -37,7 +37,6 @@ struct View {
     known_size: u64,
     /// No byte from here on has been lent.
     lent_end: u64,
-    preallocated_end: u64,
 }
 
 impl View {
@@ -143,15 +142,8 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (file, mut view) = (self.writer()?, self.view.lock());
-        view.take_back(offset)?;
-        let whole_end = (offset + bytes.len() as u64).next_multiple_of(HUGE_PAGE_BYTES);
-        if (view.preallocated_end + 1..=view.capacity).contains(&whole_end) {
-            system::preallocate(&file, offset..whole_end);
-            view.preallocated_end = whole_end;
-        }
-        drop(view);
-        file.write_all_at(bytes, offset)
+        self.view.lock().take_back(offset)?;
+        self.writer()?.write_all_at(bytes, offset)
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {

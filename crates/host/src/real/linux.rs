@@ -4,11 +4,12 @@ use std::fs;
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use memmap2::MmapOptions;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
+use rustix::fs::{Advice, fadvise};
 
 // The bindings to some C libraries, such as Android's, lack these.
 const MADV_POPULATE_READ: i32 = 22;
@@ -26,13 +27,26 @@ pub fn evict(file: &fs::File, range: Range<u64>) {
     let _ = fadvise(file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed);
 }
 
-/// Asks for `range` to lie in one piece on the disk, if there is ample room. ext4 reads a huge page
-/// that doesn't a block at a time.
-pub fn preallocate(file: &fs::File, range: Range<u64>) {
-    const AMPLE_BYTES: u64 = 256 << 20;
-    if fstatvfs(file).is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) > AMPLE_BYTES) {
-        let _ = fallocate(file, FallocateFlags::KEEP_SIZE, range.start, range.end - range.start);
+/// Whether `range` is known to lie in several pieces on the disk.
+#[allow(unsafe_code)]
+fn is_fragmented(file: &fs::File, range: &Range<u64>) -> bool {
+    /// Linux's `struct fiemap`. With no room for extents, the call only counts them.
+    #[derive(Default)]
+    #[repr(C)]
+    struct Request {
+        start: u64,
+        len: u64,
+        flags: u32,
+        extents_found: u32,
+        room_for_extents: u32,
+        reserved: u32,
     }
+    const FS_IOC_FIEMAP: u32 = 0xC020_660B;
+    let mut request =
+        Request { start: range.start, len: range.end - range.start, ..Request::default() };
+    // SAFETY: the request has the layout that this call reads and writes.
+    unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP as _, &raw mut request) };
+    request.extents_found > 1
 }
 
 /// Loads `range` as one huge page, if none of it is cached and the file system has them.
@@ -44,6 +58,10 @@ pub fn load_huge(file: &fs::File, range: Range<u64>) -> io::Result<()> {
     // This advice can't be on the mapping that searches use: each fault would read 2 MB.
     super::advise_memory(&mapping, libc::MADV_HUGEPAGE)?;
     super::advise_memory(&mapping, libc::MADV_RANDOM)?;
+    if is_fragmented(file, &range) {
+        // ext4 would read it in 512 requests. Small pages take a few, and can be collapsed.
+        return Ok(());
+    }
     // If no huge page is free, each further fault would be a request of its own.
     super::advise_memory(&mapping[..1], MADV_POPULATE_READ)
 }

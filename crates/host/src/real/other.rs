@@ -36,5 +36,3 @@ pub fn lower_priority() {}
 pub fn uncached_runs(_: &[u8]) -> usize {
     0
 }
-
-pub fn preallocate(_: &File, _: Range<u64>) {}

@@ -8,6 +8,7 @@
 mod anchors;
 mod code;
 mod encode;
+pub mod envelope;
 mod gauge;
 pub mod kmeans;
 mod record;

@@ -4,9 +4,11 @@
 //! only on `tokio::time`. So a simulator can run that same code from one seed.
 
 mod disk;
+pub mod files;
 mod memory;
 mod paging;
 mod real;
+mod reserve;
 mod simulated;
 
 use std::fmt::Debug;
@@ -17,6 +19,7 @@ pub use memory::{Counters, Fault, MemoryDisk};
 pub use paging::{Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::heap_bytes;
 pub use real::{RealDisk, lower_priority, return_freed_memory, trim_heap};
+pub use reserve::ReserveFile;
 
 /// The calendar. It may jump either way, so no promise rests on it.
 pub trait Clock: Debug + Send + Sync {

@@ -4,19 +4,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use cellsync_host::files::{self, if_found};
 use cellsync_host::{Disk, File};
 
 #[derive(Clone, Debug)]
 pub(super) struct Folder {
     disk: Arc<dyn Disk>,
     dir: PathBuf,
-}
-
-fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        outcome => outcome.map(Some),
-    }
 }
 
 impl Folder {
@@ -29,14 +23,12 @@ impl Folder {
     }
 
     pub fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        unless_missing(self.disk.open(&self.dir.join(name)))
+        if_found(self.disk.open(&self.dir.join(name)))
     }
 
     /// A whole file, with zeros for any page that the disk refuses to read.
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        let Some(file) = self.open(name)? else { return Ok(None) };
-        let mut bytes = vec![0; file.size()? as usize];
-        file.salvage_at(0, &mut bytes).map(|()| Some(bytes))
+        files::read(&*self.disk, &self.dir.join(name))
     }
 
     /// Opens a file that must exist.
@@ -54,7 +46,7 @@ impl Folder {
 
     /// A missing file is no error.
     pub fn remove(&self, name: &str) -> io::Result<()> {
-        unless_missing(self.disk.remove_file(&self.dir.join(name))).map(drop)
+        if_found(self.disk.remove_file(&self.dir.join(name))).map(drop)
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -63,9 +55,5 @@ impl Folder {
 
     pub fn cache_bytes(&self) -> u64 {
         self.disk.cache_bytes()
-    }
-
-    pub fn free_bytes(&self) -> io::Result<u64> {
-        self.disk.free_bytes(&self.dir)
     }
 }

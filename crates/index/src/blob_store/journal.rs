@@ -6,6 +6,7 @@
 use std::io;
 
 use bytes::Bytes;
+use cellsync_codec::envelope::Envelope;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,8 +16,9 @@ use super::{BlobId, FORMAT, Location};
 use crate::{Error, Result};
 
 const MIRRORS: [&str; 2] = ["journal-a", "journal-b"];
-/// A checksum of the rest of the frame, the format and the body's length.
-const FRAME_HEADER_BYTES: usize = 16;
+/// A frame's tag is its format. Its checksum comes first, and not last.
+const FRAME: Envelope<4, 0> = Envelope::PLAIN;
+const CHECKSUM_BYTES: usize = 8;
 /// A journal is rewritten once it is this much longer than twice its checkpoint.
 const SLACK_BYTES: u64 = 32 << 10;
 
@@ -29,24 +31,19 @@ pub(super) struct Commit {
 }
 
 fn encode_frame(sequence: u64, commit: &Commit) -> Vec<u8> {
-    let mut frame = postcard::to_extend(&(sequence, commit), vec![0; FRAME_HEADER_BYTES])
-        .expect("a commit is plain data");
-    let body_len = (frame.len() - FRAME_HEADER_BYTES) as u32;
-    frame[8..12].copy_from_slice(&FORMAT.to_le_bytes());
-    frame[12..16].copy_from_slice(&body_len.to_le_bytes());
-    let checksum = xxh3_64(&frame[8..]);
-    frame[..8].copy_from_slice(&checksum.to_le_bytes());
+    let mut frame = vec![0; CHECKSUM_BYTES];
+    FRAME.seal_onto(&mut frame, FORMAT.to_le_bytes(), &(sequence, commit), |_| []);
+    let checksum = xxh3_64(&frame[CHECKSUM_BYTES..]);
+    frame[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
     frame
 }
 
 /// The format and the body of the frame that `bytes` start with, if it is whole.
 fn split_frame(bytes: &[u8]) -> Option<(u32, &[u8])> {
-    let (checksum, checked) = bytes.split_first_chunk()?;
-    let (format, rest) = checked.split_first_chunk()?;
-    let (body_len, rest) = rest.split_first_chunk()?;
-    let body = rest.get(..u32::from_le_bytes(*body_len) as usize)?;
-    (xxh3_64(&checked[..8 + body.len()]) == u64::from_le_bytes(*checksum))
-        .then_some((u32::from_le_bytes(*format), body))
+    let (checksum, rest) = bytes.split_first_chunk::<CHECKSUM_BYTES>()?;
+    let parts =
+        FRAME.split(rest).filter(|parts| xxh3_64(parts.covered).to_le_bytes() == *checksum)?;
+    Some((u32::from_le_bytes(parts.tag), parts.body))
 }
 
 /// What can be read of one mirror.
@@ -70,7 +67,7 @@ impl Replay {
                 return Err(Error::Format(format));
             }
             let Ok((sequence, commit)) = postcard::from_bytes(body) else { break };
-            rest = &rest[FRAME_HEADER_BYTES + body.len()..];
+            rest = &rest[CHECKSUM_BYTES + FRAME.header_bytes() + body.len()..];
             if replay.commits.is_empty() {
                 replay.checkpoint_len = bytes.len() - rest.len();
             }
@@ -165,7 +162,7 @@ impl Journal {
     }
 
     /// Logs a change to the last commit.
-    pub fn append(&mut self, commit: &Commit, reserve: &mut Reserve) -> io::Result<()> {
+    pub fn append(&mut self, commit: &Commit, reserve: &Reserve) -> io::Result<()> {
         assert!(self.are_mirrors_sound, "an uncertain journal takes only checkpoints");
         self.are_mirrors_sound = false;
         let frame = self.next_frame(commit, reserve)?;
@@ -180,7 +177,7 @@ impl Journal {
     }
 
     /// Replaces both mirrors with a commit that names every blob.
-    pub fn checkpoint(&mut self, commit: &Commit, reserve: &mut Reserve) -> io::Result<()> {
+    pub fn checkpoint(&mut self, commit: &Commit, reserve: &Reserve) -> io::Result<()> {
         self.are_mirrors_sound = false;
         let frame = self.next_frame(commit, reserve)?;
         let replace = |name: &str| {
@@ -198,7 +195,7 @@ impl Journal {
         Ok(())
     }
 
-    fn next_frame(&mut self, commit: &Commit, reserve: &mut Reserve) -> io::Result<Vec<u8>> {
+    fn next_frame(&mut self, commit: &Commit, reserve: &Reserve) -> io::Result<Vec<u8>> {
         self.sequence += 1;
         let frame = encode_frame(self.sequence, commit);
         reserve.make_room(2 * frame.len() as u64, 0).map(|()| frame)

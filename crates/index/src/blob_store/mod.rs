@@ -20,7 +20,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::{Disk, fetch, fetch_all, is_unreadable};
+use cellsync_host::{Disk, ReserveFile, fetch, fetch_all, is_unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -155,7 +155,7 @@ pub(crate) struct BlobStore {
 impl BlobStore {
     /// Reads the last commit, and changes nothing.
     pub fn read(disk: Arc<dyn Disk>, dir: &Path) -> Result<BlobStore> {
-        let folder = Folder::new(disk, dir);
+        let folder = Folder::new(disk.clone(), dir);
         let (journal, commits, condition_at_open) = Journal::read(folder.clone())?;
         let (mut locations, mut label) = (BTreeMap::new(), Label::default());
         for commit in commits {
@@ -171,7 +171,7 @@ impl BlobStore {
             segments: SegmentFiles::open(folder.clone(), locations.values())?,
             journal,
             condition_at_open,
-            reserve: Reserve::open(folder.clone())?,
+            reserve: Reserve(ReserveFile::open(disk, dir)?),
             folder,
             locations,
             label,
@@ -366,7 +366,7 @@ impl BlobStore {
         let blobs = self.replaced.keys().map(|id| (*id, self.locations.get(id).copied()));
         let note = (label.note != self.label.note).then(|| label.note.clone());
         let commit = Commit { head: label.head.clone(), note, blobs: blobs.collect() };
-        match self.journal.append(&commit, &mut self.reserve) {
+        match self.journal.append(&commit, &self.reserve) {
             // A checkpoint goes to new files, and so leaves a bad sector behind.
             Err(error) if is_unreadable(&error) => self.checkpoint(label),
             outcome => outcome,
@@ -379,7 +379,7 @@ impl BlobStore {
             note: Some(label.note.clone()),
             blobs: self.locations.iter().map(|(&id, &location)| (id, Some(location))).collect(),
         };
-        self.journal.checkpoint(&commit, &mut self.reserve)
+        self.journal.checkpoint(&commit, &self.reserve)
     }
 
     /// Goes back to the last commit. It ends every change, committed or not.
@@ -417,7 +417,7 @@ impl BlobStore {
 
     /// The free bytes of the disk and the reserve.
     pub fn room(&self) -> Result<u64> {
-        Ok(self.folder.free_bytes()? + self.reserve.size())
+        Ok(self.reserve.room()?)
     }
 
     /// Whether the disk is so full that the reserve has been broken into.

@@ -36,7 +36,7 @@ pub struct Index {
 /// A kind of upkeep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
-    Audit,
+    Repair,
     Warm,
     ReviewCache,
     Compact,
@@ -53,7 +53,7 @@ impl Index {
         let (records, is_intact) = Records::load(&space, &store)?;
         let mut draft = Draft::new(records);
         if !is_intact || store.missing().iter().any(|id| !id.is_of_leaves()) {
-            draft.audit(&mut store)?;
+            draft.repair(&mut store)?;
         }
         let search_index = SearchIndex::load(&space, &draft.records, &mut store)?;
         let last =
@@ -91,7 +91,7 @@ impl Index {
         let Index { store, last: Snapshot { records, search_index, .. }, .. } = self;
         let garbage = store.garbage(&records.dead_bytes());
         let chores = [
-            (Chore::Audit, records.is_damaged()),
+            (Chore::Repair, records.is_damaged()),
             (Chore::Warm, store.is_cold()),
             (Chore::ReviewCache, store.are_searches_paging()),
             (Chore::Compact, garbage == Garbage::Pressing),
@@ -128,7 +128,7 @@ impl Index {
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, search_index, .. } = &mut change;
         match chore {
-            Chore::Audit => draft.audit(store)?,
+            Chore::Repair => draft.repair(store)?,
             Chore::Warm => {
                 store.warm();
                 return Ok(());
@@ -206,7 +206,7 @@ impl Transaction<'_> {
         let (of_leaves, of_records): (Vec<_>, Vec<_>) =
             findings.damaged.iter().partition(|id| id.is_of_leaves());
         if !of_records.is_empty() {
-            draft.audit(store)?;
+            draft.repair(store)?;
         }
         if !of_leaves.is_empty() {
             search_index.mend(&of_leaves, &draft.records, store)?;

@@ -2,10 +2,10 @@
 //!
 //! Kinds from 32 belong to the leaves, which name them. Those from 64 are soon replaced.
 
-/// A block's records in format 1, with codes, ids and payloads together.
+/// A stripe's records in format 1, with codes, ids and payloads together.
 pub const LEGACY_PAGE: u8 = 0;
 pub const ANCHORS: u8 = 1;
-/// Some of the last block's records, in format 1.
+/// Some of the last stripe's records, in format 1.
 pub const LEGACY_FRAGMENT: u8 = 2;
 pub const CODES: u8 = 3;
 pub const TEXTS: u8 = 4;
@@ -19,7 +19,7 @@ pub const KEYS: u8 = 17;
 pub const CELLS: u8 = 18;
 pub const LIVE: u8 = 19;
 pub const SUMS: u8 = 20;
-pub const BURIED: u8 = 21;
+pub const DEAD_IN_PAGES: u8 = 21;
 pub const SHARD: u8 = 22;
 pub const OWNERS: u8 = 23;
 pub(super) const FIRST_OF_LEAVES: u8 = 32;
@@ -54,7 +54,7 @@ impl Stream {
             LEGACY_PAGE | CODES => Stream::Records,
             ANCHORS | OFFSETS | DICTIONARY => Stream::Anchors,
             TEXTS | SPARE_DICTIONARY => Stream::Texts,
-            KEYS..=BURIED => Stream::Tables,
+            KEYS..=DEAD_IN_PAGES => Stream::Tables,
             SHARD..FIRST_OF_LEAVES => Stream::Filters,
             FIRST_OF_LEAVES..64 => Stream::Leaves,
             _ => Stream::Brief,

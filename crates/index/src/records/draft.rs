@@ -1,7 +1,7 @@
 //! The records of a commit in the making.
 //!
 //! Nothing is copied from a blob before it has been checked, or a flipped bit would gain a fresh
-//! checksum. When a check fails, the draft audits itself and then carries on.
+//! checksum. When a check fails, the draft repairs itself and then carries on.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use cellsync_host::fetch_all;
 
 use super::field_index::SHARD_ROWS;
 use super::keys::Entry;
-use super::pages::{BLOCK_ROWS, PageWriter, block_rows};
+use super::pages::{PageWriter, STRIPE_ROWS, stripe_rows};
 use super::{FETCH_GAP_BYTES, Records, Row, anchors, is_set};
 use crate::blob_store::{BlobId, BlobStore, kind};
 use crate::error::damaged_since_check;
@@ -20,8 +20,8 @@ use crate::{Error, Result};
 /// Limits on what waits on the heap: about 9 MB of keys and 2 MB of anchors.
 const MOST_NEW_KEYS: usize = 1 << 18;
 const MOST_ANCHOR_GROUPS: usize = 256;
-/// The last block is left unused, so that no block's end overflows.
-const MOST_ROWS: Row = Row::MAX - BLOCK_ROWS;
+/// The last stripe is left unused, so that no stripe's end overflows.
+const MOST_ROWS: Row = Row::MAX - STRIPE_ROWS;
 
 /// How many keys are looked up before any of their rows is removed, and how many of those are
 /// asked of the disk at once.
@@ -66,7 +66,7 @@ impl Draft {
     ) -> Result<()> {
         let group = anchors::group_of(id);
         if !self.changed_anchors.contains(&group) && store.is_damaged(group) {
-            self.audit(store)?;
+            self.repair(store)?;
         }
         match to.map(|anchor| self.records.anchors.insert(id, Bytes::copy_from_slice(anchor))) {
             Some(Err(error)) => return Err(Error::Invalid(format!("anchor {id}: {error}"))),
@@ -88,8 +88,8 @@ impl Draft {
                 "an index can take {MOST_ROWS} records in its life"
             )));
         }
-        if self.new_cells.is_empty() && !self.is_block_intact(row / BLOCK_ROWS, store) {
-            self.audit(store)?;
+        if self.new_cells.is_empty() && !self.is_stripe_intact(row / STRIPE_ROWS, store) {
+            self.repair(store)?;
         }
         let digest = record.digest();
         self.new_rows.push(Some((record, digest)));
@@ -98,7 +98,7 @@ impl Draft {
         self.records.note_owner(record.id);
         self.records.sums.at(cell.into()).add(digest);
         self.add_key(Entry { key: record.key().0, digest, row }, store)?;
-        if (row + 1).is_multiple_of(BLOCK_ROWS) {
+        if (row + 1).is_multiple_of(STRIPE_ROWS) {
             self.flush_rows(store)?;
             // In a huge commit, index the pages while they are still in the cache.
             if (row + 1 - self.records.field_index.end) as usize >= SHARD_ROWS {
@@ -108,8 +108,9 @@ impl Draft {
         Ok(())
     }
 
-    pub(super) fn is_block_intact(&self, block: u32, store: &BlobStore) -> bool {
-        self.records.pages.is_intact(block, store) && self.records.cells.of_block(block).is_some()
+    pub(super) fn is_stripe_intact(&self, stripe: u32, store: &BlobStore) -> bool {
+        self.records.pages.is_intact(stripe, store)
+            && self.records.cells.of_stripe(stripe).is_some()
     }
 
     pub(super) fn add_key(&mut self, entry: Entry, store: &mut BlobStore) -> Result<()> {
@@ -134,7 +135,7 @@ impl Draft {
                     && !is_done[position]
                     && self.records.is_live(entry.row)
                 {
-                    self.bury(entry, cell);
+                    self.mark_dead(entry, cell);
                     is_done[position] = true;
                     removed += 1;
                 }
@@ -154,7 +155,7 @@ impl Draft {
                 .record(entry.row, buffer)
                 .is_none_or(|(record, _)| record.id == id)
             {
-                self.bury(entry, cell);
+                self.mark_dead(entry, cell);
             }
         }
         Ok(())
@@ -165,7 +166,7 @@ impl Draft {
         if let Some(found) = self.try_find(keys, store) {
             return Ok(found);
         }
-        self.audit(store)?;
+        self.repair(store)?;
         self.try_find(keys, store).ok_or_else(damaged_since_check)
     }
 
@@ -187,23 +188,24 @@ impl Draft {
         if found.len() >= KEYS_PER_FETCH {
             store.fetch(kind::CELLS);
         }
-        for block in found.chunk_by_mut(|a, b| a.entry.row / BLOCK_ROWS == b.entry.row / BLOCK_ROWS)
+        for stripe in
+            found.chunk_by_mut(|a, b| a.entry.row / STRIPE_ROWS == b.entry.row / STRIPE_ROWS)
         {
-            let saved = self.records.cells.of_block(block[0].entry.row / BLOCK_ROWS)?;
-            for Found { entry, cell, .. } in block.iter_mut() {
+            let saved = self.records.cells.of_stripe(stripe[0].entry.row / STRIPE_ROWS)?;
+            for Found { entry, cell, .. } in stripe.iter_mut() {
                 *cell = *match entry.row.checked_sub(self.records.end()) {
                     Some(index) => self.new_cells.get(index as usize)?,
-                    None => saved.get((entry.row % BLOCK_ROWS) as usize)?,
+                    None => saved.get((entry.row % STRIPE_ROWS) as usize)?,
                 };
             }
         }
         Some(found)
     }
 
-    fn bury(&mut self, entry: Entry, cell: Cell) {
+    fn mark_dead(&mut self, entry: Entry, cell: Cell) {
         self.records.set_live(entry.row, false);
         self.records.sums.at(cell.into()).remove(entry.digest);
-        *self.records.buried.at((entry.row / BLOCK_ROWS) as usize) += 1;
+        *self.records.dead_in_pages.at((entry.row / STRIPE_ROWS) as usize) += 1;
     }
 
     /// Visits every record in order, and moves it to the cell returned, or removes it.
@@ -213,15 +215,15 @@ impl Draft {
         store: &mut BlobStore,
     ) -> Result<()> {
         self.flush(store)?;
-        if self.records.cells.by_block().contains(&None)
+        if self.records.cells.by_stripe().contains(&None)
             || !self.records.keys.is_intact(|bytes| store.pass(bytes))
         {
-            self.audit(store)?;
+            self.repair(store)?;
         }
         let before = self.records.clone();
-        let blocks: Option<Vec<_>> = before.cells.by_block().into_iter().collect();
-        let blocks = blocks.ok_or_else(damaged_since_check)?;
-        let mut moved: Vec<Vec<Cell>> = blocks.iter().map(|cells| cells.to_vec()).collect();
+        let stripes: Option<Vec<_>> = before.cells.by_stripe().into_iter().collect();
+        let stripes = stripes.ok_or_else(damaged_since_check)?;
+        let mut moved: Vec<Vec<Cell>> = stripes.iter().map(|cells| cells.to_vec()).collect();
         let mut sums = Vec::new();
         for entry in before.keys.iter_from(0) {
             store.pass(size_of::<Entry>());
@@ -229,20 +231,20 @@ impl Draft {
             if !before.is_live(entry.row) {
                 continue;
             }
-            let (block, index) = (entry.row / BLOCK_ROWS, entry.row % BLOCK_ROWS);
-            let cell = &mut moved[block as usize][index as usize];
+            let (stripe, index) = (entry.row / STRIPE_ROWS, entry.row % STRIPE_ROWS);
+            let cell = &mut moved[stripe as usize][index as usize];
             match place(Member { key: Key(entry.key), digest: entry.digest, cell: *cell }) {
                 Some(new_cell) => {
                     *cell = new_cell;
                     count_in(&mut sums, new_cell, entry.digest);
                 }
-                None => self.bury(entry, *cell),
+                None => self.mark_dead(entry, *cell),
             }
         }
         self.records.sums.reset(sums);
-        for ((block, new), old) in (0..).zip(&moved).zip(blocks) {
+        for ((stripe, new), old) in (0..).zip(&moved).zip(stripes) {
             if new != old {
-                self.records.cells.write(block, new, store)?;
+                self.records.cells.write(stripe, new, store)?;
             }
         }
         Ok(())
@@ -257,7 +259,7 @@ impl Draft {
         self.records.live.save(store)?;
         self.records.sums.save(store)?;
         self.records.owners.save(store)?;
-        self.records.buried.save(store)
+        self.records.dead_in_pages.save(store)
     }
 
     fn flush_rows(&mut self, store: &mut BlobStore) -> Result<()> {
@@ -265,11 +267,11 @@ impl Draft {
             return Ok(());
         }
         let Records { pages, cells, .. } = &mut self.records;
-        let block = pages.end() / BLOCK_ROWS;
-        let mut all_cells = cells.of_block(block).ok_or_else(damaged_since_check)?.to_vec();
-        all_cells.resize(block_rows(block, pages.end()).len(), 0);
+        let stripe = pages.end() / STRIPE_ROWS;
+        let mut all_cells = cells.of_stripe(stripe).ok_or_else(damaged_since_check)?.to_vec();
+        all_cells.resize(stripe_rows(stripe, pages.end()).len(), 0);
         all_cells.append(&mut self.new_cells);
-        cells.write(block, &all_cells, store)?;
+        cells.write(stripe, &all_cells, store)?;
         pages.append(std::mem::take(&mut self.new_rows), store)
     }
 

@@ -86,7 +86,7 @@ impl Chunk {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Run {
+struct SortedRun {
     chunks: Vec<Chunk>,
 }
 
@@ -115,7 +115,7 @@ fn run_and_chunk(number: u32) -> (usize, usize) {
     ((number >> CHUNK_NUMBER_BITS) as usize, number as usize % (1 << CHUNK_NUMBER_BITS))
 }
 
-impl Run {
+impl SortedRun {
     fn len(&self) -> usize {
         self.chunks.iter().map(|chunk| chunk.unchecked().len()).sum()
     }
@@ -147,9 +147,9 @@ impl Run {
         most_entries: usize,
         sorted: impl Iterator<Item = Entry>,
         store: &mut BlobStore,
-    ) -> Result<Run> {
+    ) -> Result<SortedRun> {
         let count = most_entries.div_ceil(CHUNK_ENTRIES).max(1);
-        let (mut sorted, mut run) = (sorted.peekable(), Run::default());
+        let (mut sorted, mut run) = (sorted.peekable(), SortedRun::default());
         for index in 0..count {
             let next = || sorted.next_if(|entry| chunk_of(entry.key, count) == index);
             let entries: Vec<Entry> = std::iter::from_fn(next).collect();
@@ -160,7 +160,7 @@ impl Run {
     }
 }
 
-fn merge(runs: &[Arc<Run>], from: u64) -> impl Iterator<Item = Option<Entry>> {
+fn merge(runs: &[Arc<SortedRun>], from: u64) -> impl Iterator<Item = Option<Entry>> {
     let mut sources: Vec<_> = runs.iter().map(|run| run.iter_from(from)).collect();
     let firsts = sources.iter_mut().enumerate();
     let mut heads: BinaryHeap<_> =
@@ -189,15 +189,15 @@ fn merge_two(
 /// Immutable once shared, and cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Keys {
-    runs: Vec<Arc<Run>>,
+    runs: Vec<Arc<SortedRun>>,
 }
 
 impl Keys {
     pub fn load(store: &BlobStore) -> Keys {
-        let mut runs: Vec<Run> = Vec::new();
+        let mut runs: Vec<SortedRun> = Vec::new();
         for (number, blob) in store.blobs(kind::KEYS) {
             let (position, _) = run_and_chunk(number);
-            runs.resize_with(position + 1, Run::default);
+            runs.resize_with(position + 1, SortedRun::default);
             runs[position].chunks.push(Chunk::new(blob));
         }
         Keys { runs: runs.into_iter().map(Arc::new).collect() }
@@ -261,7 +261,7 @@ impl Keys {
         let mut is_whole = true;
         let old = merge(&merged, 0).inspect(|entry| is_whole &= entry.is_some()).flatten();
         let entries = merge_two(old, sorted).filter(|entry| is_live(entry.row));
-        self.runs.push(Arc::new(Run::write(position, total, entries, store)?));
+        self.runs.push(Arc::new(SortedRun::write(position, total, entries, store)?));
         if is_whole { Ok(()) } else { Err(damaged_since_check()) }
     }
 

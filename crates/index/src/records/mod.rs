@@ -1,11 +1,10 @@
 //! The records of one commit, by row.
 //!
-//! The truth is the *pages* of records, the anchors, a liveness bit and a cell for each row. The
-//! key table, the cells' sums and the payloads' index follow from those, and an audit can make them
-//! again.
+//! The truth is the *pages* of records, the anchors, and a liveness bit and a cell for each row. The
+//! key table, the cells' sums and the field index follow from those, and a repair can make them again.
 
 mod anchors;
-mod audit;
+
 mod cells;
 mod column;
 mod draft;
@@ -14,6 +13,7 @@ mod keys;
 mod pages;
 mod read;
 mod reclaim;
+mod repair;
 mod stored;
 
 use std::collections::BTreeSet;
@@ -33,7 +33,7 @@ use column::Column;
 pub(crate) use draft::Draft;
 use field_index::FieldIndex;
 use keys::{Entry, Keys};
-use pages::{BLOCK_ROWS, Pages};
+use pages::{Pages, STRIPE_ROWS};
 pub use stored::StoredRecord;
 
 /// A record's number on this device. It never changes and is never reused.
@@ -45,7 +45,7 @@ const FETCH_GAP_BYTES: usize = 16 << 10;
 /// The kinds of blob that an open reads whole.
 const READ_AT_OPEN: [u8; 7] = {
     use kind::*;
-    [ANCHORS, OFFSETS, DICTIONARY, LIVE, SUMS, BURIED, OWNERS]
+    [ANCHORS, OFFSETS, DICTIONARY, LIVE, SUMS, DEAD_IN_PAGES, OWNERS]
 };
 
 /// What the records keep in each commit's label.
@@ -71,18 +71,18 @@ pub(crate) struct Records {
     sums: Column<CellSum, { kind::SUMS }>,
     keys: Keys,
     field_index: FieldIndex,
-    /// For each block, how many dead rows still take up space in it.
-    buried: Column<u16, { kind::BURIED }>,
+    /// For each stripe, how many dead rows still take up space in it.
+    dead_in_pages: Column<u16, { kind::DEAD_IN_PAGES }>,
     /// A bit for the hash of what comes before the first slash of each id.
     owners: Column<u64, { kind::OWNERS }>,
-    /// Shared by all commits since the last audit, so that any reader can call for the next.
+    /// Shared by all commits since the last repair, so that any reader can call for the next.
     is_damaged: Arc<AtomicBool>,
     /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
     anchors_swept_at: Option<usize>,
 }
 
 impl Records {
-    /// Maps the last commit. Unless it also returns true, it must be audited before it is used.
+    /// Maps the last commit. Unless it also returns true, it must be repaired before it is used.
     pub fn load(space: &Space, store: &BlobStore) -> Result<(Records, bool)> {
         let (dim, metric) = (space.dim(), space.metric());
         let head = postcard::from_bytes(&store.label().head);
@@ -109,7 +109,7 @@ impl Records {
             sums: Column::load(store, &mut is_intact),
             keys: Keys::load(store),
             field_index: FieldIndex::load(store, head.indexed_end),
-            buried: Column::load(store, &mut is_intact),
+            dead_in_pages: Column::load(store, &mut is_intact),
             owners: Column::load(store, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
             anchors_swept_at: head.anchors_swept_at,
@@ -137,7 +137,7 @@ impl Records {
     pub fn moved(&mut self, id: BlobId, store: &BlobStore) {
         let Some(blob) = store.blob(id) else { return };
         match id.kind {
-            _ if pages::block_of(id).is_some() => self.pages.moved(id, blob.unchecked().clone()),
+            _ if pages::stripe_of(id).is_some() => self.pages.moved(id, blob.unchecked().clone()),
             kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),
             kind::SHARD => self.field_index.moved(id.number, blob.unchecked().clone()),
             kind::KEYS => self.keys.moved(id.number, blob),
@@ -188,7 +188,7 @@ impl Records {
         }
     }
 
-    /// Calls for an audit.
+    /// Calls for a repair.
     pub fn note_damage(&self) {
         self.is_damaged.store(true, Ordering::Relaxed);
     }
@@ -203,13 +203,13 @@ impl Records {
 
     /// The place of every row that a search can return, in order. An unreadable cell shows as 0.
     pub fn members(&self) -> impl Iterator<Item = Member> {
-        let cells = self.cells.by_block();
+        let cells = self.cells.by_stripe();
         if cells.contains(&None) {
             self.note_damage();
         }
         self.live_entries_from(Key(0)).map(move |entry| {
-            let block = cells.get((entry.row / BLOCK_ROWS) as usize).copied().flatten();
-            let cell = block.and_then(|block| block.get((entry.row % BLOCK_ROWS) as usize));
+            let stripe = cells.get((entry.row / STRIPE_ROWS) as usize).copied().flatten();
+            let cell = stripe.and_then(|stripe| stripe.get((entry.row % STRIPE_ROWS) as usize));
             Member { key: Key(entry.key), digest: entry.digest, cell: cell.copied().unwrap_or(0) }
         })
     }

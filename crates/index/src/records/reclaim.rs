@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::pages::{BLOCK_ROWS, block_of, block_rows};
+use super::pages::{STRIPE_ROWS, stripe_of, stripe_rows};
 use super::{Draft, Records, Row, is_set};
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
@@ -12,16 +12,16 @@ const DEAD_RATIO: usize = 8;
 /// Fewer dead records than this are not worth a commit.
 const SLACK_RECORDS: usize = 16;
 const KEY_CHUNKS_PER_STEP: usize = 32;
-const CONVERTED_BLOCKS_PER_STEP: u32 = 12;
+const CONVERTED_STRIPES_PER_STEP: u32 = 12;
 
 impl Records {
     /// The pages that hold dead records, and about how many bytes those take.
     pub fn dead_bytes(&self) -> Vec<(BlobId, u64)> {
         let mut dead = Vec::new();
-        for (block, &buried) in (0..).zip(self.buried.iter()).filter(|(_, buried)| **buried > 0) {
-            let stored = usize::from(buried) + self.count_among(block_rows(block, Row::MAX));
-            let share = |(id, len)| (id, (len * usize::from(buried) / stored) as u64);
-            dead.extend(self.pages.blobs(block).map(share));
+        for (stripe, &rows) in (0..).zip(self.dead_in_pages.iter()).filter(|(_, rows)| **rows > 0) {
+            let stored = usize::from(rows) + self.count_among(stripe_rows(stripe, Row::MAX));
+            let share = |(id, len)| (id, (len * usize::from(rows) / stored) as u64);
+            dead.extend(self.pages.blobs(stripe).map(share));
         }
         dead
     }
@@ -46,7 +46,7 @@ impl Records {
 
     /// Whether [`Draft::convert`] has anything to do.
     pub fn needs_conversion(&self) -> bool {
-        self.pages.legacy_blocks().next().is_some()
+        self.pages.legacy_stripes().next().is_some()
     }
 
     /// Whether [`Draft::purge`] has anything to do.
@@ -63,7 +63,7 @@ impl Draft {
             let chunks = if store.is_short_of_space() { 1 } else { KEY_CHUNKS_PER_STEP };
             let Records { keys, live, .. } = &mut self.records;
             let is_intact = keys.purge(cursor, chunks, |row| is_set(live, row), store)?;
-            if is_intact { Ok(()) } else { self.audit(store) }
+            if is_intact { Ok(()) } else { self.repair(store) }
         } else if let Some(rows) = self.records.stale_shard() {
             self.records.index(rows, store)
         } else {
@@ -73,25 +73,26 @@ impl Draft {
 
     /// Writes a page that [`Records::dead_bytes`] named again, without its dead records.
     pub fn repack_page(&mut self, id: BlobId, store: &mut BlobStore) -> Result<()> {
-        // The first of a block's blobs takes the others with it.
-        let block = block_of(id).filter(|&block| self.records.buried[block as usize] > 0);
-        block.map_or(Ok(()), |block| self.check_and_repack(block, store))
+        // The first of a stripe's blobs takes the others with it.
+        let stripe =
+            stripe_of(id).filter(|&stripe| self.records.dead_in_pages[stripe as usize] > 0);
+        stripe.map_or(Ok(()), |stripe| self.check_and_repack(stripe, store))
     }
 
-    /// Writes a few of the blocks that are still in format 1 again.
+    /// Writes a few of the stripes that are still in format 1 again.
     pub fn convert(&mut self, store: &mut BlobStore) -> Result<()> {
         // A small index may be on a small disk.
-        let count = (self.records.end() / BLOCK_ROWS / 16).clamp(1, CONVERTED_BLOCKS_PER_STEP);
-        let blocks: Vec<_> = self.records.pages.legacy_blocks().take(count as usize).collect();
-        blocks.into_iter().try_for_each(|block| self.check_and_repack(block, store))
+        let count = (self.records.end() / STRIPE_ROWS / 16).clamp(1, CONVERTED_STRIPES_PER_STEP);
+        let stripes: Vec<_> = self.records.pages.legacy_stripes().take(count as usize).collect();
+        stripes.into_iter().try_for_each(|stripe| self.check_and_repack(stripe, store))
     }
 
-    fn check_and_repack(&mut self, block: u32, store: &mut BlobStore) -> Result<()> {
-        store.pass(self.records.pages.blobs(block).map(|(_, len)| len).sum());
-        if !self.is_block_intact(block, store) {
-            self.audit(store)?;
+    fn check_and_repack(&mut self, stripe: u32, store: &mut BlobStore) -> Result<()> {
+        store.pass(self.records.pages.blobs(stripe).map(|(_, len)| len).sum());
+        if !self.is_stripe_intact(stripe, store) {
+            self.repair(store)?;
         }
-        self.repack(block, store)
+        self.repack(stripe, store)
     }
 
     fn sweep_anchors(&mut self, store: &mut BlobStore) -> Result<()> {
@@ -106,13 +107,13 @@ impl Draft {
         Ok(())
     }
 
-    /// Writes a block again without its dead records.
-    pub(super) fn repack(&mut self, block: u32, store: &mut BlobStore) -> Result<()> {
-        let Records { pages, cells, live, buried, .. } = &mut self.records;
-        pages.repack(block, |row| is_set(live, row), store)?;
-        *buried.at(block as usize) = 0;
-        if !block_rows(block, pages.end()).any(|row| is_set(live, row)) {
-            cells.remove(block, store);
+    /// Writes a stripe again without its dead records.
+    pub(super) fn repack(&mut self, stripe: u32, store: &mut BlobStore) -> Result<()> {
+        let Records { pages, cells, live, dead_in_pages, .. } = &mut self.records;
+        pages.repack(stripe, |row| is_set(live, row), store)?;
+        *dead_in_pages.at(stripe as usize) = 0;
+        if !stripe_rows(stripe, pages.end()).any(|row| is_set(live, row)) {
+            cells.remove(stripe, store);
         }
         Ok(())
     }

@@ -14,8 +14,8 @@ const DICTIONARY_BYTES: usize = 16 << 10;
 /// Training reads about this much text, and needs at least that much.
 const MOST_SAMPLE_BYTES: usize = 256 << 10;
 const LEAST_SAMPLE_BYTES: usize = 24 << 10;
-/// Payloads change shape over the years, so one block in this many tries for a better dictionary.
-const TRAIN_EVERY_BLOCKS: u32 = 64;
+/// Payloads change shape over the years, so one stripe in this many tries for a better dictionary.
+const TRAIN_EVERY_STRIPES: u32 = 64;
 /// A page tries this many of the newest dictionaries, on one text in that many.
 const TRIED_DICTIONARIES: usize = 4;
 const TRIAL_STRIDE: usize = 32;
@@ -44,10 +44,10 @@ impl Dictionaries {
         self.0.get(&number).cloned()
     }
 
-    /// The one that suits a block's `texts` best, which may be a new one or its `former` one.
+    /// The one that suits a stripe's `texts` best, which may be a new one or its `former` one.
     pub fn choose(
         &mut self,
-        block: u32,
+        stripe: u32,
         texts: &[&[u8]],
         former: Option<Arc<Dictionary>>,
         store: &mut BlobStore,
@@ -69,7 +69,7 @@ impl Dictionaries {
             .chain(former)
             .map(|one| (trial_bytes(&one), one))
             .min_by_key(|&(bytes, _)| bytes);
-        let is_due = best.is_none() || block.is_multiple_of(TRAIN_EVERY_BLOCKS);
+        let is_due = best.is_none() || stripe.is_multiple_of(TRAIN_EVERY_STRIPES);
         // On a full disk, a page that is written again must only shrink.
         let trained = (is_due && !store.is_short_of_space()).then(|| self.train(&long)).flatten();
         let is_better =

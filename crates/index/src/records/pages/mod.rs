@@ -1,8 +1,8 @@
 //! Which page holds a row.
 //!
-//! Rows come in *blocks* of a fixed size, and a full block is one page, so finding a row takes a
-//! shift. The last block is a few *fragments*, so that a small commit writes a small page. Only
-//! full blocks are compressed.
+//! Rows come in *stripes* of a fixed size, and a full stripe is one page, so finding a row takes a
+//! shift. The last stripe is a few *fragments*, so that a small commit writes a small page. Only
+//! full stripes are compressed.
 
 mod dictionaries;
 mod legacy;
@@ -24,18 +24,18 @@ use page::Page;
 pub(super) use page::PageWriter;
 use text::Dictionary;
 
-/// Rows in a block.
-pub(super) const BLOCK_ROWS: Row = 1024;
+/// Rows in a stripe.
+pub(super) const STRIPE_ROWS: Row = 1024;
 
-/// The rows of a block that lie before `end`.
-pub(super) fn block_rows(block: u32, end: Row) -> Range<Row> {
-    block * BLOCK_ROWS..end.min((block + 1) * BLOCK_ROWS)
+/// The rows of a stripe that lie before `end`.
+pub(super) fn stripe_rows(stripe: u32, end: Row) -> Range<Row> {
+    stripe * STRIPE_ROWS..end.min((stripe + 1) * STRIPE_ROWS)
 }
 
-/// The block that one of a page's blobs belongs to, or `None` for any other blob.
-pub(super) fn block_of(id: BlobId) -> Option<u32> {
+/// The stripe that one of a page's blobs belongs to, or `None` for any other blob.
+pub(super) fn stripe_of(id: BlobId) -> Option<u32> {
     let is_of = |kinds: Kinds| kinds.all().contains(&id.kind);
-    is_of(FULL).then_some(id.number).or(is_of(FRAGMENT).then_some(id.number / BLOCK_ROWS))
+    is_of(FULL).then_some(id.number).or(is_of(FRAGMENT).then_some(id.number / STRIPE_ROWS))
 }
 
 /// The kinds of a page's blobs. It has either the legacy one or the other three.
@@ -47,7 +47,7 @@ struct Kinds {
     texts: u8,
 }
 
-/// Numbered by block.
+/// Numbered by stripe.
 const FULL: Kinds = Kinds {
     legacy: kind::LEGACY_PAGE,
     offsets: kind::OFFSETS,
@@ -71,7 +71,7 @@ impl Kinds {
 /// Immutable once shared, and cheap to clone.
 #[derive(Clone, Debug)]
 pub(super) struct Pages {
-    /// By block. One without a record has no blobs.
+    /// By stripe. One without a record has no blobs.
     full: Arc<Vec<Page>>,
     /// Each with its first row. They get ever shorter.
     fragments: Vec<(Row, Page)>,
@@ -99,7 +99,7 @@ impl Pages {
                 &dictionaries,
             )
         };
-        let full = Arc::new((0..end / BLOCK_ROWS).map(|block| load(FULL, block)).collect());
+        let full = Arc::new((0..end / STRIPE_ROWS).map(|stripe| load(FULL, stripe)).collect());
         // Legacy fragments come before any that were written since.
         let firsts = store.blobs(FRAGMENT.legacy).chain(store.blobs(FRAGMENT.offsets));
         let fragments = firsts.map(|(first, _)| (first, load(FRAGMENT, first))).collect();
@@ -128,8 +128,8 @@ impl Pages {
     /// A row's page, and its index in that page.
     #[inline]
     fn find(&self, row: Row) -> Option<(&Page, usize)> {
-        if let Some(page) = self.full.get((row / BLOCK_ROWS) as usize) {
-            return Some((page, (row % BLOCK_ROWS) as usize));
+        if let Some(page) = self.full.get((row / STRIPE_ROWS) as usize) {
+            return Some((page, (row % STRIPE_ROWS) as usize));
         }
         let (first, page) = self.fragments.iter().rfind(|&&(first, _)| first <= row)?;
         (row < self.end).then(|| (page, (row - first) as usize))
@@ -159,16 +159,16 @@ impl Pages {
         page.record(index, page.code(index, self.plane_bytes)?, buffer)
     }
 
-    /// A block's pages, with the kinds and the number of their blobs.
-    fn of_block(&self, block: u32) -> impl Iterator<Item = (Kinds, u32, &Page)> {
-        let full = self.full.get(block as usize).map(|page| (FULL, block, page));
+    /// A stripe's pages, with the kinds and the number of their blobs.
+    fn of_stripe(&self, stripe: u32) -> impl Iterator<Item = (Kinds, u32, &Page)> {
+        let full = self.full.get(stripe as usize).map(|page| (FULL, stripe, page));
         let fragments = if full.is_some() { &[] } else { &self.fragments[..] };
         full.into_iter().chain(fragments.iter().map(|(first, page)| (FRAGMENT, *first, page)))
     }
 
-    /// The blobs that a block's codes and texts lie in, with their lengths.
-    pub fn blobs(&self, block: u32) -> impl Iterator<Item = (BlobId, usize)> {
-        let blobs = self.of_block(block).flat_map(|(kinds, number, page)| {
+    /// The blobs that a stripe's codes and texts lie in, with their lengths.
+    pub fn blobs(&self, stripe: u32) -> impl Iterator<Item = (BlobId, usize)> {
+        let blobs = self.of_stripe(stripe).flat_map(|(kinds, number, page)| {
             let codes = if page.is_legacy() { kinds.legacy } else { kinds.codes };
             [(codes, &page.codes), (kinds.texts, &page.texts)]
                 .map(|(kind, bytes)| (BlobId { kind, number }, bytes.len()))
@@ -176,15 +176,15 @@ impl Pages {
         blobs.filter(|&(_, len)| len > 0)
     }
 
-    /// The blocks that are still in format 1.
-    pub fn legacy_blocks(&self) -> impl Iterator<Item = u32> {
-        let is_legacy = |&block: &u32| self.of_block(block).any(|(.., page)| page.is_legacy());
-        (0..self.end.div_ceil(BLOCK_ROWS)).filter(is_legacy)
+    /// The stripes that are still in format 1.
+    pub fn legacy_stripes(&self) -> impl Iterator<Item = u32> {
+        let is_legacy = |&stripe: &u32| self.of_stripe(stripe).any(|(.., page)| page.is_legacy());
+        (0..self.end.div_ceil(STRIPE_ROWS)).filter(is_legacy)
     }
 
-    /// Reads a block's blobs, and compares them with their checksums.
-    pub fn is_intact(&self, block: u32, store: &BlobStore) -> bool {
-        self.of_block(block).all(|(kinds, number, _)| {
+    /// Reads a stripe's blobs, and compares them with their checksums.
+    pub fn is_intact(&self, stripe: u32, store: &BlobStore) -> bool {
+        self.of_stripe(stripe).all(|(kinds, number, _)| {
             kinds.all().into_iter().all(|kind| !store.is_damaged(BlobId { kind, number }))
         })
     }
@@ -200,12 +200,12 @@ impl Pages {
         self.dictionaries.retain(&used.collect(), store);
     }
 
-    /// Adds rows, which must fit in the last block.
+    /// Adds rows, which must fit in the last stripe.
     pub fn append(&mut self, rows: PageWriter, store: &mut BlobStore) -> Result<()> {
         let end = self.end + rows.rows() as Row;
         let mut first = self.end;
         for &(earlier, _) in self.fragments.iter().rev() {
-            if end.is_multiple_of(BLOCK_ROWS) || first - earlier <= end - first {
+            if end.is_multiple_of(STRIPE_ROWS) || first - earlier <= end - first {
                 first = earlier;
             }
         }
@@ -215,14 +215,14 @@ impl Pages {
         self.write(first, &page, store)
     }
 
-    /// Writes a block again, with only the intact records that `keep` names.
+    /// Writes a stripe again, with only the intact records that `keep` names.
     pub fn repack(
         &mut self,
-        block: u32,
+        stripe: u32,
         keep: impl Fn(Row) -> bool,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let rows = block_rows(block, self.end);
+        let rows = stripe_rows(stripe, self.end);
         self.write(rows.start, &self.copy(rows, keep), store)
     }
 
@@ -234,27 +234,27 @@ impl Pages {
         copy
     }
 
-    /// Replaces the rows from `first` to the end of its block.
+    /// Replaces the rows from `first` to the end of its stripe.
     fn write(&mut self, first: Row, rows: &PageWriter, store: &mut BlobStore) -> Result<()> {
-        let block = first / BLOCK_ROWS;
-        if block as usize == self.full.len() {
+        let stripe = first / STRIPE_ROWS;
+        if stripe as usize == self.full.len() {
             self.fragments.retain(|&(row, _)| row < first);
             FRAGMENT.all().into_iter().for_each(|kind| store.remove_from(kind, first));
-            if rows.rows() < BLOCK_ROWS as usize {
+            if rows.rows() < STRIPE_ROWS as usize {
                 let page = self.put(FRAGMENT, first, rows, None, store)?;
                 self.fragments.push((first, page));
                 return Ok(());
             }
             Arc::make_mut(&mut self.full).push(Page::default());
         }
-        FULL.all().into_iter().for_each(|kind| store.remove(BlobId { kind, number: block }));
-        let former = self.full[block as usize].dictionary.clone();
-        let dictionary = self.dictionaries.choose(block, &rows.texts(), former.clone(), store)?;
+        FULL.all().into_iter().for_each(|kind| store.remove(BlobId { kind, number: stripe }));
+        let former = self.full[stripe as usize].dictionary.clone();
+        let dictionary = self.dictionaries.choose(stripe, &rows.texts(), former.clone(), store)?;
         let is_former_left = former
             .is_some_and(|old| dictionary.as_ref().is_none_or(|new| new.number != old.number));
-        Arc::make_mut(&mut self.full)[block as usize] = match rows.codes() {
+        Arc::make_mut(&mut self.full)[stripe as usize] = match rows.codes() {
             [] => Page::default(),
-            _ => self.put(FULL, block, rows, dictionary.as_deref(), store)?,
+            _ => self.put(FULL, stripe, rows, dictionary.as_deref(), store)?,
         };
         if is_former_left {
             self.drop_unused_dictionaries(store);

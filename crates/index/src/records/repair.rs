@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use super::draft::count_in;
 use super::keys::Entry;
-use super::pages::{BLOCK_ROWS, block_rows};
+use super::pages::{STRIPE_ROWS, stripe_rows};
 use super::{Draft, Records, anchors, kind};
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
 
 impl Draft {
     /// Leaves no damaged blob of the records in the blob store, and makes the sums true.
-    pub fn audit(&mut self, store: &mut BlobStore) -> Result<()> {
+    pub fn repair(&mut self, store: &mut BlobStore) -> Result<()> {
         self.flush(store)?;
         self.records.is_damaged = Arc::default();
         self.drop_damaged_anchors(store);
@@ -24,13 +24,13 @@ impl Draft {
         }
         self.records.owners.reset(Vec::new());
         let before = self.records.clone();
-        let (mut sums, mut buried, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
-        for block in 0..before.end().div_ceil(BLOCK_ROWS) {
-            let rows = block_rows(block, before.end());
-            // Checking the block first also loads it in a few large reads.
-            let is_intact = self.is_block_intact(block, store);
-            store.pass(before.pages.blobs(block).map(|(_, len)| len).sum());
-            let cells = before.cells.of_block(block).unwrap_or_default();
+        let (mut sums, mut dead_in_pages, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        for stripe in 0..before.end().div_ceil(STRIPE_ROWS) {
+            let rows = stripe_rows(stripe, before.end());
+            // Checking the stripe first also loads it in a few large reads.
+            let is_intact = self.is_stripe_intact(stripe, store);
+            store.pass(before.pages.blobs(stripe).map(|(_, len)| len).sum());
+            let cells = before.cells.of_stripe(stripe).unwrap_or_default();
             for row in before.live_among(rows.clone()) {
                 let usable = before
                     .pages
@@ -48,17 +48,17 @@ impl Draft {
                 }
             }
             if !is_intact {
-                self.repack(block, store)?;
+                self.repack(stripe, store)?;
             }
             let records = &self.records;
-            let is_buried = |&row: &u32| !records.is_live(row) && records.code(row).is_some();
-            buried.push(rows.filter(is_buried).count() as u16);
+            let takes_space = |&row: &u32| !records.is_live(row) && records.code(row).is_some();
+            dead_in_pages.push(rows.filter(takes_space).count() as u16);
         }
         self.records.pages.mend_dictionaries(store)?;
         self.records.index_damaged_shards(store)?;
         self.records.live.reset(self.records.live.to_vec());
         self.records.sums.reset(sums);
-        self.records.buried.reset(buried);
+        self.records.dead_in_pages.reset(dead_in_pages);
         self.flush(store)
     }
 

@@ -98,3 +98,21 @@ The model of eMMC used to rest on the index alone, with 200 requests at p99. A w
 from the next, and each thread's reads are split at its replies instead.
 
 The first download and its upkeep read 18 GB, down from 35 ([regroup.md](regroup.md#under-256-mb)).
+
+## With payloads, for 0.2.0
+Payloads now lie [apart from codes](record-layout.md), and the plan changed in three ways. Only kinds of file that fit whole are touched and
+loaded again; before, a plan that filled a 512 MB cap fought the searches for it. A large commit plans again as it writes, and evicts the payloads
+that no longer fit, since the kernel would as soon take codes. And a search counts its reads of payloads apart, so that one miss doesn't
+make the next eight searches ask the disk for everything.
+
+### Waiting behind warm-up
+On a disk limited to 600 reads a second, the worst search took 2.8 s. Warm-up of 1 GB made 7,000 requests where 500 would do.
+
+| Guess | Outcome |
+| --- | --- |
+| It reads around the pages that searches have loaded, a request for each gap. | True beside busy searches. Such an extent is now evicted and read whole. |
+| With no huge page free, it faults page by page. | No: there were hardly any major faults. It now faults only once all the same. |
+| Some extents cost 512 requests with nothing else running. | ext4 reads a huge page a block at a time if it lies in two pieces, and a file's start usually does. |
+
+Allocating files 2 MiB ahead (`b84a140`) cured the last for new files, but not for those of 0.1.0, and it took disk space. Now warm-up asks
+where the extent lies, and reads a fragmented one in small pages, which it then collapses.

@@ -1,4 +1,6 @@
-# The shelf: how an index commits, and gets its space back
+# The blob store: how an index commits, and gets its space back
+
+The blob store was first called the shelf, its segment files volumes, its garbage waste and its repair an audit.
 
 ## The problem
 An index is about 35,000 immutable blobs that searches read through mappings, with no lock. A commit changes one

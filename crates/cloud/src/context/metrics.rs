@@ -1,11 +1,14 @@
 //! What a node counts, in Prometheus's format.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
 
 type Labels<const N: usize> = [(&'static str, String); N];
 type Timings = Family<Labels<1>, Histogram, fn() -> Histogram>;
@@ -53,12 +56,15 @@ metrics! {
     write_buffer_bytes: Gauge = Gauge::default(), "Memory held by writes under way";
     download_buffer_bytes: Gauge = Gauge::default(), "Memory held by devices' downloads under way";
     heap_bytes: Gauge = Gauge::default(), "The process's anonymous resident memory, on Linux";
+    cpu_seconds_total: Gauge<f64, AtomicU64> = Gauge::default(), "Processor time that the process has used";
     nodes_up: Gauge = Gauge::default(), "Nodes whose heartbeat this one sees, itself included";
 }
 
 impl Metrics {
     /// The page that Prometheus reads.
     pub fn text(&self) -> String {
+        let used = clock_gettime(ClockId::ProcessCPUTime);
+        self.cpu_seconds_total.set(used.tv_sec as f64 + used.tv_nsec as f64 / 1e9);
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("writing to memory can't fail");
         text

@@ -11,12 +11,11 @@ use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cellsync_protocol::{
-    Features, MAX_UPLOAD_STREAMS, Refusal, UploadHead, UploadReply, WireError, open, routes, seal,
+    MAX_UPLOAD_STREAMS, Refusal, UploadHead, UploadReply, WireError, open, routes, seal,
 };
 use cellsync_server::ApiError;
 use futures::TryFutureExt;
@@ -24,7 +23,7 @@ use tokio::time::Instant;
 
 use super::auth::{Access, Need};
 use super::relay::{admit, forward, relayed, unknown_outcome};
-use super::sync::reply;
+use super::sync::{features, reply};
 use super::{Answer, RegionName, Shared, refuse};
 use crate::admission::Pass;
 use crate::cluster::Forwarded;
@@ -34,6 +33,8 @@ use envelopes::Envelopes;
 use referral::Referral;
 pub(super) use referral::log_reference;
 
+/// Lets a device tell the cloud's delay from its own link's.
+const LOGGING_MS_HEADER: &str = "cellsync-logging-ms";
 /// The most uploads that one device may have open on a node. A cut one lingers for a while.
 const MAX_OPEN: usize = 8;
 /// Checking a chunk of this size takes less than handing it to another thread.
@@ -59,18 +60,18 @@ pub(super) async fn upload(
         Err(error) => return Ok(refuse(request, error).await),
     };
     let (parts, body) = request.into_parts();
-    let upload_to = node_for_uploads(&cloud, &parts.headers, &device);
+    let spreads = features(&parts.headers).spread;
     let receiver = Receiver { cloud: cloud.clone(), region, parts, _pass: pass };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
-    let answer = cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, share))));
-    Ok((upload_to.map(|url| [(routes::UPLOAD_TO_HEADER, url)]), answer.await??).into_response())
-}
+    let received = cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, share))));
+    let (answer, last_read) = received.await??;
 
-/// Spreads devices evenly over the nodes, however uneven their regions are.
-fn node_for_uploads(cloud: &Cloud, headers: &HeaderMap, device: &str) -> Option<String> {
-    let features = Features::parse(headers.get(routes::FEATURES_HEADER)?.as_bytes());
-    let is_spread = features.spread && cloud.context.store.format().is_current();
-    is_spread.then(|| cloud.cluster.writer_url(device))
+    let logging_ms =
+        spreads.then(|| [(LOGGING_MS_HEADER, last_read.elapsed().as_millis().to_string())]);
+    // Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
+    let upload_to = (spreads && cloud.context.store.format().is_current())
+        .then(|| [(routes::UPLOAD_TO_HEADER, cloud.cluster.writer_url(&device))]);
+    Ok((logging_ms, upload_to, reply(seal(&answer))).into_response())
 }
 
 struct Receiver {
@@ -81,7 +82,8 @@ struct Receiver {
 }
 
 impl Receiver {
-    async fn receive(self, mut envelopes: Envelopes) -> Answer<Response> {
+    /// The reply, and when the last of the body was read.
+    async fn receive(self, mut envelopes: Envelopes) -> Answer<(UploadReply, Instant)> {
         let (mut head, mut logged) = (None, None);
         let outcome = loop {
             let mut frames = envelopes.next_chunk(&self.cloud).await;
@@ -112,8 +114,9 @@ impl Receiver {
                 break Ok(logged.expect("the last chunk is always logged"));
             }
         };
+        let last_read = envelopes.last_read;
         envelopes.discard_rest().await;
-        Ok(reply(seal(&outcome?)))
+        Ok((outcome?, last_read))
     }
 
     /// Logs a chunk, as an upload of its own.

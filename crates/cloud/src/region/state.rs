@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use cellsync_protocol::{Digest, StreamId};
+use cellsync_protocol::{Digest, Position, StreamId};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -310,6 +310,12 @@ impl RegionState {
             recent.push((run.stream, run.last));
             self.captures += run.adds();
         }
+    }
+
+    /// Whether a device's write is logged, and its stream is among those that the state keeps.
+    pub fn has_recently_logged(&self, device: &str, write: Position) -> bool {
+        let mut marks = self.devices.get(device).into_iter().flat_map(|marks| &marks.recent);
+        marks.any(|&(stream, mark)| stream == write.stream && mark >= write.seq)
     }
 
     /// The version that a recent back-office write made.

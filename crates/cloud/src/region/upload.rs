@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_codec::Space;
@@ -10,6 +11,7 @@ use cellsync_protocol::{
     capture_id, check_id, check_payload, open,
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::id_index::Fingerprint;
 use super::marks::Archive;
@@ -20,6 +22,9 @@ use crate::api::CaptureMode;
 use crate::log::{ATTEMPTS, Body, Piece};
 use crate::uploads::{self, ObjectName};
 use crate::{Error, Result};
+
+/// How long an upload waits for the one that it follows, before the device has to send it again.
+const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Consecutive writes of one stream, up to any that was refused.
 #[derive(Clone, Serialize, Deserialize)]
@@ -151,13 +156,22 @@ impl Upload {
         }
     }
 
-    /// The streams whose marks decide what it does.
-    fn streams(&self) -> BTreeSet<StreamId> {
-        let writes: Vec<&Writes> = match self {
+    /// The write that must be logged before any of its own.
+    fn after(&self) -> Option<Position> {
+        self.writes().first()?.after
+    }
+
+    fn writes(&self) -> Vec<&Writes> {
+        match self {
             Upload::Inline(checked) => checked.frames.iter().map(|(writes, _)| writes).collect(),
             Upload::Stored(stored) => stored.pieces.iter().map(|(writes, _)| writes).collect(),
-        };
-        let positions = writes.into_iter().flat_map(|writes| [Some(writes.first), writes.after]);
+        }
+    }
+
+    /// The streams whose marks decide what it does.
+    fn streams(&self) -> BTreeSet<StreamId> {
+        let positions =
+            self.writes().into_iter().flat_map(|writes| [Some(writes.first), writes.after]);
         positions.flatten().map(|position| position.stream).collect()
     }
 
@@ -243,7 +257,18 @@ impl Region {
         streams: &[StreamId],
     ) -> Result<Vec<u64>> {
         let upload = Arc::new(upload);
-        self.marks(self.log_upload(&upload).await?, upload.device(), streams).await
+        let mut head = self.log_upload(&upload).await?;
+        // A device overlaps its uploads, and this one may have overtaken the one before it.
+        if let Some(awaited) = upload.after() {
+            let is_logged = |head: &Head| head.state.has_recently_logged(upload.device(), awaited);
+            let has_come = || self.log.seen().is_some_and(|head| is_logged(&head));
+            if self.marks(head.clone(), upload.device(), &[awaited.stream]).await?[0] < awaited.seq
+                && timeout(OVERTAKEN_PATIENCE, self.log.watch(has_come, || false)).await.is_ok()
+            {
+                head = self.log_upload(&upload).await?;
+            }
+        }
+        self.marks(head, upload.device(), streams).await
     }
 
     /// Returns a head that covers all that is logged of `upload`.

@@ -15,6 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
 use crate::Peers;
+use crate::cluster::PING_PATH;
 
 /// Room for a fleet that reconnects at once. The kernel may cap it.
 const BACKLOG: i32 = 8192;
@@ -23,6 +24,13 @@ const BACKLOG: i32 = 8192;
 const SILENCE: Duration = Duration::from_secs(120);
 /// The most that a connection buffers. The default is 400 KB.
 const BUFFER_BYTES: usize = 64 << 10;
+
+/// The requests that another node may have under way on one connection. Most are held polls.
+const PEER_STREAMS: u32 = 1 << 14;
+/// A longer body would hold up the other requests on a shared connection.
+const SHORT_BODY_BYTES: usize = 32 << 10;
+/// A shared connection is replaced once it has been silent for twice this long.
+const PEER_SILENCE: Duration = Duration::from_secs(3);
 
 /// Listens on `HOST:PORT`.
 pub(super) fn bind(listen: &str) -> io::Result<TcpListener> {
@@ -57,7 +65,11 @@ pub(super) async fn serve(
     let mut server = server.handle(handle).acceptor(NoDelayAcceptor::new());
     let mut http1 = server.http_builder().http1();
     http1.timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(BUFFER_BYTES);
-    http1.http2().timer(TokioTimer::new()).keep_alive_interval(SILENCE);
+    http1
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(SILENCE)
+        .max_concurrent_streams(PEER_STREAMS);
     let service = router.into_make_service();
     match tls {
         Some(tls) => {
@@ -69,11 +81,14 @@ pub(super) async fn serve(
 
 /// Starts a client that follows no redirect, so that a key goes only where it was meant to.
 pub(crate) fn http_client(ca_pem: Option<&[u8]>) -> reqwest::Result<reqwest::ClientBuilder> {
+    // Large bodies on one HTTP/2 connection would hold up each other.
+    Ok(client_builder(ca_pem)?.http1_only())
+}
+
+fn client_builder(ca_pem: Option<&[u8]>) -> reqwest::Result<reqwest::ClientBuilder> {
     let builder = reqwest::Client::builder()
         .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(Duration::from_secs(5))
-        // Large bodies on one HTTP/2 connection would hold up each other, and the pings.
-        .http1_only();
+        .connect_timeout(Duration::from_secs(5));
     Ok(match ca_pem {
         Some(pem) => builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?),
         None => builder,
@@ -81,11 +96,22 @@ pub(crate) fn http_client(ca_pem: Option<&[u8]>) -> reqwest::Result<reqwest::Cli
 }
 
 /// The other nodes, over HTTP.
-pub(super) struct HttpPeers(reqwest::Client);
+///
+/// In a shift change a node has thousands of polls and references under way to each other node. A
+/// connection for each would take as many files and handshakes as the devices do, so they share one.
+pub(super) struct HttpPeers {
+    shared: reqwest::Client,
+    separate: reqwest::Client,
+}
 
 impl HttpPeers {
     pub fn new(ca_pem: Option<&[u8]>) -> reqwest::Result<HttpPeers> {
-        http_client(ca_pem)?.no_proxy().build().map(HttpPeers)
+        let shared = client_builder(ca_pem)?
+            .http2_prior_knowledge()
+            .http2_keep_alive_interval(PEER_SILENCE)
+            .http2_keep_alive_timeout(PEER_SILENCE);
+        let separate = http_client(ca_pem)?.no_proxy().build()?;
+        Ok(HttpPeers { shared: shared.no_proxy().build()?, separate })
     }
 }
 
@@ -93,7 +119,10 @@ impl HttpPeers {
 impl Peers for HttpPeers {
     async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
         let (parts, body) = request.into_parts();
-        let request = self.0.request(parts.method, format!("{url}{}", parts.uri));
+        let is_short = body.len() <= SHORT_BODY_BYTES
+            && ["/poll", "/upload", PING_PATH].iter().any(|end| parts.uri.path().ends_with(end));
+        let client = if is_short { &self.shared } else { &self.separate };
+        let request = client.request(parts.method, format!("{url}{}", parts.uri));
         let sent = request.headers(parts.headers).body(body).send();
         let answer = sent.await.map_err(io_error)?;
         let (status, headers) = (answer.status(), answer.headers().clone());

@@ -85,6 +85,21 @@ async fn frames_that_overlap_what_is_logged_add_each_capture_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upload_that_overtakes_the_one_before_it_waits_for_that() {
+    let cluster = Cluster::new(sharing(Tuning::default()));
+    let (slow, quick) = (cluster.start().await, cluster.start().await);
+    quick.hold("north").await;
+    let tablet = Tablet::enroll(&quick, "t", "north").await;
+    slow.get("/v1/regions/north").await;
+    *slow.link.mishap.lock() = Some(("uploads/", Mishap::Pause(seconds(2))));
+    let follower = [Tablet::frame((1, 2), Some((1, 1)), &[add("2")])];
+    let ((), reply) =
+        tokio::join!(tablet.capture(&slow, 1), tablet.upload(&quick, &[1], &follower));
+    assert_eq!(reply.marks, [2]);
+    assert_eq!(quick.captured("north").await, ["t/1", "t/2"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_regions_unacknowledged_captures_delay_no_erasure_in_another() {
     let cluster = Cluster::new(sharing(Tuning::tiny()));
     let node = cluster.start().await;

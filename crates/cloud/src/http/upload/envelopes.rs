@@ -24,6 +24,7 @@ pub(super) struct Envelopes {
     unsplit: BytesMut,
     received: usize,
     started: Instant,
+    pub last_read: Instant,
     /// Why no more will come. A body that ends properly is [`WireError::Cut`] too.
     pub end: Option<WireError>,
 }
@@ -31,7 +32,15 @@ pub(super) struct Envelopes {
 impl Envelopes {
     pub fn new(body: Body, share: Share) -> Envelopes {
         let (body, started) = (body.into_data_stream(), Instant::now());
-        Envelopes { body, share, unsplit: BytesMut::new(), received: 0, started, end: None }
+        Envelopes {
+            body,
+            share,
+            unsplit: BytesMut::new(),
+            received: 0,
+            started,
+            last_read: started,
+            end: None,
+        }
     }
 
     /// The envelopes that arrive until they are due to be logged. There are none only at the end.
@@ -46,7 +55,10 @@ impl Envelopes {
             }
             let stalled = (Instant::now() + STALL).min(self.started + MAX_DURATION);
             match timeout_at(if chunk.is_empty() { stalled } else { due }, self.body.next()).await {
-                Ok(Some(Ok(data))) => self.unsplit.extend_from_slice(&data),
+                Ok(Some(Ok(data))) => {
+                    self.unsplit.extend_from_slice(&data);
+                    self.last_read = Instant::now();
+                }
                 Err(_) if !chunk.is_empty() => break,
                 _ => self.end = Some(WireError::Cut),
             }

@@ -34,6 +34,9 @@ impl Referral {
     pub async fn log(self, cloud: &Cloud, region: &str) -> Answer<Vec<u64>> {
         // A node that hasn't yet seen the store's new format would log it in the old.
         cloud.require_current_format().await?;
+        if let Some(control) = cloud.control.seen() {
+            cloud.prepare(&control.state, region, None).await?;
+        }
         Ok(cloud.region(region).upload(Upload::Stored(self.reference), &self.streams).await?)
     }
 }

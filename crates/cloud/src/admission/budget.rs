@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::gate::Tally;
+use super::concurrency::Counts;
 
 /// Too little for a frame. A device that only asks how far it has got needs no room.
 pub(crate) const QUERY_BYTES: usize = 256;
@@ -35,7 +35,7 @@ pub(crate) struct Budget {
 #[derive(Default)]
 struct Held {
     bytes: usize,
-    by_region: Tally,
+    by_region: Counts,
     /// When the limit was last set, and to what.
     limit: Option<(Instant, usize)>,
     round: Option<Round>,
@@ -49,8 +49,8 @@ struct Round {
     slow: u32,
 }
 
-/// One request's share. It is given back when this is dropped.
-pub(crate) struct Share {
+/// The memory that one request holds. It is given back when this is dropped.
+pub(crate) struct Reservation {
     budget: Arc<Budget>,
     region: String,
     /// What it was let in with, and keeps to the end.
@@ -64,11 +64,11 @@ impl Budget {
     }
 
     /// Lets in a request that expects to hold `bytes`, if its region has room.
-    pub fn admit(self: &Arc<Self>, region: &str, bytes: usize) -> Option<Share> {
+    pub fn admit(self: &Arc<Self>, region: &str, bytes: usize) -> Option<Reservation> {
         let mut held = self.held.lock();
         (bytes <= QUERY_BYTES || self.has_room(&held, region)).then(|| {
             held.change(region, 0, bytes);
-            Share { budget: self.clone(), region: region.into(), reserved: bytes, bytes }
+            Reservation { budget: self.clone(), region: region.into(), reserved: bytes, bytes }
         })
     }
 
@@ -120,7 +120,7 @@ impl Held {
     }
 }
 
-impl Share {
+impl Reservation {
     /// Records that the request now holds `bytes`, and says whether there is room for more.
     pub fn hold(&mut self, bytes: usize) -> bool {
         let (mut held, counted) = (self.budget.held.lock(), bytes.max(self.reserved));
@@ -129,7 +129,7 @@ impl Share {
     }
 }
 
-impl Drop for Share {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.budget.held.lock().change(&self.region, self.bytes, 0);
     }

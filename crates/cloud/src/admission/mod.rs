@@ -1,15 +1,24 @@
 //! What a node lets in and when, so that overload costs time and no caller starves another.
+//!
+//! | Limit on | Type | Past it, a request |
+//! | --- | --- | --- |
+//! | memory for writes and downloads | [`Budget`], [`DownloadCache`] | is refused |
+//! | one caller's requests at once | [`ConcurrencyLimit`] | is refused |
+//! | one device's requests a second | [`DeviceRateLimiter`] | is refused |
+//! | processor time | [`LoadShedder`] | is refused |
+//! | calls of the store a second | [`RateLimiter`] | waits |
+//! | jobs of one kind at once | [`JobLimits`] | waits |
 
 mod budget;
-mod gate;
-mod outbox;
-mod pacer;
+mod concurrency;
+mod download_cache;
+mod jobs;
+mod rate;
 mod shedder;
-mod throttle;
 
-pub(crate) use budget::{Budget, QUERY_BYTES, Share};
-pub(crate) use gate::{Gate, Pass};
-pub(crate) use outbox::Outbox;
-pub(crate) use pacer::Pacer;
-pub(crate) use shedder::{Shedder, Urgency};
-pub(crate) use throttle::Throttle;
+pub(crate) use budget::{Budget, QUERY_BYTES, Reservation};
+pub(crate) use concurrency::{ConcurrencyLimit, Permit};
+pub(crate) use download_cache::DownloadCache;
+pub(crate) use jobs::JobLimits;
+pub(crate) use rate::{DeviceRateLimiter, RateLimiter};
+pub(crate) use shedder::{LoadShedder, Urgency};

@@ -8,6 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::rate::{Rate, RateLimiter};
+
 const TICK: Duration = Duration::from_millis(20);
 /// One pause of the whole machine, however long, is no overload.
 const LONGEST_TICK: Duration = Duration::from_millis(420);
@@ -16,8 +18,8 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// With fewer requests under way, they are not what holds the node up.
 const CROWD: usize = 128;
 /// Those who are turned away are told to come back this far apart, up to a longest wait.
-const RETURN_GAP: Duration = Duration::from_millis(10);
-const MAX_WAIT: Duration = Duration::from_secs(60);
+const RETURNS: Rate =
+    Rate { interval: Duration::from_millis(10), burst: 0, max_wait: Duration::from_secs(60) };
 
 /// How much is lost by turning a request away.
 #[derive(Clone, Copy)]
@@ -37,15 +39,20 @@ impl Urgency {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Shedder {
+pub(crate) struct LoadShedder {
     lateness: Mutex<Duration>,
-    /// When the last who was turned away is due back, by urgency. Drains that were interrupted come
+    /// Spaces out those who were turned away, by urgency. Drains that were interrupted come
     /// back sooner than the crowd at the door, or the node would stand idle after shedding them.
-    last_returns: [Mutex<Option<Instant>>; 2],
+    returns: [RateLimiter; 2],
 }
 
-impl Shedder {
+impl Default for LoadShedder {
+    fn default() -> LoadShedder {
+        LoadShedder { lateness: Mutex::default(), returns: [RETURNS; 2].map(RateLimiter::new) }
+    }
+}
+
+impl LoadShedder {
     /// Measures how late tasks run. Never returns.
     pub async fn watch(&self) {
         loop {
@@ -66,10 +73,7 @@ impl Shedder {
         if under_way < CROWD || *self.lateness.lock() <= urgency.tolerated_lateness() {
             return None;
         }
-        let (mut last, now) = (self.last_returns[urgency as usize].lock(), Instant::now());
-        let due = (last.unwrap_or(now).max(now) + RETURN_GAP).min(now + MAX_WAIT);
-        *last = Some(due);
-        Some((due - now).as_secs_f32().ceil() as u32)
+        Some(self.returns[urgency as usize].reserve().as_secs_f32().ceil() as u32)
     }
 }
 
@@ -79,7 +83,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_crowd_on_a_late_node_is_spread_out_and_new_work_goes_first() {
-        let shedder = Shedder::default();
+        let shedder = LoadShedder::default();
         let run_late = |ms| (0..500).for_each(|_| shedder.note(TICK + Duration::from_millis(ms)));
         shedder.note(Duration::from_secs(10));
         assert_eq!(shedder.turns_away(Urgency::New, CROWD), None);

@@ -52,14 +52,14 @@ impl Cluster {
             if let Some(answer) = answer {
                 // It has reached the store, however late its heartbeats are.
                 if answer.status().is_success() {
-                    peer.pulse.lock().missed_beats = 0;
+                    peer.liveness.lock().missed_beats = 0;
                 }
                 self.context.metrics.forwards.inc();
                 return Forwarded { answer: Some(answer), in_doubt: unanswered > 0 };
             }
-            if !std::mem::replace(&mut peer.pulse.lock().suspect, true) {
+            if !std::mem::replace(&mut peer.liveness.lock().suspect, true) {
                 self.context.metrics.failovers.inc();
-                tracing::warn!(node = peer.card.url, "a node doesn't answer; its regions move on");
+                tracing::warn!(node = peer.info.url, "a node doesn't answer; its regions move on");
             }
         }
         Forwarded { answer: None, in_doubt: unanswered > 0 }
@@ -89,7 +89,7 @@ impl Cluster {
     /// Whether a request's [`PEER_KEY`] is this node's.
     pub fn is_own_key(&self, key: &HeaderValue) -> bool {
         // Comparing hashes takes the same time wherever the keys differ.
-        Digest::of(key.as_bytes()) == Digest::of(self.card.key.to_string().as_bytes())
+        Digest::of(key.as_bytes()) == Digest::of(self.info.key.to_string().as_bytes())
     }
 
     /// Sends a request until it is answered, or the peer proves not to be at its address.
@@ -115,7 +115,7 @@ impl Cluster {
 
     async fn until_lost(&self, peer: &Peer) {
         let asked = Instant::now();
-        let silence = || peer.pulse.lock().answered.max(asked).elapsed();
+        let silence = || peer.liveness.lock().answered.max(asked).elapsed();
         while peer.takes_requests() && silence() < self.beats(BEATS_OF_SILENCE) {
             sleep(self.beats(1) / 2).await;
         }
@@ -127,14 +127,14 @@ impl Cluster {
         peer: &Peer,
         mut request: Request<Bytes>,
     ) -> io::Result<Response<Bytes>> {
-        let mut key = HeaderValue::try_from(peer.card.key.to_string()).expect("it is hexadecimal");
+        let mut key = HeaderValue::try_from(peer.info.key.to_string()).expect("it is hexadecimal");
         key.set_sensitive(true);
         request.headers_mut().insert(PEER_KEY, key.clone());
-        let mut response = self.transport.send(&peer.card.url, request).await?;
+        let mut response = self.transport.send(&peer.info.url, request).await?;
         if response.headers_mut().remove(PEER_KEY) != Some(key) {
             return Err(ErrorKind::ConnectionRefused.into());
         }
-        peer.pulse.lock().answered = Instant::now();
+        peer.liveness.lock().answered = Instant::now();
         Ok(response)
     }
 }

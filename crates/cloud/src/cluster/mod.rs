@@ -4,12 +4,12 @@
 //! chosen by rendezvous hashing. That is for speed only. Nodes may disagree about it, and any that
 //! can't reach the writer does the work itself.
 //!
-//! Each run of a node rewrites `nodes/RUN`, twice a second if [pings](pulse) leave any doubt. No
+//! Each run of a node rewrites `nodes/RUN`, twice a second if [pings](heartbeat) leave any doubt. No
 //! clocks are compared: a node is dead once it has shown no sign of life over several of this node's
 //! own successful beats.
 
 mod forward;
-mod pulse;
+mod heartbeat;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ use crate::store::{Format, Store, stored};
 use crate::{Error, Result};
 pub use forward::Peers;
 pub(crate) use forward::{Forwarded, PEER_KEY};
-pub(crate) use pulse::PING_PATH;
+pub(crate) use heartbeat::PING_PATH;
 
 const FOLDER: &str = "nodes";
 const BEATS_TO_DEATH: u32 = 5;
@@ -40,7 +40,7 @@ const BEATS_TO_REMOVAL: u32 = 1200;
 
 /// What a node says of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Card {
+pub(crate) struct NodeInfo {
     pub url: String,
     pub build: String,
     /// Known only to those who can read the store, so a request that carries it is from a node of
@@ -51,7 +51,7 @@ pub(crate) struct Card {
 /// What a node writes to show that it is alive.
 #[derive(Serialize, Deserialize)]
 struct Heartbeat {
-    card: Card,
+    info: NodeInfo,
     /// Random, so that each one changes the object.
     change: [u8; 8],
     /// The newest store format that the node reads. Release 0.1.0 doesn't say.
@@ -61,14 +61,14 @@ struct Heartbeat {
 
 /// Another node.
 pub(crate) struct Peer {
-    card: Card,
+    info: NodeInfo,
     /// It can't read the current store format.
     is_outdated: bool,
-    pulse: Mutex<Pulse>,
+    liveness: Mutex<Liveness>,
     pings: Coalesced<()>,
 }
 
-struct Pulse {
+struct Liveness {
     e_tag: Option<String>,
     /// When its object was last seen to change.
     changed: Instant,
@@ -77,7 +77,7 @@ struct Pulse {
     steady: Option<Instant>,
     /// When it last answered anything that this node asked.
     answered: Instant,
-    /// It was seen to beat. A card that came with a copy of some other cluster's store never does.
+    /// It was seen to beat. One that came with a copy of some other cluster's store never does.
     proven: bool,
     /// It failed to answer this node, and hasn't answered a ping since.
     suspect: bool,
@@ -85,12 +85,12 @@ struct Pulse {
 
 impl Peer {
     fn is_alive(&self) -> bool {
-        self.pulse.lock().missed_beats < BEATS_TO_DEATH
+        self.liveness.lock().missed_beats < BEATS_TO_DEATH
     }
 
     fn takes_requests(&self) -> bool {
-        let pulse = self.pulse.lock();
-        pulse.proven && !pulse.suspect && pulse.missed_beats < BEATS_TO_DEATH
+        let liveness = self.liveness.lock();
+        liveness.proven && !liveness.suspect && liveness.missed_beats < BEATS_TO_DEATH
     }
 }
 
@@ -100,7 +100,7 @@ pub(crate) struct Cluster {
     /// Heartbeats don't queue behind the node's other calls.
     store: Store,
     transport: Arc<dyn Peers>,
-    card: Card,
+    info: NodeInfo,
     path: Path,
     /// Absent until the first listing.
     peers: Mutex<Option<BTreeMap<Path, Arc<Peer>>>>,
@@ -117,13 +117,13 @@ pub(crate) struct Cluster {
 impl Cluster {
     pub fn new(context: Arc<Context>, transport: Arc<dyn Peers>) -> Cluster {
         let (url, key) = (context.name.clone(), Digest(context.host.random()));
-        let card = Card { url, build: env!("CARGO_PKG_VERSION").into(), key };
+        let info = NodeInfo { url, build: env!("CARGO_PKG_VERSION").into(), key };
         let path = Path::from_iter([FOLDER, &Digest(context.host.random()).to_string()]);
         Cluster {
             store: context.store.with_own_queue(),
             context,
             transport,
-            card,
+            info,
             path,
             peers: Mutex::default(),
             watched: Mutex::default(),
@@ -140,8 +140,8 @@ impl Cluster {
         let peers = self.peers.lock();
         let is_shut_out = |peer: &Peer| peer.is_outdated && self.store.format().is_current();
         let able = peers.as_ref()?.values().filter(|p| p.takes_requests() && !is_shut_out(p));
-        let best = able.max_by_key(|peer| rank(&peer.card.url))?;
-        (rank(&best.card.url) > rank(&self.card.url)).then(|| best.clone())
+        let best = able.max_by_key(|peer| rank(&peer.info.url))?;
+        (rank(&best.info.url) > rank(&self.info.url)).then(|| best.clone())
     }
 
     /// Whether this node can suppose that no other writes `region`: it is the writer, and every node
@@ -158,15 +158,15 @@ impl Cluster {
 
     /// The URL of the node that should write `region`.
     pub fn writer_url(&self, region: &str) -> String {
-        self.writer(region).map_or_else(|| self.card.url.clone(), |peer| peer.card.url.clone())
+        self.writer(region).map_or_else(|| self.info.url.clone(), |peer| peer.info.url.clone())
     }
 
     /// Every node that has beaten lately, by URL, and whether it still does.
-    pub fn members(&self) -> Vec<(Card, bool)> {
+    pub fn members(&self) -> Vec<(NodeInfo, bool)> {
         let mut runs: Vec<_> =
-            self.peers().iter().map(|p| (p.card.clone(), p.is_alive())).collect();
-        runs.push((self.card.clone(), true));
-        runs.sort_by_key(|(card, alive)| (card.url.clone(), !alive));
+            self.peers().iter().map(|p| (p.info.clone(), p.is_alive())).collect();
+        runs.push((self.info.clone(), true));
+        runs.sort_by_key(|(info, alive)| (info.url.clone(), !alive));
         runs.dedup_by(|a, b| a.0.url == b.0.url);
         runs
     }
@@ -179,8 +179,8 @@ impl Cluster {
     /// Says that this node is alive, and sees who else is.
     pub async fn beat(&self) -> Result<()> {
         let beat = async {
-            let (card, change) = (self.card.clone(), self.context.host.random());
-            let heartbeat = Heartbeat { card, change, format: Format::Current as u8 };
+            let (info, change) = (self.info.clone(), self.context.host.random());
+            let heartbeat = Heartbeat { info, change, format: Format::Current as u8 };
             self.store.put_value(&self.path, &heartbeat).await?;
             self.look(1).await
         };
@@ -219,13 +219,13 @@ impl Cluster {
         beats: u32,
     ) -> Result<Option<(Path, Arc<Peer>)>> {
         let Some(peer) = known.and_then(|known| known.get(&location)) else {
-            let Heartbeat { card, format, .. } = match self.store.get_value(&location).await {
+            let Heartbeat { info, format, .. } = match self.store.get_value(&location).await {
                 Ok(Some(heartbeat)) => heartbeat,
                 Ok(None) | Err(Error::Damaged(_)) => return Ok(None),
                 Err(error) => return Err(error),
             };
             let (now, proven) = (Instant::now(), known.is_some());
-            let pulse = Pulse {
+            let liveness = Liveness {
                 e_tag,
                 changed: now,
                 missed_beats: 0,
@@ -235,18 +235,22 @@ impl Cluster {
                 suspect: false,
             };
             let is_outdated = format < Format::Current as u8;
-            let peer =
-                Peer { card, is_outdated, pulse: Mutex::new(pulse), pings: Coalesced::default() };
+            let peer = Peer {
+                info,
+                is_outdated,
+                liveness: Mutex::new(liveness),
+                pings: Coalesced::default(),
+            };
             return Ok(Some((location, Arc::new(peer))));
         };
         let changed = {
-            let mut pulse = peer.pulse.lock();
-            pulse.missed_beats += beats;
-            if pulse.e_tag != e_tag {
-                (pulse.e_tag, pulse.changed) = (e_tag, Instant::now());
-                (pulse.missed_beats, pulse.proven) = (0, true);
+            let mut liveness = peer.liveness.lock();
+            liveness.missed_beats += beats;
+            if liveness.e_tag != e_tag {
+                (liveness.e_tag, liveness.changed) = (e_tag, Instant::now());
+                (liveness.missed_beats, liveness.proven) = (0, true);
             }
-            pulse.changed
+            liveness.changed
         };
         if !peer.is_alive() && changed.elapsed() >= self.beats(BEATS_TO_REMOVAL) {
             self.store.delete(&location).await?;

@@ -11,7 +11,7 @@ impl Cluster {
     /// The URL of such a node that is alive, as far as this one knows.
     pub fn outdated_node(&self) -> Option<String> {
         let outdated = self.peers().into_iter().find(|peer| peer.is_outdated && peer.is_alive())?;
-        Some(outdated.card.url.clone())
+        Some(outdated.info.url.clone())
     }
 
     /// The same by the store's heartbeats. One that was killed a moment ago gets time to show it.

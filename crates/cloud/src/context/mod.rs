@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::admission::Pacer;
+use crate::admission::{JobLimits, RateLimiter};
 use crate::store::Store;
 use crate::{Error, Result};
 pub(crate) use metrics::Metrics;
@@ -27,8 +27,9 @@ pub(crate) struct Context {
     pub store: Store,
     pub tuning: Tuning,
     pub metrics: Arc<Metrics>,
-    pub poll_pacer: Pacer,
-    pub commit_pacer: Pacer,
+    pub jobs: JobLimits,
+    pub poll_rate: RateLimiter,
+    pub commit_rate: RateLimiter,
     /// When the node started, by the runtime's clock and by the calendar.
     started: (Instant, u64),
     killed: CancellationToken,
@@ -40,8 +41,9 @@ impl Context {
         Arc::new(Context {
             name: name.into(),
             store: Store::new(objects, tuning.store_timeout, metrics.clone()),
-            poll_pacer: Pacer::new(tuning.pace),
-            commit_pacer: Pacer::new(tuning.pace),
+            jobs: JobLimits::default(),
+            poll_rate: RateLimiter::for_store_calls(tuning.pace),
+            commit_rate: RateLimiter::for_store_calls(tuning.pace),
             started: (Instant::now(), host.clock.unix_ms()),
             killed: CancellationToken::new(),
             host,

@@ -11,7 +11,7 @@ use cellsync_protocol::{Digest, Token};
 use cellsync_server::{ApiError, bearer};
 
 use super::{Answer, refuse};
-use crate::admission::{Gate, Pass, Throttle};
+use crate::admission::{ConcurrencyLimit, DeviceRateLimiter, Permit};
 use crate::api::{Action, Role};
 use crate::audit::{Author, KeyId};
 use crate::cluster::PEER_KEY;
@@ -61,17 +61,17 @@ impl Access {
         &self.control().devices[&self.device]
     }
 
-    /// Counts the request at `gate`, unless its caller has `limit` there already, or is a device
+    /// Counts the request among those `open`, unless its caller has `limit` there already, or is a device
     /// that asks too often.
-    pub fn pass(&self, cloud: &Cloud, gate: &Gate, limit: usize) -> Answer<Pass> {
-        if !self.device.is_empty() && !cloud.throttle.allows(&self.device) {
-            let rate = Throttle::PER_SECOND;
+    pub fn permit(&self, cloud: &Cloud, open: &ConcurrencyLimit, limit: usize) -> Answer<Permit> {
+        if !self.device.is_empty() && !cloud.device_rates.allows(&self.device) {
+            let rate = DeviceRateLimiter::PER_SECOND;
             return Err(ApiError::overloaded(format!(
                 "a device may make {rate} requests a second"
             )));
         }
         let busy = || ApiError::overloaded(format!("{limit} such requests are under way already"));
-        gate.enter(&self.device, limit).ok_or_else(busy)
+        open.enter(&self.device, limit).ok_or_else(busy)
     }
 
     /// Checks a request against everything that was revoked before it arrived.
@@ -121,8 +121,8 @@ pub(super) async fn guard(
 ) -> Response {
     let limit = if matches!(need, Need::Token) { MAX_DEVICE_REQUESTS } else { MAX_KEY_REQUESTS };
     let access = Access::fresh(&cloud, need, request.headers()).await;
-    match access.and_then(|access| Ok((access.pass(&cloud, &cloud.requests, limit)?, access))) {
-        Ok((_pass, access)) => {
+    match access.and_then(|access| Ok((access.permit(&cloud, &cloud.requests, limit)?, access))) {
+        Ok((_permit, access)) => {
             request.extensions_mut().insert(access);
             next.run(request).await
         }

@@ -51,7 +51,7 @@ pub(super) async fn captures(
     let mut limit = page_size(limit)?;
     let after: Option<Cursor> =
         after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
-    let _turn = cloud.feed_pages.acquire().await;
+    let _turn = cloud.context.jobs.pages.acquire().await;
     cloud.existing_region(access.control(), &region).await?;
     let (page, next) = match access.control().collection() {
         Some(collection) => {

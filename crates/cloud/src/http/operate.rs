@@ -32,7 +32,7 @@ pub(super) async fn status(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
 ) -> Answer<Response> {
-    let _turn = cloud.feed_pages.acquire().await;
+    let _turn = cloud.context.jobs.pages.acquire().await;
     let status = cloud.status(access.control()).await?;
     Ok(cloud.context.host.offload(|| Json(status).into_response()).await)
 }

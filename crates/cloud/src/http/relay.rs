@@ -15,7 +15,7 @@ use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, read_body};
 
 use super::auth::{Access, Need, promptly};
 use super::{Answer, RegionName, Shared, refuse};
-use crate::admission::Share;
+use crate::admission::Reservation;
 use crate::api::{Action, IDEMPOTENCY_KEY, Role};
 use crate::audit::{Author, KeyId};
 use crate::cluster::{Forwarded, PEER_KEY};
@@ -43,8 +43,8 @@ pub(super) async fn relay(
             Some(bytes) if bytes <= SMALL_BYTES as u64 || bytes > limit as u64 => Ok(None),
             bytes => admit(&cloud, &region, bytes.map_or(limit, |bytes| bytes as usize)).map(Some),
         });
-    let _share = match admit {
-        Ok(share) => share,
+    let _reservation = match admit {
+        Ok(reservation) => reservation,
         Err(error) => return Ok(refuse(request, error).await),
     };
     let (parts, body) = request.into_parts();
@@ -124,8 +124,8 @@ pub(super) fn relayed(answer: Response<Bytes>) -> Answer<Bytes> {
     Err(ApiError { retry_after_s, ..ApiError::new(answer.status(), "relayed", message) })
 }
 
-/// A share of the node's memory for a write, or the refusal that says to come back.
-pub(super) fn admit(cloud: &Cloud, region: &str, bytes: usize) -> Answer<Share> {
+/// Some of the node's memory for a write, or the refusal that says to come back.
+pub(super) fn admit(cloud: &Cloud, region: &str, bytes: usize) -> Answer<Reservation> {
     cloud.budget.admit(region, bytes).ok_or_else(|| no_room(cloud, "writes to", region))
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cellsync_server::ApiError;
 
 use super::Answer;
-use crate::admission::{Budget, Share};
+use crate::admission::{Budget, Reservation};
 
 /// The memory of all such replies. One route gets at most as much as is left free.
 pub(super) const CAPACITY_BYTES: usize = 512 << 20;
@@ -28,7 +28,7 @@ pub(super) struct ReplyRoom {
 /// A reply's bytes, which count until the server drops them.
 struct Counted {
     bytes: Bytes,
-    _share: Share,
+    _reservation: Reservation,
 }
 
 impl AsRef<[u8]> for Counted {
@@ -57,8 +57,8 @@ pub(super) async fn count(
         return Ok(response);
     }
     let full = || ApiError::overloaded("too many large replies are waiting for their readers");
-    let _share = room.budget.admit(room.route, bytes).ok_or_else(full)?;
+    let _reservation = room.budget.admit(room.route, bytes).ok_or_else(full)?;
     let (parts, body) = response.into_parts();
     let bytes = to_bytes(body, bytes).await.map_err(ApiError::internal)?;
-    Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(Counted { bytes, _share }))))
+    Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(Counted { bytes, _reservation }))))
 }

@@ -25,7 +25,7 @@ use super::auth::{Access, Need};
 use super::relay::{admit, forward, relayed, unknown_outcome};
 use super::sync::{features, reply};
 use super::{Answer, RegionName, Shared, refuse};
-use crate::admission::Pass;
+use crate::admission::Permit;
 use crate::cluster::Forwarded;
 use crate::node::Cloud;
 use crate::region::{Checked, Upload};
@@ -52,18 +52,19 @@ pub(super) async fn upload(
     let reserve = declared.min(cloud.context.tuning.upload_reserve_bytes);
     let admitted =
         Access::likely(&cloud, Need::Token, request.headers()).await.and_then(|access| {
-            let pass = access.pass(&cloud, &cloud.uploads, MAX_OPEN)?;
-            Ok((pass, admit(&cloud, &region, reserve)?, access.device))
+            let permit = access.permit(&cloud, &cloud.uploads, MAX_OPEN)?;
+            Ok((permit, admit(&cloud, &region, reserve)?, access.device))
         });
-    let (pass, share, device) = match admitted {
+    let (permit, reservation, device) = match admitted {
         Ok(admitted) => admitted,
         Err(error) => return Ok(refuse(request, error).await),
     };
     let (parts, body) = request.into_parts();
     let spreads = features(&parts.headers).spread;
-    let receiver = Receiver { cloud: cloud.clone(), region, parts, _pass: pass };
+    let receiver = Receiver { cloud: cloud.clone(), region, parts, _permit: permit };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
-    let received = cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, share))));
+    let received =
+        cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, reservation))));
     let (answer, last_read) = received.await??;
 
     let logging_ms =
@@ -78,7 +79,7 @@ struct Receiver {
     cloud: Arc<Cloud>,
     region: String,
     parts: Parts,
-    _pass: Pass,
+    _permit: Permit,
 }
 
 impl Receiver {

@@ -11,12 +11,11 @@ use cellsync_protocol::{Collection, Digest};
 use cellsync_server::Key;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::Vectors;
 use super::health::HealthRecords;
-use crate::admission::{Budget, Gate, Outbox, Shedder, Throttle};
+use crate::admission::{Budget, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder};
 use crate::api::RegionSettings;
 use crate::audit::{AuditLog, Author};
 use crate::cluster::Cluster;
@@ -27,10 +26,6 @@ use crate::region::{Head, Region, Write};
 use crate::uploads;
 use crate::{Error, Peers, Result};
 
-/// More would only take the processors from the commits and heartbeats.
-const COMPUTING_REQUESTS: usize = 8;
-const FEED_PAGES: usize = 16;
-
 /// One node's state. All of it is a cache of the store.
 pub(crate) struct Cloud {
     pub context: Arc<Context>,
@@ -39,24 +34,21 @@ pub(crate) struct Cloud {
     pub cluster: Cluster,
     /// For writes.
     pub budget: Arc<Budget>,
-    pub outbox: Outbox,
+    pub outbox: DownloadCache,
     pub upload_writer: Arc<uploads::Writer>,
     /// By device. Those who ask with keys count as one, with the empty name.
-    pub requests: Gate,
-    pub uploads: Gate,
-    pub held_polls: Gate,
+    pub requests: ConcurrencyLimit,
+    pub uploads: ConcurrencyLimit,
+    pub held_polls: ConcurrencyLimit,
     /// Exports and bundles.
-    pub streams: Gate,
-    pub throttle: Throttle,
-    pub shedder: Shedder,
-    /// Turns to put together a page of a feed, which takes tens of megabytes.
-    pub feed_pages: Semaphore,
+    pub streams: ConcurrencyLimit,
+    pub device_rates: DeviceRateLimiter,
+    pub shedder: LoadShedder,
     pub health: HealthRecords,
     /// The hash of the admin key that the node was started with.
     pub startup_key: Digest,
     /// When this node last started a retrain unasked.
     pub last_retrain: Mutex<Option<Instant>>,
-    computing: Semaphore,
     pub(super) cache: PathBuf,
     logs: Mutex<BTreeMap<String, Arc<Region>>>,
     pub(super) vectors: Mutex<Option<Arc<Vectors>>>,
@@ -79,20 +71,18 @@ impl Cloud {
             audit: AuditLog::new(context.clone()),
             cluster: Cluster::new(context.clone(), peers),
             budget: Budget::new(context.tuning.write_buffer_bytes),
-            outbox: Outbox::new(context.tuning.download_buffer_bytes),
+            outbox: DownloadCache::new(context.tuning.download_buffer_bytes),
             upload_writer: uploads::Writer::new(context.clone()),
-            requests: Gate::default(),
-            uploads: Gate::default(),
-            held_polls: Gate::default(),
-            streams: Gate::default(),
-            shedder: Shedder::default(),
-            throttle: Throttle::default(),
-            feed_pages: Semaphore::new(FEED_PAGES),
+            requests: ConcurrencyLimit::default(),
+            uploads: ConcurrencyLimit::default(),
+            held_polls: ConcurrencyLimit::default(),
+            streams: ConcurrencyLimit::default(),
+            shedder: LoadShedder::default(),
+            device_rates: DeviceRateLimiter::default(),
             health: HealthRecords::new(context.clone()),
             startup_key: Digest::of(key.expose().as_bytes()),
             context,
             last_retrain: Mutex::default(),
-            computing: Semaphore::new(COMPUTING_REQUESTS),
             cache,
             logs: Mutex::default(),
             vectors: Mutex::default(),
@@ -107,7 +97,7 @@ impl Cloud {
 
     /// Does a request's decoding, checking or searching, in turn with the others'.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let _turn = self.computing.acquire().await;
+        let _turn = self.context.jobs.computing.acquire().await;
         self.context.host.offload(work).await
     }
 

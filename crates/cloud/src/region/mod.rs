@@ -74,7 +74,7 @@ impl Region {
 
     /// The same for a device, which on a busy node waits to share the read with others.
     pub async fn head_in_turn(&self) -> Result<Head> {
-        self.polls.run_after(self.context.poll_pacer.turn(), || self.head()).await
+        self.polls.run_after(self.context.poll_rate.turn(), || self.head()).await
     }
 
     /// Reads the whole log and its archives from the store, and counts its slots.

@@ -9,7 +9,7 @@ use cellsync_server::discard;
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
-use crate::admission::Share;
+use crate::admission::Reservation;
 use crate::node::Cloud;
 
 /// A body that sends nothing for this long counts as cut.
@@ -20,7 +20,7 @@ const MAX_DURATION: Duration = Duration::from_secs(600);
 /// Cuts a body into whole envelopes.
 pub(super) struct Envelopes {
     body: BodyDataStream,
-    share: Share,
+    reservation: Reservation,
     unsplit: BytesMut,
     received: usize,
     started: Instant,
@@ -30,11 +30,11 @@ pub(super) struct Envelopes {
 }
 
 impl Envelopes {
-    pub fn new(body: Body, share: Share) -> Envelopes {
+    pub fn new(body: Body, reservation: Reservation) -> Envelopes {
         let (body, started) = (body.into_data_stream(), Instant::now());
         Envelopes {
             body,
-            share,
+            reservation,
             unsplit: BytesMut::new(),
             received: 0,
             started,
@@ -49,7 +49,7 @@ impl Envelopes {
         let (mut chunk, mut bytes) = (Vec::new(), 0);
         let due = Instant::now() + tuning.upload_chunk_delay;
         while self.end.is_none() {
-            let has_room = self.share.hold(bytes + self.unsplit.len());
+            let has_room = self.reservation.hold(bytes + self.unsplit.len());
             if !chunk.is_empty() && (bytes >= tuning.upload_chunk_bytes || !has_room) {
                 break;
             }
@@ -67,7 +67,7 @@ impl Envelopes {
                 chunk.push(envelope);
             }
         }
-        self.share.hold(bytes + self.unsplit.len());
+        self.reservation.hold(bytes + self.unsplit.len());
         chunk
     }
 
@@ -90,8 +90,8 @@ impl Envelopes {
     }
 
     pub async fn discard_rest(self) {
-        let Envelopes { body, share, end, .. } = self;
-        drop(share);
+        let Envelopes { body, reservation, end, .. } = self;
+        drop(reservation);
         if end != Some(WireError::Cut) {
             discard(Body::from_stream(body)).await;
         }

@@ -10,38 +10,38 @@ use bytes::Bytes;
 use cellsync_protocol::Digest;
 use parking_lot::Mutex;
 
-use super::{Budget, Share};
+use super::{Budget, Reservation};
 
 /// A connection buffers as much anyway. So a small step, such as a delete, is never refused.
 const SMALL_BYTES: usize = 64 << 10;
 
-pub(crate) struct Outbox {
+pub(crate) struct DownloadCache {
     pub budget: Arc<Budget>,
-    parcels: Mutex<BTreeMap<Digest, Weak<Parcel>>>,
+    downloads: Mutex<BTreeMap<Digest, Weak<Download>>>,
 }
 
-struct Parcel {
+struct Download {
     bytes: Bytes,
-    _share: Share,
+    _reservation: Reservation,
 }
 
-/// One reply's hold on a parcel. It ends when the server has sent the last byte.
-struct Hold(Arc<Parcel>);
+/// One reply's use of a download. It ends when the server has sent the last byte.
+struct Reader(Arc<Download>);
 
-impl AsRef<[u8]> for Hold {
+impl AsRef<[u8]> for Reader {
     fn as_ref(&self) -> &[u8] {
         &self.0.bytes
     }
 }
 
-impl Outbox {
-    pub fn new(capacity: usize) -> Outbox {
-        Outbox { budget: Budget::new(capacity), parcels: Mutex::default() }
+impl DownloadCache {
+    pub fn new(capacity: usize) -> DownloadCache {
+        DownloadCache { budget: Budget::new(capacity), downloads: Mutex::default() }
     }
 
     /// The download with this name, if it is on its way to someone.
     pub fn get(&self, name: Digest) -> Option<Bytes> {
-        Some(Bytes::from_owner(Hold(self.parcels.lock().get(&name)?.upgrade()?)))
+        Some(Bytes::from_owner(Reader(self.downloads.lock().get(&name)?.upgrade()?)))
     }
 
     /// The same bytes, counted for as long as they live, unless `region` has no room.
@@ -50,11 +50,12 @@ impl Outbox {
             return Some(bytes);
         }
         self.get(name).or_else(|| {
-            let _share = self.budget.admit(region, bytes.len())?;
-            let (parcel, mut parcels) = (Arc::new(Parcel { bytes, _share }), self.parcels.lock());
-            parcels.retain(|_, parcel| parcel.strong_count() > 0);
-            parcels.insert(name, Arc::downgrade(&parcel));
-            Some(Bytes::from_owner(Hold(parcel)))
+            let _reservation = self.budget.admit(region, bytes.len())?;
+            let (download, mut downloads) =
+                (Arc::new(Download { bytes, _reservation }), self.downloads.lock());
+            downloads.retain(|_, download| download.strong_count() > 0);
+            downloads.insert(name, Arc::downgrade(&download));
+            Some(Bytes::from_owner(Reader(download)))
         })
     }
 }

@@ -34,7 +34,7 @@ impl Cluster {
                 biased;
                 Some(()) = pings.next() => {}
                 _ = beats.tick() => {
-                    let may_answer = |peer: &Arc<Peer>| peer.is_alive() || peer.pulse.lock().proven;
+                    let may_answer = |peer: &Arc<Peer>| peer.is_alive() || peer.liveness.lock().proven;
                     pings.extend(self.peers().into_iter().filter(may_answer).map(ping));
                 }
             }
@@ -66,16 +66,17 @@ impl Cluster {
 
     async fn ping(&self, peer: &Peer) {
         let ping = || async {
-            let path = format!("{PING_PATH}?new={}", !peer.pulse.lock().proven);
+            let path = format!("{PING_PATH}?new={}", !peer.liveness.lock().proven);
             let request = Request::get(path).body(Bytes::new()).expect("the request is fixed");
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
-            let (status, mut pulse) = (answer.ok().and_then(Result::ok), peer.pulse.lock());
+            let (status, mut liveness) = (answer.ok().and_then(Result::ok), peer.liveness.lock());
             let status = status.map(|answer| answer.status());
-            pulse.steady = (pulse.proven && status == Some(StatusCode::OK)).then(Instant::now);
-            if pulse.steady.is_some() {
-                pulse.missed_beats = 0;
+            liveness.steady =
+                (liveness.proven && status == Some(StatusCode::OK)).then(Instant::now);
+            if liveness.steady.is_some() {
+                liveness.missed_beats = 0;
             }
-            pulse.suspect &= status.is_none();
+            liveness.suspect &= status.is_none();
         };
         peer.pings.run(ping).await;
     }
@@ -86,7 +87,7 @@ impl Cluster {
     }
 
     pub(super) fn is_steady(&self, peer: &Peer) -> bool {
-        self.is_recent(peer.pulse.lock().steady)
+        self.is_recent(peer.liveness.lock().steady)
     }
 
     fn is_stalled(&self) -> bool {

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 
 /// Amounts by name. It holds only those above zero.
 #[derive(Default)]
-pub(crate) struct Tally(BTreeMap<String, usize>);
+pub(crate) struct Counts(BTreeMap<String, usize>);
 
-impl Tally {
+impl Counts {
     pub fn get(&self, name: &str) -> usize {
         self.0.get(name).copied().unwrap_or(0)
     }
@@ -26,32 +26,32 @@ impl Tally {
 
 /// Counts each caller's requests of one kind.
 #[derive(Clone, Default)]
-pub(crate) struct Gate(Arc<Mutex<Tally>>);
+pub(crate) struct ConcurrencyLimit(Arc<Mutex<Counts>>);
 
 /// One request that is under way, until this is dropped.
-pub(crate) struct Pass {
-    gate: Gate,
+pub(crate) struct Permit {
+    limit: ConcurrencyLimit,
     caller: String,
 }
 
-impl Gate {
+impl ConcurrencyLimit {
     /// How many callers have a request under way.
     pub fn callers(&self) -> usize {
         self.0.lock().0.len()
     }
 
     /// Lets a request in, unless its caller has `limit` under way.
-    pub fn enter(&self, caller: &str, limit: usize) -> Option<Pass> {
+    pub fn enter(&self, caller: &str, limit: usize) -> Option<Permit> {
         let mut open = self.0.lock();
         (open.get(caller) < limit).then(|| {
             open.adjust(caller, 0, 1);
-            Pass { gate: self.clone(), caller: caller.into() }
+            Permit { limit: self.clone(), caller: caller.into() }
         })
     }
 }
 
-impl Drop for Pass {
+impl Drop for Permit {
     fn drop(&mut self) {
-        self.gate.0.lock().adjust(&self.caller, 1, 0);
+        self.limit.0.lock().adjust(&self.caller, 1, 0);
     }
 }

@@ -79,7 +79,7 @@ impl Default for Tuning {
             shared_upload_bytes: 16 << 10,
             upload_object_bytes: 4 << 20,
             upload_object_delay: Duration::from_millis(100),
-            write_buffer_bytes: 1 << 30,
+            write_buffer_bytes: 2 << 30,
             download_buffer_bytes: 512 << 20,
             publish: PublishTuning::default(),
         }

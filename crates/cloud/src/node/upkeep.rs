@@ -37,6 +37,7 @@ impl Cloud {
                 self.cluster.beat().await
             }),
             self.cluster.keep_pinging(),
+            self.every(heartbeat, "tell writers of commits", || self.tell_writers()),
             self.every(tuning.health_interval, "save devices' health", || self.health.save()),
             self.every(publish, "publish", || self.publish_own()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),

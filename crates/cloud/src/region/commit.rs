@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -148,6 +149,8 @@ impl Region {
             } else if let Some(next) = self.log.append(&head, entry, body).await? {
                 self.context.metrics.commits.inc();
                 self.context.metrics.captures.inc_by(next.state.captures - head.state.captures);
+                let seen_by_tablets = |head: &Head| (head.state.version, head.state.keep_captures);
+                self.has_news.fetch_or(seen_by_tablets(&next) != seen_by_tablets(&head), Relaxed);
                 return Ok((next, versions));
             }
         }

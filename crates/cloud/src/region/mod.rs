@@ -24,6 +24,7 @@ mod upload;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -51,6 +52,8 @@ pub(crate) struct Region {
     queue: Mutex<commit::Queue>,
     /// Tells a commit that waits for its turn that more has arrived.
     arrived: Notify,
+    /// Whether this node has made a commit that tablets should hear of, since that was last asked.
+    has_news: AtomicBool,
     polls: Coalesced<Result<Head>>,
 }
 
@@ -59,12 +62,17 @@ impl Region {
     pub fn new(context: Arc<Context>, name: &str) -> Region {
         let folder = Path::from_iter(["regions", name]);
         let log = Log::new(context.clone(), folder.clone());
-        let (queue, arrived, polls) = Default::default();
-        Region { context, folder, log, queue, arrived, polls }
+        let (queue, arrived, has_news, polls) = Default::default();
+        Region { context, folder, log, queue, arrived, has_news, polls }
     }
 
     pub fn log(&self) -> &Log<RegionState> {
         &self.log
+    }
+
+    /// Whether this node has changed the region's version or settings since the last call.
+    pub fn take_news(&self) -> bool {
+        self.has_news.swap(false, Relaxed)
     }
 
     /// A head that covers every write confirmed before this call.

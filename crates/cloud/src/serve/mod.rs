@@ -30,6 +30,7 @@ const LEAVE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long requests under way then get to finish. An upload on a slow link takes about 8 s.
 const GRACE: Duration = Duration::from_secs(15);
 const TRIM_INTERVAL: Duration = Duration::from_secs(2);
+const BUSY_UPLOADERS: usize = 500;
 /// The start of 2026. A calendar before it was never set.
 const EARLIEST_UNIX_MS: u64 = 1_767_225_600_000;
 
@@ -139,7 +140,7 @@ pub async fn serve(
         let background = tokio::spawn(join4(
             node.background(),
             node.clone().watch_load(),
-            keep_heap_trimmed(),
+            keep_heap_trimmed(node.clone()),
             renewal,
         ));
         shutdown.await;
@@ -158,9 +159,12 @@ pub async fn serve(
 
 /// Each job leaves its free memory with the arenas of whichever threads it ran on, where the next
 /// doesn't find it. Untrimmed, a node's heap grows with every region that it imports.
-async fn keep_heap_trimmed() {
+///
+/// In a rush of uploads the memory would be wanted again at once, so then it is done less often.
+async fn keep_heap_trimmed(node: Node) {
     loop {
-        tokio::time::sleep(TRIM_INTERVAL).await;
+        let is_busy = node.cloud.uploads.callers() > BUSY_UPLOADERS;
+        tokio::time::sleep(if is_busy { 30 * TRIM_INTERVAL } else { TRIM_INTERVAL }).await;
         Host::real().offload(cellsync_host::trim_heap).await;
     }
 }

@@ -11,6 +11,7 @@ use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use bytes::Bytes;
 use hyper_util::rt::TokioTimer;
+use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
@@ -62,6 +63,7 @@ pub(super) async fn serve(
     handle: Handle<SocketAddr>,
 ) -> io::Result<()> {
     let server = axum_server::from_tcp(listener)?.first_request_timeout(SILENCE);
+    let server = server.accept_error_handler(warn_if_out_of_files);
     let mut server = server.handle(handle).acceptor(NoDelayAcceptor::new());
     let mut http1 = server.http_builder().http1();
     http1.timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(BUFFER_BYTES);
@@ -76,6 +78,14 @@ pub(super) async fn serve(
             server.map(|plain| RustlsAcceptor::new(tls).acceptor(plain)).serve(service).await
         }
         None => server.serve(service).await,
+    }
+}
+
+/// The server only pauses then, and devices would see nothing but timeouts.
+fn warn_if_out_of_files(_: Option<&SocketAddr>, error: &io::Error) {
+    if Errno::from_io_error(error) == Some(Errno::MFILE) {
+        let limit = getrlimit(Resource::Nofile).current;
+        tracing::warn!(limit, "out of open files: allow three for each tablet that a node serves");
     }
 }
 

@@ -16,8 +16,8 @@ const SLOW_FACTOR: u32 = 2;
 const LEAST_WAIT: Duration = Duration::from_millis(200);
 /// Each write moves the estimate of the median towards its own time by this factor.
 const STEP: f64 = 1.05;
-/// So many writes earn one copy.
-const WRITES_PER_COPY: u32 = 10;
+/// So many writes earn one copy. If the node's own link is what is full, each copy makes it worse.
+const WRITES_PER_COPY: u32 = 25;
 const MOST_CREDIT: u32 = 10 * WRITES_PER_COPY;
 
 /// How writes have lately fared, by the power of four that their size is under.

@@ -3,11 +3,13 @@
 //! A node learns of its own commits at once, so a region's writer needn't look for any. Nothing
 //! here makes an answer right: that takes a fresh read afterwards.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Result;
 use crate::control::Control;
 use crate::node::Cloud;
 use crate::region::RegionState;
@@ -39,6 +41,20 @@ impl Cloud {
             () = self.control.watch(is_over, || true) => {}
             () = sleep_until(self.end_of_hold(region, hold)) => {}
         }
+    }
+
+    /// Tells regions' writers of the commits that this node has made in their place, as the polls
+    /// that they hold would otherwise wait for their next read.
+    pub(super) async fn tell_writers(self: &Arc<Self>) -> Result<()> {
+        let Some(control) = self.control.seen() else { return Ok(()) };
+        for region in &control.state.regions {
+            if self.region(region).take_news() && self.cluster.writer(region).is_some() {
+                let (cloud, region) = (self.clone(), region.clone());
+                self.context
+                    .spawn(async move { _ = cloud.cluster.ask_to_publish(&region, 0).await });
+            }
+        }
+        Ok(())
     }
 
     /// All equal holds in a region end together, so that one read of the store serves them all.

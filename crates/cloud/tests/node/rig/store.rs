@@ -59,6 +59,7 @@ pub struct Link {
     /// Reads and writes wait while it is true.
     pub cut: watch::Sender<bool>,
     pub write_delay: Mutex<Duration>,
+    pub read_delay: Mutex<Duration>,
     pub tail: Mutex<Option<Tail>>,
     /// Every read fails with this text.
     pub complaint: Mutex<Option<&'static str>>,
@@ -131,6 +132,10 @@ impl ObjectStore for Link {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.connect().await;
+        let delay = *self.read_delay.lock();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         if let Some(text) = *self.complaint.lock() {
             return Err(Error::Generic { store: "test", source: text.into() });
         }

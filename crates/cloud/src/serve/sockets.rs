@@ -16,7 +16,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
 use crate::Peers;
-use crate::cluster::PING_PATH;
 
 /// Room for a fleet that reconnects at once. The kernel may cap it.
 const BACKLOG: i32 = 8192;
@@ -71,7 +70,9 @@ pub(super) async fn serve(
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(SILENCE)
-        .max_concurrent_streams(PEER_STREAMS);
+        .max_concurrent_streams(PEER_STREAMS)
+        // Many relayed polls are cancelled at once when their devices' links are cut.
+        .max_pending_accept_reset_streams(PEER_STREAMS as usize);
     let service = router.into_make_service();
     match tls {
         Some(tls) => {
@@ -129,8 +130,9 @@ impl HttpPeers {
 impl Peers for HttpPeers {
     async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
         let (parts, body) = request.into_parts();
+        // Pings go apart, so that one lost packet on a full link doesn't silence a node.
         let is_short = body.len() <= SHORT_BODY_BYTES
-            && ["/poll", "/upload", PING_PATH].iter().any(|end| parts.uri.path().ends_with(end));
+            && ["/poll", "/upload"].iter().any(|end| parts.uri.path().ends_with(end));
         let client = if is_short { &self.shared } else { &self.separate };
         let request = client.request(parts.method, format!("{url}{}", parts.uri));
         let sent = request.headers(parts.headers).body(body).send();

@@ -13,7 +13,7 @@ use crate::records::{Draft, Records};
 use crate::search_index::{Maintenance, SearchIndex};
 use crate::{Error, Result, Snapshot, Transaction};
 
-/// A chore that found the disk full is tried again with this much more room, or with ample room.
+/// A task that found the disk full is tried again with this much more room, or with ample room.
 const MORE_ROOM_BYTES: u64 = 16 << 10;
 const AMPLE_ROOM_BYTES: u64 = 128 << 20;
 
@@ -28,14 +28,14 @@ pub struct Index {
     maintenance: Maintenance,
     /// How far the key table has been purged.
     purge_cursor: usize,
-    /// Chores that found the disk full wait for more room, or for a change. Each try leaves
+    /// Tasks that found the disk full wait for more room, or for a change. Each try leaves
     /// garbage, and compacting that for ever would wear the flash out.
-    room_needed: BTreeMap<Chore, u64>,
+    room_needed: BTreeMap<Task, u64>,
 }
 
 /// A kind of upkeep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Chore {
+enum Task {
     Repair,
     Warm,
     ReviewCache,
@@ -83,78 +83,78 @@ impl Index {
 
     /// Whether [`Index::maintain`] has anything to do.
     pub fn is_busy(&self) -> bool {
-        self.chores().next().is_some()
+        self.due_tasks().next().is_some()
     }
 
     /// What is due, the most urgent first.
-    fn chores(&self) -> impl Iterator<Item = Chore> + use<> {
+    fn due_tasks(&self) -> impl Iterator<Item = Task> + use<> {
         let Index { store, last: Snapshot { records, search_index, .. }, .. } = self;
         let garbage = store.garbage(&records.dead_bytes());
-        let chores = [
-            (Chore::Repair, records.is_damaged()),
-            (Chore::Warm, store.is_cold()),
-            (Chore::ReviewCache, store.are_searches_paging()),
-            (Chore::Compact, garbage == Garbage::Pressing),
-            (Chore::SaveFromHeap, store.has_blobs_on_heap()),
-            (Chore::Convert, records.needs_conversion()),
-            (Chore::TendLeaves, self.maintenance.has_work(search_index, records)),
-            (Chore::Purge, records.needs_purge()),
-            (Chore::Compact, garbage == Garbage::Due),
+        let tasks = [
+            (Task::Repair, records.is_damaged()),
+            (Task::Warm, store.is_cold()),
+            (Task::ReviewCache, store.are_searches_paging()),
+            (Task::Compact, garbage == Garbage::Pressing),
+            (Task::SaveFromHeap, store.has_blobs_on_heap()),
+            (Task::Convert, records.needs_conversion()),
+            (Task::TendLeaves, self.maintenance.has_work(search_index, records)),
+            (Task::Purge, records.needs_purge()),
+            (Task::Compact, garbage == Garbage::Due),
         ];
-        chores.into_iter().filter(|&(_, is_due)| is_due).map(|(chore, _)| chore)
+        tasks.into_iter().filter(|&(_, is_due)| is_due).map(|(task, _)| task)
     }
 
     /// One short step of upkeep: dropping damage, warming, tending leaves or reclaiming disk.
     /// Apart from damage, it changes no record.
     pub fn maintain(&mut self) -> Result<()> {
         let mut outcome = Ok(());
-        for chore in self.chores() {
+        for task in self.due_tasks() {
             let room = self.store.room()?;
-            if self.room_needed.get(&chore).is_some_and(|&needed| room < needed) {
+            if self.room_needed.get(&task).is_some_and(|&needed| room < needed) {
                 outcome = Err(io::Error::from(ErrorKind::StorageFull).into());
                 continue;
             }
-            outcome = self.carry_out(chore);
-            // A chore that the disk has no room for must not block one that would make room.
+            outcome = self.carry_out(task);
+            // A task that the disk has no room for must not block one that would make room.
             if !outcome.as_ref().is_err_and(Error::is_disk_full) {
                 break;
             }
-            self.room_needed.insert(chore, (room + MORE_ROOM_BYTES).min(AMPLE_ROOM_BYTES));
+            self.room_needed.insert(task, (room + MORE_ROOM_BYTES).min(AMPLE_ROOM_BYTES));
         }
         outcome
     }
 
-    fn carry_out(&mut self, chore: Chore) -> Result<()> {
+    fn carry_out(&mut self, task: Task) -> Result<()> {
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, search_index, .. } = &mut change;
-        match chore {
-            Chore::Repair => draft.repair(store)?,
-            Chore::Warm => {
+        match task {
+            Task::Repair => draft.repair(store)?,
+            Task::Warm => {
                 store.warm();
                 return Ok(());
             }
-            Chore::ReviewCache => {
+            Task::ReviewCache => {
                 store.review_cache(true);
                 return Ok(());
             }
-            Chore::Compact => {
+            Task::Compact => {
                 let findings = store.compact(&draft.records.dead_bytes())?;
                 change.act_on(&findings)?;
             }
-            Chore::SaveFromHeap => {
+            Task::SaveFromHeap => {
                 store.set_purpose(Purpose::Growing);
                 let findings = store.save_from_heap()?;
                 change.act_on(&findings)?;
             }
-            Chore::Convert => {
+            Task::Convert => {
                 store.set_purpose(Purpose::Growing);
                 draft.convert(store)?;
             }
-            Chore::Purge => {
+            Task::Purge => {
                 store.set_purpose(Purpose::Shrinking);
                 draft.purge(&mut self.purge_cursor, store)?;
             }
-            Chore::TendLeaves => {
+            Task::TendLeaves => {
                 store.set_purpose(Purpose::Growing);
                 // A job that fails, or whose commit does, starts again.
                 let mut maintenance = std::mem::take(&mut self.maintenance);

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use cellsync_codec::Record;
-use cellsync_host::{Paging, fetch, fetch_all};
+use cellsync_host::{Paging, fetch_all};
 use cellsync_kernels::prefetch;
 
 use super::{FETCH_GAP_BYTES, Records, Row, StoredRecord};
@@ -18,26 +18,9 @@ impl Records {
     }
 
     /// Starts loading the few bytes of the heap that [`Records::code`] reads to find the row.
-    #[allow(dead_code)]
     #[inline]
     pub fn prefetch_place(&self, row: Row) {
         self.pages.prefetch_offsets(row);
-    }
-
-    /// Does nothing: a row's place is always in memory.
-    #[allow(dead_code)]
-    pub fn fetch_place(&self, _row: Row) {}
-
-    /// Starts reading a row's code from the disk.
-    #[allow(dead_code)]
-    pub fn fetch_record(&self, row: Row) {
-        self.code(row).inspect(|code| fetch(code));
-    }
-
-    /// Starts reading the codes of `rows` from the disk. Near ones share a request.
-    #[allow(dead_code)]
-    pub fn fetch_codes(&self, rows: impl IntoIterator<Item = Row>) {
-        fetch_all(rows.into_iter().filter_map(|row| self.code(row)), FETCH_GAP_BYTES);
     }
 
     /// A whole record, if it matches its digest. A mismatch is noted for the writer to repair.
@@ -51,7 +34,6 @@ impl Records {
     ///
     /// Ids and payloads are the first to leave the memory. This waits for them all at once, and
     /// keeps those reads from making the thread's next search expect its codes on the disk too.
-    #[allow(dead_code)]
     pub fn checked_hits<'a>(hits: &[(&'a Records, Row)]) -> Vec<Option<StoredRecord<'a>>> {
         thread_local!(static PAGING: RefCell<Paging> = RefCell::default());
         let read = |is_paging| {

@@ -41,6 +41,7 @@ enum Task {
     ReviewCache,
     Compact,
     SaveFromHeap,
+    IndexFields,
     Convert,
     Purge,
     TendLeaves,
@@ -96,6 +97,8 @@ impl Index {
             (Task::ReviewCache, store.are_searches_paging()),
             (Task::Compact, garbage == Garbage::Pressing),
             (Task::SaveFromHeap, store.has_blobs_on_heap()),
+            // Until then, each filtered search reads every record.
+            (Task::IndexFields, records.lacks_field_index()),
             (Task::Convert, records.needs_conversion()),
             (Task::TendLeaves, self.maintenance.has_work(search_index, records)),
             (Task::Purge, records.needs_purge()),
@@ -145,6 +148,10 @@ impl Index {
                 store.set_purpose(Purpose::Growing);
                 let findings = store.save_from_heap()?;
                 change.act_on(&findings)?;
+            }
+            Task::IndexFields => {
+                store.set_purpose(Purpose::Growing);
+                draft.index_fields(store)?;
             }
             Task::Convert => {
                 store.set_purpose(Purpose::Growing);

@@ -16,7 +16,8 @@ use super::{advise_memory, flush, system};
 use crate::disk::overwrites_lent_bytes;
 use crate::{Advice, File, fetch, is_unreadable};
 
-const MOST_WARMING_REQUESTS: usize = 2;
+/// Warming reads a range afresh if its uncached parts would take more requests than this.
+const MOST_WARMING_REQUESTS: usize = 8;
 
 pub(super) struct RealFile {
     path: PathBuf,

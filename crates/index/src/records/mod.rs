@@ -12,9 +12,9 @@ pub(crate) mod field_index;
 mod keys;
 mod pages;
 mod read;
-mod reclaim;
 mod repair;
 mod stored;
+mod upkeep;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -23,6 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Space};
+use cellsync_host::Paging;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -251,12 +252,15 @@ impl Records {
     /// The live rows that have any of these keys.
     pub fn rows_of(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Row> {
         let (mut rows, mut unknown) = (Vec::new(), BTreeSet::new());
-        for key in keys {
-            match self.keys.find(key.0) {
-                Some(entries) => rows.extend(entries.iter().map(|entry| entry.row)),
-                None => drop(unknown.insert(key)),
+        // What this reads from the disk counts towards the next review of the page cache.
+        Paging::default().apart(|_| {
+            for key in keys {
+                match self.keys.find(key.0) {
+                    Some(entries) => rows.extend(entries.iter().map(|entry| entry.row)),
+                    None => drop(unknown.insert(key)),
+                }
             }
-        }
+        });
         rows.retain(|&row| self.is_live(row));
         if !unknown.is_empty() {
             // Until the key table is mended, only a scan gives the right answer.

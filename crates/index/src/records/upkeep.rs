@@ -1,4 +1,4 @@
-//! Frees the space that removed records still take in pages, keys, shards and anchors.
+//! The records' upkeep: frees the space that removed ones still take, and converts what 0.1.0 wrote.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,7 @@ use crate::blob_store::{BlobId, BlobStore};
 const DEAD_RATIO: usize = 8;
 /// Fewer dead records than this are not worth a commit.
 const SLACK_RECORDS: usize = 16;
+const MOST_WAITING_ROWS: usize = 64;
 const KEY_CHUNKS_PER_STEP: usize = 32;
 const CONVERTED_STRIPES_PER_STEP: u32 = 12;
 
@@ -42,6 +43,11 @@ impl Records {
 
     fn should_purge_keys(&self) -> bool {
         self.keys.len() > self.count + self.count / DEAD_RATIO + SLACK_RECORDS
+    }
+
+    /// Whether more rows are missing from the field index than the few that always wait for it.
+    pub fn lacks_field_index(&self) -> bool {
+        self.unindexed_rows().nth(MOST_WAITING_ROWS).is_some() && self.stale_shard().is_some()
     }
 
     /// Whether [`Draft::convert`] has anything to do.
@@ -77,6 +83,11 @@ impl Draft {
         let stripe =
             stripe_of(id).filter(|&stripe| self.records.dead_in_pages[stripe as usize] > 0);
         stripe.map_or(Ok(()), |stripe| self.check_and_repack(stripe, store))
+    }
+
+    /// Writes one of the field index's missing shards.
+    pub fn index_fields(&mut self, store: &mut BlobStore) -> Result<()> {
+        self.records.stale_shard().map_or(Ok(()), |rows| self.records.index(rows, store))
     }
 
     /// Writes a few of the stripes that are still in format 1 again.

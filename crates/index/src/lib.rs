@@ -8,6 +8,7 @@ mod blob_store;
 mod error;
 mod filter;
 mod leaves;
+mod links;
 mod originals;
 mod records;
 mod search;

@@ -8,7 +8,6 @@ mod blob_store;
 mod error;
 mod filter;
 mod leaves;
-mod links;
 mod originals;
 mod records;
 mod search;

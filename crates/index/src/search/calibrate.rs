@@ -11,15 +11,11 @@ use rayon::prelude::*;
 
 use super::Part;
 use super::searcher::{Searcher, Task};
-use super::stop::{FLOOR, Progress, StopRule, StopRules, least_ceiling};
+use super::stop::{FLOOR, Progress, StopRule, least_ceiling};
 use crate::leaves::{Leaf, Points};
 use crate::records::Row;
 
 const K: usize = 10;
-
-/// The two ways of searching, as positions among a trial's losses.
-const UNLINKED: usize = 0;
-const LINKED: usize = 1;
 
 /// How many trials a calibration has at most, and how many it runs in a step.
 const TRIALS: usize = 768;
@@ -39,7 +35,7 @@ const GROWTH: f32 = 1.5;
 /// A rule, and the share of stored rows' neighbours that it found.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Calibrated {
-    pub rules: StopRules,
+    pub rule: StopRule,
     pub recall: f32,
 }
 
@@ -61,9 +57,8 @@ struct TrialQuery {
 #[derive(Debug)]
 struct Trial {
     is_residual: bool,
-    /// How it stood after each round, and the share of its top ten that it would have missed by
-    /// ending there, in each way of searching.
-    rounds: Vec<(Progress, [f32; 2])>,
+    /// How it stood after each round, and the share of its top ten that it had yet to meet.
+    rounds: Vec<(Progress, f32)>,
 }
 
 impl Trials {
@@ -106,17 +101,9 @@ impl Trials {
     }
 
     fn choose(&self, rows: usize) -> Calibrated {
-        let [(unlinked, _), (linked, recall)] =
-            [UNLINKED, LINKED].map(|way| self.choose_for(way, rows));
-        Calibrated { rules: StopRules { unlinked, linked }, recall }
-    }
-
-    /// The rule for one `way` of searching, and the recall that it gave stored rows.
-    fn choose_for(&self, way: usize, rows: usize) -> (StopRule, f32) {
         let loss = |rule: StopRule, is_residual: bool| {
             let trials = self.trials.iter().filter(|trial| trial.is_residual == is_residual);
-            let lost: f32 = trials.clone().map(|trial| trial.losses(rule)[way]).sum();
-            lost / trials.count().max(1) as f32
+            trials.clone().map(|trial| trial.loss(rule)).sum::<f32>() / trials.count().max(1) as f32
         };
         let mut rule = StopRule { ceiling: least_ceiling(rows), tolerance: 0.0 };
         while rule.ceiling < rows as f32
@@ -124,20 +111,20 @@ impl Trials {
         {
             rule.ceiling *= 1.03;
         }
-        rule.tolerance = self.tolerance(way, rule);
-        (rule, 1.0 - loss(rule, false))
+        rule.tolerance = self.tolerance(rule);
+        Calibrated { rule, recall: 1.0 - loss(rule, false) }
     }
 
     /// The plausible codes left for each one scanned, up to which trials missed under [`EARLY_LOSS`].
     /// That must hold at the threshold itself, since all of a user's queries may lie there.
-    fn tolerance(&self, way: usize, rule: StopRule) -> f32 {
+    fn tolerance(&self, rule: StopRule) -> f32 {
         let rounds = self.trials.iter().flat_map(|trial| &trial.rounds);
         let could_stop = |now: &Progress| {
             now.budget_for_chance() <= now.scanned && now.scanned < rule.budget(now)
         };
         let early = rounds.filter(|(now, _)| could_stop(now));
         let mut stops =
-            Vec::from_iter(early.map(|(now, losses)| (now.plausible / now.scanned, losses[way])));
+            Vec::from_iter(early.map(|(now, loss)| (now.plausible / now.scanned, *loss)));
         stops.sort_by(|a, b| a.0.total_cmp(&b.0));
         // Losses rise with the risk, so their running slack peaks where they cross the allowance.
         let (mut slack, mut peak) = (0.0, (0.0, 0.0));
@@ -181,32 +168,24 @@ impl Trial {
             k: K,
             selections: None,
             hidden: Some(query.row),
-            follows_links: true,
         };
         searcher.scan(task, |_, now, candidates| {
             rounds.push((*now, candidates));
             far.budget(now).min(std::mem::replace(&mut growth, GROWTH) * now.scanned)
         });
-        let truth = searcher.best().to_vec();
-        let missed = |hits: Vec<_>| {
-            truth.iter().filter(|hit| !hits.contains(*hit)).count() as f32 / K as f32
-        };
-        let mut losses = [1.0; 2];
-        let rounds = rounds.into_iter().map(|(now, candidates): (Progress, _)| {
-            // No rule ends a search that chance keeps going, and a longer scan loses no hit.
-            if losses[UNLINKED] > 0.0 && now.budget_for_chance() <= GROWTH * now.scanned {
-                losses = searcher.replay(task, now.scanned as usize, candidates).map(missed);
-            }
-            (now, losses)
-        });
+        let first_met = |row| searcher.candidates().iter().position(|one| one.row == row);
+        let met = Vec::from_iter(searcher.best().iter().filter_map(|hit| first_met(hit.row)));
+        let unmet =
+            |candidates| met.iter().filter(|&&at| at >= candidates).count() as f32 / K as f32;
+        let rounds = rounds.into_iter().map(|(now, candidates)| (now, unmet(candidates)));
         Trial { is_residual: query.is_residual, rounds: rounds.collect() }
     }
 
     /// The share of its top ten that it would have missed under `rule`.
-    fn losses(&self, rule: StopRule) -> [f32; 2] {
+    fn loss(&self, rule: StopRule) -> f32 {
         // A real search would end between two of its rounds, so take whichever is nearer.
         let last =
             self.rounds.iter().find(|(now, _)| rule.budget(now) <= GROWTH.sqrt() * now.scanned);
-        last.map_or([0.0; 2], |&(_, losses)| losses)
+        last.map_or(0.0, |&(_, loss)| loss)
     }
 }

@@ -7,7 +7,6 @@
 
 mod blocks;
 mod calibrate;
-mod follow;
 mod frontier;
 mod opened;
 mod rerank;
@@ -21,11 +20,10 @@ use std::sync::Arc;
 pub(crate) use self::calibrate::{Calibrated, Trials};
 use self::rerank::Scored;
 use self::searcher::{Searcher, Task};
-pub(crate) use self::stop::{StopRule, StopRules};
+pub(crate) use self::stop::StopRule;
 use crate::filter::Selection;
-use crate::leaves::{Branch, Points};
-use crate::links::Links;
-use crate::records::{Records, Row, StoredRecord};
+use crate::leaves::Branch;
+use crate::records::{Records, StoredRecord};
 use crate::{Filter, Snapshot};
 
 /// The most hits that one search returns.
@@ -81,8 +79,7 @@ pub(crate) struct Part<'a> {
     /// How many rows the leaves hold, live or dead.
     pub rows: usize,
     pub codes_per_leaf: f32,
-    pub links: &'a Links,
-    pub rules: StopRules,
+    pub rule: StopRule,
 }
 
 /// A filter with no more matches than this has them all scored. Their codes may be on the disk.
@@ -104,14 +101,7 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
         return Found::default();
     }
     let selections = selections.as_deref();
-    let task = Task {
-        parts: &parts,
-        point: query.point,
-        k,
-        selections,
-        hidden: None,
-        follows_links: true,
-    };
+    let task = Task { parts: &parts, point: query.point, k, selections, hidden: None };
     let records = |part: u32| parts[part as usize].records;
     let passes = |record: &StoredRecord<'_>| filter.is_none_or(|it| it.accepts(record.as_record()));
     let hits = |best: &[Scored]| {
@@ -128,7 +118,7 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
     Searcher::with(|searcher| {
         let work = match selections {
             Some(_) if wanted <= FEW_MATCHES => searcher.score_all(task, |_, _| true),
-            _ => searcher.scan(task, |part, now, _| part.rules.budget(now)),
+            _ => searcher.scan(task, |part, now, _| part.rule.budget(now)),
         };
         let found = Found { hits: hits(searcher.best()), work };
         if found.hits.len() == k {
@@ -139,26 +129,4 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
             .score_all(task, |part, row| records(part).checked(row).is_some_and(|it| passes(&it)));
         Found { hits: hits(searcher.best()), work }
     })
-}
-
-/// About the `k` nearest other rows of each of `rows`, by short searches. A dead row has none.
-pub(crate) fn nearest_rows(part: Part<'_>, rows: &[Row], k: usize) -> Vec<Vec<Row>> {
-    let (points, mut searcher) = (Points::of_rows(part.records, rows), Searcher::default());
-    let rule = StopRule { ceiling: 12_000.0, tolerance: 0.3 };
-    let nearest = |(&row, point)| {
-        if !part.records.is_live(row) {
-            return Vec::new();
-        }
-        let task = Task {
-            parts: &[part],
-            point,
-            k,
-            selections: None,
-            hidden: Some(row),
-            follows_links: false,
-        };
-        searcher.scan(task, |_, now, _| rule.budget(now).min(rule.ceiling));
-        searcher.best().iter().map(|hit| hit.row).collect()
-    };
-    rows.iter().zip(points.iter()).map(nearest).collect()
 }

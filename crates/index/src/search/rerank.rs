@@ -38,7 +38,6 @@ pub(super) struct Reranker {
     seen: FxHashSet<(u32, Row)>,
     /// The best `k` so far, nearest first.
     best: Vec<Scored>,
-    latest: Vec<Scored>,
     k: usize,
     /// Whether codes are likely to be on the disk and not in memory.
     is_paging: bool,
@@ -57,8 +56,6 @@ impl Reranker {
         self.seen.clear();
         self.seen.shrink_to(1024);
         self.best.clear();
-        self.latest.clear();
-        self.latest.shrink_to(1024);
         (self.k, self.is_paging, self.scored) = (k, is_paging, 0);
     }
 
@@ -98,31 +95,17 @@ impl Reranker {
                 queue.select_nth_unstable_by(rest, |a, b| b.distance.total_cmp(&a.distance));
             }
             batch.clear();
-            batch.extend(queue.drain(rest..).map(|one| (one.part, one.row)));
-            self.score_unseen(parts, &mut batch);
+            batch.extend(queue.drain(rest..).map(|one| (one.part, one.row)).filter(
+                |&(part, row)| {
+                    self.seen.insert((part, row)) && parts[part as usize].records.is_live(row)
+                },
+            ));
+            self.score(parts, &batch);
             let limit = self.limit();
             queue.retain(|one| one.distance < limit);
             count *= 4;
         }
         self.queue = queue;
-    }
-
-    /// Narrows `rows`, each with its part, to the live ones that have yet to be scored, and scores them.
-    pub fn score_unseen(&mut self, parts: &[Part<'_>], rows: &mut Vec<(u32, Row)>) {
-        rows.iter().for_each(|&(part, row)| parts[part as usize].records.prefetch_place(row));
-        rows.retain(|&(part, row)| {
-            self.seen.insert((part, row)) & parts[part as usize].records.is_live(row)
-        });
-        self.score(parts, rows);
-    }
-
-    /// The rows that have been scored since the last call.
-    pub fn take_scored(&mut self) -> impl Iterator<Item = Scored> {
-        self.latest.drain(..)
-    }
-
-    pub fn is_paging(&self) -> bool {
-        self.is_paging
     }
 
     /// Scores `rows`, each with its part. None may have been scored before.
@@ -131,6 +114,7 @@ impl Reranker {
         if self.is_paging {
             fetch_all(rows.iter().filter_map(|&(part, row)| records(part).code(row)), 0);
         }
+        rows.iter().for_each(|&(part, row)| records(part).prefetch_place(row));
         let load = |wave: &[(u32, Row)]| {
             let mut codes = [&[][..]; WAVE];
             for (code, &(part, row)) in codes.iter_mut().zip(wave) {
@@ -150,7 +134,6 @@ impl Reranker {
             for (&(part, row), code) in wave.iter().zip(codes) {
                 let distance = self.scorers[part as usize].distance(records(part).anchors(), code);
                 self.offer(Scored { distance, part, row });
-                self.latest.push(Scored { distance, part, row });
             }
         }
         self.scored += rows.len();

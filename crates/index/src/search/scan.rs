@@ -12,7 +12,6 @@ use cellsync_kernels::signs::LANES;
 use super::blocks::{self, Block, Harvest, OpenList};
 use super::frontier::Frontier;
 use super::opened::Opened;
-use super::rerank::Reranker;
 use super::stop::Progress;
 use super::{Part, workers};
 use crate::filter::Selection;
@@ -220,9 +219,8 @@ impl<'a> Scan<'a> {
         self.exhausted.is_some()
     }
 
-    /// Where a search for `k` hits stands, with those that `reranker` has.
-    pub fn progress(&self, k: usize, reranker: &Reranker) -> Progress {
-        let limit = reranker.limit();
+    /// Where a search for `k` hits stands, if the worst so far is at `limit`.
+    pub fn progress(&self, k: usize, limit: f32) -> Progress {
         let scope = &{ self.scope };
         let dim = scope.part.records.anchors().space().dim() as f32;
         let dimensions = [PLAUSIBLE_DIMENSIONS.min(dim), dim];
@@ -234,14 +232,7 @@ impl<'a> Scan<'a> {
             Some(_) => (self.chosen + 1) as f32 / (self.matched + 1) as f32,
             None => rows / scope.part.records.count() as f32,
         };
-        let own = reranker.best().iter().filter(|hit| hit.part == scope.number);
-        let linked = own.clone().filter(|hit| scope.part.links.bytes(hit.row).is_some()).count();
         Progress {
-            linked: if scope.selection.is_some() {
-                0.0
-            } else {
-                linked as f32 / own.count().max(1) as f32
-            },
             scanned: self.chosen as f32,
             depth: k as f32 / 10.0 * rarity,
             plausible: codes(0),

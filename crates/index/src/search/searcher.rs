@@ -5,8 +5,7 @@ use std::cell::RefCell;
 use cellsync_host::Paging;
 
 use super::blocks::Harvest;
-use super::follow::follow_links;
-use super::rerank::{Reranker, Scored};
+use super::rerank::{Candidate, Reranker, Scored};
 use super::scan::{Scan, ScanMemory, Scope};
 use super::stop::{FLOOR, Progress};
 use super::{Part, Work};
@@ -42,7 +41,6 @@ pub(super) struct Task<'a> {
     pub selections: Option<&'a [Selection]>,
     /// A row of the first part that is not to be found.
     pub hidden: Option<Row>,
-    pub follows_links: bool,
 }
 
 /// A thread's scratch memory.
@@ -66,8 +64,13 @@ impl Searcher {
         self.reranker.best()
     }
 
-    /// Scans the leaves. Between rounds, `budget` is given a part, its progress and the number of
-    /// candidates so far, and says how many of that part's codes to scan in all.
+    /// Its candidates, in the order that they were met in.
+    pub fn candidates(&self) -> &[Candidate] {
+        &self.harvest.candidates
+    }
+
+    /// Searches the leaves. Between rounds, `budget` is given a part, its progress and the number
+    /// of candidates so far, and says how many of that part's codes to scan in all.
     pub fn scan(
         &mut self,
         task: Task<'_>,
@@ -103,9 +106,7 @@ impl Searcher {
                     (true, true) => f32::INFINITY,
                     (true, false) => 0.0,
                     (false, true) => FLOOR.max(GROWTH[0] * scanned),
-                    (false, false) => {
-                        budget(&scan.scope.part, &scan.progress(k, reranker), reranked)
-                    }
+                    (false, false) => budget(&scan.scope.part, &scan.progress(k, limit), reranked),
                 };
                 if wanted >= GROWTH[0] * scanned {
                     let target = wanted.min((GROWTH[1] * scanned).max(FLOOR));
@@ -118,29 +119,11 @@ impl Searcher {
         let leaves: usize = scans.iter().map(Scan::leaves).sum();
         memories.extend(scans.into_iter().rev().map(Scan::into_memory));
         reranker.rerank(parts, &harvest.candidates, |one| one.bound);
-        if selections.is_none() && task.follows_links {
-            follow_links(parts, reranker, harvest.scanned, k);
-        }
         Work {
             leaves: leaves as u32,
             scanned: harvest.scanned as u32,
             rescored: reranker.scored as u32,
         }
-    }
-
-    /// The hits that the last search would have had after `scanned` codes, which gave its first
-    /// `candidates`: without following links, and with.
-    pub fn replay(
-        &mut self,
-        task: Task<'_>,
-        scanned: usize,
-        candidates: usize,
-    ) -> [Vec<Scored>; 2] {
-        self.start_reranker(task);
-        self.reranker.rerank(task.parts, &self.harvest.candidates[..candidates], |one| one.bound);
-        let unlinked = self.best().to_vec();
-        follow_links(task.parts, &mut self.reranker, scanned, task.k);
-        [unlinked, self.best().to_vec()]
     }
 
     /// Scores every live or selected row that is `wanted`.
@@ -154,25 +137,20 @@ impl Searcher {
             let mut rows = rows.filter(|&row| wanted(part, row)).map(|row| (part, row)).peekable();
             while rows.peek().is_some() {
                 self.reranker.score(task.parts, &Vec::from_iter(rows.by_ref().take(1024)));
-                drop(self.reranker.take_scored());
             }
         }
         Work { rescored: self.reranker.scored as u32, ..Work::default() }
     }
 
     /// Forgets the last search, and says whether this one is likely to read from the disk.
-    fn start(&mut self, task: Task<'_>) -> bool {
-        self.harvest.candidates.clear();
-        self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
-        (self.harvest.scanned, self.harvest.matched) = (0, 0);
-        self.start_reranker(task)
-    }
-
-    fn start_reranker(&mut self, Task { parts, point, k, hidden, .. }: Task<'_>) -> bool {
+    fn start(&mut self, Task { parts, point, k, hidden, .. }: Task<'_>) -> bool {
         let is_large = parts.iter().any(|part| part.rows > RESIDENT_ROWS);
         let is_paging = is_large && self.paging.is_likely();
         self.reranker.start(parts, point, k, is_paging);
         hidden.into_iter().for_each(|row| self.reranker.exclude(0, row));
+        self.harvest.candidates.clear();
+        self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
+        (self.harvest.scanned, self.harvest.matched) = (0, 0);
         is_paging
     }
 }

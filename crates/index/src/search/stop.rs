@@ -29,8 +29,6 @@ pub(super) struct Progress {
     pub plausible: f32,
     /// How many of them would be nearer if they lay around their centroids in random directions.
     pub by_chance: f32,
-    /// The share of the hits so far that have links to follow.
-    pub linked: f32,
 }
 
 impl StopRule {
@@ -51,21 +49,7 @@ impl StopRule {
 
 /// No ceiling is lower, whatever calibration sees: real queries can be unlike all its trials.
 pub(super) fn least_ceiling(rows: usize) -> f32 {
-    20.0 * (rows as f32).sqrt()
-}
-
-/// The rules for a search that has no links to follow, and for one that has.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct StopRules {
-    pub unlinked: StopRule,
-    pub linked: StopRule,
-}
-
-impl StopRules {
-    /// [`StopRule::budget`]. Rows that came after the links were made have none, to them or from them.
-    pub(super) fn budget(&self, now: &Progress) -> f32 {
-        now.linked * self.linked.budget(now) + (1.0 - now.linked) * self.unlinked.budget(now)
-    }
+    40.0 * (rows as f32).sqrt()
 }
 
 impl Progress {

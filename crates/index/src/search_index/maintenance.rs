@@ -1,7 +1,6 @@
 //! When the search index is purged, rebuilt and calibrated. Each job runs in short steps.
 
-use super::linking::Linking;
-use super::{CALIBRATION, Calibration, LINKED, LOOSE_ONE_IN, SearchIndex, Wear, churn};
+use super::{CALIBRATION, Calibration, LOOSE_ONE_IN, SearchIndex, Wear, churn};
 use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::leaves::Rebuild;
@@ -14,9 +13,6 @@ const SMALL_ROWS: usize = 2048;
 /// A rebuild starts when one row in this many has come or gone. Rows on a new topic lie scattered
 /// until then, since no centroid is theirs. It writes no more than the purges that it saves.
 const CHANGED_ONE_IN: usize = 10;
-
-/// Links repay their room only where a hard query would scan more codes than this without them.
-const LINKED_CEILING: f32 = 50_000.0;
 
 /// The writer's state between steps. After a step whose commit fails, it must start afresh.
 #[derive(Debug, Default)]
@@ -33,7 +29,6 @@ enum Job {
     Purge(u32),
     Rebuild(Rebuild),
     Calibrate(Trials),
-    Link(Linking),
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +36,6 @@ enum Need {
     Purge,
     Rebuild,
     Calibration,
-    Links,
 }
 
 impl Maintenance {
@@ -62,14 +56,8 @@ impl Maintenance {
             None
         } else if (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * index.wear.loose) > count {
             Some(Need::Rebuild)
-        } else if !is_calibrated {
-            Some(Need::Calibration)
         } else {
-            let is_hard = index
-                .calibration
-                .is_some_and(|it| it.result.rules.unlinked.ceiling > LINKED_CEILING);
-            let are_current = index.linked_at.is_some_and(|at| at >= index.wear.rebuilt_at);
-            (is_hard && !are_current).then_some(Need::Links)
+            (!is_calibrated).then_some(Need::Calibration)
         }
     }
 
@@ -86,7 +74,6 @@ impl Maintenance {
             (None, Some(Need::Purge)) => Job::Purge(u32::MAX),
             (None, Some(Need::Rebuild)) => Job::Rebuild(Rebuild::new(&index.tree, records, store)),
             (None, Some(Need::Calibration)) => Job::Calibrate(Trials::new(index.part(records))),
-            (None, Some(Need::Links)) => Job::Link(Linking::new(records, store)),
             (None, None) => return Ok(()),
         };
         let before = index.tree.totals;
@@ -119,13 +106,6 @@ impl Maintenance {
                     return Ok(Some(Job::Rebuild(rest)));
                 }
                 index.wear = Wear { rebuilt_at: churn(records), loose: 0 };
-            }
-            Job::Link(linking) => {
-                if let Some(rest) = linking.step(index, records, store)? {
-                    return Ok(Some(Job::Link(rest)));
-                }
-                LINKED.write(index.linked_at.insert(churn(records)), store)?;
-                return Ok(Some(Job::Calibrate(Trials::new(index.part(records)))));
             }
             Job::Calibrate(mut trials) => {
                 let Some(result) = trials.step(index.part(records)) else {

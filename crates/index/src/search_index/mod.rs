@@ -1,7 +1,6 @@
 //! What makes search quick, all of which can be made again from the records: the leaves, and the
 //! stop rule that calibration chose for them.
 
-mod linking;
 mod maintenance;
 
 use std::ops::Range;
@@ -15,9 +14,8 @@ pub(crate) use self::maintenance::Maintenance;
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
 use crate::leaves::{Assignment, Totals, Tree};
-use crate::links::Links;
 use crate::records::{Records, Row};
-use crate::search::{Calibrated, Part, StopRule, StopRules};
+use crate::search::{Calibrated, Part, StopRule};
 
 /// A small blob, and the version of its content. One of any other version is made again.
 struct Saved {
@@ -27,8 +25,7 @@ struct Saved {
 
 /// The tree's totals and [`Wear`]. Its version is also that of the tree's own blobs.
 const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 8 };
-const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 2 };
-const LINKED: Saved = Saved { id: BlobId { kind: 64, number: 2 }, format: 1 };
+const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 1 };
 
 /// A stop rule no longer holds once one row in this many has been added since its calibration, or
 /// one in that many has come in bulk.
@@ -57,9 +54,6 @@ struct Calibration {
 #[derive(Clone, Debug)]
 pub(crate) struct SearchIndex {
     tree: Tree,
-    links: Links,
-    /// The [`churn`] when the links were last made.
-    linked_at: Option<u64>,
     wear: Wear,
     calibration: Option<Calibration>,
     /// Counts the changes that leave a job of [`Maintenance`] out of date.
@@ -80,14 +74,7 @@ impl SearchIndex {
             }
             None => (Tree::clear(space, store), Wear::default(), None),
         };
-        let mut index = SearchIndex {
-            tree,
-            links: Links::load(store),
-            linked_at: LINKED.read(store),
-            wear,
-            calibration,
-            generation: 0,
-        };
+        let mut index = SearchIndex { tree, wear, calibration, generation: 0 };
         index.tree.has_gaps |= index.tree.totals.primaries < records.count();
         if index.tree.has_gaps {
             index.finish(records, store)?;
@@ -152,7 +139,6 @@ impl SearchIndex {
 
     /// Compaction has moved one of its blobs.
     pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
-        self.links.moved(id, bytes.clone());
         self.tree.moved(id, bytes);
     }
 
@@ -164,7 +150,6 @@ impl SearchIndex {
         store: &mut BlobStore,
     ) -> Result<()> {
         damaged.iter().for_each(|&id| store.remove(id));
-        damaged.iter().for_each(|&id| self.links.moved(id, Bytes::new()));
         self.tree.forget(damaged, store);
         self.generation += 1;
         self.finish(records, store)
@@ -186,16 +171,13 @@ impl SearchIndex {
     /// What a search needs.
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
         let rows = self.tree.totals.primaries;
-        let cautious =
-            StopRules { unlinked: StopRule::cautious(rows), linked: StopRule::cautious(rows) };
-        let rules = self.calibrated(records).map_or(cautious, |it| it.rules);
+        let rule = self.calibrated(records).map_or(StopRule::cautious(rows), |it| it.rule);
         Part {
             records,
             branches: &self.tree.branches,
             rows,
             codes_per_leaf: self.tree.codes_per_leaf(),
-            links: &self.links,
-            rules,
+            rule,
         }
     }
 }

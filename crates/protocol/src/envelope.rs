@@ -6,12 +6,15 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Framing;
+
 /// The version of the protocol.
 pub const FORMAT: u8 = 1;
 /// The bytes that [`sealed_len`] needs.
 pub const HEADER_BYTES: usize = 10;
-const CHECKSUM_BYTES: usize = 8;
-const MAGIC: [u8; 4] = *b"CSYN";
+/// Its tag is the format and the kind.
+const FRAMING: Framing<2, 8> =
+    Framing { magic: *b"CSYN", checksum: |bytes| xxh3_64(bytes).to_le_bytes() };
 
 /// Which message an envelope holds. The numbers are part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,38 +74,28 @@ pub enum WireError {
 
 /// Encodes a message, which must be under 4 GiB.
 pub fn seal<M: Message>(message: &M) -> Vec<u8> {
-    let header = [MAGIC.as_slice(), &[FORMAT, M::KIND as u8, 0, 0, 0, 0]].concat();
-    let mut bytes = postcard::to_io(message, header).expect("writing to memory can't fail");
-    let body_len = u32::try_from(bytes.len() - HEADER_BYTES).expect("messages are bounded");
-    bytes[6..HEADER_BYTES].copy_from_slice(&body_len.to_le_bytes());
-    let checksum = xxh3_64(&bytes);
-    bytes.extend(checksum.to_le_bytes());
-    bytes
+    FRAMING.seal([FORMAT, M::KIND as u8], message).0
 }
 
 /// The whole length of the envelope that `bytes` start with.
 pub fn sealed_len(bytes: &[u8]) -> Result<usize, WireError> {
-    if !bytes.starts_with(&MAGIC[..bytes.len().min(MAGIC.len())]) {
-        return Err(WireError::Foreign);
-    }
-    let &[.., format, _, a, b, c, d] = bytes.first_chunk::<HEADER_BYTES>().ok_or(WireError::Cut)?;
-    if format != FORMAT {
-        return Err(WireError::Format(format));
-    }
-    Ok((u32::from_le_bytes([a, b, c, d]) as usize).saturating_add(HEADER_BYTES + CHECKSUM_BYTES))
+    header(bytes).map(|(_, len)| len)
 }
 
 /// Checks that `bytes` are one whole envelope, and returns its kind's number and its body.
 pub fn unseal(bytes: &[u8]) -> Result<(u8, &[u8]), WireError> {
-    let len = sealed_len(bytes)?;
-    if bytes.len() < len {
-        return Err(WireError::Cut);
-    }
-    let (covered, checksum) = bytes.split_at(len - CHECKSUM_BYTES);
-    if checksum != xxh3_64(covered).to_le_bytes() {
+    let (kind, len) = header(bytes)?;
+    if bytes.len() > len {
         return Err(WireError::Damaged);
     }
-    Ok((covered[5], &covered[HEADER_BYTES..]))
+    Ok((kind, FRAMING.body(bytes)?.0))
+}
+
+fn header(bytes: &[u8]) -> Result<(u8, usize), WireError> {
+    match FRAMING.header(bytes)? {
+        ([FORMAT, kind], len) => Ok((kind, len)),
+        ([format, _], _) => Err(WireError::Format(format)),
+    }
 }
 
 /// Decodes the one message that `bytes` hold.

@@ -10,6 +10,7 @@ mod envelope;
 mod features;
 mod fetch;
 mod floats;
+mod framing;
 mod manifest;
 mod moves;
 mod pack;
@@ -32,6 +33,7 @@ pub use fetch::{
     Resource, Table, records_name,
 };
 pub use floats::PackedVectors;
+pub use framing::Framing;
 pub use manifest::{CellState, Digest, Held, Manifest, content_digest};
 pub use moves::{MoveReader, Moves};
 pub use pack::{Anchor, CellDelta, Pack};

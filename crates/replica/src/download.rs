@@ -4,6 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cellsync_codec::Key;
 use cellsync_index::Snapshot;
 use cellsync_protocol::{Pack, Receipt, Receipts, Resource, Route, Step, open};
 
@@ -79,6 +80,14 @@ impl Part {
         removes || self.receipts.iter().any(|receipt| matches!(receipt, Receipt::Touched(_)))
     }
 
+    /// The keys of the records that its pack inserts under ids that start with `prefix`.
+    pub fn inserted_keys(&self, prefix: &str) -> Vec<Key> {
+        let Content::Pack(bytes) = &self.content else { return Vec::new() };
+        let Ok(pack) = open::<Pack>(bytes) else { return Vec::new() };
+        let inserted = pack.cells.iter().flat_map(|delta| &delta.inserted);
+        inserted.filter(|record| record.id.starts_with(prefix)).map(|record| record.key()).collect()
+    }
+
     /// The step's receipts, in the last part.
     pub fn receipts(&self) -> &[Receipt] {
         &self.receipts
@@ -104,6 +113,22 @@ impl Download {
             self.staging.clear()?;
         }
         outcome
+    }
+
+    /// Passes each part to `install`, until the last or the first error.
+    pub async fn finish<F: Future<Output = Result<()>>>(
+        mut self,
+        source: &dyn Source,
+        mut install: impl FnMut(Part) -> F,
+    ) -> Result<()> {
+        loop {
+            let part = self.next(source).await?;
+            let is_last = part.is_last;
+            install(part).await?;
+            if is_last {
+                return Ok(());
+            }
+        }
     }
 
     async fn next_part(&mut self, source: &dyn Source) -> Result<Part> {

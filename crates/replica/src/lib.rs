@@ -1,8 +1,8 @@
 //! A local copy of one region, kept in step by downloads that survive cuts and restarts.
 //!
 //! To take a [`Step`](cellsync_protocol::Step): [`Replica::begin`] it, then pass each
-//! [`Download::next`] part to [`Replica::install`] until the last. A download doesn't borrow the
-//! replica, so upkeep goes on while it waits for the network.
+//! [`Download::next`] part to [`Replica::install`] until the last, as [`Download::finish`] does. A
+//! download doesn't borrow the replica, so upkeep goes on while it waits for the network.
 //!
 //! Nothing downloaded is trusted to be enough. Before a version is committed, its cells are hashed
 //! and compared with the cloud's manifest.

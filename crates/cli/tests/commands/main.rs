@@ -7,4 +7,6 @@ mod device;
 mod harness;
 mod import;
 mod journey;
+mod nginx;
 mod openapi;
+mod releases;

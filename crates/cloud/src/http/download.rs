@@ -105,14 +105,15 @@ async fn cacheable(
     let tag: ETag = format!("\"{name}\"").parse().expect("hexadecimal digits make a tag");
     // A proxy may keep them, but must ask each time, so that the token is checked. nginx keeps
     // nothing that says `no-cache`, and has a header of its own for that: an expiry in the past.
+    // Before version 1.23 it heeds that only if it comes first.
     let caching = CacheControl::new().with_public().with_no_cache();
     let for_nginx =
         asked.contains_key(routes::FEATURES_HEADER).then_some([("x-accel-expires", "@1")]);
     let headers = (
+        for_nginx,
         TypedHeader(tag.clone()),
         TypedHeader(caching),
         TypedHeader(AcceptRanges::bytes()),
-        for_nginx,
     );
     if asked.typed_get::<IfNoneMatch>().is_some_and(|held| !held.precondition_passes(&tag)) {
         return Ok((StatusCode::NOT_MODIFIED, headers, ()).into_response());

@@ -26,8 +26,8 @@ use crate::Error;
 use crate::api::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
 use crate::control::Control;
 use crate::node::{Cloud, Command, Served};
-use crate::publisher::Question;
-use crate::region::history::Given;
+use crate::publisher::SearchQuery;
+use crate::region::history::RawRecord;
 use crate::region::{Batch, Head, Write, fault};
 
 /// A region that has existed. It has no publication until the collection is fixed.
@@ -197,8 +197,8 @@ pub(super) async fn search(
     let mut point = vec![0.0; space.width()];
     space.project(&request.vector.0, &mut point).map_err(ApiError::invalid)?;
     let (started, k) = (Instant::now(), request.k());
-    let question = Question { point, k, filter: request.filter };
-    let (version, hits) = served.publication.search(question).await?;
+    let query = SearchQuery { point, k, filter: request.filter };
+    let (version, hits) = served.publication.search(query).await?;
     let hits = hits.iter().map(|hit| HitView {
         id: &hit.id,
         region: &region,
@@ -208,8 +208,8 @@ pub(super) async fn search(
     Ok(search_response(hits, &BTreeMap::from([(&region, version)]), true, started.elapsed()))
 }
 
-impl From<Given> for Record {
-    fn from(Given { id, payload, vector }: Given) -> Record {
+impl From<RawRecord> for Record {
+    fn from(RawRecord { id, payload, vector }: RawRecord) -> Record {
         Record { id, vector: Vector(vector), payload: Payload(payload) }
     }
 }

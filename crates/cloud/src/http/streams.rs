@@ -29,7 +29,7 @@ use super::{Answer, RegionName, Shared};
 use crate::api::{CHECKED_END_HEADER, Record, VERSION_HEADER, stream_end};
 use crate::node::{Cloud, Served};
 use crate::publisher::Published;
-use crate::region::history::Given;
+use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
 /// How many streams a node makes at once. Each takes about 40 MB.
@@ -59,7 +59,7 @@ pub(super) async fn export(
     Ok(([(CONTENT_TYPE, "application/jsonl")], send(&cloud, &headers, lines)?).into_response())
 }
 
-fn json_lines(records: Vec<Given>) -> Result<Bytes> {
+fn json_lines(records: Vec<RawRecord>) -> Result<Bytes> {
     let mut lines = Vec::new();
     for record in records {
         serde_json::to_writer(&mut lines, &Record::from(record))

@@ -50,7 +50,7 @@ pub(crate) use self::epochs::{Epoch, Training};
 pub use self::import::ImportPart;
 use self::import::Parts;
 pub(crate) use self::publish::{Goal, Published};
-pub(crate) use self::search::Question;
+pub(crate) use self::search::SearchQuery;
 use self::snapshot::Snapshot;
 use self::storage::{Blobs, Cache};
 pub use self::tuning::PublishTuning;
@@ -65,7 +65,7 @@ const PUBLISHES: usize = 4;
 const MERGES: usize = 64;
 /// How many downloads of cells are put together at once.
 const DOWNLOADS: usize = 16;
-/// How many searches of copies run at once, and how many that read a whole region.
+/// How many searches of replicas run at once, and how many that read a whole region.
 const SEARCHES: usize = 8;
 const SCANS: usize = 2;
 
@@ -81,12 +81,12 @@ struct Shared {
     context: Arc<Context>,
     tuning: Arc<PublishTuning>,
     space: Space,
-    /// For scratch files and searchable copies.
+    /// For scratch files and search replicas.
     dir: PathBuf,
     cache: Arc<Cache>,
     epochs: Log<Option<Epoch>>,
     /// With their records' sizes. The one searched last comes first.
-    copies: Mutex<Vec<(Arc<search_replica::SearchReplica>, u64)>>,
+    replicas: Mutex<Vec<(Arc<search_replica::SearchReplica>, u64)>>,
     /// Turns to go through a whole region.
     large_jobs: Semaphore,
     /// Turns to log a change to a whole large region, and publish that.
@@ -97,8 +97,8 @@ struct Shared {
     downloads: Semaphore,
     searches: Semaphore,
     scans: Semaphore,
-    /// Turns to fill a searchable copy.
-    copying: Semaphore,
+    /// Turns to fill a search replica.
+    replica_fills: Semaphore,
 }
 
 /// One region's published versions.
@@ -129,7 +129,7 @@ impl Publisher {
             dir,
             cache: Arc::new(Cache::new(tuning.cache_bytes)),
             epochs: Log::new(context.clone(), Path::from("epochs")),
-            copies: Mutex::default(),
+            replicas: Mutex::default(),
             large_jobs: Semaphore::new(1),
             rollouts: Semaphore::new(1),
             small_jobs: Semaphore::new(PUBLISHES),
@@ -137,7 +137,7 @@ impl Publisher {
             downloads: Semaphore::new(DOWNLOADS),
             searches: Semaphore::new(SEARCHES),
             scans: Semaphore::new(SCANS),
-            copying: Semaphore::new(1),
+            replica_fills: Semaphore::new(1),
             context,
             tuning: Arc::new(tuning),
         };

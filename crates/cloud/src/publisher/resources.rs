@@ -15,7 +15,7 @@ use super::metadata::RegionMetadata;
 use super::snapshot::{CatalogEntry, Coded, IdHash, Link, Original, Snapshot};
 use super::storage::{Entry, Scan, decode, decode_each, encode_onto};
 use super::{Publication, receipts};
-use crate::region::history::Given;
+use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
 /// The most members that a request for several cells may list.
@@ -239,7 +239,7 @@ impl Publication {
     }
 
     /// A record as it was given, if the snapshot in memory has it.
-    pub async fn record(&self, id: &str) -> Result<Option<Given>> {
+    pub async fn record(&self, id: &str) -> Result<Option<RawRecord>> {
         self.reading(0, |snapshot| async move {
             let Some(place) = snapshot.trees.catalog.get(&self.blobs, IdHash::of(id).0).await?
             else {
@@ -253,7 +253,7 @@ impl Publication {
     }
 
     /// Every record of the newest version as it was given, oldest first, a few megabytes at a time.
-    pub fn export(self: Arc<Self>) -> BoxStream<'static, Result<Vec<Given>>> {
+    pub fn export(self: Arc<Self>) -> BoxStream<'static, Result<Vec<RawRecord>>> {
         let next = |(this, scan): (Arc<Self>, Option<Scan>)| async move {
             let mut scan = match scan {
                 Some(scan) => scan,

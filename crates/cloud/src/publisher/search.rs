@@ -1,6 +1,6 @@
 //! Searching a region in the cloud.
 //!
-//! A [searchable copy](super::search_replica) answers in under a millisecond, but a large one takes a while
+//! A [search replica](super::search_replica) answers in under a millisecond, but a large one takes a while
 //! to make. Until it is there, a search scores every code, straight from the store.
 
 use std::ops::RangeInclusive;
@@ -21,7 +21,7 @@ use crate::Result;
 const PARALLEL_STRETCHES: usize = 8;
 
 /// A [`Query`] that owns its parts.
-pub(crate) struct Question {
+pub(crate) struct SearchQuery {
     pub point: Vec<f32>,
     pub k: usize,
     pub filter: Option<Filter>,
@@ -42,26 +42,27 @@ impl Hit {
 
 impl Publication {
     /// The best hits in the snapshot in memory or a later one, and that version.
-    pub async fn search(self: &Arc<Self>, question: Question) -> Result<(u64, Vec<Hit>)> {
+    pub async fn search(self: &Arc<Self>, query: SearchQuery) -> Result<(u64, Vec<Hit>)> {
         let (shared, snapshot) = (&self.shared, self.covering(0).await?);
-        let (copy, version) = (self.copy(snapshot.record_bytes), snapshot.manifest.version);
-        self.advance_replica(&copy, version).await;
-        let question = Arc::new(question);
-        // The copy may become ready while a scan waits for its turn.
-        let _scan = match copy.at(version) {
+        let (replica, version) =
+            (self.search_replica(snapshot.record_bytes), snapshot.manifest.version);
+        self.advance_replica(&replica, version).await;
+        let query = Arc::new(query);
+        // The replica may become ready while a scan waits for its turn.
+        let _scan = match replica.at(version) {
             Some(_) => None,
             None => shared.scans.acquire().await.ok(),
         };
-        if let Some((version, records)) = copy.at(version) {
-            let (_turn, question) = (shared.searches.acquire().await, question.clone());
-            if let Some(hits) = shared.offload(move || question.search_in(&records)).await {
+        if let Some((version, records)) = replica.at(version) {
+            let (_turn, query) = (shared.searches.acquire().await, query.clone());
+            if let Some(hits) = shared.offload(move || query.search_in(&records)).await {
                 return Ok((version, hits));
             }
         }
-        self.reading(version, |snapshot| self.scan(snapshot, &question)).await
+        self.reading(version, |snapshot| self.scan(snapshot, &query)).await
     }
 
-    async fn scan(&self, snapshot: Latest, question: &Arc<Question>) -> Result<(u64, Vec<Hit>)> {
+    async fn scan(&self, snapshot: Latest, query: &Arc<SearchQuery>) -> Result<(u64, Vec<Hit>)> {
         let (blobs, cells) = (&self.blobs, &snapshot.trees.cells);
         let (anchors, tuning) = (
             &RegionMetadata::load(&self.shared.space, blobs, &snapshot).await?.anchors,
@@ -72,23 +73,23 @@ impl Publication {
         let stretches =
             Vec::from_iter(stretches.map(|some| *some[0].start()..=*some[some.len() - 1].end()));
         let score = |stretch: RangeInclusive<u128>| async move {
-            let (anchors, question) = (anchors.clone(), question.clone());
+            let (anchors, query) = (anchors.clone(), query.clone());
             let entries = cells.read(blobs, vec![stretch]).await?;
-            self.shared.offload(move || question.score(&anchors, &entries)).await
+            self.shared.offload(move || query.score(&anchors, &entries)).await
         };
         let mut scored = stream::iter(stretches).map(score).buffered(PARALLEL_STRETCHES);
         let mut hits = Vec::new();
         while let Some(more) = scored.try_next().await? {
             hits.extend(more);
             hits.sort_by(|a, b| a.distance.total_cmp(&b.distance));
-            hits.truncate(question.k);
+            hits.truncate(query.k);
         }
         Ok((snapshot.manifest.version, hits))
     }
 }
 
-impl Question {
-    /// The hits in a copy, unless that turns out to be damaged.
+impl SearchQuery {
+    /// The hits in a replica, unless that turns out to be damaged.
     fn search_in(&self, snapshot: &cellsync_index::Snapshot) -> Option<Vec<Hit>> {
         let query = Query { point: &self.point, k: self.k, filter: self.filter.as_ref() };
         let hits = cellsync_index::search(&[snapshot], query).hits.into_iter();

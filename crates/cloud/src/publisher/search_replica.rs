@@ -1,6 +1,7 @@
-//! Searchable copies of regions in the cache folder, kept in step as a device keeps its own.
+//! Replicas of regions in the cache folder, for searching. A node keeps them in step as a device
+//! keeps its own.
 //!
-//! A task of its own tends each copy, so that no search waits for a download or for upkeep.
+//! Each has a task that does so, so that no search waits for a download or for upkeep.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,21 +9,26 @@ use std::time::Duration;
 
 use cellsync_host::Disk;
 use cellsync_protocol::{Features, Next, Poll, Resource, Route, Step};
-use cellsync_replica::{Replica, Sink, Source, View};
+use cellsync_replica::{Replica, Sink, Source};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Publication;
 use crate::{Error, Result};
 
-/// What even an empty copy counts as, which bounds their number.
-const COPY_BYTES: u64 = 32 << 20;
-/// How long a search waits for a copy that is only behind.
+/// What even an empty replica counts as, which bounds their number.
+const REPLICA_BYTES: u64 = 32 << 20;
+/// A replica has leaves beside its records, and rewrites some of both.
+const DISK_BYTES_PER_RECORD_BYTE: u64 = 2;
+/// How long a search waits for a replica that is only behind.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The name that a node polls under. It is no device's, so it has no receipts.
 const NO_DEVICE: &str = "";
 
-/// The copy of one region.
+/// Only the task locks it.
+type Writer = Arc<Mutex<Replica>>;
+
+/// The replica of one region.
 pub(super) struct SearchReplica {
     region: String,
     dir: PathBuf,
@@ -37,8 +43,7 @@ struct State {
     ready: Option<(u64, cellsync_index::Snapshot)>,
     /// The newest version that a search has asked for.
     wanted: u64,
-    /// While it is open and nobody tends it.
-    replica: Option<Replica>,
+    writer: Option<Writer>,
     has_task: bool,
     is_evicted: bool,
 }
@@ -53,12 +58,12 @@ impl SearchReplica {
 }
 
 impl Publication {
-    /// This region's place among the copies. Those searched longest ago make room for it.
-    pub(super) fn copy(&self, record_bytes: u64) -> Arc<SearchReplica> {
+    /// This region's place among the replicas. Those searched longest ago make room for it.
+    pub(super) fn search_replica(&self, record_bytes: u64) -> Arc<SearchReplica> {
         let shared = &self.shared;
-        let mut copies = shared.copies.lock();
-        let copy = match copies.iter().position(|(copy, _)| copy.region == self.name) {
-            Some(place) => copies.remove(place).0,
+        let mut replicas = shared.replicas.lock();
+        let replica = match replicas.iter().position(|(replica, _)| replica.region == self.name) {
+            Some(place) => replicas.remove(place).0,
             None => {
                 let name = format!("{:016x}", u64::from_le_bytes(shared.context.host.random()));
                 let dir = shared.dir.join("search").join(name);
@@ -69,42 +74,46 @@ impl Publication {
         };
         let mut bytes = 0;
         let fits = |(_, record_bytes): &&(_, u64)| {
-            bytes += record_bytes + COPY_BYTES;
+            bytes += record_bytes + REPLICA_BYTES;
             bytes <= shared.tuning.searched_bytes
         };
-        let kept = copies.iter().take_while(fits).count();
-        let evicted = copies.split_off(kept);
-        evicted.iter().for_each(|(copy, _)| copy.state.lock().is_evicted = true);
-        copies.insert(0, (copy.clone(), record_bytes));
+        let kept = replicas.iter().take_while(fits).count();
+        let evicted = replicas.split_off(kept);
+        evicted.iter().for_each(|(replica, _)| replica.state.lock().is_evicted = true);
+        replicas.insert(0, (replica.clone(), record_bytes));
         // Their folders are removed outside the lock.
-        drop((copies, evicted));
-        copy
+        drop((replicas, evicted));
+        replica
     }
 
-    /// Sets `copy` on its way to `version`, and waits a moment if that is likely to do.
-    pub(super) async fn advance_replica(self: &Arc<Self>, copy: &Arc<SearchReplica>, version: u64) {
-        if copy.at(version).is_some() {
+    /// Sets `replica` on its way to `version`, and waits a moment if that is likely to do.
+    pub(super) async fn advance_replica(
+        self: &Arc<Self>,
+        replica: &Arc<SearchReplica>,
+        version: u64,
+    ) {
+        if replica.at(version).is_some() {
             return;
         }
         let had_task = {
-            let mut state = copy.state.lock();
+            let mut state = replica.state.lock();
             state.wanted = state.wanted.max(version);
             std::mem::replace(&mut state.has_task, true)
         };
         if !had_task {
-            let (this, copy) = (self.clone(), copy.clone());
+            let (this, replica) = (self.clone(), replica.clone());
             self.shared.context.spawn(async move {
-                if let Err(error) = this.keep_in_step(&copy).await {
-                    tracing::warn!(region = this.name, %error, "dropped a region's searchable copy");
-                    *copy.state.lock() = State::default();
-                    copy.changed.notify_waiters();
+                if let Err(error) = this.keep_in_step(&replica).await {
+                    tracing::warn!(region = this.name, %error, "dropped a region's search replica");
+                    *replica.state.lock() = State::default();
+                    replica.changed.notify_waiters();
                 }
             });
         }
         let caught_up = async {
             loop {
-                let changed = copy.changed.notified();
-                if copy.at(0).is_none() || copy.at(version).is_some() {
+                let changed = replica.changed.notified();
+                if replica.at(0).is_none() || replica.at(version).is_some() {
                     break;
                 }
                 changed.await;
@@ -114,79 +123,83 @@ impl Publication {
     }
 
     /// Takes steps up to the wanted version, and does upkeep between them, until neither is left.
-    async fn keep_in_step(&self, copy: &SearchReplica) -> Result<()> {
-        let idle = copy.state.lock().replica.take();
-        let mut replica = match idle {
-            Some(replica) => replica,
-            None => {
-                let (disk, dir) = (copy.disk.clone(), copy.dir.clone());
-                let space = self.shared.space.clone();
-                let open =
-                    move || disk.remove_dir_all(&dir).map(|()| Replica::open(disk, &dir, space));
-                self.shared.offload(open).await?.map_err(broken)?
-            }
+    async fn keep_in_step(&self, replica: &SearchReplica) -> Result<()> {
+        let known = replica.state.lock().writer.clone();
+        let writer = match known {
+            Some(writer) => writer,
+            None => self.create_writer(replica).await?,
         };
         loop {
-            let (View { snapshot: records, manifest, complete }, is_busy) =
-                (replica.view(), replica.is_busy());
-            let holds = manifest.map(|manifest| manifest.held());
-            if holds.is_some() && !complete {
+            let (view, is_busy) =
+                self.with(&writer, |writer| Ok((writer.view(), writer.is_busy()))).await?;
+            let holds = view.manifest.map(|manifest| manifest.held());
+            if holds.is_some() && !view.complete {
                 return Err(broken("it is damaged"));
             }
             let lacks = {
-                let mut state = copy.state.lock();
-                state.ready = holds.map(|held| (held.version, records));
-                copy.changed.notify_waiters();
+                let mut state = replica.state.lock();
+                state.ready = holds.map(|held| (held.version, view.snapshot));
+                replica.changed.notify_waiters();
                 let lacks = holds.is_none_or(|held| held.version < state.wanted);
                 if state.is_evicted || !(lacks || is_busy) {
-                    (state.replica, state.has_task) = (Some(replica), false);
+                    (state.writer, state.has_task) = (Some(writer), false);
                     return Ok(());
                 }
                 lacks.then_some(state.wanted)
             };
             let Some(version) = lacks else {
-                (replica, ()) = self.with(replica, Replica::maintain).await?;
+                self.with(&writer, Replica::maintain).await?;
                 continue;
             };
-            replica = match self
-                .next(NO_DEVICE, &Poll { holds, ..Poll::default() }, Features::ALL, version)
-                .await?
-            {
-                Next::Step(step) => self.take(copy, replica, step).await?,
+            let poll = Poll { holds, ..Poll::default() };
+            match self.next(NO_DEVICE, &poll, Features::ALL, version).await? {
+                Next::Step(step) => self.take_step(replica, &writer, step).await?,
                 next => return Err(broken(format!("it can't follow the region: {next:?}"))),
-            };
+            }
         }
     }
 
-    /// Takes one step, unless that has been collected or the copy is evicted meanwhile.
-    async fn take(&self, copy: &SearchReplica, replica: Replica, step: Step) -> Result<Replica> {
+    /// An empty replica, if the disk has room to fill it.
+    async fn create_writer(&self, replica: &SearchReplica) -> Result<Writer> {
+        let needed = DISK_BYTES_PER_RECORD_BYTE * self.covering(0).await?.record_bytes;
+        let (disk, dir, space) =
+            (replica.disk.clone(), replica.dir.clone(), self.shared.space.clone());
+        let create = move || {
+            disk.remove_dir_all(&dir)?;
+            disk.create_dir_all(&dir)?;
+            if disk.free_bytes(&dir)? < needed {
+                return Err(broken(format!("the cache folder lacks {needed} bytes of room")));
+            }
+            Ok(Arc::new(Mutex::new(Replica::open(disk, &dir, space)?)))
+        };
+        self.shared.offload(create).await
+    }
+
+    /// Takes one step, unless that has been collected or the replica is evicted meanwhile.
+    async fn take_step(&self, replica: &SearchReplica, writer: &Writer, step: Step) -> Result<()> {
         let _turn = match step.route {
-            Route::Compare => self.shared.copying.acquire().await.ok(),
+            Route::Compare => self.shared.replica_fills.acquire().await.ok(),
             _ => None,
         };
-        let (mut replica, mut download) = self.with(replica, |replica| replica.begin(step)).await?;
-        while !copy.state.lock().is_evicted {
-            let part = match download.next(self).await {
-                Ok(part) => part,
-                Err(cellsync_replica::Error::Gone) => break,
-                Err(error) => return Err(error.into()),
-            };
-            let is_last = part.is_last();
-            (replica, ()) = self.with(replica, |replica| replica.install(part)).await?;
-            if is_last {
-                break;
+        let install = |part| async move {
+            if replica.state.lock().is_evicted {
+                return Err(cellsync_replica::Error::Gone);
             }
+            self.with(writer, |writer| writer.install(part)).await
+        };
+        match self.with(writer, |writer| writer.begin(step)).await?.finish(self, install).await {
+            Err(cellsync_replica::Error::Gone) => Ok(()),
+            outcome => Ok(outcome?),
         }
-        Ok(replica)
     }
 
     async fn with<T: Send + 'static>(
         &self,
-        mut replica: Replica,
+        writer: &Writer,
         work: impl FnOnce(&mut Replica) -> cellsync_replica::Result<T> + Send + 'static,
-    ) -> Result<(Replica, T)> {
-        let work = move || work(&mut replica).map(|outcome| (replica, outcome));
-        self.shared.offload(work).await.map_err(broken)
+    ) -> cellsync_replica::Result<T> {
+        let writer = writer.clone();
+        self.shared.offload(move || work(&mut writer.lock())).await
     }
 }
 
@@ -227,5 +240,5 @@ impl From<cellsync_replica::Error> for Error {
 }
 
 fn broken(cause: impl std::fmt::Display) -> Error {
-    std::io::Error::other(format!("a region's searchable copy failed: {cause}")).into()
+    std::io::Error::other(format!("a region's search replica failed: {cause}")).into()
 }

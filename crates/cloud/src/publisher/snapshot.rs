@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::storage::{Extent, Tree};
 use crate::log::State;
-use crate::region::history::Given;
+use crate::region::history::RawRecord;
 
 /// How long a pack counts towards a region's rate of change.
 const FADE_MS: f64 = 6.0 * 3_600_000.0;
@@ -244,8 +244,8 @@ pub struct Original<'a> {
     pub vector: &'a [u8],
 }
 
-impl<'a> From<&'a Given> for Original<'a> {
-    fn from(given: &'a Given) -> Original<'a> {
+impl<'a> From<&'a RawRecord> for Original<'a> {
+    fn from(given: &'a RawRecord) -> Original<'a> {
         Original {
             id: &given.id,
             payload: &given.payload,
@@ -254,9 +254,9 @@ impl<'a> From<&'a Given> for Original<'a> {
     }
 }
 
-impl From<Original<'_>> for Given {
-    fn from(original: Original) -> Given {
-        Given {
+impl From<Original<'_>> for RawRecord {
+    fn from(original: Original) -> RawRecord {
+        RawRecord {
             id: original.id.into(),
             payload: original.payload.into(),
             vector: floats(original.vector),

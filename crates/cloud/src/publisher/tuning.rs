@@ -12,7 +12,7 @@ pub struct PublishTuning {
     pub cache_bytes: usize,
     /// How much of a region one job works on at a time.
     pub batch_bytes: usize,
-    /// The size of the records that have searchable copies in the cache folder, besides those of
+    /// The size of the records that have search replicas in the cache folder, besides those of
     /// the region searched last.
     pub searched_bytes: u64,
     /// The unit in which stored trees are read.

@@ -8,7 +8,7 @@ use cellsync_protocol::{RecordError, check_id, check_payload};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Changes, Patch};
-use crate::region::history::{Change, Given};
+use crate::region::history::{Change, RawRecord};
 use crate::store::stored::appended;
 use crate::{Error, Result};
 
@@ -76,7 +76,7 @@ impl Batch {
     }
 
     /// Upserts of records that were checked when they were first logged.
-    pub(super) fn of_upserts(records: impl Iterator<Item = Given>) -> Batch {
+    pub(super) fn of_upserts(records: impl Iterator<Item = RawRecord>) -> Batch {
         let upserts = records.map(|record| (record.id, record.payload, record.vector)).collect();
         Stored { upserts, ..Stored::default() }.into()
     }
@@ -85,7 +85,7 @@ impl Batch {
     pub(super) fn decode(bytes: &[u8]) -> Result<impl Iterator<Item = Change> + use<>> {
         let Stored { upserts, deletes, patches } = postcard::from_bytes(bytes)
             .map_err(|_| Error::Damaged("a logged change doesn't parse".into()))?;
-        let upsert = |(id, payload, vector)| Change::Upsert(Given { id, payload, vector });
+        let upsert = |(id, payload, vector)| Change::Upsert(RawRecord { id, payload, vector });
         let patches = patches.into_iter().map(|(id, payload)| Change::Patch { id, payload });
         Ok(upserts
             .into_iter()

@@ -13,7 +13,7 @@ use super::replay::{WINDOW, captures};
 use super::state::Entry;
 use super::{Head, Replay};
 use crate::log::Slot;
-use crate::region::history::Given;
+use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
 /// The most vector values in a page, whatever its limit.
@@ -25,7 +25,7 @@ type Slots = Vec<Arc<Slot<Entry>>>;
 pub(crate) struct FeedEntry {
     /// When the cloud confirmed it, by the clock of the node that logged it.
     pub logged_unix_ms: u64,
-    pub record: Given,
+    pub record: RawRecord,
 }
 
 /// A place in the feed.

@@ -6,7 +6,7 @@ use crate::Result;
 
 /// A record as it was given.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Given {
+pub(crate) struct RawRecord {
     pub id: String,
     /// JSON text, or empty for none.
     pub payload: String,
@@ -17,9 +17,9 @@ pub(crate) struct Given {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Change {
     /// The back office wrote a record.
-    Upsert(Given),
+    Upsert(RawRecord),
     /// A capture joined the region. Its `Logged` comes after it.
-    Share(Given),
+    Share(RawRecord),
     /// The back office gave a record a new payload. It does nothing if the region lacks the id.
     Patch { id: String, payload: String },
     /// The back office deleted an id.

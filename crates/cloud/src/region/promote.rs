@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cellsync_protocol::{Collection, capture_id, split_capture_id};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::history::{Change, Given};
+use super::history::{Change, RawRecord};
 use super::id_index::{Fingerprint, is_capture_id, spans};
 use super::replay::{WINDOW, captures, run_changes};
 use super::state::{Entry, LoggedUpload, Op};
@@ -29,7 +29,7 @@ pub(crate) struct Promotion {
 }
 
 /// The last write to each of some ids: the capture if that held one, and else nothing.
-type LastWrites = BTreeMap<String, Option<Given>>;
+type LastWrites = BTreeMap<String, Option<RawRecord>>;
 
 /// A promotion that waits for its commit.
 pub(crate) struct PendingPromotion {

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use super::state::{Entry, LoggedUpload, Op, Run};
 use super::{Batch, Region};
 use crate::log::Slot;
-use crate::region::history::{Change, Commit, Given, History};
+use crate::region::history::{Change, Commit, History, RawRecord};
 use crate::store::stored;
 use crate::{Error, Result};
 
@@ -102,7 +102,12 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
 }
 
 /// A run's changes in order, given its adds if they are shared.
-pub(super) fn run_changes(device: &str, shared: bool, run: &Run, adds: Vec<Given>) -> Vec<Change> {
+pub(super) fn run_changes(
+    device: &str,
+    shared: bool,
+    run: &Run,
+    adds: Vec<RawRecord>,
+) -> Vec<Change> {
     let logged = |seq| Change::Logged {
         device: device.into(),
         upto: Position { stream: run.stream, seq },
@@ -128,7 +133,7 @@ pub(super) fn captures(
     mut frames: &[u8],
     wanted: Range<u64>,
     collection: &Collection,
-) -> Result<Vec<Given>> {
+) -> Result<Vec<RawRecord>> {
     let unreadable = |error| Error::Damaged(format!("a logged frame is unreadable: {error}"));
     let (mut found, mut seen) = (Vec::new(), 0);
     while seen < wanted.end {
@@ -149,7 +154,11 @@ pub(super) fn captures(
                     None => &*values.insert(frame.unpack_vectors(collection).map_err(unreadable)?),
                 };
                 let vector = values[at * collection.dim..][..collection.dim].to_vec();
-                found.push(Given { id: capture_id(device, key), payload: payload.clone(), vector });
+                found.push(RawRecord {
+                    id: capture_id(device, key),
+                    payload: payload.clone(),
+                    vector,
+                });
             }
             seen += 1;
         }

@@ -132,11 +132,11 @@ fn write(world: &mut World, seq: u64) {
 }
 
 /// A record for `id`, which may have the vector that the region has, and its payload too.
-fn revision(world: &mut World, id: u32) -> Given {
+fn revision(world: &mut World, id: u32) -> RawRecord {
     let (new, likeness) = (world.record(id.to_string()), world.rng.random_range(0..8));
     match world.model.lock().records.get(&new.id) {
         Some(old) if likeness == 0 => old.clone(),
-        Some(old) if likeness == 1 => Given { vector: old.vector.clone(), ..new },
+        Some(old) if likeness == 1 => RawRecord { vector: old.vector.clone(), ..new },
         _ => new,
     }
 }
@@ -146,22 +146,22 @@ async fn check_reads(world: &World, node: &Publisher) {
     let (region, newest) = (node.region(REGION), world.publish(node).await);
     let records = world.model.lock().records.clone();
     assert_eq!(region.verify().await.unwrap(), [""; 0]);
-    let exported: Vec<Given> = region.clone().export().try_concat().await.unwrap();
+    let exported: Vec<RawRecord> = region.clone().export().try_concat().await.unwrap();
     assert_eq!(exported.len(), records.len());
     assert!(exported.iter().all(|given| records[&given.id] == *given));
     for id in (0..300).step_by(7).map(|id| id.to_string()) {
         assert_eq!(region.record(&id).await.unwrap().as_ref(), records.get(&id));
     }
-    // At once, which may take a scan, and again when the copy has caught up.
+    // At once, which may take a scan, and again when the replica has caught up.
     for _ in 0..2 {
         let point = vec![0.0; collection().space().unwrap().width()];
         let (version, hits) =
-            region.search(Question { point, k: 1000, filter: None }).await.unwrap();
+            region.search(SearchQuery { point, k: 1000, filter: None }).await.unwrap();
         assert!(version == newest.version && hits.is_sorted_by_key(|hit| hit.distance));
         let mut found = Vec::from_iter(hits.iter().map(|hit| (&hit.id, &hit.payload)));
         found.sort();
         assert!(found.into_iter().eq(records.iter().map(|(id, given)| (id, &given.payload))));
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
-    assert_eq!(region.copy(0).at(newest.version).unwrap().1.count(), records.len());
+    assert_eq!(region.search_replica(0).at(newest.version).unwrap().1.count(), records.len());
 }

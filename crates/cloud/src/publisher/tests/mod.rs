@@ -15,16 +15,16 @@ use cellsync_protocol::{
     Collection, Dtype, Features, Manifest, Next, Poll, Position, Receipt, Resource, Route, Step,
     StreamId,
 };
-use cellsync_replica::{Replica, Sink, Source};
+use cellsync_replica::{Part, Replica, Sink, Source};
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Goal, ImportPart, Publication, PublishTuning, Publisher, Question, Training};
+use super::{Goal, ImportPart, Publication, PublishTuning, Publisher, SearchQuery, Training};
 use crate::context::Context;
-use crate::region::history::{Change, Commit, Given, History};
+use crate::region::history::{Change, Commit, History, RawRecord};
 use crate::{Error, Result, Tuning};
 
 const REGION: &str = "north";
@@ -39,8 +39,8 @@ fn collection() -> Collection {
 struct Model {
     commits: Vec<Commit>,
     version: u64,
-    records: BTreeMap<String, Given>,
-    versions: BTreeMap<u64, BTreeMap<String, Given>>,
+    records: BTreeMap<String, RawRecord>,
+    versions: BTreeMap<u64, BTreeMap<String, RawRecord>>,
     /// Each device's receipts, with their versions.
     ledgers: BTreeMap<String, Vec<(u64, Receipt)>>,
 }
@@ -55,7 +55,7 @@ impl History for Mutex<Model> {
 
 impl Model {
     /// Logs one write. `imported` are the records of its parts, if it is an import.
-    fn log(&mut self, changes: Vec<Change>, imported: Vec<Given>) {
+    fn log(&mut self, changes: Vec<Change>, imported: Vec<RawRecord>) {
         let version = self.version + if changes == [Change::Restore] { 1000 } else { 1 };
         for change in changes.iter().cloned().chain(imported.into_iter().map(Change::Upsert)) {
             match change {
@@ -142,15 +142,15 @@ impl World {
     }
 
     /// A record near one of a few topics, and now and then very near.
-    fn record(&mut self, id: String) -> Given {
+    fn record(&mut self, id: String) -> RawRecord {
         let (topic, noise) =
             (self.rng.random_range(0..DIM), [0.3, 0.3, 0.001][self.rng.random_range(0..3)]);
         let value = |axis| f32::from(axis == topic) + self.rng.random_range(-noise..noise);
         let vector = (0..DIM).map(value).collect();
-        Given { id, payload: format!("{{\"n\":{}}}", self.rng.random::<u32>()), vector }
+        RawRecord { id, payload: format!("{{\"n\":{}}}", self.rng.random::<u32>()), vector }
     }
 
-    fn records(&mut self, ids: std::ops::Range<u32>) -> Vec<Given> {
+    fn records(&mut self, ids: std::ops::Range<u32>) -> Vec<RawRecord> {
         ids.map(|id| self.record(id.to_string())).collect()
     }
 
@@ -166,7 +166,7 @@ impl World {
         node.region(REGION).publish(&self.model, Goal::Version(self.head())).await.unwrap().manifest
     }
 
-    async fn import(&self, node: &Publisher, records: Vec<Given>) {
+    async fn import(&self, node: &Publisher, records: Vec<RawRecord>) {
         let mut parts = Vec::new();
         for some in records.chunks(40) {
             parts.push(node.region(REGION).stage(part_of(some)).await.unwrap());
@@ -186,7 +186,7 @@ impl World {
     }
 }
 
-fn part_of(records: &[Given]) -> bytes::Bytes {
+fn part_of(records: &[RawRecord]) -> bytes::Bytes {
     let mut part = ImportPart::new();
     records.iter().for_each(|given| part.push(&given.id, &given.payload, &given.vector));
     part.finish().into()
@@ -256,24 +256,22 @@ impl Tablet {
 
     /// Takes a step, and checks all that it then holds. It fails if the step is no longer kept.
     async fn take(&mut self, world: &World, node: &Publisher, step: &Step) -> bool {
-        let (region, mut download) =
-            (node.region(REGION), self.replica.begin(step.clone()).unwrap());
-        loop {
-            let link = Link(&region, &self.name, Mutex::new(&mut self.downloaded));
-            let part = match download.next(&link).await {
-                Err(cellsync_replica::Error::Gone) => return false,
-                part => part.unwrap(),
-            };
-            let (is_last, receipts) = (part.is_last(), part.receipts().to_vec());
-            self.replica.install(part).unwrap();
-            if is_last {
-                self.receipts.retain(|_| !step.restored);
-                self.receipts.extend(receipts);
-                self.receipts_through = step.target.version;
-                self.check(&world.model.lock());
-                return true;
-            }
+        let (region, download) = (node.region(REGION), self.replica.begin(step.clone()).unwrap());
+        let (link, mut receipts) =
+            (Link(&region, &self.name, Mutex::new(&mut self.downloaded)), Vec::new());
+        let install = |part: Part| {
+            receipts.extend(part.receipts());
+            std::future::ready(self.replica.install(part))
+        };
+        match download.finish(&link, install).await {
+            Err(cellsync_replica::Error::Gone) => return false,
+            outcome => outcome.unwrap(),
         }
+        self.receipts.retain(|_| !step.restored);
+        self.receipts.append(&mut receipts);
+        self.receipts_through = step.target.version;
+        self.check(&world.model.lock());
+        true
     }
 
     /// The routes by which it got in step.

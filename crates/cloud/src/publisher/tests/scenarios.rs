@@ -203,7 +203,7 @@ async fn receipts_alone_need_no_download_of_the_region() {
 #[tokio::test(start_paused = true)]
 async fn a_deleted_record_is_erased_within_the_stated_time() {
     let (mut world, node, mut tablet) = started(small(), 500).await;
-    let secret = Given { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
+    let secret = RawRecord { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
     world.log([Change::Upsert(secret)]);
     world.publish(&node).await;
     tablet.sync(&world, &node).await;
@@ -219,7 +219,7 @@ async fn a_deleted_record_is_erased_within_the_stated_time() {
 #[tokio::test(start_paused = true)]
 async fn deletes_are_published_during_an_erasure_and_erased_by_a_later_one() {
     let (mut world, node, mut tablet) = started(small(), 500).await;
-    let secret = Given { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
+    let secret = RawRecord { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
     world.log([Change::Upsert(secret)]);
     world.churn(&node, 0, 500).await;
     tokio::time::advance(Duration::from_hours(40 * 24)).await;
@@ -270,7 +270,7 @@ async fn neither_the_store_nor_the_anchors_grow_in_a_year() {
 #[tokio::test(start_paused = true)]
 async fn parts_that_are_never_imported_are_collected() {
     let (mut world, node, _) = started(small(), 50).await;
-    let record = Given { payload: "\"abandoned\"".into(), ..world.record("x".into()) };
+    let record = RawRecord { payload: "\"abandoned\"".into(), ..world.record("x".into()) };
     let region = node.region(REGION);
     let part = region.stage(part_of(&[record])).await.unwrap();
     world.age(&node, 1).await;
@@ -285,25 +285,27 @@ async fn parts_that_are_never_imported_are_collected() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_search_that_scans_the_store_finds_what_the_copy_does() {
+async fn a_search_that_scans_the_store_finds_what_the_replica_does() {
     let (mut world, node, _) = started(PublishTuning::tiny(), 600).await;
     let tagged = world.records(0..50).into_iter();
-    world.log(tagged.map(|given| Change::Upsert(Given { payload: "{\"n\":1}".into(), ..given })));
+    world.log(
+        tagged.map(|given| Change::Upsert(RawRecord { payload: "{\"n\":1}".into(), ..given })),
+    );
     world.publish(&node).await;
     let space = collection().space().unwrap();
     for filter in [None, Some(serde_json::json!({"n": 1}).try_into().unwrap())] {
         let (region, mut point) = (world.node().region(REGION), vec![0.0; space.width()]);
         space.project(&world.record(String::new()).vector, &mut point).unwrap();
         let search = async || {
-            let question = Question { point: point.clone(), k: 10, filter: filter.clone() };
-            let hits = region.search(question).await.unwrap().1;
+            let query = SearchQuery { point: point.clone(), k: 10, filter: filter.clone() };
+            let hits = region.search(query).await.unwrap().1;
             Vec::from_iter(hits.into_iter().map(|hit| (hit.id, hit.distance)))
         };
-        let turn = region.shared.copying.acquire().await;
+        let turn = region.shared.replica_fills.acquire().await;
         let scanned = search().await;
         drop(turn);
         tokio::time::sleep(Duration::from_secs(1)).await;
-        assert!(scanned.len() == 10 && region.copy(0).at(world.head()).is_some());
+        assert!(scanned.len() == 10 && region.search_replica(0).at(world.head()).is_some());
         assert_eq!(search().await, scanned);
     }
 }
@@ -323,7 +325,7 @@ async fn a_node_with_no_room_on_its_disk_publishes_imports_and_epochs() {
         let (region, point) =
             (node.region(REGION), vec![0.0; collection().space().unwrap().width()]);
         assert_eq!(
-            region.search(Question { point, k: 10, filter: None }).await.unwrap().1.len(),
+            region.search(SearchQuery { point, k: 10, filter: None }).await.unwrap().1.len(),
             10
         );
         assert_eq!(region.verify().await.unwrap(), [""; 0]);
@@ -335,9 +337,9 @@ async fn a_bad_import_is_refused_by_name() {
     let (mut world, node, _) = started(small(), 50).await;
     let (region, good) = (node.region(REGION), world.record("new".into()));
     let bad = [
-        Given { vector: vec![1.0; DIM + 1], ..good.clone() },
-        Given { vector: vec![f32::NAN; DIM], ..good.clone() },
-        Given { payload: "{".into(), ..good.clone() },
+        RawRecord { vector: vec![1.0; DIM + 1], ..good.clone() },
+        RawRecord { vector: vec![f32::NAN; DIM], ..good.clone() },
+        RawRecord { payload: "{".into(), ..good.clone() },
     ];
     for record in bad {
         let refusal = region.stage(part_of(&[record])).await;

@@ -13,7 +13,7 @@ async fn cost(tablet: &mut Tablet, world: &World, node: &Publisher) -> usize {
     tablet.downloaded - before
 }
 
-fn all_records(world: &World) -> Vec<Given> {
+fn all_records(world: &World) -> Vec<RawRecord> {
     world.model.lock().records.values().cloned().collect()
 }
 
@@ -24,7 +24,7 @@ async fn a_new_payload_comes_without_its_code_to_a_tablet_that_can_take_that() {
     old.sync(&world, &node).await;
     let held = new.replica.view().snapshot;
     let code_bytes: usize = (0..100).map(|id| held.get(&id.to_string()).unwrap().code.len()).sum();
-    let with_payload = |id: u32| Given {
+    let with_payload = |id: u32| RawRecord {
         payload: "1".into(),
         ..world.model.lock().records[&id.to_string()].clone()
     };
@@ -117,7 +117,8 @@ async fn what_a_rollback_a_patch_or_a_deletion_of_the_region_removes_is_erased()
         Change::Clear,
     ] {
         let (mut world, node, mut tablet) = started(small(), 500).await;
-        let secret = Given { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
+        let secret =
+            RawRecord { payload: "\"top secret\"".into(), ..world.record("secret".into()) };
         world.import(&node, vec![secret]).await;
         cost(&mut tablet, &world, &node).await;
         world.log([undo.clone()]);

@@ -116,3 +116,9 @@ On a disk limited to 600 reads a second, the worst search took 2.8 s. Warm-up of
 
 Allocating files 2 MiB ahead (`b84a140`) cured the last for new files, but not for those of 0.1.0, and it took disk space. Now warm-up asks
 where the extent lies, and reads a fragmented one in small pages, which it then collapses.
+
+### Touching that did nothing
+Reading 100 MB of another file under the cap evicted 80 MB of leaves and no payloads, and `memory.stat` showed 45 MB active of 1,000. A page
+is promoted at its second use, but Linux doesn't count a read of the page that the same descriptor read last. So a pass of two one-byte reads
+marked each huge page once, and the first loaded, which are the most valuable, went first. With a descriptor for each read, all that is
+kept is active, and the same 100 MB evicts filters and payloads only.

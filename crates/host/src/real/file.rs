@@ -207,7 +207,7 @@ impl File for RealFile {
     }
 
     fn touch(&self, range: Range<u64>) -> bool {
-        let (Ok(file), Ok(bytes)) = (self.reader(), self.map(range.clone())) else { return true };
-        system::touch(&file, range.start, &bytes)
+        let offset = range.start;
+        self.map(range).is_ok_and(|bytes| system::touch(&self.path, offset, &bytes))
     }
 }

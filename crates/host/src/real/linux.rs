@@ -71,15 +71,16 @@ pub fn collapse(bytes: &[u8]) {
     let _ = super::advise_memory(bytes, MADV_COLLAPSE);
 }
 
-/// Says whether the `bytes` mapped from `offset` are all cached, and if so moves them to the list
+/// Says whether the `bytes` mapped from a file's `offset` are all cached, and if so moves them to the list
 /// that is evicted last.
-pub fn touch(file: &fs::File, offset: u64, bytes: &[u8]) -> bool {
+pub fn touch(path: &Path, offset: u64, bytes: &[u8]) -> bool {
     let is_cached = uncached_runs(bytes) == 0;
     // The first use marks a page, and the second promotes it.
     for _ in 0..if is_cached { 2 } else { 0 } {
         // Populating counts as a use of small pages only, and one read as a use of a huge one.
         let _ = super::advise_memory(bytes, MADV_POPULATE_READ);
-        let _ = file.read_at(&mut [0], offset);
+        // A second read of a page through the same descriptor would not count.
+        let _ = fs::File::open(path).and_then(|file| file.read_at(&mut [0], offset));
     }
     is_cached
 }

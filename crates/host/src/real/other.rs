@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 
 pub fn read_sparingly(_: &File) {}
 
@@ -14,7 +15,7 @@ pub fn load_huge(_: &File, _: Range<u64>) -> io::Result<()> {
 
 pub fn collapse(_: &[u8]) {}
 
-pub fn touch(_: &File, _: u64, _: &[u8]) -> bool {
+pub fn touch(_: &Path, _: u64, _: &[u8]) -> bool {
     true
 }
 

@@ -243,8 +243,9 @@ impl Machine {
         } else if sim.injects(Fault::NodeCacheEmpty, 0.2) {
             self.disk = MemoryDisk::new(sim.seed());
         } else if sim.plans(Fault::NodeCacheBitFlipped, 0.3)
-            && world.flip_bit(&self.disk, |_| true)?.is_some()
+            && let Some((path, bit)) = world.pick_bit(&self.disk, |_| true)
         {
+            self.disk.flip_bit(&path, bit)?;
             sim.record(Fault::NodeCacheBitFlipped);
         }
         Ok(())

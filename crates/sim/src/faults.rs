@@ -48,6 +48,7 @@ faults! {
     IndexLost: "a tablet loses its indexes and keeps its captures",
     IndexOld: "a tablet's indexes go back, and its captures don't",
     LogBitFlipped: "a bit flips in a tablet's capture log",
+    LogSectorUnreadable: "a sector of a tablet's capture log can no longer be read",
     TabletDiskOld: "a tablet comes back with an old disk",
     TabletDiskEmpty: "a tablet comes back with an empty disk",
     ClockJumped: "a machine's calendar jumps by up to a month",

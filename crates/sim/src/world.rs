@@ -8,9 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use cellsync::{Hit, Metric};
-use cellsync_host::{Disk, MemoryDisk};
+use cellsync_host::MemoryDisk;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,7 +19,7 @@ use crate::env::balancer::Balancer;
 use crate::env::network::Network;
 use crate::faults::Fault;
 use crate::model::{Mode, Model, Tag};
-use crate::payload::{MAX_PAYLOAD_BYTES, tag_in};
+use crate::payload::tag_in;
 use crate::sim::Sim;
 
 pub(crate) const REGIONS: [&str; 2] = ["east", "west"];
@@ -173,21 +172,6 @@ impl World {
             ensure!((score - exact).abs() <= slack, "{id} scores {score}, not {exact}");
         }
         Ok(())
-    }
-
-    /// Flips one bit of a file whose path `is_target`, if there is one. Returns what was within a
-    /// log entry's length of it.
-    pub fn flip_bit(
-        &self,
-        disk: &MemoryDisk,
-        is_target: impl Fn(&str) -> bool,
-    ) -> Result<Option<Bytes>> {
-        let Some((path, bit)) = self.pick_bit(disk, is_target) else { return Ok(None) };
-        let (file, byte) = (disk.open(&path)?, bit / 8);
-        let reach = 4 * self.dim as u64 + MAX_PAYLOAD_BYTES + 75;
-        let around = file.map(byte.saturating_sub(reach)..file.size()?.min(byte + reach))?;
-        disk.flip_bit(&path, bit)?;
-        Ok(Some(around))
     }
 
     /// A bit of a file whose path `is_target`, to be damaged.

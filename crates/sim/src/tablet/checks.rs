@@ -5,10 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use cellsync::{Engine, Filter, List, Scope, Search, Status, SyncOptions};
 
-use super::{FOLDER, Tablet};
+use super::{FOLDER, LogDamage, Tablet};
+use crate::faults::Fault;
 use crate::model::Tag;
 use crate::payload::{Payload, RandomFilter, tag_in, tags_of};
 use crate::world::{EVERYTHING, REGIONS};
@@ -233,24 +234,6 @@ impl Tablet {
         Ok(if wanted == 0 { 1. } else { found as f64 / wanted as f64 })
     }
 
-    /// Checks the tablet's own among `lost` captures. A flipped bit excuses the one that it hit, if
-    /// the tablet still reports the damage.
-    pub fn check_losses(&self, lost: &BTreeSet<(String, Tag)>) -> Result<()> {
-        let own: Vec<_> = lost.iter().filter(|(id, _)| id.starts_with(&self.name)).collect();
-        let is_near_log_damage = |tag| {
-            self.log_damage.as_ref().is_some_and(|around| Payload::tags_in(around).contains(tag))
-        };
-        let reports = self.running.iter().flat_map(|(engine, _)| engine.status().damage).count();
-        match own[..] {
-            [] => {}
-            [(id, tag)] if is_near_log_damage(tag) => {
-                ensure!(reports > 0, "the loss of {id} isn't reported")
-            }
-            _ => bail!("the cloud never got {own:?}"),
-        }
-        Ok(())
-    }
-
     /// Stops the device and checks every byte of its folder.
     pub fn verify(&mut self) -> Result<()> {
         let faults = self.folder_faults()?;
@@ -272,5 +255,23 @@ impl Tablet {
         let status = self.sync(&engine, SYNC_TIME).await?;
         status.with_context(|| format!("{} fails to sync", self.name))?;
         self.check_view(&engine)
+    }
+
+    /// Checks the tablet's own among `lost` captures. Damage to its log excuses those that it hit,
+    /// which for a flipped bit is one, if the tablet still reports it.
+    pub fn check_losses(&self, lost: &BTreeSet<(String, Tag)>) -> Result<()> {
+        let own: Vec<_> = lost.iter().filter(|(id, _)| id.starts_with(&self.name)).collect();
+        if own.is_empty() {
+            return Ok(());
+        }
+        let is_excused = self.log_damage.as_ref().is_some_and(|LogDamage { fault, around }| {
+            let hit = Payload::tags_in(around);
+            own.iter().all(|(_, tag)| hit.contains(tag))
+                && (own.len() == 1 || *fault == Fault::LogSectorUnreadable)
+        });
+        ensure!(is_excused, "the cloud never got {own:?}");
+        let reports = self.running.iter().flat_map(|(engine, _)| engine.status().damage).count();
+        ensure!(reports > 0, "the loss of {own:?} isn't reported");
+        Ok(())
     }
 }

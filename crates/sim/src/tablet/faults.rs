@@ -6,13 +6,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result};
 use cellsync_host::{Disk, MemoryDisk};
 
-use super::{Backup, FOLDER, RESERVE_BYTES, Tablet};
+use super::{Backup, FOLDER, LogDamage, RESERVE_BYTES, Tablet};
 use crate::faults::Fault;
 use crate::model::Batch;
+use crate::payload::MAX_PAYLOAD_BYTES;
 use crate::world::REGIONS;
 
 const LOG_FOLDER: &str = "/tablet/captures";
 const INDEX_FOLDER: &str = "/tablet/index";
+/// What one unreadable sector takes with it.
+const PAGE_BYTES: u64 = 4096;
+/// More than an entry of the capture log has beside its vector and its payload.
+const LOG_FRAMING_BYTES: u64 = 75;
 
 impl Tablet {
     /// Sets up the next faults.
@@ -83,7 +88,6 @@ impl Tablet {
         if sim.chance(0.3) {
             self.disk.lose_power();
         }
-        let is_log = |path: &str| path.starts_with(LOG_FOLDER);
         if let Some(backup) = self.backup.take_if(|_| sim.injects(Fault::TabletDiskOld, 0.1)) {
             self.forget_writes(backup.taken);
             (self.disk, self.acknowledged) = (backup.disk, backup.acknowledged);
@@ -101,27 +105,47 @@ impl Tablet {
             REGIONS.iter().for_each(|region| world.model(region).given_old_replica(&self.name));
         } else if sim.plans(Fault::IndexBitFlipped, 0.2) {
             self.damage_index(Fault::IndexBitFlipped)?;
-        } else if self.log_damage.is_none()
-            && sim.plans(Fault::LogBitFlipped, 0.03)
-            && let Some(around) = world.flip_bit(&self.disk, is_log)?
-        {
-            sim.record(Fault::LogBitFlipped);
-            (self.log_damage, self.backup) = (Some(around), None);
-            REGIONS
-                .iter()
-                .for_each(|region| world.model(region).damaged(|id| self.is_near_log_damage(id)));
+        } else if self.log_damage.is_none() {
+            let faults = [Fault::LogBitFlipped, Fault::LogSectorUnreadable];
+            if let Some(fault) = faults.into_iter().find(|&fault| sim.plans(fault, 0.02)) {
+                self.damage_log(fault)?;
+            }
         }
         Ok(())
     }
 
-    /// Whether a write to `id` lay around the bit that has flipped in the capture log.
+    /// Flips a bit in the capture log's folder, or makes a sector there unreadable.
+    fn damage_log(&mut self, fault: Fault) -> Result<()> {
+        let world = self.world.clone();
+        let Some((path, bit)) = world.pick_bit(&self.disk, |path| path.starts_with(LOG_FOLDER))
+        else {
+            return Ok(());
+        };
+        let length = if fault == Fault::LogBitFlipped { 1 } else { PAGE_BYTES };
+        let (file, start) = (self.disk.open(&path)?, bit / 8 / length * length);
+        let entry_bytes = 4 * world.dim as u64 + MAX_PAYLOAD_BYTES + LOG_FRAMING_BYTES;
+        let end = file.size()?.min(start + length + entry_bytes);
+        let around = file.map(start.saturating_sub(entry_bytes)..end)?.to_vec();
+        match fault {
+            Fault::LogBitFlipped => self.disk.flip_bit(&path, bit)?,
+            _ => self.disk.break_sector(&path, start)?,
+        }
+        world.sim.record(fault);
+        (self.log_damage, self.backup) = (Some(LogDamage { fault, around }), None);
+        REGIONS
+            .iter()
+            .for_each(|region| world.model(region).damaged(|id| self.is_near_log_damage(id)));
+        Ok(())
+    }
+
+    /// Whether a write to `id` lay around the damage in the capture log.
     pub fn is_near_log_damage(&self, id: &str) -> bool {
         let Some(key) = id.strip_prefix(&format!("{}/", self.name)) else { return false };
         // The log has each key after its length.
         let key = [&[key.len() as u8], key.as_bytes()].concat();
         self.log_damage
             .iter()
-            .flat_map(|around| around.windows(key.len()))
+            .flat_map(|damage| damage.around.windows(key.len()))
             .any(|window| window == key)
     }
 

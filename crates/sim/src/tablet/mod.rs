@@ -14,7 +14,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use cellsync::{Engine, Error, ErrorKind, Options, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use cellsync_replica::Bundle;
@@ -47,8 +46,7 @@ pub(crate) struct Tablet {
     pub may_have_index_damage: bool,
     /// That came after the index was opened and its anchors were checked, so scores may be off too.
     may_have_damaged_mapping: bool,
-    /// What lay around the bit that has flipped in the capture log's folder, if one has.
-    log_damage: Option<Bytes>,
+    log_damage: Option<LogDamage>,
     pub token: String,
     /// When, in each region, the cloud confirmed that it had revoked `token`.
     revoked_at: Option<[Batch; REGIONS.len()]>,
@@ -74,6 +72,13 @@ pub(crate) struct Tablet {
     /// A disk fault that is waiting for its write, and how many had struck before it.
     armed: Option<(Fault, u64)>,
     running: Option<(Engine, Process)>,
+}
+
+/// The one time that a file in the capture log's folder was damaged.
+struct LogDamage {
+    fault: Fault,
+    /// What lay within an entry's length of it.
+    around: Vec<u8>,
 }
 
 struct Backup {

@@ -63,4 +63,8 @@ impl Model {
         }
         Some(None)
     }
+
+    pub fn has_rollbacks(&self) -> bool {
+        !self.rollbacks.is_empty()
+    }
 }

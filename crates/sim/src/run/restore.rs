@@ -81,8 +81,6 @@ impl Run {
             matches!(reply, Reply::Refused(..)),
             "a restore undoes deletes without being told to"
         );
-        // A backup that is older than the retention has deletes behind it that nobody knows.
-        let accept_loss = self.world.short_retention;
         if sim.chance(0.5) || !sim.allows(Fault::LostStoreCarriedOver) {
             admin
                 .call::<Value>("POST", "restore", json!({"accept_loss": true}))
@@ -92,8 +90,17 @@ impl Run {
         }
         sim.record(Fault::LostStoreCarriedOver);
         let node = self.cluster.node().context("no node is running")?;
-        let restored =
-            node.restore_after(lost, Restore { accept_loss, ..Restore::default() }).await?;
+        let restore = |accept_loss| {
+            node.restore_after(lost.clone(), Restore { accept_loss, ..Restore::default() })
+        };
+        // What lies beyond a retention can't be carried over, and the operator must accept that.
+        let may_refuse = self.world.short_retention
+            || REGIONS.iter().any(|region| self.world.model(region).has_rollbacks());
+        let restored = match restore(false).await {
+            Err(cellsync_cloud::Error::Conflict(_)) if may_refuse => restore(true).await,
+            restored => restored,
+        }?;
+        sim.trace(format_args!("{restored:?}"));
         ensure!(!admin.is_token_accepted(&self.spare_token).await?, "a revoked token works again");
         Ok(restored.carried.is_some_and(|carried| carried.faults.is_empty()))
     }
@@ -162,7 +169,8 @@ impl Run {
                 let revived = deleted.find(|id| contents[region].contains_key(*id));
                 ensure!(
                     revived.is_none(),
-                    "{revived:?} is back, though its delete was carried over"
+                    "{revived:?} is back in {region}, though its delete was carried over. The cloud has it: {}",
+                    revived.is_some_and(|id| cloud.contains_key(id))
                 );
                 let lacks = cloud.keys().find(|id| !contents[region].contains_key(*id));
                 ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);

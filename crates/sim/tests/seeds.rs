@@ -3,8 +3,7 @@
 use cellsync_sim::{Fault, simulate};
 
 /// The product does not survive these yet.
-const WITHOUT: &[Fault] =
-    &[Fault::IndexSectorUnreadable, Fault::DeleteOnFullDisk, Fault::LostStoreCarriedOver];
+const WITHOUT: &[Fault] = &[Fault::IndexSectorUnreadable, Fault::LostStoreCarriedOver];
 
 #[test]
 fn the_first_seeds_keep_every_promise() {

@@ -169,9 +169,18 @@ impl Run {
                 let revived = deleted.find(|id| contents[region].contains_key(*id));
                 ensure!(
                     revived.is_none(),
-                    "{revived:?} is back in {region}, though its delete was carried over. The cloud has it: {}",
-                    revived.is_some_and(|id| cloud.contains_key(id))
+                    "{revived:?} is back, though its delete was carried over"
                 );
+                // A shared capture that nothing had replaced is a record again, once it is in the feed.
+                let mut standing = owed[region].iter().filter_map(|(id, tag)| Some((id, (*tag)?)));
+                let is_missing = |&(id, tag): &(&String, Tag)| {
+                    feeds.get(region).is_some_and(|feed| feed.contains(&tag))
+                        && cloud.get(id) != Some(&tag)
+                };
+                let missing = standing
+                    .find(is_missing)
+                    .filter(|_| self.world.model(region).mode == Mode::Shares);
+                ensure!(missing.is_none(), "the restored {region} lacks {missing:?}");
                 let lacks = cloud.keys().find(|id| !contents[region].contains_key(*id));
                 ensure!(lacks.is_none(), "{} lacks {lacks:?}", tablet.name);
 

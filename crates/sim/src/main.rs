@@ -33,7 +33,7 @@ struct Args {
         long,
         value_delimiter = ',',
         value_name = "FAULTS",
-        default_value = "index-sector-unreadable,lost-store-carried-over"
+        default_value = "lost-store-carried-over"
     )]
     without: Vec<Fault>,
 }

@@ -2,8 +2,8 @@
 
 use cellsync_sim::{Fault, simulate};
 
-/// The product does not survive these yet.
-const WITHOUT: &[Fault] = &[Fault::IndexSectorUnreadable, Fault::LostStoreCarriedOver];
+/// The product does not survive this yet.
+const WITHOUT: &[Fault] = &[Fault::LostStoreCarriedOver];
 
 #[test]
 fn the_first_seeds_keep_every_promise() {

@@ -81,6 +81,7 @@ def test_the_client_administers(cloud: Cloud, vectors: Floats) -> None:
     assert cloud.search("north", vectors[0], filter={"n": 1})["hits"][0]["id"] == ".."
     assert cloud.region("north")["count"] == 3
     cloud.enroll("tablet", ["north"])
+    cloud.set_region("south", "share")
     cloud.reassign("tablet", ["south", "north"])
     assert cloud.status()["devices"][0]["regions"] == ["south", "north"]
     assert cloud.retrain()["outcome"] == "too_few_records"

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use arc_swap::ArcSwapOption;
 use cellsync_codec::Space;
 use cellsync_host::Host;
 use cellsync_protocol::Collection;
@@ -28,7 +29,7 @@ pub struct Context {
     pub view: ViewHandle,
     pub reserve: DiskReserve,
     /// Where heavy computation runs, if not on the caller's thread.
-    pub pool: Option<ThreadPool>,
+    pub pool: ArcSwapOption<ThreadPool>,
     /// Set by each such computation, which may leave the allocator with much free memory.
     pub has_computed: AtomicBool,
     pub upkeep_is_due: Notify,
@@ -38,7 +39,7 @@ pub struct Context {
 impl Context {
     /// Runs work on an index. Take locks outside it: a pool thread that waits picks up other work.
     pub fn compute<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        let outcome = match &self.pool {
+        let outcome = match self.pool.load_full() {
             Some(pool) => pool.install(work),
             None => work(),
         };

@@ -23,6 +23,7 @@ use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -69,15 +70,9 @@ impl Device {
             cellsync_host::return_freed_memory();
         }
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let spare_cores = if options.token.is_some() { cores / 2 } else { cores };
-        let pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(spare_cores.clamp(POOL_THREADS.0, POOL_THREADS.1))
-            .thread_name(|_| "cellsync-index".into())
-            .start_handler(|_| lower_priority())
-            .build()
-            .map_err(std::io::Error::other)?;
+        // No search can run before this returns, so seeding and recovery get every core.
         let engine =
-            Engine::open_with(Host::real(), transport, dir.as_ref(), &options, Some(pool))?;
+            Engine::open_with(Host::real(), transport, dir.as_ref(), &options, Some(pool(cores)?))?;
         if let Some(path) = &options.seed {
             // An app may name a bundle at every open, long after the stick has gone.
             let is_empty = engine.status().count == 0;
@@ -88,6 +83,10 @@ impl Device {
                 }
                 outcome => outcome?,
             }
+        }
+
+        if options.token.is_some() {
+            engine.core.context.pool.store(Some(pool(cores / 2)?.into()));
         }
 
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -239,6 +238,15 @@ impl Drop for Device {
     fn drop(&mut self) {
         self.close();
     }
+}
+
+/// Threads for work on the indexes, which give way to searches.
+fn pool(cores: usize) -> Result<ThreadPool> {
+    let pool = ThreadPoolBuilder::new()
+        .num_threads(cores.clamp(POOL_THREADS.0, POOL_THREADS.1))
+        .thread_name(|_| "cellsync-index".into())
+        .start_handler(|_| lower_priority());
+    Ok(pool.build().map_err(std::io::Error::other)?)
 }
 
 /// Runs a background loop, and again after a panic: a bug in one must not end uploads for good.

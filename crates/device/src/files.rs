@@ -4,27 +4,8 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use cellsync_host::files::{if_found, open_or_create, read};
 use cellsync_host::{Disk, File, is_unreadable};
-
-/// Turns "no such file" into `None`.
-pub fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        outcome => outcome.map(Some),
-    }
-}
-
-/// Opens a file, creating it if need be.
-pub fn open_or_create(disk: &dyn Disk, path: &Path) -> io::Result<Arc<dyn File>> {
-    if_found(disk.open(path))?.map_or_else(|| disk.create(path), Ok)
-}
-
-/// A whole file's bytes, or `None` if there is no such file. A bad sector reads as zeros.
-pub fn read(disk: &dyn Disk, path: &Path) -> io::Result<Option<Vec<u8>>> {
-    let Some(file) = if_found(disk.open(path))? else { return Ok(None) };
-    let mut bytes = vec![0; file.size()? as usize];
-    file.salvage_at(0, &mut bytes).map(|()| Some(bytes))
-}
 
 /// Overwrites a file in place, without syncing it. One with a bad sector is removed, so that the next
 /// try makes it anew.

@@ -2,6 +2,7 @@
 //!
 //! `CSD`, format, whole length (u32), postcard body, zeros up to a multiple of 8, xxh3 (u64).
 
+use cellsync_codec::envelope::Envelope;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -9,7 +10,8 @@ use crate::{Error, Result};
 
 const FORMAT: u8 = 1;
 const MAGIC: [u8; 3] = *b"CSD";
-const HEADER_BYTES: usize = 8;
+const ENVELOPE: Envelope<4, CHECKSUM_BYTES> = Envelope { alignment: ALIGN, length_is_whole: true };
+const HEADER_BYTES: usize = ENVELOPE.header_bytes();
 const CHECKSUM_BYTES: usize = 8;
 /// Every sealed length is a multiple of this.
 pub const ALIGN: usize = 8;
@@ -23,13 +25,9 @@ pub fn seal(value: &impl Serialize) -> Vec<u8> {
 
 /// Appends `value` to `out`. It unseals only with the same `salt`.
 pub fn seal_onto(value: &impl Serialize, salt: u64, out: &mut Vec<u8>) {
-    let start = out.len();
-    out.extend(MAGIC.into_iter().chain([FORMAT, 0, 0, 0, 0]));
-    postcard::to_io(value, &mut *out).expect("writing to memory can't fail");
-    let len = (out.len() - start).next_multiple_of(ALIGN) + CHECKSUM_BYTES;
-    out.resize(start + len - CHECKSUM_BYTES, 0);
-    out[start + 4..][..4].copy_from_slice(&(len as u32).to_le_bytes());
-    out.extend(checksum(FORMAT, &out[start + HEADER_BYTES..], salt));
+    let [a, b, c] = MAGIC;
+    let sum = |covered: &[u8]| checksum(FORMAT, &covered[HEADER_BYTES..], salt);
+    ENVELOPE.seal_onto(out, [a, b, c, FORMAT], value, sum);
 }
 
 /// It leaves the length out, so that a flipped length can be told from a file that was cut. Its
@@ -40,8 +38,7 @@ fn checksum(format: u8, body: &[u8], salt: u64) -> [u8; CHECKSUM_BYTES] {
 
 /// The length that the value at the start of `bytes` claims to have.
 pub fn claimed_len(bytes: &[u8]) -> Option<usize> {
-    let &[.., a, b, c, d] = bytes.strip_prefix(&MAGIC)?.first_chunk::<5>()?;
-    Some(u32::from_le_bytes([a, b, c, d]) as usize)
+    ENVELOPE.header(bytes).filter(|(tag, _)| tag.starts_with(&MAGIC)).map(|(_, len)| len)
 }
 
 /// The body, if `bytes` are exactly one value that passes its checksum.

@@ -58,24 +58,34 @@ impl<T: Tablet> Syncer<T> {
         let regions = self.tablet.regions();
         let (cursor, poll) = self.next_poll(region).await.ok()?;
         let (hold, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
-        let version = region.version();
-        let outdated = async {
-            // The cloud would go on showing the writes as pending, and wouldn't know of damage.
-            let is_drained =
-                || !self.tablet.regions().all.iter().any(|r| self.has_uploads(r, u64::MAX));
-            let was_pending = poll.health.pending > 0 && !is_drained();
-            while region.version() >= version && !(was_pending && is_drained()) {
-                self.changed.notified().await;
-            }
-        };
         let reply = tokio::select! {
             biased;
             () = interrupted => return None,
-            () = outdated => return None,
+            () = self.until_outdated(region, &poll) => return None,
             reply = self.poll(region, &poll, Some((hold, settings))) => reply,
         };
         let failed = |_: &_| self.hold_length.lock().failed(hold, sent.elapsed(), Instant::now());
         Some(HeldReply { regions, cursor, answer: reply.inspect_err(failed).ok()? })
+    }
+
+    /// Resolves when a held poll no longer tells the truth about the device, or holds it back.
+    async fn until_outdated(&self, region: &T::Region, poll: &Poll) {
+        let is_drained =
+            || !self.tablet.regions().all.iter().any(|r| self.has_uploads(r, u64::MAX));
+        let (version, was_pending) = (region.version(), poll.health.pending > 0 && !is_drained());
+        loop {
+            let changed = self.changed.notified();
+            let is_damaged = region.version() < version;
+            // Only an ordinary poll clears what another sync has reported.
+            if is_damaged
+                || (was_pending && is_drained())
+                || region.needs_settling()
+                || self.has_download_trouble(region)
+            {
+                return;
+            }
+            changed.await;
+        }
     }
 
     /// Takes a turn at a region: more of its unfinished step, or else a poll and the step that it names.
@@ -201,7 +211,7 @@ impl<T: Tablet> Syncer<T> {
             self.report(Activity::Download, former, None);
         }
         self.doubt_former_regions();
-        self.poll_again();
+        self.link.interrupted.notify_waiters();
         Ok(())
     }
 

@@ -5,11 +5,12 @@
 //! silent while another answers over the same link is given up. One that answers may be a balancer
 //! whose node is lost, so the request is sent to it again.
 
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -24,6 +25,8 @@ const PROBE_TIME: Duration = Duration::from_secs(1);
 const HEAD_START: Duration = Duration::from_millis(400);
 /// The least that it has after the next has answered.
 const GRACE: Duration = Duration::from_millis(600);
+/// The cloud's answer to a probe is one line. Anything much longer is some proxy's page.
+const MAX_REPLY_CHUNKS: usize = 4;
 /// How much of the longest recent delay each later reply keeps in memory.
 const DELAY_DECAY: f64 = 0.98;
 
@@ -110,28 +113,44 @@ impl Prober {
         self.transport.reconnect();
         let next_answers = async {
             sleep(HEAD_START).await;
-            let asked = Instant::now();
-            self.until_healthy(next).await;
+            let took = self.until_healthy(next).await;
             if next == url {
                 // The first probe was sent to the lost node too.
                 return Verdict::Overdue;
             }
-            sleep(GRACE.max(asked.elapsed())).await;
+            sleep(GRACE.max(took)).await;
             Verdict::Silent
         };
         tokio::select! {
             biased;
-            () = self.until_healthy(url) => Verdict::Overdue,
+            _ = self.until_healthy(url) => Verdict::Overdue,
             verdict = next_answers => verdict,
         }
     }
 
-    /// Never resolves unless `url` says that it is healthy.
-    async fn until_healthy(&self, url: &str) {
-        let request = http::Request::get(format!("{url}/healthz")).body(Bytes::new());
-        let Ok(request) = request else { return pending().await };
-        if !self.transport.send(request).await.is_ok_and(|reply| reply.status().is_success()) {
-            pending().await
+    /// Resolves once `url` says that it is healthy, with the time that its answer took. It asks again
+    /// and again, since a balancer may give any probe to the lost node.
+    async fn until_healthy(&self, url: &str) -> Duration {
+        let (mut probes, mut pause, mut next) =
+            (FuturesUnordered::new(), PROBE_TIME, Instant::now());
+        loop {
+            tokio::select! {
+                biased;
+                Some(answer) = probes.next() => if let Some(took) = answer { return took },
+                () = sleep_until(next) => {
+                    probes.push(self.ask(url));
+                    (next, pause) = (Instant::now() + pause, 2 * pause);
+                }
+            }
         }
+    }
+
+    async fn ask(&self, url: &str) -> Option<Duration> {
+        let (request, asked) = (http::Request::get(format!("{url}/healthz")), Instant::now());
+        let reply = self.transport.send(request.body(Bytes::new()).ok()?).await.ok()?;
+        let is_healthy = reply.status().is_success();
+        // Read to its end, the connection serves the request's copy, which so finds a live node.
+        reply.into_body().take(MAX_REPLY_CHUNKS).count().await;
+        is_healthy.then(|| asked.elapsed())
     }
 }

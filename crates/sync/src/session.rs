@@ -109,7 +109,6 @@ impl<T: Tablet> Syncer<T> {
         let cause = self.trouble().filter(|trouble| *trouble != timeout);
         if cause.is_none() {
             self.report(Activity::Download, &self.tablet.regions().all[0], Some(timeout));
-            self.poll_again();
         }
         Error::Timeout { cause }
     }
@@ -119,7 +118,8 @@ impl<T: Tablet> Session<'_, T> {
     async fn run(&self) -> Result<(), Error> {
         for round in 0.. {
             let was_drained = self.is_drained();
-            let (drained, caught_up) = tokio::join!(biased; self.drain(), self.catch_up());
+            let (drained, caught_up) =
+                tokio::join!(biased; self.drain(), self.catch_up(was_drained));
             drained?;
             // Only a poll made after the last upload shows what that upload has led to.
             if was_drained && self.is_drained() {
@@ -158,11 +158,15 @@ impl<T: Tablet> Session<'_, T> {
         Ok(())
     }
 
-    /// Brings each region to the head that the cloud has now.
-    async fn catch_up(&self) -> Result<(), Error> {
+    /// Brings each region to the head that the cloud has now. Beside a drain it stops when that does,
+    /// since the next round's heads are the ones that count, and they only move further off.
+    async fn catch_up(&self, was_drained: bool) -> Result<(), Error> {
         let syncer = self.syncer;
         let (mut heads, mut backoff) = (BTreeMap::new(), Backoff::default());
         loop {
+            if !was_drained && self.is_drained() {
+                return Ok(());
+            }
             let regions = syncer.tablet.regions();
             let mut behind = regions.assigned().iter().filter(|r| !has_reached(&***r, &heads));
             let Some(region) = behind.next() else { return Ok(()) };

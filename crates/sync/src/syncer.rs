@@ -153,14 +153,9 @@ impl<T: Tablet> Syncer<T> {
         self.troubles.lock().values().next().cloned()
     }
 
-    /// Ends the held poll of any region that is no longer whole, so that its repair starts at once.
-    pub fn recheck_versions(&self) {
+    /// Ends any held poll that the device has outgrown, as by finding damage in its region.
+    pub fn recheck_held_polls(&self) {
         self.changed.notify_waiters();
-    }
-
-    /// Ends every held poll.
-    pub(crate) fn poll_again(&self) {
-        self.link.interrupted.notify_waiters();
     }
 
     /// Uploads writes as they are made.
@@ -180,7 +175,7 @@ impl<T: Tablet> Syncer<T> {
                 _ if has_moved => backoff.relax(),
                 Some(failure) => backoff.pause(&self.host, &failure).await,
                 None => {
-                    self.changed.notify_waiters();
+                    self.recheck_held_polls();
                     self.tablet.upload_is_due().notified().await;
                 }
             }
@@ -288,6 +283,11 @@ impl<T: Tablet> Syncer<T> {
             tracing::warn!(region = &**region.name(), ?activity, "{trouble}");
         }
         troubles.insert(key, trouble);
+        self.recheck_held_polls();
+    }
+
+    pub(crate) fn has_download_trouble(&self, region: &T::Region) -> bool {
+        self.troubles.lock().contains_key(&(Activity::Download, region.name().clone()))
     }
 }
 

@@ -145,4 +145,9 @@ pub trait Region: Send + Sync + 'static {
     /// Learns that it is at `head` with all its receipts. So the cloud holds those of its writes up
     /// to `confirmed` that are still live, of which it should search `keep_captures`. Quick.
     fn settle(&self, head: u64, confirmed: u64, keep_captures: u64);
+
+    /// Whether it has so many captures to let go that it shouldn't wait for a held poll's end. Quick.
+    fn needs_settling(&self) -> bool {
+        false
+    }
 }

@@ -27,8 +27,8 @@ pub struct Core {
     pub seed_error: Mutex<Option<String>>,
     /// What is going wrong with each region's upkeep.
     pub upkeep_errors: Mutex<BTreeMap<Arc<str>, String>>,
-    /// Held during a wipe.
-    pub wiping: Mutex<()>,
+    /// Held during a wipe. Says whether one has finished since the open.
+    pub has_wiped: Mutex<bool>,
     /// Last, so that the folder is released after all its files.
     pub _lock: Lock,
 }

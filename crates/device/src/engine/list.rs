@@ -12,6 +12,9 @@ use crate::region::{READ_WRITES, Region};
 use crate::view::record;
 use crate::{Error, List, MAX_LIST, Page, Record, Result};
 
+/// How many times as many pending captures are read when too few of the last have matched.
+const ROUND_GROWTH: usize = 32;
+
 pub fn list(core: &Core, List { filter, scope, pending, after, limit }: List<'_>) -> Result<Page> {
     if !(1..=MAX_LIST).contains(&limit) {
         return Err(Error::Invalid(format!("limit is {limit}, but must be from 1 to {MAX_LIST}")));
@@ -57,20 +60,22 @@ fn list_pending(
     pending.retain(|&(key, _)| Some(key) > after);
     pending.sort_unstable();
 
-    let mut records = Vec::new();
-    for chunk in pending.chunks(READ_WRITES) {
-        let mut numbers: Vec<_> = chunk.iter().map(|&(_, number)| number).collect();
+    // Reads in the order of keys are scattered. So each round takes many more, in the log's order.
+    let (mut records, mut rest, mut round) = (Vec::new(), &pending[..], limit);
+    while records.len() < limit && !rest.is_empty() {
+        let taken;
+        (taken, rest) = rest.split_at(round.min(rest.len()));
+        round = round.saturating_mul(ROUND_GROWTH);
+        let mut numbers: Vec<_> = taken.iter().map(|&(_, number)| number).collect();
         numbers.sort_unstable();
-        let matches = region
-            .read(&numbers)?
-            .into_iter()
-            .flatten()
-            .filter(|read| filter.matches(&read.payload));
-        records.extend(matches.map(|read| {
-            record(&region.name, capture_id(&core.context.device, &read.key), read.payload)
-        }));
-        if records.len() >= limit {
-            break;
+        for chunk in numbers.chunks(READ_WRITES) {
+            let matches = region
+                .read(chunk)?
+                .into_iter()
+                .flatten()
+                .filter(|read| filter.matches(&read.payload));
+            let id = |key: &str| capture_id(&core.context.device, key);
+            records.extend(matches.map(|read| record(&region.name, id(&read.key), read.payload)));
         }
     }
     records.sort_by_cached_key(|record| Key::of(&record.id));

@@ -234,7 +234,7 @@ impl Engine {
 
     /// Damage must not wait for the end of a held poll.
     fn ask_for_repair(&self) {
-        self.syncer.iter().for_each(|syncer| syncer.recheck_versions());
+        self.syncer.iter().for_each(|syncer| syncer.recheck_held_polls());
     }
 
     /// Saves what a crash may lose harmlessly, such as which writes are confirmed.

@@ -91,7 +91,7 @@ pub fn open(
         is_plain: identity.is_plain(),
         view: Default::default(),
         reserve,
-        pool,
+        pool: pool.map(Arc::new).into(),
         has_computed: Default::default(),
         upkeep_is_due: Default::default(),
         upload_is_due: Default::default(),
@@ -108,7 +108,7 @@ pub fn open(
         saved,
         seed_error: Mutex::default(),
         upkeep_errors: Mutex::default(),
-        wiping: Mutex::default(),
+        has_wiped: Mutex::default(),
         _lock,
     };
     match wipe::resume(&core) {

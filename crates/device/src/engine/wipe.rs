@@ -7,8 +7,9 @@ use crate::saved_state::Access;
 /// The order is made durable first, and an open that finds it goes on with it. So a crash at any
 /// point leaves a device that either has done nothing, or finishes before it answers a search.
 pub fn wipe(core: &Core) -> Result<()> {
-    let _turn = core.wiping.lock();
-    if core.saved.lock().access == Access::Wiped {
+    let mut has_wiped = core.has_wiped.lock();
+    // The saved state alone may be from before a new token's downloads.
+    if *has_wiped && core.saved.lock().access == Access::Wiped {
         return Ok(());
     }
     let set_access = |access| {
@@ -26,7 +27,7 @@ pub fn wipe(core: &Core) -> Result<()> {
     // Each starts again empty, for the day that the tablet gets a new token.
     regions.assigned().iter().try_for_each(|region| region.join())?;
     core.context.view.free_replaced();
-    set_access(Access::Wiped)
+    set_access(Access::Wiped).inspect(|()| *has_wiped = true)
 }
 
 /// Goes on with a wipe that a crash or a failure has interrupted, if there is one.

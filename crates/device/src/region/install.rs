@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Route, Step};
+use cellsync_protocol::{Route, Step, capture_id};
 use cellsync_replica::{Download, Part, Replica};
 use cellsync_sync::Cursor;
 
@@ -128,13 +128,11 @@ impl Region {
         let retires = part.is_last() && has_receipts;
         let has_other_copy = self.state().table.shows_other_copy(part.receipts());
         let since = {
-            // A pack brings a covered capture's id only with its end, unless another copy of the
-            // device has added it.
+            // A pack names the keys that it brings. After any other step, every write is looked up.
             let table = &self.state().table;
             let has_gone_back =
                 from.is_none_or(|from| from.version < table.ledger().receipts_through);
-            let is_plain_pack =
-                step.route != Route::Compare && !step.restored && !has_gone_back && !has_other_copy;
+            let is_plain_pack = step.route != Route::Compare && !step.restored && !has_gone_back;
             if is_plain_pack { table.ledger().covered } else { 0 }
         };
         if retires {
@@ -144,6 +142,7 @@ impl Region {
             self.state().table.edit_ledger().staged = Some(staged);
             self.save_ledger()?;
         }
+        let own_keys = part.inserted_keys(&capture_id(&self.context.device, ""));
         let outcome = self.context.compute(|| replica.install(part));
         let retires = retires && outcome.is_ok();
         if (from.is_none() || has_other_copy)
@@ -152,7 +151,7 @@ impl Region {
             // They may be captures from before the tablet was imaged again.
             self.state().table.edit_ledger().lacks_shared = true;
         }
-        self.show_records(replica, since, Vec::new(), retires);
+        self.show_records(replica, since, own_keys, retires);
         self.context.upkeep_is_due.notify_one();
         if retires && (from.is_none() || step.restored) {
             // Here the replica's manifest alone can't tell whether the install happened.
@@ -180,6 +179,7 @@ impl Region {
         if is_behind {
             state.table.edit_ledger().receipts_through = version;
         }
+        state.keep_captures = keep_captures;
         state.table.evict(confirmed, keep_captures);
         if is_behind || state.table.live() != live {
             self.publish(state);

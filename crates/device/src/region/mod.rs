@@ -1,8 +1,9 @@
 //! All that a device has of one region: the log of its own writes, an index of its live captures
 //! that is derived from that log, and a replica of the cloud's records.
 //!
-//! Each has its own lock, which is held through disk work. They meet in [`State`], whose lock never
-//! is, so an add waits for neither a download nor upkeep. Take `state` last.
+//! Each part has its own lock, which is held through its disk work. They meet in [`State`], whose
+//! lock never is, so an add waits for neither a download nor upkeep. Locks are taken in the order of
+//! [`Region`]'s fields.
 
 mod flush;
 mod install;
@@ -38,14 +39,18 @@ pub struct Region {
     pub name: Arc<str>,
     context: Arc<Context>,
     log: Log,
+    replica: Mutex<Option<Replica>>,
+    /// Held through each step of the log's upkeep.
+    chores: Mutex<trim::Chores>,
+    /// The index of captures.
+    index: Mutex<Index>,
+    /// The end of the log.
+    writes: Mutex<write::Writes>,
+    /// Wakes the calls that wait there for a sync.
+    synced: Condvar,
     /// Held to write while a segment is replaced, so that no read falls between two files.
     files: RwLock<()>,
-    writes: Mutex<write::Writes>,
-    synced: Condvar,
-    chores: Mutex<trim::Chores>,
     ledger: Mutex<DoubleWriteFile>,
-    index: Mutex<Index>,
-    replica: Mutex<Option<Replica>>,
     state: Mutex<State>,
 }
 
@@ -56,6 +61,8 @@ pub struct State {
     /// How many records the latest download leads to.
     pub target_count: Option<u64>,
     admission: sync::Admission,
+    /// How many held captures to search, as the last poll said.
+    keep_captures: u64,
     segments: Vec<Segment>,
     /// The serials of segments that are waiting for compaction.
     to_compact: VecDeque<u32>,

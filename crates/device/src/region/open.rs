@@ -158,7 +158,8 @@ impl Region {
         let log = log_of(host, folder, &context.device, name);
         host.disk.create_dir_all(&log.dir)?;
         let (mut table, contents, file) = load(&log, false)?;
-        if contents.segments.is_empty() {
+        // Whichever open first saved a write or the ledger has done this.
+        if contents.segments.is_empty() && !file.agree() {
             secure_folders(host, folder)?;
         }
         let stream = Stream { id: StreamId(host.random()), base: table.last() };
@@ -191,6 +192,7 @@ impl Region {
             table,
             target_count: None,
             admission: Default::default(),
+            keep_captures: u64::MAX,
             segments,
             to_compact,
             captures,

@@ -7,7 +7,7 @@ use cellsync_protocol::{Route, Step, UploadReply};
 use cellsync_replica::{Download, Part, Source};
 use cellsync_sync::{Backlog, Batch, BatchPlan, Cursor, LocalError};
 
-use super::Region;
+use super::{Region, State};
 use crate::Error;
 
 /// A pack lies on the disk while it is staged, and again as records and leaves.
@@ -95,6 +95,13 @@ impl cellsync_sync::Region for Region {
         let view = self.context.view.load();
         let (version, _) = view.region(&self.name).filter(|view| view.is_complete())?.version?;
         Some(version)
+    }
+
+    fn needs_settling(&self) -> bool {
+        let State { table, keep_captures, .. } = &*self.state();
+        // A tablet at its limit would otherwise poll after every capture.
+        let most = keep_captures.saturating_add(keep_captures / 100);
+        table.live() as u64 > most && table.evictable(u64::MAX) as u64 > most
     }
 
     fn note_head(&self, head: u64) {

@@ -101,10 +101,11 @@ impl Region {
         self.save_ledger()?;
         // The index goes first, which makes room to copy the log's other writes.
         self.rebuild_index()?;
-        let serials = self.state().wasteful_segments(true);
-        serials
-            .into_iter()
-            .try_for_each(|serial| self.context.reserve.insist(|| self.compact(serial)))?;
+        // An add that is under way keeps the newest segment from being compacted at the first try.
+        let next = || self.state().wasteful_segments(true).pop_front();
+        while let Some(serial) = next() {
+            self.context.reserve.insist(|| self.compact(serial))?;
+        }
         Ok(self.log.disk.sync_dir(&self.log.dir)?)
     }
 

@@ -240,3 +240,19 @@ async fn two_copies_of_a_folder_lose_and_double_nothing() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_a_rollback_revives_stays_hidden_behind_a_held_capture_with_its_id() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    let version = site.upsert("r", [("t/x".into(), 100)]).await;
+    site.delete(&["t/x"]).await;
+    tablet.sync().await;
+    tablet.try_add("x", 101).unwrap();
+    tablet.sync().await;
+    site.delete(&["r0"]).await;
+    tablet.sync().await;
+    site.call("POST", "regions/r/rollback", serde_json::json!({"version": version})).await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain([101])));
+}

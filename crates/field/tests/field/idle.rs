@@ -7,7 +7,7 @@ use cellsync_protocol::routes::FEATURES_HEADER;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::link::Fate;
+use crate::link::{Fate, reply};
 use crate::site::*;
 
 /// A tablet of these regions that has been syncing by itself for a minute.
@@ -77,6 +77,22 @@ async fn a_reassignment_and_a_revocation_end_a_held_poll() {
     site.call("DELETE", "devices/t", json!({})).await;
     sleep(5 * SECOND).await;
     assert!(tablet.engine.status().revoked);
+}
+
+#[tokio::test(start_paused = true)]
+async fn surplus_captures_and_a_failed_syncs_error_do_not_outlast_a_held_poll() {
+    let site = Site::new("hold").await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 5})).await;
+    let tablet = online(&site, &["r"], |_| {}).await;
+    tablet.add(100..110);
+    sleep(5 * SECOND).await;
+    assert_eq!(tablet.found(), set((0..50).chain(105..110)));
+
+    tablet.link.meddle(|_| Fate::Answered(reply(403, &[], "<html>Pay first</html>")));
+    tablet.try_sync(SECOND).await.unwrap_err();
+    tablet.link.heal();
+    sleep(10 * SECOND).await;
+    assert_eq!(tablet.engine.status().last_error, None);
 }
 
 #[tokio::test(start_paused = true)]

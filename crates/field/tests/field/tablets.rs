@@ -342,15 +342,21 @@ async fn the_daily_check_ends_in_an_app_that_lives_for_ten_seconds_at_a_time() {
 #[tokio::test(start_paused = true)]
 async fn seeding_shows_its_progress_and_goes_on_from_where_a_crash_stopped_it() {
     let site = Site::new("hold").await;
-    for first in (50..110_050).step_by(10_000) {
-        site.insert("r", first..first + 10_000).await;
-    }
+    // Enough bytes for two commits.
+    let record =
+        |n| json!({"id": format!("r{n}"), "vector": vector(n, 8), "payload": "p".repeat(4000)});
+    site.call(
+        "POST",
+        "regions/r/changes",
+        json!({"upsert": Vec::from_iter((50..5000).map(record))}),
+    )
+    .await;
     let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
     let counts = Arc::new(Mutex::new(Vec::new()));
     let watcher = |disk: Option<Arc<MemoryDisk>>| -> Watcher {
         let counts = counts.clone();
         Arc::new(move |Progress { count, target_count, .. }| {
-            assert_eq!(target_count, 110_050);
+            assert_eq!(target_count, 5000);
             counts.lock().push(count);
             disk.iter().filter(|_| count > 0).for_each(|disk| disk.inject(3, Fault::PowerLoss));
         })
@@ -368,7 +374,7 @@ async fn seeding_shows_its_progress_and_goes_on_from_where_a_crash_stopped_it() 
     tablet.engine.seed_watched(&bundle, Some(&watcher(None))).await.unwrap();
     let counts = counts.lock();
     assert!(
-        counts.is_sorted() && counts[0] == reached && counts.last() == Some(&110_050),
+        counts.is_sorted() && counts[0] == reached && counts.last() == Some(&5000),
         "{counts:?}"
     );
     assert!(tablet.engine.status().complete);

@@ -453,7 +453,11 @@ paths:
           schema: {type: boolean, default: false}
           description: At its next contact, the tablet erases all but its unconfirmed captures.
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200":
+          description: Whether the tablet will be ordered to erase its records.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [wipe], properties: {wipe: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/keys:
     post:

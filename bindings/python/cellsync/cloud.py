@@ -36,7 +36,7 @@ _RUNNING = 202
 _CHECKED_END = "cellsync-checked-end"
 _END_MARK = b"cellsync-end"
 _VERSION = "cellsync-version"
-_FRUITLESS_RESUMES = 3
+_FRUITLESS_RESUMES = 4
 
 
 class Original(NamedTuple):
@@ -240,8 +240,9 @@ class Cloud:
                 if _save(response, out):
                     return
                 fruitless = 0 if out.tell() > before else fruitless + 1
-                if version is None or fruitless == _FRUITLESS_RESUMES:
+                if version is None or fruitless > _FRUITLESS_RESUMES:
                     break
+                time.sleep(2**fruitless // 2)
                 response = self._open(f"{path}?version={version}&offset={out.tell()}")
             response.close()
             raise CloudError("the bundle broke off")
@@ -258,7 +259,9 @@ class Cloud:
         """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
         if wipe:
             self.device(name)  # A 0.1.0 node fails this, where it would ignore `wipe`.
-        self._call("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
+        answer = self._call("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
+        if wipe and not answer.get("wipe"):
+            raise CloudError("a node that runs 0.1.0 only revoked it: upgrade that, and wipe again")
 
     def device(self, name: str) -> dict[str, Any]:
         """One device's line of the status."""
@@ -270,7 +273,7 @@ class Cloud:
         role = "read_only" if read_only else "admin"
         return str(self._call("POST", "keys", role=role, **named)["key"])
 
-    def keys(self) -> list[dict[str, Any]]:
+    def list_keys(self) -> list[dict[str, Any]]:
         """The keys that work, each with its `id`, `name` and `role`."""
         return list(self._call("GET", "keys")["keys"])
 

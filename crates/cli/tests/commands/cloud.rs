@@ -18,7 +18,8 @@ fn is_up(url: &str) -> bool {
 fn every_command_has_help() {
     let site = Site::offline();
     let help = site.run("--help");
-    let names = "demo cloud cluster import enroll retrain bundle status device fleet eval export";
+    let names = "demo cloud cluster import enroll retrain bundle status device fleet eval export \
+                 patch rollback captures promote ack audit";
     for name in names.split(' ') {
         assert!(help.contains(name) && site.run(&format!("{name} --help")).contains("Usage:"));
     }

@@ -79,7 +79,8 @@ fn a_tablet_refills_a_cloud_that_was_restored_from_a_backup() {
     let lost = tablet.sync()["versions"]["north"].as_u64();
     drop(tablet);
 
-    site.run("restore --store saved");
+    site.refuses("restore --store saved", &["--lost-store", "--accept-loss"]);
+    site.run("restore --store saved --lost-store cellsync-store");
     let cloud =
         Server::start(&mut site.command("cloud --store saved --cache c --listen 127.0.0.1:0"));
     let status = field.tablet("t", &token, &format!("--cloud {}", cloud.url)).sync();

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "the command line runs on real threads and clocks")]
 
+mod back_office;
 mod cloud;
 mod device;
 mod harness;
@@ -9,4 +10,5 @@ mod import;
 mod journey;
 mod nginx;
 mod openapi;
+mod proxy;
 mod releases;

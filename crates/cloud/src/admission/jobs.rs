@@ -16,6 +16,6 @@ pub(crate) struct JobLimits {
 
 impl Default for JobLimits {
     fn default() -> JobLimits {
-        JobLimits { computing: Semaphore::new(8), pages: Semaphore::new(16) }
+        JobLimits { computing: Semaphore::new(8), pages: Semaphore::new(8) }
     }
 }

@@ -38,3 +38,11 @@ pub struct Assignment {
     /// What it searches. It writes to the first.
     pub regions: Vec<String>,
 }
+
+/// The answer to a revocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revoked {
+    /// Whether the tablet will be ordered to erase its records.
+    #[serde(default)]
+    pub wipe: bool,
+}

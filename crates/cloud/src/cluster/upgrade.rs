@@ -14,7 +14,12 @@ impl Cluster {
         Some(outdated.info.url.clone())
     }
 
-    /// The same by the store's heartbeats. One that was killed a moment ago gets time to show it.
+    /// Whether such a node should write `region`.
+    pub fn has_outdated_writer(&self, region: &str) -> bool {
+        self.writer(region).is_some_and(|peer| peer.is_outdated)
+    }
+
+    /// [`Cluster::outdated_node`] by the store's heartbeats. One that was killed a moment ago gets time to show it.
     pub async fn find_outdated_node(&self) -> Result<Option<String>> {
         self.look(0).await?;
         let deadline = Instant::now() + self.beats(2 * BEATS_TO_DEATH);

@@ -12,12 +12,11 @@ use axum::response::Response;
 use cellsync_protocol::{Digest, Token, routes};
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, bearer, check_count, parse, read_body};
 use serde::Deserialize;
-use serde_json::{Value, json};
 
 use super::auth::{Access, Need};
 use super::keys::secret_for;
 use super::{Answer, Shared, refuse, sync};
-use crate::api::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Tokens};
+use crate::api::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoked, Tokens};
 use crate::control::Control;
 use crate::node::Cloud;
 
@@ -109,12 +108,12 @@ pub(super) async fn revoke(
     Extension(access): Extension<Access>,
     path: Result<Path<String>, PathRejection>,
     query: Result<Query<Revocation>, QueryRejection>,
-) -> Answer<Json<Value>> {
+) -> Answer<Json<Revoked>> {
     let (Path(device), Query(Revocation { wipe })) = (path?, query?);
     let author = access.author(if wipe { Action::Wipe } else { Action::Revoke });
-    cloud.edit(Some(author), |control| control.revoke(&device, wipe)).await?;
+    let control = cloud.edit(Some(author), |control| control.revoke(&device, wipe)).await?;
     tracing::info!(device, wipe, "revoked");
-    Ok(Json(json!({})))
+    Ok(Json(Revoked { wipe: control.is_to_be_wiped(&device) }))
 }
 
 pub(super) async fn status(
@@ -122,6 +121,7 @@ pub(super) async fn status(
     Extension(access): Extension<Access>,
     path: Result<Path<String>, PathRejection>,
 ) -> Answer<Json<DeviceStatus>> {
+    let _turn = cloud.context.jobs.pages.acquire().await;
     Ok(Json(cloud.device_status(access.control(), &path?).await?))
 }
 

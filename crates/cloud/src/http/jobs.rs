@@ -94,7 +94,7 @@ pub(super) async fn relay_to_one_node(
     next: Next,
 ) -> Answer<Response> {
     // A 0.1.0 node would run the command again for each repeat.
-    if cloud.cluster.outdated_node().is_some() {
+    if cloud.cluster.has_outdated_writer(CLOUD_WIDE) {
         return Ok(next.run(request).await);
     }
     let (parts, body) = request.into_parts();

@@ -197,3 +197,75 @@ async fn names(store: &Store, folder: &str) -> Result<BTreeSet<Path>> {
 fn other_history() -> Error {
     Error::Conflict("that is an unfinished backup of another store: use an empty one".into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use cellsync_host::{Host, MemoryDisk};
+    use object_store::memory::InMemory;
+    use tokio::sync::Notify;
+
+    use super::*;
+    use crate::Tuning;
+    use crate::api::Changes;
+    use crate::audit::{Author, KeyId};
+    use crate::node::Cloud;
+    use crate::region::{Batch, Ticket, Write};
+
+    fn empty(seed: u64) -> Arc<Context> {
+        let host = Host::simulated(MemoryDisk::new(seed), seed);
+        Context::new("node", host, Arc::new(InMemory::new()), Tuning::tiny())
+    }
+
+    /// A store whose one region has `count` slots.
+    async fn written(seed: u64, count: u64) -> Cloud {
+        let cloud = Cloud::alone(empty(seed), "/cache".into());
+        cloud.prepare(&Control::default(), "north", None).await.unwrap();
+        for since_slot in 0..count {
+            let author = Author { key: KeyId::default(), action: crate::api::Action::Change };
+            let request = cellsync_protocol::Digest::of_value(&since_slot);
+            let batch = Batch::new(Changes::default(), None).unwrap();
+            let write = Write::Change(Ticket { request, since_slot, author }, batch);
+            cloud.region("north").write(write).await.unwrap();
+        }
+        cloud
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_interrupted_backup_is_no_store_and_goes_on_from_where_it_stopped() {
+        let (cloud, to, copied) = (written(1, 400).await, empty(2), AtomicU64::new(0));
+        let halfway = Notify::new();
+        let count = |_| {
+            if copied.fetch_add(1, Relaxed) == 200 {
+                halfway.notify_one();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = halfway.notified() => {}
+            _ = back_up(&cloud.context, &to, &count) => panic!("it was not interrupted"),
+        }
+        assert!(check_not_unfinished(&to.store).await.is_err());
+        let other = back_up(&written(3, 400).await.context, &to, &|_| ()).await;
+        assert!(other.unwrap_err().to_string().contains("another store"));
+
+        back_up(&cloud.context, &to, &count).await.unwrap();
+        check_not_unfinished(&to.store).await.unwrap();
+        let verified = Cloud::alone(to, "/cache".into()).verify().await.unwrap();
+        assert_eq!((verified.slots, verified.faults), (401, Vec::<String>::new()));
+        assert!(copied.load(Relaxed) < 420);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_outlasts_minutes_of_throttling_but_not_of_other_failures() {
+        for (answer, outlasts) in [("<Code>SlowDown</Code>", true), ("connection refused", false)] {
+            let end = tokio::time::Instant::now() + Duration::from_secs(180);
+            let call = || async move {
+                let error = object_store::Error::Generic { store: "S3", source: answer.into() };
+                if tokio::time::Instant::now() < end { Err(error.into()) } else { Ok(()) }
+            };
+            assert_eq!(patiently(call).await.is_ok(), outlasts);
+        }
+    }
+}

@@ -113,20 +113,29 @@ async fn a_lost_store_that_is_damaged_or_is_not_the_lost_one_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_capture_that_was_deleted_stays_so_when_its_tablet_sends_it_again() {
+async fn a_capture_that_was_deleted_stays_so_whenever_its_tablet_sends_it_again() {
+    for sends_first in [false, true] {
+        sending_again(sends_first).await;
+    }
+}
+
+async fn sending_again(sends_first: bool) {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;
     let tablet = Tablet::enroll(&node, "t", "north").await;
     let backup = lost.backup();
     let frames = [
         Tablet::frame((1, 1), None, &[add("gone"), add("reused"), add("kept")]),
-        Tablet::frame((1, 4), None, &[add("reused")]),
+        Tablet::frame((1, 4), None, &[add("reused"), delete("kept"), add("kept")]),
     ];
     tablet.upload(&node, &[], &frames[..1]).await;
     node.ok(CHANGE, json!({"delete": ["t/gone", "t/reused"]})).await;
     tablet.upload(&node, &[], &frames[1..]).await;
 
     let restored = backup.start_idle().await;
+    if sends_first {
+        tablet.upload(&restored, &[], &frames).await;
+    }
     restore(&restored, &lost, false).await.unwrap();
     tablet.upload(&restored, &[], &frames).await;
     assert_eq!(present(&restored, "t%2Fgone t%2Freused t%2Fkept").await, "t%2Freused t%2Fkept");

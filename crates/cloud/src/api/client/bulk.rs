@@ -1,17 +1,19 @@
 //! Whole regions in and out.
 
 use std::io::Write;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use reqwest::{Method, Response, StatusCode};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{PATIENCE, Result, decode, region_path};
 use crate::api::*;
 
-/// How often in a row a bundle is resumed without getting any further.
-const FRUITLESS_RESUMES: u32 = 3;
+/// How often in a row a bundle is resumed without getting any further. The first pause is a
+/// second, and each is twice the last.
+const FRUITLESS_RESUMES: u32 = 4;
 
 impl Client {
     /// Sends one finished [`ImportPart`](crate::ImportPart), unless the cloud has it from an
@@ -62,9 +64,10 @@ impl Client {
                 outcome => return outcome,
             };
             fruitless = if written > before { 0 } else { fruitless + 1 };
-            let Some(version) = version.filter(|_| fruitless < FRUITLESS_RESUMES) else {
+            let Some(version) = version.filter(|_| fruitless <= FRUITLESS_RESUMES) else {
                 return Err(cut);
             };
+            sleep(Duration::from_secs((1 << fruitless) / 2)).await;
             let rest = format!("{path}?version={version}&offset={written}");
             response = self.send(Method::GET, &rest, Bytes::new()).await?;
             // A 0.1.0 node would start from the beginning.

@@ -63,6 +63,9 @@ pub enum ClientError {
     /// What answered is not a cellsync cloud.
     #[error("the answer is not from a cellsync cloud: {0}")]
     Foreign(#[from] serde_json::Error),
+    /// The node's release lacks the call.
+    #[error("the node that answered runs 0.1.0, which can't {0}: upgrade it, and try again")]
+    Outdated(&'static str),
     /// A download ended before the cloud had sent all of it.
     #[error("the download broke off: the node or its store failed, or the connection was cut")]
     Cut,

@@ -12,7 +12,7 @@ use crate::api::{Carried, Changes};
 use crate::audit::Author;
 use crate::control::{Control, Edit};
 use crate::node::Cloud;
-use crate::region::{Batch, Region, Replay, Ticket, Write};
+use crate::region::{Batch, Checked, LoggedRun, Region, Replay, Ticket, Upload, Write};
 use crate::{Error, Result};
 
 /// What can't be read of a lost store.
@@ -72,7 +72,7 @@ impl Cloud {
         for (region, plan, replay) in plans {
             carried.deletes += plan.deletes.len() as u64;
             carried.rollbacks += u64::from(plan.rollback.is_some());
-            carried.deleted_regions += u64::from(plan.deletes_region);
+            carried.deleted_regions += u64::from(plan.region_deleted.is_some());
             self.follow_plan(&control, region, plan, &replay, author, &mut faults).await?;
         }
         Ok(Carried { faults: faults.found, ..carried })
@@ -112,7 +112,7 @@ impl Cloud {
         let mut plan = sequel.plan();
         if !control.regions.contains(region) || control.collection().is_none() {
             // It has no records but those that tablets send again.
-            (plan.deletes_region, plan.rollback) = (false, None);
+            (plan.region_deleted, plan.rollback) = (None, None);
             plan.deletes.retain(|_, _| !plan.uploads.is_empty());
         }
         if let Some(to) = plan.rollback
@@ -137,16 +137,7 @@ impl Cloud {
         faults: &mut Faults,
     ) -> Result<()> {
         let log = self.region(region);
-        let head = log.head().await?;
-        let ticket = Ticket { request: plan.history, since_slot: head.slot, author };
-        if plan.deletes_region {
-            self.require_current_format().await?;
-            // The lost history has checked that every held capture was acknowledged.
-            let deleted =
-                log.submit(Write::Delete { ticket, captures: head.state.captures }).await?;
-            let busy = || Error::Unavailable(format!("{region} is being written to"));
-            deleted.version.ok_or_else(busy)?;
-        }
+        let ticket = Ticket { request: plan.history, since_slot: log.head().await?.slot, author };
         if let Some(to) = plan.rollback {
             self.roll_back(control, region, ticket, to).await?;
         }
@@ -156,16 +147,68 @@ impl Cloud {
         if !plan.uploads.is_empty() {
             self.prepare(control, region, None).await?;
         }
-        let space = &self.vectors(control)?.space;
-        for (slot, devices) in plan.uploads {
-            // In the lost order, as a tablet may have used a deleted key again.
-            let version = lost.region.log().read(slot, slot).await?[0].entry.version;
-            let due = plan.deletes.extract_if(.., |_, deleted| *deleted <= version);
-            delete(&log, ticket, due.map(|(id, _)| id).collect()).await?;
-            let copied = lost.copy_uploads(slot, &devices, &log, space).await;
-            faults.check(&format!("the uploads to {region}"), copied)?;
+        for (slot, devices) in std::mem::take(&mut plan.uploads) {
+            let runs = lost.runs_of(&devices, slot).await;
+            for run in faults.check(&format!("the uploads to {region}"), runs)?.unwrap_or_default()
+            {
+                self.delete_region_if_due(&log, &mut plan, run.version, ticket).await?;
+                self.upload_again(control, &log, &mut plan, run, ticket).await?;
+            }
         }
+        self.delete_region_if_due(&log, &mut plan, u64::MAX, ticket).await?;
         delete(&log, ticket, plan.deletes.into_keys().collect()).await
+    }
+
+    /// Deletes the region if the lost history had done so by `version`.
+    async fn delete_region_if_due(
+        &self,
+        log: &Arc<Region>,
+        plan: &mut Plan,
+        version: u64,
+        ticket: Ticket,
+    ) -> Result<()> {
+        let Some(deleted) = plan.region_deleted.take_if(|deleted| *deleted <= version) else {
+            return Ok(());
+        };
+        // First, because any write brings a deleted region back.
+        let earlier = plan.deletes.extract_if(.., |_, version| *version < deleted);
+        delete(log, ticket, earlier.map(|(id, _)| id).collect()).await?;
+        self.require_current_format().await?;
+        // The lost history has checked that every held capture was acknowledged.
+        let head = log.head().await?;
+        let (ticket, captures) = (Ticket { since_slot: head.slot, ..ticket }, head.state.captures);
+        let busy =
+            || Error::Unavailable("a region that is to be deleted is being written to".into());
+        log.submit(Write::Delete { ticket, captures }).await?.version.map(drop).ok_or_else(busy)
+    }
+
+    /// Logs a lost upload. Where it uses a deleted key again, the delete has to come before it, and
+    /// is dropped if the tablet has sent the new capture already.
+    async fn upload_again(
+        &self,
+        control: &Control,
+        log: &Arc<Region>,
+        plan: &mut Plan,
+        LoggedRun { device, stream, version, frames, writes }: LoggedRun,
+        ticket: Ticket,
+    ) -> Result<()> {
+        let logged = log.marks(log.head().await?, &device, &[stream]).await?[0];
+        let (mut due, mut deleted_here) = (Vec::new(), BTreeSet::new());
+        for (seq, id, is_add) in writes {
+            if !is_add {
+                plan.deletes.entry(id.clone()).or_insert(version + 1);
+                deleted_here.insert(id);
+            } else if let Some(&deleted) = plan.deletes.get(&id)
+                && deleted <= version + u64::from(deleted_here.contains(&id))
+            {
+                plan.deletes.remove(&id);
+                due.extend((seq > logged).then_some(id));
+            }
+        }
+        delete(log, ticket, due).await?;
+        let vectors = self.vectors(control)?;
+        let (checked, _) = Checked::new(&device, frames, &vectors.collection, &vectors.space)?;
+        log.upload(Upload::Inline(checked), &[]).await.map(drop)
     }
 }
 

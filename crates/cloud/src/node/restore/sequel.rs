@@ -19,7 +19,10 @@ pub(super) struct Sequel {
     settings: Option<RegionSettings>,
     /// The back office's deletes, rollbacks and deletions of the region, in order, with their versions.
     removals: Vec<(u64, Change)>,
-    device_deletes: BTreeSet<String>,
+    /// Each id that a device deleted, with the last version that did.
+    device_deletes: BTreeMap<String, u64>,
+    /// Whether the restored store has been written to, so that tablets may have sent some of it again.
+    has_diverged: bool,
     /// By device, the slots that have its uploads.
     uploads: BTreeMap<String, Vec<u64>>,
 }
@@ -30,10 +33,11 @@ pub(super) struct Plan {
     /// It goes into each write's request id, so that a second restore doesn't do it all again.
     pub history: Digest,
     pub settings: Option<RegionSettings>,
-    pub deletes_region: bool,
+    /// The lost version that last deleted the region.
+    pub region_deleted: Option<u64>,
     /// A version from before the backup that the region went back to.
     pub rollback: Option<u64>,
-    /// Each id, with the lost version that deleted it.
+    /// Each id, with the lost version that last deleted it.
     pub deletes: BTreeMap<String, u64>,
     /// By lost slot, the devices whose uploads are logged again. A tablet would send those itself,
     /// but after the deletes, and so bring back a capture that the back office has deleted.
@@ -55,7 +59,8 @@ impl Sequel {
             captures: Some(head.state.mode),
             keep_captures: Some(head.state.keep_captures),
         };
-        let is_untouched = own_head.slot <= *slot && !head.state.is_deleted();
+        self.has_diverged = own_head.slot > *slot;
+        let is_untouched = !self.has_diverged && !head.state.is_deleted();
         self.settings =
             Some(settings(&head)).filter(|&lost| is_untouched && lost != settings(&own_head));
         self.history = head.digest;
@@ -84,7 +89,7 @@ impl Sequel {
                 Change::Delete(_) | Change::Rollback { .. } | Change::Clear => {
                     self.removals.push((version, change));
                 }
-                Change::DeviceDelete(id) => _ = self.device_deletes.insert(id),
+                Change::DeviceDelete(id) => _ = self.device_deletes.insert(id, version),
                 Change::Logged { device, .. } => self.uploads.entry(device).or_default().push(slot),
                 _ => {}
             }
@@ -94,28 +99,27 @@ impl Sequel {
     /// Leaves out the removals that a later rollback undid.
     pub fn plan(mut self) -> Plan {
         let mut plan = Plan { history: self.history, settings: self.settings, ..Plan::default() };
+        let owner = |id: &str| split_capture_id(id).map(|(device, _)| device.to_owned());
         for (version, change) in self.removals.into_iter().rev() {
             match change {
                 _ if plan.rollback.is_some_and(|to| version > to) => {}
+                // Deleting the region ends its records, but not the captures that tablets hold.
+                Change::Delete(id) if plan.region_deleted.is_some() && owner(&id).is_none() => {}
                 Change::Delete(id) => _ = plan.deletes.entry(id).or_insert(version),
                 Change::Rollback { to } => plan.rollback = Some(to),
-                _ => {
-                    (plan.deletes_region, plan.rollback) = (true, None);
-                    self.uploads.values_mut().for_each(Vec::clear);
-                    break;
-                }
+                _ => _ = plan.region_deleted.get_or_insert(version),
             }
         }
         // A rollback to a later version undid only writes that are lost anyway.
-        plan.rollback.take_if(|to| *to >= self.common_version);
+        plan.rollback.take_if(|to| *to >= self.common_version || plan.region_deleted.is_some());
 
-        let owner = |id: &str| split_capture_id(id).map(|(device, _)| device.to_owned());
-        let owners = BTreeSet::from_iter(plan.deletes.keys().filter_map(|id| owner(id)));
-        self.uploads.retain(|device, slots| owners.contains(device) && !slots.is_empty());
-        for id in self.device_deletes {
-            if owner(&id).is_none_or(|device| !self.uploads.contains_key(&device)) {
-                plan.deletes.entry(id).or_insert(u64::MAX);
-            }
+        let resent = self.device_deletes.keys().filter(|_| self.has_diverged);
+        let owners =
+            BTreeSet::from_iter(plan.deletes.keys().chain(resent).filter_map(|id| owner(id)));
+        self.uploads.retain(|device, _| owners.contains(device));
+        for (id, version) in self.device_deletes {
+            let last = plan.deletes.entry(id).or_default();
+            *last = version.max(*last);
         }
         for (device, slots) in self.uploads {
             for slot in slots {

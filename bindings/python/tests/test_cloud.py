@@ -1,0 +1,95 @@
+"""The back office's calls, against a real cloud."""
+
+import socket
+import socketserver
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import numpy as np
+import pytest
+from numpy.typing import NDArray
+
+import cellsync
+from cellsync.cloud import Cloud
+
+Floats = NDArray[np.float32]
+
+
+@pytest.fixture
+def cutting_proxy(cloud: Cloud) -> Iterator[Cloud]:
+    """A client whose replies all end, as if whole, after 2,000 bytes."""
+    node = urlsplit(cloud.url)
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self) -> None:
+            head = b"".join(iter(self.rfile.readline, b"\r\n"))
+            with socket.create_connection((node.hostname, node.port or 0)) as upstream:
+                upstream.sendall(head.replace(b"HTTP/1.1", b"HTTP/1.0", 1) + b"\r\n")
+                with upstream.makefile("rb") as reply:
+                    self.wfile.write(reply.read(2000))
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield Cloud(f"http://127.0.0.1:{server.server_address[1]}")
+        server.shutdown()
+
+
+def test_the_promote_job_skips_a_deleted_capture(
+    cloud: Cloud, tmp_path: Path, vectors: Floats
+) -> None:
+    cloud.set_collection(16)
+    cloud.set_default_captures("hold")
+    token = cloud.enroll("t", "north")
+    with cellsync.Device.open(tmp_path / "t", cloud=cloud.url, token=token) as device:
+        kept, deleted = device.add(vectors[:2])
+        device.sync()
+        (page,) = cloud.captures("north")
+        device.delete([deleted])
+        device.sync()
+    assert all(capture.time is not None for capture in page.captures)
+    assert cloud.promote("north", (capture.id for capture in page.captures))[1:] == (
+        [kept],
+        [deleted],
+    )
+
+    cloud.revoke("t", wipe=True)
+    assert cloud.device("t")["condition"] == "revoked"
+    with pytest.raises(cellsync.ConflictError, match="not acknowledged"):
+        cloud.delete_region("north")
+    cloud.ack("north", page.next)
+    cloud.delete_region("north")
+    with pytest.raises(cellsync.NotFoundError):
+        cloud.delete("north", kept)
+
+
+def test_a_patch_is_rolled_back_and_the_audit_names_the_key(cloud: Cloud, vectors: Floats) -> None:
+    version = cloud.upsert("north", ["a"], vectors[:1], [{"n": 1}])
+    job = Cloud(key=cloud.create_key("job"))
+    job.patch("north", ["a"], [{"n": np.int64(2)}])
+    assert cloud.record("north", "a").payload == {"n": 2}
+    job.rollback("north", version)
+    assert cloud.record("north", "a").payload == {"n": 1}
+
+    cloud.revoke_key("job")
+    assert [key["name"] for key in cloud.list_keys()] == [None]
+    entries = [entry for page in cloud.audit() for entry in page.entries]
+    assert [entry["action"] for entry in entries if entry["key"] == "job"] == ["change", "rollback"]
+
+
+def test_an_export_that_breaks_off_fails_and_a_bundle_goes_on(
+    cloud: Cloud, cutting_proxy: Cloud, tmp_path: Path, vectors: Floats
+) -> None:
+    cloud.upsert("north", map(str, range(len(vectors))), vectors)
+    with pytest.raises(cellsync.CloudError, match="broke off"):
+        cutting_proxy.export("north", tmp_path / "cut")
+    assert not (tmp_path / "cut").exists()
+    cloud.export("north", tmp_path / "all")
+    assert len((tmp_path / "all").read_text().splitlines()) == len(vectors)
+
+    cutting_proxy.bundle("north", tmp_path / "resumed")
+    cloud.bundle("north", tmp_path / "direct")
+    direct = (tmp_path / "direct").read_bytes()
+    assert len(direct) > 2000
+    assert (tmp_path / "resumed").read_bytes() == direct

@@ -1,0 +1,41 @@
+//! Downloads through a proxy that passes a body that broke off on as a whole one, as nginx does.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use crate::harness::{Site, npy, vectors};
+
+/// Starts a proxy that speaks HTTP/1.0 to the cloud, and ends each reply after `limit` bytes.
+fn cutting_proxy(site: &Site, limit: u64) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let cloud = site.cloud().url.replace("http://", "");
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let lines = BufReader::new(&client).lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\r\n");
+            let mut node = TcpStream::connect(&cloud).unwrap();
+            write!(node, "{}\r\n\r\n", head.replacen("HTTP/1.1", "HTTP/1.0", 1)).unwrap();
+            std::io::copy(&mut node.take(limit), &mut client).unwrap();
+        }
+    });
+    url
+}
+
+#[test]
+fn an_export_that_breaks_off_fails_and_a_bundle_goes_on() {
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(2000, 1)));
+    site.run("import --region north rows.npy");
+    let (whole, cutting) = (cutting_proxy(&site, u64::MAX), cutting_proxy(&site, 5000));
+    let read = |name| std::fs::read(site.path(name)).unwrap();
+
+    site.refuses(&format!("export --region north cut --url {cutting}"), &["broke off"]);
+    assert!(!site.path("cut").exists());
+    site.run(&format!("export --region north all --url {whole}"));
+    assert_eq!(String::from_utf8(read("all")).unwrap().lines().count(), 2000);
+
+    site.run(&format!("bundle --region north resumed --url {cutting}"));
+    site.run("bundle --region north direct");
+    assert!(read("direct").len() > 15_000 && read("resumed") == read("direct"));
+}

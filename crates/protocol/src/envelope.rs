@@ -3,18 +3,16 @@
 //! Bodies are postcard, and integers in the wrapper are little-endian. Nothing else passes for a
 //! message, so a login page that answers 200 confirms nothing.
 
+use cellsync_codec::envelope::Envelope;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::Framing;
 
 /// The version of the protocol.
 pub const FORMAT: u8 = 1;
 /// The bytes that [`sealed_len`] needs.
-pub const HEADER_BYTES: usize = 10;
-/// Its tag is the format and the kind.
-const FRAMING: Framing<2, 8> =
-    Framing { magic: *b"CSYN", checksum: |bytes| xxh3_64(bytes).to_le_bytes() };
+pub const HEADER_BYTES: usize = ENVELOPE.header_bytes();
+const ENVELOPE: Envelope<6, 8> = Envelope::PLAIN;
+const MAGIC: [u8; 4] = *b"CSYN";
 
 /// Which message an envelope holds. The numbers are part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,28 +72,33 @@ pub enum WireError {
 
 /// Encodes a message, which must be under 4 GiB.
 pub fn seal<M: Message>(message: &M) -> Vec<u8> {
-    FRAMING.seal([FORMAT, M::KIND as u8], message).0
+    let ([a, b, c, d], mut bytes) = (MAGIC, Vec::new());
+    ENVELOPE.seal_onto(&mut bytes, [a, b, c, d, FORMAT, M::KIND as u8], message, checksum);
+    bytes
 }
 
 /// The whole length of the envelope that `bytes` start with.
 pub fn sealed_len(bytes: &[u8]) -> Result<usize, WireError> {
-    header(bytes).map(|(_, len)| len)
+    if !bytes.starts_with(&MAGIC[..bytes.len().min(MAGIC.len())]) {
+        return Err(WireError::Foreign);
+    }
+    let ([.., format, _], len) = ENVELOPE.header(bytes).ok_or(WireError::Cut)?;
+    if format == FORMAT { Ok(len) } else { Err(WireError::Format(format)) }
 }
 
 /// Checks that `bytes` are one whole envelope, and returns its kind's number and its body.
 pub fn unseal(bytes: &[u8]) -> Result<(u8, &[u8]), WireError> {
-    let (kind, len) = header(bytes)?;
-    if bytes.len() > len {
+    let len = sealed_len(bytes)?;
+    let parts = ENVELOPE.split(bytes).ok_or(WireError::Cut)?;
+    if bytes.len() > len || parts.checksum != checksum(parts.covered) {
         return Err(WireError::Damaged);
     }
-    Ok((kind, FRAMING.body(bytes)?.0))
+    let [.., kind] = parts.tag;
+    Ok((kind, parts.body))
 }
 
-fn header(bytes: &[u8]) -> Result<(u8, usize), WireError> {
-    match FRAMING.header(bytes)? {
-        ([FORMAT, kind], len) => Ok((kind, len)),
-        ([format, _], _) => Err(WireError::Format(format)),
-    }
+fn checksum(covered: &[u8]) -> [u8; 8] {
+    xxh3_64(covered).to_le_bytes()
 }
 
 /// Decodes the one message that `bytes` hold.

@@ -10,7 +10,6 @@ mod envelope;
 mod features;
 mod fetch;
 mod floats;
-mod framing;
 mod manifest;
 mod moves;
 mod pack;
@@ -33,7 +32,6 @@ pub use fetch::{
     Resource, Table, records_name,
 };
 pub use floats::PackedVectors;
-pub use framing::Framing;
 pub use manifest::{CellState, Digest, Held, Manifest, content_digest};
 pub use moves::{MoveReader, Moves};
 pub use pack::{Anchor, CellDelta, Pack};

@@ -15,6 +15,14 @@ use serde_json::json;
 
 use crate::rig::*;
 
+/// Callers share a read only if it takes some time.
+const STORE_LATENCY: std::time::Duration = std::time::Duration::from_millis(20);
+
+/// How many reads of the store a node has made.
+async fn reads(node: &Member) -> f64 {
+    node.metric(r#"cellsync_store_call_seconds_count{kind="get"}"#).await
+}
+
 /// The step that a device is told to take from `poll`, which is then moved on as if it had.
 pub async fn step(tablet: &Tablet, node: &Member, poll: &mut Poll) -> Step {
     let Next::Step(step) = tablet.poll(node, poll).await.unwrap().next else { panic!("no step") };
@@ -97,6 +105,40 @@ async fn records_are_served_only_under_their_own_name() {
         assert_eq!(answer.status(), status);
         assert_eq!(*answer.body() == fetch(&resource).await, status == 200);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shift_change_reads_the_store_seldom_even_on_a_node_that_has_just_taken_over() {
+    const TABLETS: usize = 130;
+    let cluster = Cluster::new(Tuning::default());
+    let (first, mut fleet) = (cluster.start_idle().await, Vec::new());
+    for number in 0..TABLETS {
+        first.upsert("north", &[&number.to_string()]).await;
+        let (tablet, mut poll) =
+            (Tablet::enroll(&first, &format!("t{number}"), "north").await, Poll::default());
+        tablet.capture(&first, 1).await;
+        step(&tablet, &first, &mut poll).await;
+        fleet.push((tablet, poll));
+    }
+    first.ok("POST /v1/retrain", json!(null)).await;
+    first.upsert("north", &["last"]).await;
+    first.region("north").await;
+
+    let node = &cluster.start_idle().await;
+    *node.link.read_delay.lock() = STORE_LATENCY;
+    let before = reads(node).await;
+    let catch_up = async |(tablet, mut poll): (Tablet, Poll)| {
+        while let Next::Step(step) = tablet.poll(node, &poll).await.unwrap().next {
+            let Route::Pack { digest, .. } = step.route else { panic!("{step:?}") };
+            let line = format!("GET {}", routes::pack("north", digest));
+            assert_eq!(node.with_key(&tablet.token).send_bytes(&line, ()).await.status(), 200);
+            (poll.holds, poll.receipts_through) = (Some(step.target.held()), step.target.version);
+        }
+    };
+    futures::future::join_all(fleet.into_iter().map(catch_up)).await;
+    let reads = reads(node).await - before;
+    assert!(reads < TABLETS as f64, "{reads} reads");
+    println!("READS {reads}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use super::step;
+use super::{STORE_LATENCY, reads, step};
 use crate::rig::*;
 
 /// A tablet that is in step, and what it last heard.
@@ -118,4 +118,28 @@ async fn new_settings_end_a_hold_and_keep_the_next_from_beginning() {
         assert!(began.elapsed() < seconds(3) && replies[0] == replies[1]);
         assert_ne!(std::mem::replace(&mut idle.settings, replies[0].settings_tag()), idle.settings);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_holds_cost_the_store_no_more_than_a_few() {
+    let reads_for = async |tablets: usize| {
+        let node = Cluster::lone().await;
+        node.upsert("north", &["a"]).await;
+        let mut fleet = Vec::new();
+        for number in 0..tablets {
+            fleet.push(Idle::new(&node, &format!("t{number}")).await);
+        }
+        *node.link.read_delay.lock() = STORE_LATENCY;
+        let before = reads(&node).await;
+        let held = Vec::from_iter(fleet.iter().map(|idle| idle.hold(&node, 19)));
+        wait(10).await;
+        node.upsert("north", &["b"]).await;
+        for held in held {
+            assert!(matches!(message(&held.await.unwrap()).unwrap().next, Next::Step(_)));
+        }
+        reads(&node).await - before
+    };
+    let (few, many) = (reads_for(3).await, reads_for(300).await);
+    println!("READS {few} {many}");
+    assert!(few > 0.0 && many <= 2.0 * few, "{few} and {many} reads");
 }

@@ -1,7 +1,7 @@
 //! What became of a device's own writes.
 //!
 //! A pack can't tell: it is shared by a region's devices, held captures are in none, and merging
-//! erases a record that came and went. So the cloud keeps a ledger for each device, in log order.
+//! erases a record that came and went. So the cloud keeps receipts for each device, in log order.
 //! A receipt belongs to the version that its write made. One whose write made no version, a held
 //! capture's, belongs to the next.
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Position;
 use crate::envelope::message;
 
-/// One line of a device's ledger.
+/// What became of some of a device's writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Receipt {
     /// A stream's writes that no earlier receipt covered, up to this one, are in the log. Its

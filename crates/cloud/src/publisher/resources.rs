@@ -87,7 +87,7 @@ impl Publication {
 
     async fn receipts(&self, device: &str, after: u64, through: u64) -> Result<Bytes> {
         let read = |snapshot: super::publish::Latest| async move {
-            // Below the links' floor, the ledger may have been condensed.
+            // Below the links' floor, the receipts may have been condensed.
             let is_kept = (snapshot.versions_from..=snapshot.manifest.version).contains(&through);
             if !is_kept {
                 return Ok(None);

@@ -138,7 +138,6 @@ async fn a_shift_change_reads_the_store_seldom_even_on_a_node_that_has_just_take
     futures::future::join_all(fleet.into_iter().map(catch_up)).await;
     let reads = reads(node).await - before;
     assert!(reads < TABLETS as f64, "{reads} reads");
-    println!("READS {reads}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,6 +7,7 @@
 mod blobs;
 mod cache;
 mod run;
+mod scan;
 mod spill;
 mod tree;
 mod writer;
@@ -17,8 +18,9 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::blobs::{BlobId, Blobs, Extent};
 pub(super) use self::cache::Cache;
 pub(super) use self::run::{RunWriter, SortedRun};
+pub(super) use self::scan::Scan;
 pub(super) use self::spill::{Chunk, Spill};
-pub(super) use self::tree::{Edits, Entry, Scan, Tree};
+pub(super) use self::tree::{Edits, Entry, Tree};
 pub(super) use self::writer::BlobWriter;
 use crate::{Error, Result};
 

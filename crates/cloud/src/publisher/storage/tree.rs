@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::run::Block;
+use super::scan::{PairScan, Scan};
 use super::{BlobId, BlobWriter, Blobs, RunWriter, SortedRun};
 use crate::Result;
 
@@ -96,14 +97,12 @@ impl Tree {
 
     /// Reads the entries from `start` on, about `bytes` at a time.
     pub fn scan(&self, start: u128, bytes: usize) -> Scan {
-        Scan { runs: self.runs.clone(), start: Some(start), last: u128::MAX, bytes }
+        Scan::new(self.runs.clone(), start, bytes)
     }
 
     /// Reads it and `other` side by side, about `bytes` at a time.
     pub fn scan_beside(&self, other: &Tree, bytes: usize) -> PairScan {
-        let runs = [self.runs(), other.runs()].concat();
-        let both = Scan { runs, start: Some(0), last: u128::MAX, bytes };
-        PairScan { trees: [self.clone(), other.clone()], both }
+        PairScan::new([self.clone(), other.clone()], bytes)
     }
 
     /// Cuts all keys into rising ranges, of which each starts where a block of some run does.
@@ -226,7 +225,7 @@ impl Tree {
     ) -> Result<Option<SortedRun>> {
         let blobs = writer.blobs().clone();
         let (runs, bytes) = (self.runs[kept..].to_vec(), blobs.tuning.blob_bytes);
-        let mut scan = Scan { runs, start: Some(self.floor), last: u128::MAX, bytes };
+        let mut scan = Scan::new(runs, self.floor, bytes);
         let mut merged = RunWriter::default();
         while let Some(mut entries) = scan.next_with_tombstones(&blobs).await? {
             let later = scan.start.map(|next| edits.split_off(&next)).unwrap_or_default();
@@ -251,88 +250,12 @@ impl SortedRun {
     }
 }
 
-/// Reads a tree in order, in bounded memory.
-pub struct Scan {
-    runs: Vec<SortedRun>,
-    /// None at the end.
-    start: Option<u128>,
-    last: u128,
-    bytes: usize,
-}
-
-impl Scan {
-    /// The same, but only the keys below `end`.
-    pub fn before(self, end: u128) -> Scan {
-        Scan { start: self.start.filter(|&start| start < end), last: end.saturating_sub(1), ..self }
-    }
-
-    /// The next entries, which may be none even before the end.
-    pub async fn next(&mut self, blobs: &Blobs) -> Result<Option<Vec<Entry>>> {
-        Ok(self.next_with_tombstones(blobs).await?.map(live))
-    }
-
-    async fn next_with_tombstones(
-        &mut self,
-        blobs: &Blobs,
-    ) -> Result<Option<Vec<(u128, Option<Bytes>)>>> {
-        let Some(range) = self.next_range(blobs).await? else { return Ok(None) };
-        select(blobs, &self.runs, vec![range]).await.map(Some)
-    }
-
-    /// The next keys whose blocks fit.
-    async fn next_range(&mut self, blobs: &Blobs) -> Result<Option<RangeInclusive<u128>>> {
-        let Some(start) = self.start else { return Ok(None) };
-        let mut ahead = Vec::new();
-        for blocks in indexes(blobs, &self.runs).await? {
-            let later = &blocks[blocks.partition_point(|block| block.first <= start)..];
-            ahead.extend_from_slice(&later[..later.len().min(fitting(later, self.bytes) + 1)]);
-        }
-        ahead.sort_by_key(|block| block.first);
-        let next = ahead.get(fitting(&ahead, self.bytes)).map(|block| block.first);
-        let next = next.filter(|&next| next <= self.last);
-        self.start = next;
-        Ok(Some(start..=next.map_or(self.last, |next| next - 1)))
-    }
-}
-
-/// Reads two trees in order, in bounded memory.
-pub struct PairScan {
-    trees: [Tree; 2],
-    both: Scan,
-}
-
-impl PairScan {
-    /// The next keys that either has, with their values in each.
-    pub async fn next(
-        &mut self,
-        blobs: &Blobs,
-    ) -> Result<Option<BTreeMap<u128, [Option<Bytes>; 2]>>> {
-        let Some(range) = self.both.next_range(blobs).await? else { return Ok(None) };
-        let mut pairs = BTreeMap::<u128, [Option<Bytes>; 2]>::new();
-        for (side, tree) in self.trees.iter().enumerate() {
-            for (key, value) in tree.read(blobs, vec![range.clone()]).await? {
-                pairs.entry(key).or_default()[side] = Some(value);
-            }
-        }
-        Ok(Some(pairs))
-    }
-}
-
-/// How many of the first blocks fit in `bytes`.
-fn fitting(blocks: &[Block], bytes: usize) -> usize {
-    let take = |room: &mut usize, block: &Block| {
-        *room = room.checked_sub(block.extent.len as usize)?;
-        Some(())
-    };
-    blocks.iter().scan(bytes, take).count()
-}
-
-async fn indexes(blobs: &Blobs, runs: &[SortedRun]) -> Result<Vec<Arc<[Block]>>> {
+pub(super) async fn indexes(blobs: &Blobs, runs: &[SortedRun]) -> Result<Vec<Arc<[Block]>>> {
     try_join_all(runs.iter().map(|run| run.blocks(blobs))).await
 }
 
 /// The newest entry of `runs` for each key in `ranges`.
-async fn select(
+pub(super) async fn select(
     blobs: &Blobs,
     runs: &[SortedRun],
     ranges: Vec<RangeInclusive<u128>>,
@@ -383,6 +306,6 @@ fn newest_of_each(mut entries: Vec<(u128, Option<Bytes>)>) -> Vec<(u128, Option<
     entries
 }
 
-fn live(entries: Vec<(u128, Option<Bytes>)>) -> Vec<Entry> {
+pub(super) fn live(entries: Vec<(u128, Option<Bytes>)>) -> Vec<Entry> {
     entries.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
 }

@@ -42,7 +42,7 @@ struct Model {
     records: BTreeMap<String, RawRecord>,
     versions: BTreeMap<u64, BTreeMap<String, RawRecord>>,
     /// Each device's receipts, with their versions.
-    ledgers: BTreeMap<String, Vec<(u64, Receipt)>>,
+    receipts: BTreeMap<String, Vec<(u64, Receipt)>>,
 }
 
 #[async_trait::async_trait]
@@ -75,7 +75,7 @@ impl Model {
                 }
                 Change::Logged { device, upto, shared } => {
                     let receipt = Receipt::Logged { upto, shared };
-                    self.ledgers.entry(device).or_default().push((version, receipt));
+                    self.receipts.entry(device).or_default().push((version, receipt));
                 }
                 _ => {}
             }
@@ -103,9 +103,9 @@ impl Model {
     }
 
     fn touch(&mut self, id: &str, version: u64) {
-        let ledger = id.split_once('/').and_then(|(device, _)| self.ledgers.get_mut(device));
-        if let Some(ledger) = ledger {
-            ledger.push((version, Receipt::Touched(Key::of(id))));
+        let receipts = id.split_once('/').and_then(|(device, _)| self.receipts.get_mut(device));
+        if let Some(receipts) = receipts {
+            receipts.push((version, Receipt::Touched(Key::of(id))));
         }
     }
 }
@@ -305,8 +305,8 @@ impl Tablet {
             view.snapshot.anchors().decode(record.code, &mut held_point).unwrap();
             assert!(space.distance(&given_point, &held_point) < 0.01);
         }
-        let ledger = model.ledgers.get(&self.name).into_iter().flatten();
-        let due: Vec<_> = ledger.filter(|line| line.0 <= version).map(|line| line.1).collect();
+        let receipts = model.receipts.get(&self.name).into_iter().flatten();
+        let due: Vec<_> = receipts.filter(|line| line.0 <= version).map(|line| line.1).collect();
         assert_eq!(meaning(&self.receipts), meaning(&due), "{} at version {version}", self.name);
     }
 }

@@ -140,6 +140,5 @@ async fn many_holds_cost_the_store_no_more_than_a_few() {
         reads(&node).await - before
     };
     let (few, many) = (reads_for(3).await, reads_for(300).await);
-    println!("READS {few} {many}");
     assert!(few > 0.0 && many <= 2.0 * few, "{few} and {many} reads");
 }

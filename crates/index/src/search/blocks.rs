@@ -4,7 +4,7 @@ use cellsync_kernels::signs::{self, Factors, LANES, Run, Sink, lanes};
 use cellsync_kernels::{Isa, prefetch, prefetch_start};
 
 use super::rerank::Candidate;
-use super::scan::Scope;
+use super::scope::Scope;
 use super::workers::Merge;
 use crate::filter::Selection;
 use crate::leaves::{Centroid, CodeTerms, LocalTable, PostingList};

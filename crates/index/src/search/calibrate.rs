@@ -1,7 +1,7 @@
 //! Choosing an index's [`StopRule`] from the index itself.
 //!
 //! A *trial* searches far past any rule, and notes where its top ten turned up. Any rule can then be
-//! judged by arithmetic alone. Half of the trials are stored rows, which are as easy as queries get.
+//! judged by arithmetic alone. A quarter of the trials are stored rows, which are as easy as queries get.
 //! The others ask for a row's *residual*: what sets it apart from its leaf. Their neighbours are
 //! scattered as those of a typed word are, and no real kind of query that we know of is as hard.
 
@@ -18,12 +18,12 @@ use crate::records::Row;
 const K: usize = 10;
 
 /// How many trials a calibration has at most, and how many it runs in a step.
-const TRIALS: usize = 768;
+const TRIALS: usize = 1280;
 const STEP_TRIALS: usize = 16;
 
 /// The share of their top ten that residual trials may miss at the ceiling, and that stored rows may.
 /// Typed queries miss under half as much as residuals do.
-const RESIDUAL_LOSS: f32 = 0.035;
+const RESIDUAL_LOSS: f32 = 0.031;
 const ROW_LOSS: f32 = 0.01;
 
 /// The share of its top ten that a search may expect to miss when it only just stops early.
@@ -78,7 +78,7 @@ impl Trials {
         let centroids = Points::of_centroids(width, homes.into_iter());
         let middle = if rows.is_empty() { Vec::new() } else { kmeans::mean(points.iter()) };
         let query = |(at, row)| {
-            let (point, is_residual) = (points.get(at), at % 2 == 1);
+            let (point, is_residual) = (points.get(at), at % 4 != 0);
             let point = match is_residual {
                 true => residual_query(part, point, centroids.get(at), &middle),
                 false => point.to_vec(),
@@ -156,7 +156,7 @@ fn residual_query(part: Part<'_>, point: &[f32], centroid: &[f32], middle: &[f32
 
 impl Trial {
     fn run(searcher: &mut Searcher, part: Part<'_>, query: &TrialQuery) -> Trial {
-        let share = if query.is_residual { 0.5 } else { 0.1 };
+        let share = if query.is_residual { 0.3 } else { 0.1 };
         let far =
             StopRule { ceiling: (share * part.rows as f32).max(32.0 * FLOOR), tolerance: 0.0 };
         // Trials whose rounds ended at the same budgets would say nothing of those between.

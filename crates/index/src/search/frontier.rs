@@ -44,6 +44,18 @@ impl Frontier {
         self.variances.append(&mut other.variances);
     }
 
+    /// A group's members are the likelier to be hits, the wider it is. Its width is worth less, the
+    /// nearer the search's `edge` comes to the limit: that is the gap between the two, and the variance
+    /// of the groups there.
+    pub fn optimism(query: &PreparedQuery, edge: Option<(f32, f32)>) -> Optimism {
+        const SHARES: [f32; 2] = [0.2, 0.7];
+        if query.metric() == Metric::Dot {
+            return Optimism::Deviation(SHARES[0] * query.squared_length().sqrt());
+        }
+        let share = edge.map(|(gap, variance)| gap / (2.0 * variance)).filter(|it| it.is_finite());
+        Optimism::Variance(share.map_or(SHARES[1], |share| share.clamp(SHARES[0], SHARES[1])))
+    }
+
     /// Replaces `lanes` with those of about the best `count` groups.
     pub fn pick(&mut self, count: usize, by: Optimism, lanes: &mut Vec<u32>) {
         lanes.clear();

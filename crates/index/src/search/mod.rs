@@ -7,10 +7,13 @@
 
 mod blocks;
 mod calibrate;
+mod exhaustive;
 mod frontier;
 mod opened;
+mod own;
 mod rerank;
 mod scan;
+mod scope;
 mod searcher;
 mod stop;
 mod workers;

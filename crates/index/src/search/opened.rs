@@ -5,7 +5,7 @@ use cellsync_kernels::{prefetch, prefetch_start};
 
 use super::blocks::{Block, OpenList};
 use super::frontier::Frontier;
-use super::scan::Scope;
+use super::scope::Scope;
 use super::workers::Merge;
 use crate::leaves::{Leaf, LocalTable, Probe};
 

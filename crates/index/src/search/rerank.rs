@@ -6,10 +6,14 @@ use cellsync_kernels::{prefetch, prefetch_start};
 use rustc_hash::FxHashSet;
 
 use super::Part;
+use super::workers::Workers;
 use crate::records::Row;
 
 /// How many codes are loaded together. Their pages are then looked up together too.
 const WAVE: usize = 16;
+
+/// More rows than this are shared among the cores, in chunks of a quarter as many.
+const SHARED_ROWS: usize = 1024;
 
 /// A row that a scan reported.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +38,7 @@ pub(super) struct Scored {
 pub(super) struct Reranker {
     /// One for each part.
     scorers: Vec<Scorer>,
+    point: Vec<f32>,
     /// The parts and rows that have been scored, or passed over for good.
     seen: FxHashSet<(u32, Row)>,
     /// The best `k` so far, nearest first.
@@ -49,10 +54,8 @@ pub(super) struct Reranker {
 
 impl Reranker {
     pub fn start(&mut self, parts: &[Part<'_>], point: &[f32], k: usize, is_paging: bool) {
-        self.scorers.resize_with(parts.len().max(self.scorers.len()), Scorer::default);
-        for (scorer, part) in self.scorers.iter_mut().zip(parts) {
-            scorer.aim(part.records.anchors(), point);
-        }
+        aim(&mut self.scorers, parts, point);
+        point.clone_into(&mut self.point);
         self.seen.clear();
         self.seen.shrink_to(1024);
         self.best.clear();
@@ -79,6 +82,7 @@ impl Reranker {
         parts: &[Part<'_>],
         candidates: &[Candidate],
         distance: impl Fn(&Candidate) -> f32,
+        workers: &mut Workers,
     ) {
         let (mut queue, limit) = (std::mem::take(&mut self.queue), self.limit());
         let hopeful = candidates.iter().filter(|one| distance(one) < limit);
@@ -95,12 +99,11 @@ impl Reranker {
                 queue.select_nth_unstable_by(rest, |a, b| b.distance.total_cmp(&a.distance));
             }
             batch.clear();
-            batch.extend(queue.drain(rest..).map(|one| (one.part, one.row)).filter(
-                |&(part, row)| {
-                    self.seen.insert((part, row)) && parts[part as usize].records.is_live(row)
-                },
-            ));
-            self.score(parts, &batch);
+            batch.extend(queue.drain(rest..).map(|one| (one.part, one.row)));
+            batch.retain(|&(part, row)| {
+                self.seen.insert((part, row)) & parts[part as usize].records.is_live(row)
+            });
+            self.score(parts, &batch, workers);
             let limit = self.limit();
             queue.retain(|one| one.distance < limit);
             count *= 4;
@@ -109,41 +112,71 @@ impl Reranker {
     }
 
     /// Scores `rows`, each with its part. None may have been scored before.
-    pub fn score(&mut self, parts: &[Part<'_>], rows: &[(u32, Row)]) {
-        let records = |part: u32| parts[part as usize].records;
-        if self.is_paging {
-            fetch_all(rows.iter().filter_map(|&(part, row)| records(part).code(row)), 0);
+    pub fn score(&mut self, parts: &[Part<'_>], rows: &[(u32, Row)], workers: &mut Workers) {
+        let (mut scored, is_paging, limit) = (Vec::new(), self.is_paging, self.limit());
+        if rows.len() <= SHARED_ROWS {
+            score(parts, &mut self.scorers, is_paging, rows, limit, &mut scored);
+        } else {
+            workers.call_helpers();
+            workers.run(rows.chunks(SHARED_ROWS / 4), &mut scored, |rows, scored| {
+                let mut scorers = Vec::new();
+                aim(&mut scorers, parts, &self.point);
+                score(parts, &mut scorers, is_paging, rows, limit, scored);
+            });
         }
-        rows.iter().for_each(|&(part, row)| records(part).prefetch_place(row));
-        let load = |wave: &[(u32, Row)]| {
-            let mut codes = [&[][..]; WAVE];
-            for (code, &(part, row)) in codes.iter_mut().zip(wave) {
-                *code = records(part).code(row).unwrap_or_default();
-            }
-            codes[..wave.len()].iter().for_each(|code| prefetch_start(code));
-            codes[..wave.len()].iter().for_each(|code| prefetch(code));
-            codes
-        };
-        let mut later = rows.chunks(WAVE).map(load);
-        let mut loaded = later.next();
-        for wave in rows.chunks(WAVE) {
-            let codes = std::mem::replace(&mut loaded, later.next()).unwrap_or_default();
-            for (&(part, _), code) in wave.iter().zip(codes) {
-                self.scorers[part as usize].prefetch(records(part).anchors(), code);
-            }
-            for (&(part, row), code) in wave.iter().zip(codes) {
-                let distance = self.scorers[part as usize].distance(records(part).anchors(), code);
-                self.offer(Scored { distance, part, row });
+        for one in scored {
+            if one.distance <= self.limit() {
+                self.best.insert(self.best.partition_point(|other| *other < one), one);
+                self.best.truncate(self.k);
             }
         }
         self.scored += rows.len();
     }
+}
 
-    #[inline]
-    fn offer(&mut self, scored: Scored) {
-        if scored.distance <= self.limit() && scored.distance.is_finite() {
-            self.best.insert(self.best.partition_point(|other| *other < scored), scored);
-            self.best.truncate(self.k);
+/// Readies a scorer for each part.
+fn aim(scorers: &mut Vec<Scorer>, parts: &[Part<'_>], point: &[f32]) {
+    scorers.resize_with(parts.len().max(scorers.len()), Scorer::default);
+    for (scorer, part) in scorers.iter_mut().zip(parts) {
+        scorer.aim(part.records.anchors(), point);
+    }
+}
+
+/// Appends those of `rows` that are within `limit`, and whose codes are sound.
+fn score(
+    parts: &[Part<'_>],
+    scorers: &mut [Scorer],
+    is_paging: bool,
+    rows: &[(u32, Row)],
+    limit: f32,
+    scored: &mut Vec<Scored>,
+) {
+    let records = |part: u32| parts[part as usize].records;
+    rows.iter().for_each(|&(part, row)| records(part).prefetch_place(row));
+    if is_paging {
+        fetch_all(rows.iter().filter_map(|&(part, row)| records(part).code(row)), 0);
+    }
+    let load = |wave: &[(u32, Row)]| {
+        let mut codes = [&[][..]; WAVE];
+        for (code, &(part, row)) in codes.iter_mut().zip(wave) {
+            *code = records(part).code(row).unwrap_or_default();
+        }
+        codes[..wave.len()].iter().for_each(|code| prefetch_start(code));
+        codes[..wave.len()].iter().for_each(|code| prefetch(code));
+        codes
+    };
+    let mut later = rows.chunks(WAVE).map(load);
+    let mut loaded = later.next();
+    for wave in rows.chunks(WAVE) {
+        let codes = std::mem::replace(&mut loaded, later.next()).unwrap_or_default();
+        for (&(part, _), code) in wave.iter().zip(codes) {
+            scorers[part as usize].prefetch(records(part).anchors(), code);
+        }
+        for (&(part, row), code) in wave.iter().zip(codes) {
+            let distance = scorers[part as usize].distance(records(part).anchors(), code);
+            if distance <= limit && distance.is_finite() {
+                scored.push(Scored { distance, part, row });
+            }
         }
     }
 }

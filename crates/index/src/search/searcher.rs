@@ -6,16 +6,14 @@ use cellsync_host::Paging;
 
 use super::blocks::Harvest;
 use super::rerank::{Candidate, Reranker, Scored};
-use super::scan::{Scan, ScanMemory, Scope};
-use super::stop::{FLOOR, Progress};
+use super::scan::{Scan, ScanMemory};
+use super::scope::Scope;
+use super::stop::Progress;
+use super::workers::Workers;
 use super::{Part, Work};
 use crate::filter::Selection;
 use crate::leaves::PreparedQuery;
 use crate::records::Row;
-
-/// A round takes a scan this many times as far at least and at most. It scans against the limit
-/// that it began with, so a longer one would let in too many candidates.
-const GROWTH: [f32; 2] = [1.15, 8.0];
 
 /// How many standard errors a row's lower bound lies under its estimate. About one true neighbour in
 /// 500 is lost to that.
@@ -88,37 +86,29 @@ impl Searcher {
             margin: if part.rows <= FEW_ROWS { SURE_MARGIN } else { MARGIN },
             is_paging,
         });
-        let has_rows = |scope: &Scope<'_>| {
-            scope.selection.map_or(scope.part.records.count(), Selection::at_most) > 0
-        };
-        let scan = |scope| Scan::new(scope, memories.pop().unwrap_or_default());
-        let mut scans = Vec::from_iter(scopes.filter(has_rows).map(scan));
-        scans.iter_mut().for_each(|scan| scan.start(harvest));
+        let start = |scope| Scan::start(scope, memories.pop().unwrap_or_default(), harvest);
+        let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
 
-        let (mut reranked, mut is_done) = (0, false);
-        while !std::mem::replace(&mut is_done, true) {
+        let (mut workers, mut reranked, mut is_going) = (Workers::default(), 0, true);
+        while std::mem::take(&mut is_going) {
             // Only the likely winners are scored now, which is enough to bring the limit down.
-            reranker.rerank(parts, &harvest.candidates[reranked..], |one| one.estimate);
+            reranker.rerank(
+                parts,
+                &harvest.candidates[reranked..],
+                |one| one.estimate,
+                &mut workers,
+            );
             reranked = harvest.candidates.len();
+            let limit = reranker.limit();
             for scan in &mut scans {
-                let (limit, scanned) = (reranker.limit(), scan.chosen() as f32);
-                let wanted = match (scan.is_exhaustive(), scan.has_due()) {
-                    (true, true) => f32::INFINITY,
-                    (true, false) => 0.0,
-                    (false, true) => FLOOR.max(GROWTH[0] * scanned),
-                    (false, false) => budget(&scan.scope.part, &scan.progress(k, limit), reranked),
-                };
-                if wanted >= GROWTH[0] * scanned {
-                    let target = wanted.min((GROWTH[1] * scanned).max(FLOOR));
-                    scan.plan(target);
-                    scan.advance(target as usize, limit, harvest);
-                    is_done = false;
-                }
+                let ruled = || budget(&scan.scope().part, &scan.progress(k, limit), reranked);
+                let budget = scan.committed_budget().unwrap_or_else(ruled);
+                is_going |= scan.advance(budget, limit, &mut workers, harvest);
             }
         }
         let leaves: usize = scans.iter().map(Scan::leaves).sum();
         memories.extend(scans.into_iter().rev().map(Scan::into_memory));
-        reranker.rerank(parts, &harvest.candidates, |one| one.bound);
+        reranker.rerank(parts, &harvest.candidates, |one| one.bound, &mut workers);
         Work {
             leaves: leaves as u32,
             scanned: harvest.scanned as u32,
@@ -129,6 +119,7 @@ impl Searcher {
     /// Scores every live or selected row that is `wanted`.
     pub fn score_all(&mut self, task: Task<'_>, wanted: impl Fn(u32, Row) -> bool) -> Work {
         self.start(task);
+        let mut workers = Workers::default();
         for (part, Part { records, .. }) in (0..).zip(task.parts) {
             let rows: &mut dyn Iterator<Item = Row> = match task.selections {
                 Some(selections) => &mut selections[part as usize].rows(),
@@ -136,7 +127,11 @@ impl Searcher {
             };
             let mut rows = rows.filter(|&row| wanted(part, row)).map(|row| (part, row)).peekable();
             while rows.peek().is_some() {
-                self.reranker.score(task.parts, &Vec::from_iter(rows.by_ref().take(1024)));
+                self.reranker.score(
+                    task.parts,
+                    &Vec::from_iter(rows.by_ref().take(4096)),
+                    &mut workers,
+                );
             }
         }
         Work { rescored: self.reranker.scored as u32, ..Work::default() }

@@ -1,21 +1,18 @@
-//! Sharing a long scan among the cores. The result doesn't depend on who did which chunk.
+//! Sharing a long search among the cores. The result doesn't depend on who did which chunk.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use cellsync_kernels::Team;
+use parking_lot::{Mutex, MutexGuard};
 
 /// A tablet has four cores, and more would only wait for memory.
 const MOST_HELPERS: usize = 3;
 
-/// The search's own threads, so that it never queues behind upkeep. They start with the first long
-/// scan. A search that finds them in use goes on alone.
-static HELPERS: LazyLock<Option<Mutex<ThreadPool>>> = LazyLock::new(|| {
-    let spare_cores = std::thread::available_parallelism().ok()?.get() - 1;
-    let builder = ThreadPoolBuilder::new().thread_name(|_| "cellsync-search".into());
-    let builder = (spare_cores > 0).then(|| builder.num_threads(spare_cores.min(MOST_HELPERS)))?;
-    builder.build().ok().map(Mutex::new)
+/// The searches' own threads, so that they never queue behind upkeep. They start with the first long one.
+static TEAM: LazyLock<Option<Mutex<Team>>> = LazyLock::new(|| {
+    let helpers = (std::thread::available_parallelism().ok()?.get() - 1).min(MOST_HELPERS);
+    (helpers > 0).then(|| Mutex::new(Team::new("cellsync-search", helpers)))
 });
 
 /// The output of some chunks.
@@ -24,34 +21,50 @@ pub(super) trait Merge: Default + Send {
     fn merge(&mut self, later: Self);
 }
 
-/// Runs `work` on each of `chunks`, with the helpers if the job `is_long`.
-pub(super) fn run<T: Sync, Out: Merge>(
-    chunks: std::slice::Chunks<'_, T>,
-    is_long: bool,
-    out: &mut Out,
-    work: impl Fn(&[T], &mut Out) + Sync,
-) {
-    // A thread of another pool is one of many that are busy, and would take up that pool's jobs as
-    // it waited, in the middle of this search.
-    let is_shared = is_long && rayon::current_thread_index().is_none();
-    let Some(pool) = is_shared.then(|| HELPERS.as_ref()?.try_lock()).flatten() else {
-        return chunks.for_each(|chunk| work(chunk, out));
-    };
-    let (next, done) = (AtomicUsize::new(0), Mutex::new(Vec::with_capacity(chunks.len())));
-    let take_chunks = || {
-        loop {
-            let at = next.fetch_add(1, Ordering::Relaxed);
-            let Some(chunk) = chunks.clone().nth(at) else { break };
-            let mut out = Out::default();
-            work(chunk, &mut out);
-            done.lock().push((at, out));
+impl<T: Send> Merge for Vec<T> {
+    fn merge(&mut self, mut later: Vec<T>) {
+        self.append(&mut later);
+    }
+}
+
+/// Whoever does one search's work: at first, its own thread alone.
+#[derive(Default)]
+pub(super) struct Workers {
+    team: Option<MutexGuard<'static, Team>>,
+}
+
+impl Workers {
+    /// Calls in the helpers, unless another search has them. A thread of a pool gets none, since it is
+    /// one of many that are busy.
+    pub fn call_helpers(&mut self) {
+        if self.team.is_none() && rayon::current_thread_index().is_none() {
+            self.team = TEAM.as_ref().and_then(Mutex::try_lock).inspect(|team| team.wake());
         }
-    };
-    pool.in_place_scope(|scope| {
-        (0..pool.current_num_threads()).for_each(|_| scope.spawn(|_| take_chunks()));
-        take_chunks();
-    });
-    let mut done = done.into_inner();
-    done.sort_unstable_by_key(|&(at, _)| at);
-    done.into_iter().for_each(|(_, later)| out.merge(later));
+    }
+
+    /// Runs `work` on each of `chunks`.
+    pub fn run<T: Sync, Out: Merge>(
+        &mut self,
+        chunks: std::slice::Chunks<'_, T>,
+        out: &mut Out,
+        work: impl Fn(&[T], &mut Out) + Sync,
+    ) {
+        let Some(team) = self.team.as_mut().filter(|_| chunks.len() > 1) else {
+            return chunks.for_each(|chunk| work(chunk, out));
+        };
+        let next = AtomicUsize::new(0);
+        let done = Vec::from_iter(chunks.clone().map(|_| Mutex::new(None)));
+        team.run(&|| {
+            loop {
+                let at = next.fetch_add(1, Ordering::Relaxed);
+                let Some(chunk) = chunks.clone().nth(at) else { break };
+                let mut out = Out::default();
+                work(chunk, &mut out);
+                *done[at].lock() = Some(out);
+            }
+        });
+        for later in done {
+            out.merge(later.into_inner().expect("a helper panicked"));
+        }
+    }
 }

@@ -1,0 +1,79 @@
+//! Finding the leaves that could hold a record that lies right at the query.
+//!
+//! Recall is a mean, but a search for a record's own vector should always find it. So the primary
+//! copies in these leaves are scanned whatever their rank.
+
+use cellsync_codec::Metric;
+use cellsync_kernels::groups::Optimism;
+
+use super::frontier::Frontier;
+use super::scope::Scope;
+use crate::leaves::{LeafLanes, LooseLeaf, Probe};
+
+/// A row was assigned to its nearest leaf. This many leave room for the leaves made since then.
+const OWN_LEAVES: usize = 6;
+
+/// An outlier is about as near to many leaves, whose order changes whenever their centroids move. So
+/// up to this many are its own, if their squared distances are within this ratio of the third's.
+const TIED_LEAVES: usize = 24;
+const TIED: f32 = 1.035;
+
+/// Their estimates are noisy, so one leaf in this many is measured to find them, up to so many.
+const MEASURED_ONE_IN: usize = 64;
+const MEASURED_LEAVES: usize = 160;
+
+/// How many standard errors a loose leaf's estimate may be too high by.
+const LOOSE_MARGIN: f32 = 4.5;
+
+/// The query's own leaves, nearest first.
+pub(super) struct OwnLeaves {
+    pub probes: Vec<Probe>,
+    /// Any other leaf whose squared distance turns out to be within this is one too.
+    pub distance: f32,
+}
+
+/// Puts every leaf on the frontier, and finds the query's own among them.
+pub(super) fn rank_leaves(
+    scope: &Scope<'_>,
+    lanes: &mut LeafLanes,
+    leaves: &mut Frontier,
+) -> OwnLeaves {
+    let (query, branches, mut loose) = (scope.query, scope.part.branches, Vec::new());
+    let mut picked = Vec::from_iter(0..branches.len() as u32);
+    lanes.estimate(branches, &picked, query, |branch, estimator| {
+        let (start, error) = (leaves.lanes(), estimator.error());
+        estimator.run(&mut leaves.intake(query, bytemuck::cast_slice(&branch.variances)));
+        for &LooseLeaf { leaf, shape, scale } in &branch.loose {
+            let lane = start + leaf as usize;
+            let width = if query.metric() == Metric::Dot { 0.0 } else { shape.variance };
+            if scope
+                .is_within_radius(&shape, leaves.mean(lane) - width - LOOSE_MARGIN * error * scale)
+            {
+                loose.push(lane as u32);
+            }
+        }
+    });
+    let by_centroid = match query.metric() {
+        Metric::Dot => Frontier::optimism(query, None),
+        _ => Optimism::Variance(1.0),
+    };
+    let count = (leaves.lanes() / MEASURED_ONE_IN).clamp(2 * TIED_LEAVES, MEASURED_LEAVES);
+    leaves.pick(count, by_centroid, &mut picked);
+    if !loose.is_empty() {
+        picked.extend(loose);
+        picked.sort();
+        picked.dedup();
+    }
+    let mut probes = scope.measure(lanes, &picked);
+    let mut nearest = Vec::from_iter(probes.iter().map(|probe| scope.squared_distance(probe)));
+    if nearest.len() > TIED_LEAVES {
+        nearest.select_nth_unstable_by(TIED_LEAVES, f32::total_cmp);
+        nearest.truncate(TIED_LEAVES);
+    }
+    nearest.sort_unstable_by(f32::total_cmp);
+    let nth = |n: usize| nearest.iter().take(n).next_back().copied().unwrap_or(0.0);
+    let distance = nth(OWN_LEAVES).max(TIED * nth(3)).min(nth(TIED_LEAVES));
+    probes.retain(|probe| scope.may_hold_query(probe, distance));
+    probes.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
+    OwnLeaves { probes, distance }
+}

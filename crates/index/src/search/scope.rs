@@ -1,0 +1,67 @@
+//! One part, as one search sees it.
+
+use cellsync_host::fetch_all;
+
+use super::Part;
+use crate::filter::Selection;
+use crate::leaves::{Leaf, LeafLanes, LeafPosition, PreparedQuery, Probe, Shape};
+
+/// How many times a record's squared distance from a centroid that of a near copy may be.
+const NEAR_COPY: f32 = 1.02;
+
+/// What every thread of a search knows of one part.
+#[derive(Clone, Copy)]
+pub(super) struct Scope<'a> {
+    pub part: Part<'a>,
+    /// Its position among the parts.
+    pub number: u32,
+    pub query: &'a PreparedQuery,
+    pub selection: Option<&'a Selection>,
+    /// How many standard errors a row's lower bound lies under its estimate.
+    pub margin: f32,
+    /// Whether leaves are likely to be on the disk and not in memory.
+    pub is_paging: bool,
+}
+
+impl<'a> Scope<'a> {
+    /// How many of its rows may be hits.
+    pub fn matches(&self) -> usize {
+        self.selection.map_or(self.part.records.count(), Selection::at_most)
+    }
+
+    #[inline]
+    pub fn leaf(&self, position: LeafPosition) -> &'a Leaf {
+        position.of(self.part.branches)
+    }
+
+    /// Measures the leaves in some of its `lanes`.
+    pub fn measure(&self, lanes: &LeafLanes, some: &[u32]) -> Vec<Probe> {
+        lanes.measure(self.part.branches, self.query, some)
+    }
+
+    pub fn squared_distance(&self, probe: &Probe) -> f32 {
+        self.query.squared_distance(&self.leaf(probe.position).centroid.shape, probe.distance)
+    }
+
+    /// Whether a leaf could hold a record that lies right at the query, as any could whose squared
+    /// distance is within `own_distance`.
+    #[inline]
+    pub fn may_hold_query(&self, probe: &Probe, own_distance: f32) -> bool {
+        self.squared_distance(probe) <= own_distance
+            || self.is_within_radius(&self.leaf(probe.position).centroid.shape, probe.distance)
+    }
+
+    /// Whether the query may be a member of a loose leaf at this distance, or a near copy of one.
+    #[inline]
+    pub fn is_within_radius(&self, shape: &Shape, distance: f32) -> bool {
+        self.query.squared_distance(shape, distance) < NEAR_COPY * shape.radius
+    }
+
+    /// Asks the disk for some leaves at once, if they are likely to be there.
+    pub fn fetch(&self, probes: &[Probe]) {
+        if self.is_paging {
+            let blobs = probes.iter().flat_map(|probe| &self.leaf(probe.position).blobs);
+            fetch_all(blobs.map(|blob| &blob[..]), 0);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! A few threads that help with jobs of some tens of microseconds.
+//!
+//! A pool's scope waits for each of its tasks to be picked up, and waking a thread can take longer
+//! than such a job. Here the caller does the job itself, and waits only for helpers that have joined in.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, PoisonError, RwLock};
+use std::thread::{self, Thread};
+
+/// How often a waiting thread looks again before it sleeps: some 100 µs' worth. A search's
+/// jobs follow each other sooner than that.
+const SPINS: u32 = 400;
+
+type Job = &'static (dyn Fn() + Sync);
+
+#[derive(Default)]
+struct Shared {
+    /// A helper holds it for reading while it runs the job.
+    job: RwLock<Option<Job>>,
+    /// Counts the jobs.
+    posted: AtomicU64,
+}
+
+/// Its threads last as long as the process.
+pub struct Team {
+    shared: Arc<Shared>,
+    helpers: Vec<Thread>,
+}
+
+impl Team {
+    /// Starts this many helpers, or as many as the system allows.
+    #[allow(clippy::disallowed_methods, reason = "no result depends on which thread did what")]
+    pub fn new(name: &str, helpers: usize) -> Team {
+        let shared = Arc::new(Shared::default());
+        let spawn = |_| {
+            let shared = shared.clone();
+            let handle = thread::Builder::new().name(name.into()).spawn(move || help(&shared));
+            Some(handle.ok()?.thread().clone())
+        };
+        Team { helpers: (0..helpers).filter_map(spawn).collect(), shared }
+    }
+
+    /// Wakes the helpers, for a job that is about to come.
+    pub fn wake(&self) {
+        self.helpers.iter().for_each(Thread::unpark);
+    }
+
+    /// Runs `job` on this thread, and on each helper that is ready before it has ended here.
+    pub fn run(&mut self, job: &(dyn Fn() + Sync)) {
+        // SAFETY: helpers use the job only while they hold the lock for reading. `Posted` takes it
+        // back under the lock for writing before this function returns or unwinds.
+        let lasting = unsafe { std::mem::transmute::<&(dyn Fn() + Sync), Job>(job) };
+        let _posted = Posted(&self.shared);
+        self.shared.set(Some(lasting));
+        self.shared.posted.fetch_add(1, Ordering::Release);
+        self.wake();
+        job();
+    }
+}
+
+impl Shared {
+    fn set(&self, job: Option<Job>) {
+        // A helper ends its share within microseconds, which is sooner than this thread would wake.
+        let spun = spin(|| self.job.try_write().ok());
+        *spun.unwrap_or_else(|| self.job.write().unwrap_or_else(PoisonError::into_inner)) = job;
+    }
+}
+
+struct Posted<'a>(&'a Shared);
+
+impl Drop for Posted<'_> {
+    fn drop(&mut self) {
+        self.0.set(None);
+    }
+}
+
+/// Tries [`SPINS`] times, and in between lets any thread run that shares this core.
+fn spin<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+    (0..SPINS).find_map(|_| {
+        attempt().or_else(|| {
+            thread::yield_now();
+            None
+        })
+    })
+}
+
+fn help(shared: &Shared) {
+    let mut seen = 0;
+    loop {
+        let Some(posted) =
+            spin(|| Some(shared.posted.load(Ordering::Acquire)).filter(|&now| now != seen))
+        else {
+            thread::park();
+            continue;
+        };
+        seen = posted;
+        if let Ok(Some(job)) = shared.job.try_read().as_deref() {
+            job();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use super::*;
+
+    #[test]
+    fn a_job_has_ended_on_every_thread_when_run_returns() {
+        let mut team = Team::new("test", 3);
+        for tasks in (0..2000).map(|round| round % 50) {
+            let (next, done) = (AtomicUsize::new(0), AtomicUsize::new(0));
+            team.run(&|| {
+                while next.fetch_add(1, Ordering::Relaxed) < tasks {
+                    thread::yield_now();
+                    done.fetch_add(1, Ordering::Relaxed);
+                }
+            });
+            assert_eq!(done.into_inner(), tasks);
+        }
+    }
+}

@@ -59,7 +59,7 @@ pub struct Link {
 pub enum Purpose {
     /// The cloud may wait for a change for as long as `hold`.
     Poll { hold: Option<Duration> },
-    /// Its body should take `sending_time` to send.
+    /// It should take `sending_time` to send and to be logged.
     Upload { sending_time: Duration },
     #[default]
     Download,
@@ -261,7 +261,7 @@ impl Link {
         Ok(())
     }
 
-    /// Sends a request, and a copy on a new connection whenever the reply is overdue though the URL
+    /// Sends a request, and a copy on another connection whenever the reply is overdue though the URL
     /// answers probes. Behind a balancer, that is all that shows of a lost node. The first reply wins.
     async fn send_until_answered(
         &self,
@@ -294,7 +294,7 @@ impl Link {
                 outcome = overdue => { outcome?; continue }
             };
             let reply = Reply::new(reply?, patience, None);
-            // Followers allow for the cloud's own time already.
+            // Uploads allow for the cloud's own time already.
             allowance.answered(due.elapsed().saturating_sub(reply.logging_time()));
             if is_upload {
                 *self.logging_time.lock() = reply.logging_time();

@@ -30,6 +30,19 @@ const SAMPLE_WEIGHT: f64 = 0.25;
 /// Leaves room under [`MAX_UPLOAD_BYTES`] for the last frame, which may run over.
 const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
 
+/// How one upload went.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub bytes: usize,
+    /// From its start to its reply.
+    pub took: Duration,
+    /// For a follower, from the reply ahead to its own.
+    pub after_ahead: Option<Duration>,
+    /// How much of that the cloud says was its own doing.
+    pub logging_time: Duration,
+    pub is_all_logged: bool,
+}
+
 /// What is known of the uplink.
 #[derive(Debug)]
 pub struct Pace {
@@ -37,19 +50,14 @@ pub struct Pace {
     speed: f64,
     round_trip: Duration,
     /// The mean time that the cloud says it takes from an upload's last byte to its reply.
-    logging_time: Duration,
+    logging_time: Option<Duration>,
     /// How many more requests must take as long as expected before one gets a follower.
     wary: u32,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace {
-            speed: FIRST_SPEED,
-            round_trip: Duration::ZERO,
-            logging_time: Duration::ZERO,
-            wary: 1,
-        }
+        Pace { speed: FIRST_SPEED, round_trip: Duration::ZERO, logging_time: None, wary: 1 }
     }
 }
 
@@ -58,13 +66,20 @@ impl Pace {
         MAX_REQUEST_BYTES.min((self.speed * REQUEST_TIME.as_secs_f64()) as usize)
     }
 
-    pub fn expected(&self, bytes: usize) -> Duration {
+    fn expected(&self, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.speed)
     }
 
+    /// When the reply to a request of `bytes` is due, counted from its start.
+    pub fn reply_time(&self, bytes: usize, is_follower: bool) -> Duration {
+        // A follower shares the link at first, and its reply can't come before the one ahead.
+        let wait = if is_follower { self.latency() } else { self.logging_time.unwrap_or_default() };
+        self.expected(bytes) + wait
+    }
+
     /// From a request's last byte to its reply, erring on the long side.
-    pub fn latency(&self) -> Duration {
-        (self.round_trip + self.logging_time + LATENCY_MARGIN).min(MAX_LATENCY)
+    fn latency(&self) -> Duration {
+        (self.round_trip + self.logging_time.unwrap_or_default() + LATENCY_MARGIN).min(MAX_LATENCY)
     }
 
     /// When the follower should start, if at all, of a request that started at `start`. If that one
@@ -89,20 +104,21 @@ impl Pace {
         self.round_trip = took.min(LEEWAY);
     }
 
-    /// Learns how long the cloud says that it took to log an upload.
-    pub fn logged_in(&mut self, time: Duration) {
-        self.logging_time = self.logging_time.mul_f64(1.0 - SAMPLE_WEIGHT)
-            + time.min(2 * MAX_LATENCY).mul_f64(SAMPLE_WEIGHT);
-    }
+    /// Learns from a request that was answered.
+    pub fn answered(
+        &mut self,
+        Sample { bytes, took, after_ahead, logging_time, is_all_logged }: Sample,
+    ) {
+        let (sample, mean) = (logging_time.min(2 * MAX_LATENCY), self.logging_time);
+        let mean = mean.unwrap_or(sample).mul_f64(1.0 - SAMPLE_WEIGHT);
+        self.logging_time = Some(mean + sample.mul_f64(SAMPLE_WEIGHT));
+        // The round trip may have been measured with a handshake, so only half of it is counted.
+        let sending = took - (logging_time + self.round_trip / 2).min(took * 3 / 4);
+        let least_speed = bytes as f64 / sending.as_secs_f64().max(1e-3);
 
-    /// Learns from a request that was answered `took` after it started, or after the one ahead.
-    pub fn answered(&mut self, bytes: usize, took: Duration, followed: bool, is_all_logged: bool) {
-        let (expected, is_long) = (self.expected(bytes), took > REQUEST_TIME / 2);
-        let took = if is_long && !followed {
-            took - (self.latency() - LATENCY_MARGIN).min(took / 2)
-        } else {
-            took
-        };
+        let (expected, followed) = (self.expected(bytes), after_ahead.is_some());
+        let took = after_ahead.unwrap_or(sending);
+        let is_long = took > REQUEST_TIME / 2;
         let speed = bytes as f64 / took.as_secs_f64().max(1e-3);
         self.wary = match took {
             _ if !is_all_logged => WARY_REQUESTS,
@@ -111,6 +127,8 @@ impl Pace {
         };
         if followed {
             self.speed += SAMPLE_WEIGHT * (speed.clamp(LEAST_SPEED, 2.0 * self.speed) - self.speed);
+            // The gaps between replies only echo the guess while that is too low to fill the link.
+            self.speed = self.speed.max(least_speed.min(MAX_SPEEDUP * self.speed));
         } else if is_long || speed > self.speed {
             // A short request mostly measures the round trip.
             self.speed = speed.clamp(LEAST_SPEED, MAX_SPEEDUP * self.speed);

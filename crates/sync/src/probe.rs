@@ -35,7 +35,7 @@ const DELAY_DECAY: f64 = 0.98;
 pub enum Verdict {
     /// Its URL is silent, and another is not.
     Silent,
-    /// Its URL answers on a new connection.
+    /// Its URL answers on another connection.
     Overdue,
 }
 
@@ -51,7 +51,7 @@ pub struct Allowance {
 
 impl Allowance {
     pub fn get(&self) -> Duration {
-        LEAST_ALLOWANCE.max(self.delay.lock().mul_f64(1.5))
+        LEAST_ALLOWANCE.max(2 * *self.delay.lock())
     }
 
     /// Learns from a reply that came `delay` after its request should have arrived.
@@ -110,12 +110,14 @@ impl Prober {
     }
 
     async fn probe(&self, url: &str, next: &str) -> Verdict {
-        self.transport.reconnect();
         let next_answers = async {
             sleep(HEAD_START).await;
+            if next == url {
+                // The first probe may have taken an idle connection to the lost node.
+                self.transport.reconnect();
+            }
             let took = self.until_healthy(next).await;
             if next == url {
-                // The first probe was sent to the lost node too.
                 return Verdict::Overdue;
             }
             sleep(GRACE.max(took)).await;

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cellsync_protocol::{Position, UploadReply, WireError, open, routes};
 use futures::FutureExt;
@@ -12,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
-use crate::pace::Pace;
+use crate::pace::{Pace, Sample};
 use crate::reply::STALE;
 use crate::syncer::Activity;
 use crate::{Backlog, Batch, BatchPlan, Error, Region, Syncer, Tablet};
@@ -127,12 +126,17 @@ impl<T: Tablet> Syncer<T> {
 
         match Pin::new(&mut reply).take_output().expect("it has been awaited") {
             Ok(reply) if batch.end.is_some() => {
-                uploads.pace.logged_in(self.link.logging_time());
-                uploads.pace.answered(bytes, started.elapsed(), followed, batch.is_logged(&reply));
+                uploads.pace.answered(Sample {
+                    bytes,
+                    took: start.elapsed(),
+                    after_ahead: followed.then(|| started.elapsed()),
+                    logging_time: self.link.logging_time(),
+                    is_all_logged: batch.is_logged(&reply),
+                });
                 self.take_ack(uploads, region, batch, reply).await
             }
             Ok(reply) => {
-                uploads.pace.asked(started.elapsed());
+                uploads.pace.asked(started.elapsed().saturating_sub(self.link.logging_time()));
                 self.take_ack(uploads, region, batch, reply).await
             }
             // A cloud that has gone back to before the device had this region can't be asked.
@@ -196,9 +200,7 @@ impl<T: Tablet> Syncer<T> {
         let mut batch = self.offload(region, move |_, region| region.next_batch(plan)).await?;
         let body = batch.take_body();
         let (bytes, streams, link) = (body.len(), batch.streams().len(), self.link.clone());
-        // A follower shares the link at first, and its reply can't come before the one ahead.
-        let wait = after.map_or(Duration::ZERO, |_| pace.latency());
-        let purpose = Purpose::Upload { sending_time: pace.expected(bytes) + wait };
+        let purpose = Purpose::Upload { sending_time: pace.reply_time(bytes, after.is_some()) };
         let request = Request::post(purpose, routes::upload(region.name()), body);
         let read = move |bytes: &[u8]| {
             let is_fresh =

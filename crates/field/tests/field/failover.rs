@@ -82,4 +82,23 @@ async fn the_link_stays_full_while_confirmations_take_a_second() {
     let sent = tablet.sync().await.sent_bytes;
     let used = sent as f64 / 25_000.0 / started.elapsed().as_secs_f64();
     assert!(used > 0.96 && sent < 6000 * 1330, "{sent} bytes used {used} of the link");
+    assert_eq!(tablet.link.reconnects.load(Relaxed), 0);
+}
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn a_slow_start_does_not_keep_the_link_idle() {
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    tablet.add(100..2100);
+    *tablet.link.confirmation_time.lock() = SECOND;
+    *tablet.link.pace.lock() = (Duration::from_micros(80), SECOND / 5);
+    tablet.run_in_background();
+    sleep(15 * SECOND).await;
+    tablet.link.throttle();
+    sleep(8 * SECOND).await;
+    let before = tablet.engine.status().sent_bytes;
+    sleep(40 * SECOND).await;
+    let used = (tablet.engine.status().sent_bytes - before) as f64 / 25_000.0 / 40.0;
+    assert!(used > 0.9, "{used} of the link");
 }

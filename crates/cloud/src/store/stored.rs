@@ -1,6 +1,7 @@
 //! The wrapper around a value in the store: `CSOB`, format, length (u32), postcard, digest.
 
 use bytes::Bytes;
+use cellsync_codec::envelope::{Envelope, Parts};
 use cellsync_protocol::Digest;
 use object_store::path::Path;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -9,7 +10,7 @@ use super::Format;
 use crate::{Error, Result};
 
 const MAGIC: [u8; 4] = *b"CSOB";
-const HEADER_BYTES: usize = 9;
+const ENVELOPE: Envelope<5, { size_of::<Digest>() }> = Envelope::PLAIN;
 
 /// Wraps a value of under 4 GiB that every release may read.
 pub(crate) fn seal(value: &impl Serialize) -> (Bytes, Digest) {
@@ -18,35 +19,35 @@ pub(crate) fn seal(value: &impl Serialize) -> (Bytes, Digest) {
 
 /// Wraps a value of under 4 GiB. The digest covers all the bytes before it.
 pub(crate) fn seal_as(format: Format, value: &impl Serialize) -> (Bytes, Digest) {
-    let header = [MAGIC.as_slice(), &[format as u8, 0, 0, 0, 0]].concat();
-    let mut bytes = postcard::to_io(value, header).expect("writing to memory can't fail");
-    let len = u32::try_from(bytes.len() - HEADER_BYTES).expect("stored values are bounded");
-    bytes[5..HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
-    let digest = Digest::of(&bytes);
-    bytes.extend(digest.0);
-    (bytes.into(), digest)
+    let ([a, b, c, d], mut bytes) = (MAGIC, Vec::new());
+    let checksum = |covered: &[u8]| Digest::of(covered).0;
+    let digest = ENVELOPE.seal_onto(&mut bytes, [a, b, c, d, format as u8], value, checksum);
+    (bytes.into(), Digest(digest))
 }
 
 /// The format and the length of the wrapped value that the object at `path` starts with.
 pub(crate) fn header(path: &Path, bytes: &[u8]) -> Result<(Format, usize)> {
-    let Some(&[number, a, b, c, d, ..]) = bytes.strip_prefix(&MAGIC) else {
+    let Some(([.., number], len)) =
+        ENVELOPE.header(bytes).filter(|(tag, _)| tag.starts_with(&MAGIC))
+    else {
         return Err(damaged(path, "is not a cellsync object"));
     };
     let format = Format::from_number(number).ok_or_else(|| {
         let newest = Format::Current as u8;
         damaged(path, &format!("has format {number}, and this build reads up to {newest}"))
     })?;
-    Ok((format, u32::from_le_bytes([a, b, c, d]) as usize + HEADER_BYTES + size_of::<Digest>()))
+    Ok((format, len))
 }
 
 /// Unwraps the value that the object at `path` starts with.
 pub(crate) fn open<'a, T: Deserialize<'a>>(path: &Path, bytes: &'a [u8]) -> Result<(T, Digest)> {
-    let sealed = bytes.get(..header(path, bytes)?.1).and_then(<[u8]>::split_last_chunk);
-    let (covered, &digest) = sealed.ok_or_else(|| damaged(path, "is cut off"))?;
+    header(path, bytes)?;
+    let Parts { body, covered, checksum: digest, .. } =
+        ENVELOPE.split(bytes).ok_or_else(|| damaged(path, "is cut off"))?;
     if Digest::of(covered) != Digest(digest) {
         return Err(damaged(path, "fails its checksum"));
     }
-    let value = postcard::from_bytes(&covered[HEADER_BYTES..]);
+    let value = postcard::from_bytes(body);
     Ok((value.map_err(|_| damaged(path, "doesn't parse"))?, Digest(digest)))
 }
 

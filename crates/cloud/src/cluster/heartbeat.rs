@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use axum::http::{Request, StatusCode};
+use axum::http::{HeaderMap, Request, StatusCode};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -18,6 +18,8 @@ use super::forward::BEATS_OF_SILENCE;
 use super::{Cluster, Peer};
 
 pub(crate) const PING_PATH: &str = "/peer/v1/ping";
+/// On a ping, the URL of the node that sends it. Release 0.1.0 doesn't say.
+const SENDER: &str = "cellsync-node";
 /// How long a steady answer holds, and how long a node is steady after it has last kept watch.
 const BEATS_TO_DOUBT: u32 = 2;
 /// With no doubt, a node still beats in the store this often.
@@ -58,16 +60,26 @@ impl Cluster {
     }
 
     /// The answer to a ping. A node that is new waits to see this one beat in the store.
-    pub fn answer_ping(&self, is_from_newcomer: bool) -> StatusCode {
-        self.has_newcomer.fetch_or(is_from_newcomer, Relaxed);
-        let is_steady = self.is_recent(*self.watched.lock()) && !self.is_stalled();
+    ///
+    /// A sender that this node takes for dead is told "not steady". Then both beat in the store and
+    /// find each other, where each would otherwise go on writing the same regions.
+    pub fn answer_ping(&self, is_from_newcomer: bool, headers: &HeaderMap) -> StatusCode {
+        let is_unknown = headers.get(SENDER).is_some_and(|url| {
+            let is_sender = |peer: &Arc<Peer>| *url == peer.info.url && peer.is_alive();
+            !self.peers().iter().any(|peer| is_sender(peer) && peer.liveness.lock().proven)
+        });
+        self.has_newcomer.fetch_or(is_from_newcomer || is_unknown, Relaxed);
+        let is_steady = !is_unknown && self.is_recent(*self.watched.lock()) && !self.is_stalled();
         if is_steady { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
     }
 
     async fn ping(&self, peer: &Peer) {
         let ping = || async {
             let path = format!("{PING_PATH}?new={}", !peer.liveness.lock().proven);
-            let request = Request::get(path).body(Bytes::new()).expect("the request is fixed");
+            let request = Request::get(path)
+                .header(SENDER, &self.info.url)
+                .body(Bytes::new())
+                .expect("a URL is fit for a header");
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
             let (status, mut liveness) = (answer.ok().and_then(Result::ok), peer.liveness.lock());
             let status = status.map(|answer| answer.status());

@@ -119,7 +119,7 @@ pub(super) async fn ping(
     ping: Result<Query<Ping>, QueryRejection>,
 ) -> Answer<StatusCode> {
     check_peer(&headers)?;
-    Ok(cloud.cluster.answer_ping(ping?.new))
+    Ok(cloud.cluster.answer_ping(ping?.new, &headers))
 }
 
 /// Another node is putting the status together.

@@ -56,6 +56,11 @@ pub(crate) trait State:
 
     /// Takes in the entry of slot number `slot`.
     fn apply(&mut self, slot: u64, entry: &Self::Entry);
+
+    /// Whether the change from `earlier` is worth waking those who [watch](Log::watch) the log.
+    fn is_news_after(&self, _earlier: &Self) -> bool {
+        true
+    }
 }
 
 /// A log as of one slot. Slots count from 1, so the default is the empty log.
@@ -86,6 +91,8 @@ pub(crate) struct Log<S: State> {
     /// Keeps a node's own updates from racing each other.
     updating: tokio::sync::Mutex<()>,
     /// Wakes those who [watch](Log::watch) the log.
+    news: Notify,
+    /// Wakes those who wait for any slot.
     advanced: Notify,
     /// When the store is next asked on their behalf. The one who will do that holds the lock.
     next_look: tokio::sync::Mutex<Instant>,
@@ -102,6 +109,7 @@ impl<S: State> Log<S> {
             tip: Mutex::default(),
             refreshes: Coalesced::default(),
             updating: Default::default(),
+            news: Notify::new(),
             advanced: Notify::new(),
             next_look: Instant::now().into(),
         }
@@ -339,7 +347,10 @@ impl<S: State> Log<S> {
     fn install(&self, tip: Arc<Tip<S>>) -> Arc<Tip<S>> {
         let mut seen = self.tip.lock();
         if seen.as_ref().is_none_or(|seen| seen.slot < tip.slot) {
-            *seen = Some(tip.clone());
+            let earlier = seen.replace(tip.clone());
+            if earlier.is_none_or(|earlier| tip.state.is_news_after(&earlier.state)) {
+                self.news.notify_waiters();
+            }
             self.advanced.notify_waiters();
         }
         tip

@@ -16,7 +16,7 @@ use super::write::Decision;
 use super::{Head, Region, Write};
 use crate::Result;
 use crate::context::stopped;
-use crate::log::{ATTEMPTS, Body};
+use crate::log::{ATTEMPTS, Body, State};
 
 /// The most writes in one commit, however small they are.
 const MAX_COMMIT_WRITES: usize = 4096;
@@ -149,8 +149,7 @@ impl Region {
             } else if let Some(next) = self.log.append(&head, entry, body).await? {
                 self.context.metrics.commits.inc();
                 self.context.metrics.captures.inc_by(next.state.captures - head.state.captures);
-                let seen_by_tablets = |head: &Head| (head.state.version, head.state.keep_captures);
-                self.has_news.fetch_or(seen_by_tablets(&next) != seen_by_tablets(&head), Relaxed);
+                self.has_news.fetch_or(next.state.is_news_after(&head.state), Relaxed);
                 return Ok((next, versions));
             }
         }

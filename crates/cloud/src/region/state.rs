@@ -336,6 +336,11 @@ impl RegionState {
 impl State for RegionState {
     type Entry = Entry;
 
+    /// Held captures are none: they would wake a region's polls twice a second.
+    fn is_news_after(&self, earlier: &RegionState) -> bool {
+        (self.version, self.keep_captures) != (earlier.version, earlier.keep_captures)
+    }
+
     fn apply(&mut self, slot: u64, entry: &Entry) {
         for op in &entry.ops {
             self.apply_op(slot, op);

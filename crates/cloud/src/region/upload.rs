@@ -263,7 +263,7 @@ impl Region {
             let is_logged = |head: &Head| head.state.has_recently_logged(upload.device(), awaited);
             let has_come = || self.log.seen().is_some_and(|head| is_logged(&head));
             if self.marks(head.clone(), upload.device(), &[awaited.stream]).await?[0] < awaited.seq
-                && timeout(OVERTAKEN_PATIENCE, self.log.watch(has_come, || false)).await.is_ok()
+                && timeout(OVERTAKEN_PATIENCE, self.log.watch_every_slot(has_come)).await.is_ok()
             {
                 head = self.log_upload(&upload).await?;
             }

@@ -272,6 +272,19 @@ async fn nodes_at_rest_soon_notice_one_that_joins_stops_or_comes_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_node_soon_finds_one_that_it_could_not_hear_while_it_started() {
+    let cluster = Cluster::new(Tuning::default());
+    let old = cluster.start().await;
+    wait(50).await;
+    *old.link.mishap.lock() = Some(("nodes/", Mishap::Frozen(Instant::now() + seconds(4))));
+    let new = cluster.start().await;
+    wait(10).await;
+    for node in [old, new] {
+        assert_eq!(node.metric("cellsync_nodes_up").await, 2.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_stalls_for_every_node_moves_no_region() {
     let nodes = writer_first(&Cluster::new(Tuning::default())).await;
     wait(50).await;

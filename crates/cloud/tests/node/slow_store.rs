@@ -5,11 +5,13 @@
 use std::time::Duration;
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Action, Write};
+use cellsync_protocol::{Action, Poll, Write, routes, seal};
 use futures::future::join_all;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::rig::*;
+use crate::sync::step;
 
 /// A region takes six stripes a second for two minutes, as the busiest does in a shift change.
 /// This gives the waits for confirmation, rising, and the bytes written for each that was stored.
@@ -53,15 +55,8 @@ async fn one_slow_write_in_fifty_holds_up_few_confirmations() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_idle_cloud_asks_little_of_the_store() {
-    let (cluster, mut nodes) = (Cluster::new(Tuning::default()), Vec::new());
-    for _ in 0..12 {
-        nodes.push(cluster.start().await);
-    }
-    for region in 0..300 {
-        nodes[0].upsert(&format!("r{region}"), &["a"]).await;
-    }
+/// What the nodes' calls of the store cost in a month at S3's list prices, by ten minutes of them.
+async fn monthly_dollars(nodes: &[Member]) -> f64 {
     let calls = async |kinds: &[&str]| {
         let count = |kind| format!("cellsync_store_call_seconds_count{{kind=\"{kind}\"}}");
         let mut sum = 0.0;
@@ -70,14 +65,72 @@ async fn an_idle_cloud_asks_little_of_the_store() {
         }
         sum
     };
-    // By S3's list prices.
     let dollars = async || {
         (5.0 * calls(&["put", "create", "list"]).await + 0.4 * calls(&["get"]).await) / 1e6
     };
     wait(120).await;
     let before = dollars().await;
     wait(600).await;
-    let monthly = (dollars().await - before) * 6.0 * 24.0 * 30.0;
+    (dollars().await - before) * 6.0 * 24.0 * 30.0
+}
+
+async fn nodes_with_300_regions(cluster: &Cluster, count: usize) -> Vec<Member> {
+    let mut nodes = Vec::new();
+    for _ in 0..count {
+        nodes.push(cluster.start().await);
+    }
+    for region in 0..300 {
+        nodes[0].upsert(&format!("r{region}"), &["a"]).await;
+    }
+    nodes
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_cloud_asks_little_of_the_store() {
+    let cluster = Cluster::new(Tuning::default());
+    let monthly = monthly_dollars(&nodes_with_300_regions(&cluster, 12).await).await;
     println!("${monthly:.0} a month");
     assert!(monthly < 32.0, "that is more than 600M vectors cost to store");
+}
+
+/// The monthly cost of six nodes whose tablets all hold polls, each at whichever node a balancer chose.
+async fn cost_online(tablets_per_region: usize, hold_s: u64) -> f64 {
+    let cluster = Cluster::new(Tuning::default());
+    let (nodes, mut polls) = (nodes_with_300_regions(&cluster, 6).await, JoinSet::new());
+    for n in 0..300 * tablets_per_region {
+        let node = nodes[n % 6].clone();
+        let tablet =
+            Tablet::enroll(&node, &format!("t{n}"), &format!("r{}", n / tablets_per_region)).await;
+        let mut poll = Poll::default();
+        step(&tablet, &node, &mut poll).await;
+        polls.spawn(async move {
+            let device = node.with_key(&tablet.token);
+            loop {
+                let request = device
+                    .request(&format!("POST {}", routes::poll(&tablet.region)))
+                    .header(routes::FEATURES_HEADER, "hold")
+                    .header(routes::HOLD_HEADER, hold_s);
+                let answer = device.send(request.body(seal(&poll).into()).unwrap()).await;
+                assert_eq!(answer.status(), 200);
+            }
+        });
+    }
+    nodes.iter().for_each(|node| *node.link.read_delay.lock() = Duration::from_millis(10));
+    let monthly = monthly_dollars(&nodes).await;
+    assert!(polls.try_join_next().is_none());
+    nodes.iter().for_each(|node| cluster.kill(node));
+    println!("with holds of {hold_s} s: ${monthly:.0} a month");
+    monthly
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_fleet_that_is_online_asks_little_more() {
+    assert!(cost_online(1, 50).await < 100.0);
+}
+
+/// A region's polls share their reads, so six tablets in each cost about as much as any number.
+#[tokio::test(start_paused = true)]
+#[ignore = "it takes over a minute"]
+async fn so_does_one_with_several_tablets_in_each_region() {
+    assert!(cost_online(6, 50).await < 100.0 && cost_online(6, 600).await < 50.0);
 }

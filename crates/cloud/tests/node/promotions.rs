@@ -1,0 +1,98 @@
+//! Promotions against a plain model, and against a delete that races them.
+
+use std::collections::BTreeSet;
+
+use cellsync_cloud::Tuning;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use tokio::time::{Duration, sleep};
+
+use crate::rig::*;
+
+async fn promote(node: &Member, ids: &[String]) -> Vec<String> {
+    let mut answer = node.ok("POST /v1/regions/north/promote", json!({"ids": ids})).await;
+    serde_json::from_value(answer["promoted"].take()).unwrap()
+}
+
+async fn has_record(node: &Member, id: &str) -> bool {
+    let line = format!("GET /v1/regions/north/records/{}", id.replace('/', "%2F"));
+    node.ask(&line, Value::Null).await.0 == 200
+}
+
+async fn gets(node: &Member) -> f64 {
+    node.metric("cellsync_store_call_seconds_count{kind=\"get\"}").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promotion_takes_just_the_captures_whose_add_is_their_last_write() {
+    // Frames of one write go into a slot's body, and those of several into a shared object.
+    let cluster = Cluster::new(Tuning { shared_upload_bytes: 200, ..Tuning::default() });
+    let (node, mut random) = (cluster.start_idle().await, ChaCha8Rng::seed_from_u64(1));
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let (mut live, mut next_seq, mut promoted) = (BTreeSet::new(), 1, 0);
+    for _ in 0..1200 {
+        let count = random.random_range(1..=4);
+        let keys = BTreeSet::from_iter((0..count).map(|_| random.random_range(0..600).to_string()));
+        let ids = Vec::from_iter(keys.iter().map(|key| format!("t/{key}")));
+        match random.random_range(0..10) {
+            0 => {
+                let expected = Vec::from_iter(ids.iter().filter(|id| live.remove(*id)).cloned());
+                assert_eq!(promote(&node, &ids).await, expected);
+                promoted += expected.len();
+            }
+            1 => {
+                node.ok("POST /v1/regions/north/changes", json!({"delete": ids})).await;
+                live.retain(|id| !ids.contains(id));
+            }
+            2 => {
+                node.upsert("north", &[&ids[0]]).await;
+                live.remove(&ids[0]);
+            }
+            _ => {
+                let mut write = |(key, id): (&String, String)| match random.random_bool(0.7) {
+                    true => (add(key), live.insert(id)).0,
+                    false => (delete(key), live.remove(&id)).0,
+                };
+                let writes = Vec::from_iter(keys.iter().zip(ids).map(&mut write));
+                tablet.upload(&node, &[], &[Tablet::frame((1, next_seq), None, &writes)]).await;
+                next_seq += writes.len() as u64;
+            }
+        }
+    }
+    assert!(promoted > 50 && !cluster.stored("uploads").await.is_empty());
+
+    // Once the index is built, another node needs few reads to learn that an id is nowhere.
+    promote(&node, &["t/absent".into()]).await;
+    let other = cluster.start_idle().await;
+    other.region("north").await;
+    let before = gets(&other).await;
+    assert!(promote(&other, &["t/absent".into()]).await.is_empty());
+    assert!(gets(&other).await - before < 150.0);
+
+    let all = BTreeSet::from_iter((0..600).map(|key| format!("t/{key}")));
+    assert_eq!(promote(&other, &Vec::from_iter(all)).await, Vec::from_iter(live));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_stays_deleted_whenever_another_node_logs_the_delete() {
+    let mut outcomes = BTreeSet::new();
+    for delay_ms in (0..400).step_by(5) {
+        let cluster = Cluster::new(Tuning::default());
+        let (one, other) = (cluster.start_idle().await, cluster.start_idle().await);
+        one.hold("north").await;
+        let tablet = Tablet::enroll(&one, "t", "north").await;
+        tablet.capture(&one, 1).await;
+        *one.link.read_delay.lock() = Duration::from_millis(10);
+        *one.link.write_delay.lock() = Duration::from_millis(30);
+        let ids = ["t/1".to_owned()];
+        let (promoted, _) = tokio::join!(promote(&one, &ids), async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            tablet.upload(&other, &[], &[Tablet::frame((1, 2), None, &[delete("1")])]).await
+        });
+        assert!(!has_record(&one, "t/1").await, "after {delay_ms} ms");
+        outcomes.insert(promoted.len());
+    }
+    assert_eq!(outcomes.len(), 2, "the delete came both before and after");
+}

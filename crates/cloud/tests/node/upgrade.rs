@@ -1,0 +1,83 @@
+//! When a store switches to format 2, beside a node of release 0.1.0.
+
+use std::time::Duration;
+
+use cellsync_cloud::Tuning;
+use cellsync_protocol::Digest;
+use object_store::ObjectStoreExt;
+use serde_json::Value;
+use tokio::task::JoinHandle;
+
+use crate::rig::*;
+
+const OLD_URL: &str = "http://old-node";
+
+/// Writes heartbeats as 0.1.0 does, until it is aborted.
+async fn start_old_node(cluster: &Cluster, interval: Duration) -> JoinHandle<()> {
+    let objects = cluster.objects.clone();
+    let beats = tokio::spawn(async move {
+        for beat in 0u64.. {
+            let card = (OLD_URL, "0.1.0", Digest::default());
+            let value = postcard::to_stdvec(&(card, beat.to_le_bytes())).unwrap();
+            let mut sealed =
+                [b"CSOB\x01", &(value.len() as u32).to_le_bytes()[..], &value].concat();
+            sealed.extend(Digest::of(&sealed).0);
+            objects.put(&"nodes/old".into(), sealed.into()).await.unwrap();
+            tokio::time::sleep(interval).await;
+        }
+    });
+    wait(1).await;
+    beats
+}
+
+/// The newest format of any sealed object.
+async fn newest_format(cluster: &Cluster) -> u8 {
+    let stored = cluster.stored("").await.into_values();
+    stored.filter_map(|bytes| bytes.strip_prefix(b"CSOB").map(|rest| rest[0])).max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_store_starts_in_format_2() {
+    let cluster = Cluster::new(Tuning::default());
+    cluster.start_idle().await;
+    assert_eq!(newest_format(&cluster).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_needs_format_2_is_refused_until_the_old_node_has_gone() {
+    let cluster = Cluster::new(Tuning { shared_upload_bytes: 1, ..Tuning::default() });
+    let old = start_old_node(&cluster, Duration::from_millis(500)).await;
+    let node = cluster.start().await;
+    node.hold("north").await;
+    node.hold("south").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.capture(&node, 1).await;
+    let (status, answer) = node.ask("DELETE /v1/regions/south", Value::Null).await;
+    assert!(status == 409 && answer.to_string().contains(OLD_URL), "{answer}");
+    assert_eq!(newest_format(&cluster).await, 1);
+    assert!(cluster.stored("uploads").await.is_empty());
+
+    old.abort();
+    node.ok("DELETE /v1/regions/south", Value::Null).await;
+    let (_, newest) = cluster.stored("control/slots").await.pop_last().unwrap();
+    assert_eq!(newest[4], 2, "0.1.0 can't read the control log");
+    tablet.capture(&node, 2).await;
+    assert_eq!(cluster.stored("uploads").await.len(), 1);
+    assert_eq!(cluster.start_idle().await.captured("north").await, ["t/1", "t/2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_switches_by_itself_a_day_after_the_last_old_node() {
+    let interval = seconds(60);
+    let tuning =
+        Tuning { heartbeat_interval: interval, publish_interval: interval, ..Tuning::default() };
+    let cluster = Cluster::new(tuning);
+    let old = start_old_node(&cluster, interval).await;
+    cluster.start().await.hold("north").await;
+    wait(30 * 3600).await;
+    old.abort();
+    wait(23 * 3600).await;
+    assert_eq!(newest_format(&cluster).await, 1);
+    wait(2 * 3600).await;
+    assert_eq!(newest_format(&cluster).await, 2);
+}

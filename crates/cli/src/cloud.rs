@@ -45,9 +45,6 @@ pub struct Args {
     cache_mb: Option<u16>,
     #[command(flatten)]
     tls: TlsArgs,
-    /// Send all bytes through each region's writer, and choose that by load
-    #[arg(long, hide = true)]
-    placement_by_load: bool,
     /// Stop when stdin closes, so that a node never outlives the process that started it
     #[arg(long, hide = true)]
     until_stdin_closes: bool,
@@ -87,11 +84,7 @@ impl From<TlsArgs> for Tls {
 
 impl Args {
     fn tuning(&self) -> Tuning {
-        let mut tuning = Tuning {
-            allow_versioning: self.allow_versioning,
-            placement_by_load: self.placement_by_load,
-            ..Tuning::default()
-        };
+        let mut tuning = Tuning { allow_versioning: self.allow_versioning, ..Tuning::default() };
         if let Some(days) = self.retention_days {
             tuning.retention = Duration::from_hours(24) * days.into();
         }

@@ -10,7 +10,6 @@
 
 mod forward;
 mod heartbeat;
-mod placement;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -58,11 +57,6 @@ struct Heartbeat {
     /// The newest store format that the node reads. Release 0.1.0 doesn't say.
     #[serde(deserialize_with = "stored::appended")]
     format: u8,
-}
-
-/// Of several nodes, the one that ranks highest for a name gets it.
-fn rank(name: &str, url: &str) -> u64 {
-    xxh3_64_with_seed(name.as_bytes(), xxh3_64(url.as_bytes()))
 }
 
 /// Another node.
@@ -114,7 +108,6 @@ pub(crate) struct Cluster {
     watched: Mutex<Option<Instant>>,
     has_newcomer: AtomicBool,
     has_left: AtomicBool,
-    placement: Mutex<placement::Placement>,
     /// When this node started, or last had a reason to doubt which nodes are alive.
     doubted: Mutex<Instant>,
     /// When this node started, or last saw a live one that is outdated.
@@ -136,7 +129,6 @@ impl Cluster {
             watched: Mutex::default(),
             has_newcomer: AtomicBool::default(),
             has_left: AtomicBool::default(),
-            placement: Mutex::default(),
             doubted: Mutex::new(Instant::now()),
             outdated_seen: Mutex::new(Instant::now()),
         }
@@ -144,25 +136,12 @@ impl Cluster {
 
     /// The node that should write `region`, unless that is this one.
     pub fn writer(&self, region: &str) -> Option<Arc<Peer>> {
-        let rank = |url: &str| rank(region, url);
+        let rank = |url: &str| xxh3_64_with_seed(region.as_bytes(), xxh3_64(url.as_bytes()));
         let peers = self.peers.lock();
         let is_shut_out = |peer: &Peer| peer.is_outdated && self.store.format().is_current();
         let able = peers.as_ref()?.values().filter(|p| p.takes_requests() && !is_shut_out(p));
-        if self.context.tuning.placement_by_load {
-            let urls = able.clone().map(|peer| &peer.info.url).chain([&self.info.url]);
-            let mut urls: Vec<&str> = urls.map(String::as_str).collect();
-            urls.sort_unstable();
-            if let Some(url) = self.placement.lock().writer(region, &urls) {
-                return able.clone().find(|peer| peer.info.url == url).cloned();
-            }
-        }
         let best = able.max_by_key(|peer| rank(&peer.info.url))?;
         (rank(&best.info.url) > rank(&self.info.url)).then(|| best.clone())
-    }
-
-    /// Notes how many devices upload to each region.
-    pub fn set_loads(&self, loads: BTreeMap<String, usize>) {
-        self.placement.lock().set_loads(loads);
     }
 
     /// Whether this node can suppose that no other writes `region`: it is the writer, and every node

@@ -52,8 +52,6 @@ pub struct Tuning {
     pub write_buffer_bytes: usize,
     /// The same for devices' downloads.
     pub download_buffer_bytes: usize,
-    /// Sends all bytes through each region's writer, and chooses that by load.
-    pub placement_by_load: bool,
     /// The publisher's own.
     pub publish: PublishTuning,
 }
@@ -83,7 +81,6 @@ impl Default for Tuning {
             upload_object_delay: Duration::from_millis(100),
             write_buffer_bytes: 2 << 30,
             download_buffer_bytes: 512 << 20,
-            placement_by_load: false,
             publish: PublishTuning::default(),
         }
     }

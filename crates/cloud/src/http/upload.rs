@@ -70,10 +70,8 @@ pub(super) async fn upload(
     let logging_ms =
         spreads.then(|| [(LOGGING_MS_HEADER, last_read.elapsed().as_millis().to_string())]);
     // Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
-    let upload_to = (spreads
-        && !cloud.context.tuning.placement_by_load
-        && cloud.context.store.format().is_current())
-    .then(|| [(routes::UPLOAD_TO_HEADER, cloud.cluster.writer_url(&device))]);
+    let upload_to = (spreads && cloud.context.store.format().is_current())
+        .then(|| [(routes::UPLOAD_TO_HEADER, cloud.cluster.writer_url(&device))]);
     Ok((logging_ms, upload_to, reply(seal(&answer))).into_response())
 }
 
@@ -146,7 +144,6 @@ impl Receiver {
     async fn log_by_reference(&self, head: &[u8], frames: &[Bytes]) -> Answer<Option<UploadReply>> {
         let (cloud, region, headers) = (&self.cloud, &self.region, &self.parts.headers);
         if total_bytes(frames) < cloud.context.tuning.shared_upload_bytes
-            || cloud.context.tuning.placement_by_load
             || !cloud.context.store.format().is_current()
         {
             return Ok(None);

@@ -57,13 +57,6 @@ impl Cloud {
     /// Publishes what this node has logged, so that a poll seldom has to wait for it.
     async fn publish_own(&self) -> Result<()> {
         let Some(tip) = self.control.seen() else { return Ok(()) };
-        if self.context.tuning.placement_by_load {
-            let mut loads = std::collections::BTreeMap::new();
-            for home in tip.state.devices.values().filter_map(|device| device.regions.first()) {
-                *loads.entry(home.clone()).or_default() += 1;
-            }
-            self.cluster.set_loads(loads);
-        }
         self.for_own_regions(published(&tip.state), "publish", |region| {
             let served = self.served(&tip.state, &region);
             async move {

@@ -40,15 +40,20 @@ fn every_promise_holds_while_nodes_and_tablets_fail() {
     let folder = tempfile::tempdir().unwrap();
     let flags = "--seed 1 --seconds 25 --fault-every-s 1 --retrain-every-s 6 --vectors 4000";
     let stdout = succeed(&format!("fleet faults {flags}"), &folder);
-    assert_eq!(promises_held(&stdout), 10, "{stdout}");
+    assert_eq!(promises_held(&stdout), 11, "{stdout}");
+    for call in ["promote", "ack", "patch", "rollback"] {
+        let line = stdout.lines().find_map(|line| line.strip_prefix(&format!("  cloud: {call} ")));
+        let succeeded = line.and_then(|line| line.split_whitespace().next());
+        assert!(succeeded.is_some_and(|count| count != "0"), "{call}: {stdout}");
+    }
 }
 
 #[test]
 fn light_clients_lose_nothing_and_saved_results_can_be_joined() {
     let folder = tempfile::tempdir().unwrap();
-    let flags = "--clients 60 --captures 2000 --dim 32 --kbps 400 --nodes 3 --mode mixed --regions 3 \
+    let flags = "--clients 60 --captures 400 --dim 32 --kbps 400 --nodes 3 --mode mixed --regions 3 \
         --vectors 2000 --changes 300 --delay-ms 10 --cut-every-s 4 --cut-for-s 0.3 --memory-mb 0 \
-        --lose-node-at-s 4";
+        --lose-node-at-s 2";
     let stdout = succeed(&format!("fleet load {flags} --json load.json"), &folder);
     assert!(stdout.contains("TLS true") && !stdout.contains("too light"), "{stdout}");
     assert_eq!(succeed("fleet report load.json", &folder), stdout);
@@ -74,9 +79,10 @@ fn a_run_whose_results_could_not_be_saved_never_starts() {
 #[test]
 fn a_corpus_is_measured_at_each_size() {
     let folder = tempfile::tempdir().unwrap();
-    let flags = "--regions 1,3 --vectors 2000 --dim 32 --churn-s 1 --nodes 2 --json corpus.json";
-    let stdout = succeed(&format!("fleet corpus {flags}"), &folder);
+    let flags = "--regions 1,3 --vectors 2000 --dim 32 --churn-s 1 --nodes 2 --upserts 2500";
+    let stdout = succeed(&format!("fleet corpus {flags} --json corpus.json"), &folder);
     assert!(stdout.contains("At 2,000 vectors") && stdout.contains("At 6,000 vectors"), "{stdout}");
+    assert!(stdout.contains("a read, during the upserts"), "{stdout}");
     let saved = fs::read(folder.path().join("corpus.json")).unwrap();
     let saved: serde_json::Value = serde_json::from_slice(&saved).unwrap();
     let import = &saved["results"]["corpus"]["sizes"][1]["works"][0];

@@ -76,6 +76,15 @@ pub enum Party {
 pub enum Call {
     /// A write to the region, which answers its version.
     Change { upsert: Vec<Record>, delete: Vec<String>, answer: Answer<u64> },
+    /// New payloads for records whose vectors are known. It answers its version.
+    Patch { records: Vec<Record>, answer: Answer<u64> },
+    /// Makes records of held captures.
+    Promote { ids: Vec<String>, answer: Answer<Promoted> },
+    /// Undoes the back office's writes after version `to`. It is sent again, under one key, until it
+    /// answers its version: with an unknown outcome, nothing later could be judged.
+    Rollback { to: u64, answer: Answer<u64> },
+    /// Says that a reader has the feed up to its cursor. Within the retention that changes nothing.
+    Ack(Answer<()>),
     /// The region's state.
     Region(Answer<RegionState>),
     /// A page of the capture feed, by a reader who has had `skipped` captures before it.
@@ -94,6 +103,27 @@ pub enum Call {
     Search { query: u64, k: usize, filter: Filter, due: Time, answer: Answer<Found> },
     /// No call: the tablet's process was killed, and wasn't ready again until the event ended.
     Outage,
+}
+
+impl Call {
+    /// The version that it made, if it is a write of the back office that succeeded.
+    pub fn version_made(&self) -> Option<u64> {
+        match self {
+            Call::Change { answer, .. }
+            | Call::Patch { answer, .. }
+            | Call::Rollback { answer, .. } => answer.as_ref().ok().copied(),
+            Call::Promote { answer, .. } => answer.as_ref().ok().map(|answer| answer.version),
+            _ => None,
+        }
+    }
+}
+
+/// The answer to a promotion.
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs)]
+pub struct Promoted {
+    pub version: u64,
+    pub promoted: Vec<String>,
 }
 
 /// Payload fields, and the value that each must have. An empty filter lets everything pass.
@@ -123,7 +153,8 @@ impl Failure {
     }
 }
 
-/// A record as a client wrote it. Two writes of one id never have the same payload.
+/// A record as a client wrote it. Two writes of one id never have the same payload, unless one
+/// promotes the other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     /// Its whole id.

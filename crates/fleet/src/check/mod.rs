@@ -4,6 +4,7 @@
 //! the [model] says of each write whether an answer *must* hold it, *may* hold it or must not, and
 //! the checks complain only of what no ordering can explain.
 
+mod back_office;
 pub mod exact;
 mod model;
 mod searches;
@@ -36,6 +37,7 @@ pub enum Promise {
     ForwardVersions,
     DurableWrites,
     Convergence,
+    Wipe,
 }
 
 impl Promise {
@@ -52,6 +54,7 @@ impl Promise {
             Promise::ForwardVersions => "Versions never go back, and none is stale or made up",
             Promise::DurableWrites => "A confirmed write is kept, all of it or none",
             Promise::Convergence => "A sync ends in step with the cloud",
+            Promise::Wipe => "A wiped tablet keeps only its unconfirmed captures",
         }
     }
 }
@@ -114,6 +117,7 @@ pub fn check(history: &History, vectors: &dyn Vectors) -> Findings {
     let mut findings = searches::check(&model, vectors);
     versions::check(&model, &mut findings.verdicts);
     storage::check(&model, vectors, &mut findings.verdicts);
+    back_office::check(&model, &mut findings.verdicts);
     findings
 }
 

@@ -1,7 +1,8 @@
 //! Which writes an answer must hold, and which it may.
 //!
 //! Each write gets the range of versions in which it can have joined the region's log: one version
-//! if the cloud named it, or else bounds taken from the answers before and after it.
+//! if the cloud named it, or else bounds taken from the answers before and after it. A
+//! rollback takes the back office's writes in a range of versions out of every later version.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -10,7 +11,7 @@ use crate::history::{Answer, Call, Event, History, Party, Record, Time};
 const NEVER: Time = Time::MAX;
 
 /// Whether something is so, as far as clients can know.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Known {
     No,
     Maybe,
@@ -32,13 +33,24 @@ impl View<'_> {
     }
 }
 
+/// What a write needs in order to take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Needs {
+    Nothing,
+    /// It is a promotion.
+    HeldCapture,
+    /// It is a patch.
+    Record,
+}
+
 /// One write of one id.
 #[derive(Clone, Debug)]
 pub struct Write {
     /// What it stored, or nothing for a delete.
     pub record: Option<Record>,
     pub by: Party,
-    sent: Time,
+    pub needs: Needs,
+    pub sent: Time,
     /// When its success was known.
     saved: Time,
     /// When it was known to be in the cloud's log.
@@ -48,8 +60,19 @@ pub struct Write {
 }
 
 impl Write {
+    /// Whether it is a tablet's capture.
+    pub fn is_add(&self) -> bool {
+        self.by != Party::Cloud && self.record.is_some()
+    }
+
     /// Whether the cloud's log can only have this write after `other`.
     fn surely_follows(&self, other: &Write) -> bool {
+        // A promotion takes effect only straight after the add.
+        match (self.needs == Needs::HeldCapture, other.needs == Needs::HeldCapture) {
+            (true, false) => return other.is_add(),
+            (false, true) => return !self.is_add(),
+            _ => {}
+        }
         let in_turn = self.by == other.by && self.sent > other.saved;
         in_turn || self.sent > other.logged || self.versions.0 > other.versions.1
     }
@@ -66,24 +89,34 @@ pub struct Model<'a> {
     floors: Vec<(Time, u64)>,
     /// By the time a call to the cloud was sent: the lowest version from then on.
     ceilings: Vec<(Time, u64)>,
+    /// The version that each rollback made and the one that it went back to, the latest first.
+    rollbacks: Vec<(u64, u64)>,
 }
 
 impl<'a> Model<'a> {
     pub fn new(history: &'a History) -> Model<'a> {
         let heads = history.events.iter().filter_map(|event| match &event.call {
-            Call::Change { answer: Ok(version), .. } => Some((event, *version)),
             Call::Region(Ok(state)) => Some((event, state.version)),
-            _ => None,
+            call => Some((event, call.version_made()?)),
         });
+        let mut rollbacks =
+            Vec::from_iter(history.events.iter().filter_map(|event| match event.call {
+                Call::Rollback { to, answer: Ok(version) } => Some((version, to)),
+                _ => None,
+            }));
+        rollbacks.sort_unstable_by(|a, b| b.cmp(a));
         let mut model = Model {
             history,
             writes: BTreeMap::new(),
             untouched: history.imported.rows.end - history.imported.rows.start,
             floors: running_max(heads.clone().map(|(event, version)| (event.ended, version))),
             ceilings: running_min(heads.map(|(event, version)| (event.sent, version))),
+            rollbacks,
         };
         let evidence = Evidence::gather(history);
         history.events.iter().for_each(|event| model.learn(event, &evidence));
+        history.events.iter().for_each(|event| model.learn_promotion(event));
+        history.events.iter().for_each(|event| model.learn_patch(event));
         model.untouched -= model.writes.keys().filter_map(|id| model.imported(id)).count() as u64;
         model
     }
@@ -98,6 +131,12 @@ impl<'a> Model<'a> {
         earliest_after(&self.ceilings, moment).unwrap_or(u64::MAX)
     }
 
+    /// The view of a node's answer that names no version.
+    pub fn view_of_cloud<'e>(&self, event: &'e Event) -> View<'e> {
+        let versions = (self.floor(event.sent), self.ceiling(event.ended).min(u64::MAX - 1));
+        View { event, versions }
+    }
+
     /// The record that the import gave an id.
     pub fn imported(&self, id: &str) -> Option<Record> {
         let number = id.parse::<u64>().ok().filter(|number| number.to_string() == id)?;
@@ -109,14 +148,24 @@ impl<'a> Model<'a> {
     /// Whether `write`, one of the `writes` of its id, is the one that a view holds.
     pub fn holds(&self, view: View, write: &Write, writes: &[Write]) -> Known {
         let others = || writes.iter().filter(|other| !std::ptr::eq(*other, write));
-        let out_of_the_way =
-            |other: &Write| self.reached(view, other) == Known::No || write.surely_follows(other);
-        match self.reached(view, write) {
+        let out_of_the_way = |other: &Write| {
+            self.bears_on(view, other, write) == Known::No || write.surely_follows(other)
+        };
+        match self.reached(view, write, &self.rollbacks) {
             Known::No => Known::No,
             _ if self.replacement(view, write, writes).is_some() => Known::No,
             Known::Yes if others().all(out_of_the_way) => Known::Yes,
             _ => Known::Maybe,
         }
+    }
+
+    /// Whether a view has a record with this id. No patch has a say in that.
+    pub fn exists(&self, view: View, id: &str) -> Known {
+        let mut writes =
+            self.writes.get(id).cloned().unwrap_or_else(|| Vec::from_iter(self.import_of(id)));
+        writes.retain(|write| write.needs != Needs::Record);
+        let stored = writes.iter().filter(|write| write.record.is_some());
+        stored.map(|write| self.holds(view, write, &writes)).max().unwrap_or(Known::No)
     }
 
     /// A later write that a view surely has, and that hides `write`.
@@ -129,7 +178,7 @@ impl<'a> Model<'a> {
         let hides = |other: &&Write| {
             !std::ptr::eq(*other, write)
                 && other.surely_follows(write)
-                && self.reached(view, other) == Known::Yes
+                && self.bears_on(view, other, write) == Known::Yes
         };
         writes.iter().find(hides)
     }
@@ -144,19 +193,24 @@ impl<'a> Model<'a> {
         })
     }
 
+    /// Whether `other` has reached a view as far as `write` goes. No rollback revives a held capture.
+    fn bears_on(&self, view: View, other: &Write, write: &Write) -> Known {
+        let is_held = write.is_add() && !self.history.shares;
+        self.reached(view, other, if is_held { &[] } else { &self.rollbacks })
+    }
+
     /// Whether a write has taken effect for a view, leaving aside later writes of its id.
-    fn reached(&self, view: View, write: &Write) -> Known {
-        let from_tablet = write.by != Party::Cloud;
-        let (no, yes) = if from_tablet && write.by == view.event.party {
-            (false, write.saved < view.event.sent)
+    fn reached(&self, view: View, write: &Write, rollbacks: &[(u64, u64)]) -> Known {
+        if write.sent > view.event.ended {
+            Known::No
+        } else if write.by == Party::Cloud {
+            in_versions(write.versions, view.versions, rollbacks)
+        } else if write.by == view.event.party {
+            if write.saved < view.event.sent { Known::Yes } else { Known::Maybe }
+        } else if write.is_add() && !self.history.shares {
+            Known::No
         } else {
-            let held_back = from_tablet && write.record.is_some() && !self.history.shares;
-            (held_back || view.versions.1 < write.versions.0, view.versions.0 >= write.versions.1)
-        };
-        match (no || write.sent > view.event.ended, yes) {
-            (true, _) => Known::No,
-            (false, true) => Known::Yes,
-            (false, false) => Known::Maybe,
+            in_versions(write.versions, view.versions, &[])
         }
     }
 
@@ -177,23 +231,107 @@ impl<'a> Model<'a> {
                 Party::Cloud => saved,
                 tablet => evidence.logged(tablet, saved, record.as_ref()),
             };
-            let versions = match event.call {
-                Call::Change { answer: Ok(version), .. } => (version, version),
-                _ => (self.floor(event.sent) + 1, self.ceiling(logged)),
-            };
-            let write =
-                Write { record, by: event.party, sent: event.sent, saved, logged, versions };
-            let import = self.imported(id).map(|record| Write {
-                record: Some(record),
-                by: Party::Cloud,
-                sent: Time::ZERO,
-                saved: Time::ZERO,
-                logged: Time::ZERO,
-                versions: (0, 0),
-            });
-            self.writes.entry(id).or_insert_with(|| Vec::from_iter(import)).push(write);
+            let write = self.write(event, record, saved, logged);
+            self.insert(id, write);
         }
     }
+
+    fn insert(&mut self, id: &'a str, write: Write) {
+        let import = self.import_of(id);
+        self.writes.entry(id).or_insert_with(|| Vec::from_iter(import)).push(write);
+    }
+
+    fn import_of(&self, id: &str) -> Option<Write> {
+        self.imported(id).map(|record| Write {
+            record: Some(record),
+            by: Party::Cloud,
+            needs: Needs::Nothing,
+            sent: Time::ZERO,
+            saved: Time::ZERO,
+            logged: Time::ZERO,
+            versions: (0, 0),
+        })
+    }
+
+    /// A patch that a delete overtakes is confirmed, and does nothing. So it is learnt after the
+    /// writes that decide whether its record was there.
+    fn learn_patch(&mut self, event: &'a Event) {
+        let Call::Patch { records, answer } = &event.call else { return };
+        for record in records {
+            let before = |version: u64| View::named(event, Some(version.saturating_sub(1)));
+            let took_effect = match answer {
+                Ok(version) => self.exists(before(*version), &record.id),
+                Err(_) => outcome(answer),
+            };
+            let saved = if took_effect == Known::Yes { event.ended } else { NEVER };
+            let mut write = Write {
+                needs: Needs::Record,
+                ..self.write(event, Some(record.clone()), saved, saved)
+            };
+            match took_effect {
+                Known::No => continue,
+                Known::Maybe => write.versions.1 = u64::MAX,
+                Known::Yes => {}
+            }
+            self.insert(&record.id, write);
+        }
+    }
+
+    /// A promotion stores what an add did, so it is learnt after all the adds.
+    fn learn_promotion(&mut self, event: &'a Event) {
+        let (ids, saved) = match &event.call {
+            Call::Promote { answer: Ok(answer), .. } => (&answer.promoted, event.ended),
+            Call::Promote { ids, answer } if outcome(answer) == Known::Maybe => (ids, NEVER),
+            _ => return,
+        };
+        let promotion =
+            Write { needs: Needs::HeldCapture, ..self.write(event, None, saved, saved) };
+        for id in ids {
+            let Some(writes) = self.writes.get_mut(id.as_str()) else { continue };
+            if let Some(add) = writes.iter().find(|write| write.is_add()) {
+                writes.push(Write { record: add.record.clone(), ..promotion.clone() });
+            }
+        }
+    }
+
+    fn write(&self, event: &Event, record: Option<Record>, saved: Time, logged: Time) -> Write {
+        let bounds = || (self.floor(event.sent) + 1, self.ceiling(logged));
+        let versions = event.call.version_made().map_or_else(bounds, |version| (version, version));
+        Write {
+            record,
+            by: event.party,
+            needs: Needs::Nothing,
+            sent: event.sent,
+            saved,
+            logged,
+            versions,
+        }
+    }
+}
+
+/// Whether a write that joined the log at one of the versions `written` counts in all of the
+/// versions `seen`, or in none of them.
+fn in_versions(written: (u64, u64), seen: (u64, u64), rollbacks: &[(u64, u64)]) -> Known {
+    let within = |first: u64, last: u64| match written {
+        (lowest, highest) if first <= lowest && highest <= last => Known::Yes,
+        (lowest, highest) if first <= highest && lowest <= last => Known::Maybe,
+        _ => Known::No,
+    };
+    // A version has the writes since the last rollback, and those of the version that it went back to.
+    let in_version = |mut version: u64| {
+        let mut known = Known::No;
+        for &(made, to) in rollbacks {
+            if made <= version {
+                (known, version) = (known.max(within(made, version)), to);
+            }
+        }
+        known.max(within(0, version))
+    };
+    let crossed = rollbacks.iter().filter(|(made, _)| seen.0 < *made && *made <= seen.1);
+    let mut others =
+        crossed.flat_map(|&(made, _)| [made - 1, made]).chain([seen.1]).map(in_version);
+    let first = in_version(seen.0);
+    if others.all(|known| known == first) { first } else { Known::Maybe }
 }
 
 fn outcome<T>(answer: &Answer<T>) -> Known {

@@ -206,7 +206,9 @@ impl<'a> SearchChecker<'a> {
         let writes = self.model.writes.get(hit.id.as_str()).map_or(&[][..], Vec::as_slice);
         let stored =
             |write: &&Write| write.record.as_ref().is_some_and(|r| r.payload == hit.payload);
-        let write = writes.iter().find(stored);
+        // A capture and its promotion look alike, so the one that explains the hit best is taken.
+        let write =
+            writes.iter().filter(stored).max_by_key(|write| self.model.holds(view, write, writes));
         let row = match write {
             Some(write) => write.record.as_ref().map(|record| record.row),
             None => {

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 
 use rayon::prelude::*;
 
-use super::model::{Known, Model, View, Write};
+use super::model::{Known, Model, Write};
 use super::{Promise, Verdicts, locate};
 use crate::data::Vectors;
-use crate::history::{Call, Event, Party, Record, Stored, fingerprint};
+use crate::history::{Call, Event, Record, Stored, fingerprint};
 
 pub fn check(model: &Model, vectors: &dyn Vectors, verdicts: &mut Verdicts) {
     let feed = assemble_feed(model, verdicts);
@@ -63,7 +63,7 @@ fn check_feed(
     verdicts: &mut Verdicts,
 ) {
     let region = &model.history.region;
-    let is_capture = |write: &&Write| write.by != Party::Cloud && write.record.is_some();
+    let is_capture = |write: &&Write| write.is_add();
     let faithful = |stored: &Stored| {
         let added =
             model.writes.get(stored.id.as_str()).and_then(|all| all.iter().find(is_capture));
@@ -106,8 +106,7 @@ fn check_read(
     vectors: &dyn Vectors,
     verdicts: &mut Verdicts,
 ) {
-    let versions = (model.floor(event.sent), model.ceiling(event.ended).min(u64::MAX - 1));
-    let view = View { event, versions };
+    let view = model.view_of_cloud(event);
     let is_answer = |record: Option<&Record>| match (stored, record) {
         (Some(stored), Some(record)) => matches(stored, record, vectors),
         (stored, record) => stored.is_none() && record.is_none(),
@@ -122,7 +121,11 @@ fn check_read(
         }
     };
     verdicts.expect(Promise::DurableWrites, right, || {
-        locate(model.history, event, format!("{id} reads as {stored:?} in versions {versions:?}"))
+        locate(
+            model.history,
+            event,
+            format!("{id} reads as {stored:?} in versions {:?}", view.versions),
+        )
     });
 }
 

@@ -41,11 +41,10 @@ pub fn check(model: &Model, verdicts: &mut Verdicts) {
 /// The version that an event names, if it is of a kind that does.
 fn claim(event: &Event) -> Option<Option<u64>> {
     match &event.call {
-        Call::Change { answer: Ok(version), .. } => Some(Some(*version)),
         Call::Region(Ok(state)) => Some(Some(state.version)),
         Call::Status(Ok(status)) | Call::Sync(Ok(status)) => Some(status.version),
         Call::Search { answer: Ok(found), .. } => Some(found.version),
-        _ => None,
+        call => call.version_made().map(Some),
     }
 }
 

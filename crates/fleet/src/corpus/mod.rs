@@ -1,5 +1,6 @@
 //! The cloud's corpus as it grows: what importing, changing and retraining full regions cost.
 
+mod flood;
 mod meter;
 mod results;
 
@@ -43,6 +44,9 @@ pub struct Plan {
     /// Seconds of changes at each size. The cloud is watched at rest for a sixth of that
     #[arg(long, default_value_t = 60, value_parser = count())]
     churn_s: usize,
+    /// At each size, also upsert this many records into a new region as fast as the cloud takes them
+    #[arg(long, default_value_t = 0)]
+    upserts: u32,
     /// Cloud nodes to start
     #[arg(long, default_value_t = 1, value_parser = count())]
     nodes: usize,
@@ -79,7 +83,14 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
         })?;
         let churn = corpus.churn(&size)?;
         let retrain = corpus.measure("retrain", || corpus.cloud.retrain())?;
-        results.sizes.push(Size { works: vec![import, rest, churn, retrain], ..size.into_inner() });
+        let mut size = Size { works: vec![import, rest, churn, retrain], ..size.into_inner() };
+        if plan.upserts > 0 {
+            let region = format!("{}flood-{regions}", plan.deployment.prefix);
+            let rows = corpus.rows.take(plan.upserts.into());
+            let flood = || flood::flood(&corpus, &region, rows).map(|waits| size.reads = waits);
+            size.works.push(corpus.measure("upserts", flood)?);
+        }
+        results.sizes.push(size);
     }
     harness.log("checking each region");
     for office in &corpus.offices {

@@ -25,6 +25,8 @@ pub(super) struct Size {
     /// From when a change was due until it was durable, and until tablets could sync it.
     pub confirmed: Latencies,
     pub published: Latencies,
+    /// Of a region that is taking upserts as fast as it can.
+    pub reads: Latencies,
 }
 
 /// What all the nodes spent on one piece of work.
@@ -62,6 +64,7 @@ impl fmt::Display for Results {
                 ("a region's import", &size.imports),
                 ("a change, until confirmed", &size.confirmed),
                 ("a change, until published", &size.published),
+                ("a read, during the upserts", &size.reads),
             ]);
             write!(f, "\n{works}\n{waits}")?;
         }

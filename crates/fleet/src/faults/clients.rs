@@ -40,11 +40,11 @@ impl Pace {
         due < self.end && !mean.is_zero()
     }
 
-    fn wait_ms(&mut self, mean: u64) -> bool {
+    pub(super) fn wait_ms(&mut self, mean: u64) -> bool {
         self.wait(Duration::from_millis(mean))
     }
 
-    fn recent<T: Clone>(&mut self, items: &[T]) -> Option<T> {
+    pub(super) fn recent<T: Clone>(&mut self, items: &[T]) -> Option<T> {
         let age = (MEAN_AGE * self.random.sample::<f64, _>(Exp1)) as usize;
         items.iter().rev().nth(age).cloned()
     }
@@ -57,7 +57,7 @@ pub struct RegionClients {
     /// The next unused row. It numbers revisions too.
     next_row: AtomicU64,
     /// Every record that was written or deleted, in about the order of that.
-    touched: Mutex<Vec<Record>>,
+    pub(super) touched: Mutex<Vec<Record>>,
     /// Those that the back office may write again.
     targets: Mutex<Vec<Record>>,
     /// Captures whose adds have returned, and that haven't been seen in the feed.
@@ -115,11 +115,14 @@ impl RegionClients {
         Ok(())
     }
 
-    /// Reads the feed as it grows, and offers its captures to the writers.
-    pub fn follow_feed(&self, nodes: &Client, pace: &mut Pace) -> Result<()> {
+    /// Reads the feed as it grows, offers its captures to the writers, and acknowledges some.
+    pub fn follow_feed(&self, nodes: &Client, acks: bool, pace: &mut Pace) -> Result<()> {
         let mut cursor = Cursor::default();
         while pace.wait_ms(100) {
             let page = nodes.feed(&mut cursor).unwrap_or_default();
+            if acks && !page.is_empty() && cursor.skipped % 5 == 0 {
+                nodes.ack(&cursor).ok();
+            }
             // An add that is still being retried is left alone: after a delete, a retry is a new add.
             let mut unseen = self.unseen.lock();
             self.targets.lock().extend(page.iter().filter_map(|stored| unseen.remove(&stored.id)));
@@ -182,7 +185,7 @@ impl RegionClients {
         Ok(())
     }
 
-    fn new_row(&self) -> u64 {
+    pub(super) fn new_row(&self) -> u64 {
         self.next_row.fetch_add(1, Relaxed)
     }
 

@@ -2,8 +2,10 @@
 //! killed, paused and given old or empty disks. Then everything heals, and must converge.
 
 mod clients;
+mod curation;
 mod nemesis;
 mod results;
+mod wipe;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +26,7 @@ use crate::link::{Network, Quality};
 use crate::traffic::{Rows, read_back, uneven_regions};
 use clients::{Pace, RegionClients};
 pub use results::Results;
+use wipe::LostTablet;
 
 /// Quick enough to keep up with the writers, and far less reliable than a real link.
 const LINK: Quality = Quality {
@@ -74,6 +77,9 @@ pub struct Plan {
     /// What regions do with captures
     #[arg(long, value_enum, default_value_t = Mode::Mixed)]
     mode: Mode,
+    /// Leave out what 0.1.0 lacks: promotions, acknowledgements, patches, rollbacks and a wipe
+    #[arg(long)]
+    basic_writes: bool,
     #[command(flatten)]
     pub deployment: Deployment,
 }
@@ -87,6 +93,7 @@ struct Fleet<'a> {
     /// Each with the index of its region.
     processes: Vec<(usize, TabletProcess)>,
     remote: Vec<Tablet>,
+    lost: Option<LostTablet>,
 }
 
 /// Runs a fault test and checks it.
@@ -95,9 +102,15 @@ pub fn run(plan: &Plan) -> Result<Results> {
     let harness = Harness::new(&plan.deployment)?;
     let cloud = Cloud::open(&harness, plan.nodes, plan.dim.into())?;
     let (regions, processes, remote) = Default::default();
-    let mut fleet = Fleet { plan, harness: &harness, cloud, regions, processes, remote };
+    let mut fleet =
+        Fleet { plan, harness: &harness, cloud, regions, processes, remote, lost: None };
     let outcome = fleet.set_up().and_then(|()| fleet.run_faults());
-    let outcome = outcome.and_then(|results| fleet.heal().map(|()| results));
+    let outcome = outcome.and_then(|mut results| {
+        if let Some(lost) = &fleet.lost {
+            results.verdicts.merge(lost.check()?);
+        }
+        fleet.heal().map(|()| results)
+    });
     harness.shut_down()?;
     let mut results = outcome?;
 
@@ -137,6 +150,10 @@ impl Fleet<'_> {
             tablet.sync()?;
             self.remote.push(tablet);
         }
+        if !plan.basic_writes {
+            let (office, first_row) = (&self.regions[0].office, rows.take(Rows::PLENTY).start);
+            self.lost = Some(LostTablet::start(harness, &self.cloud, office, first_row)?);
+        }
         // These start empty, so their first downloads meet the faults too.
         self.processes =
             for_each(&uneven_regions(plan.tablets, plan.regions), 4, |index, &home| {
@@ -168,17 +185,19 @@ impl Fleet<'_> {
         let (results, retrains) = (Mutex::new(Results::new(self.harness.clock)), AtomicU64::new(0));
         type Job<'a> = Box<dyn Fn(&mut Pace) -> Result<()> + Sync + 'a>;
         let mut jobs: Vec<Job> = Vec::new();
+        let client = |region: &RegionClients, nodes: &[_]| -> Client {
+            self.cloud.client(&region.office.recorder, nodes, WRITE_TIMEOUT)
+        };
         for region in &self.regions {
-            let client = |nodes: &[_]| -> Client {
-                self.cloud.client(&region.office.recorder, nodes, WRITE_TIMEOUT)
-            };
             for node in self.cloud.endpoints.chunks(1) {
-                let (writer, reader) = (client(node), client(node));
+                let (writer, reader) = (client(region, node), client(region, node));
                 jobs.push(Box::new(move |pace| region.write(&writer, pace)));
                 jobs.push(Box::new(move |pace| region.read(&reader, pace)));
             }
-            let follower = client(&self.cloud.endpoints);
-            jobs.push(Box::new(move |pace| region.follow_feed(&follower, pace)));
+            let follower = client(region, &self.cloud.endpoints);
+            jobs.push(Box::new(move |pace| {
+                region.follow_feed(&follower, !self.plan.basic_writes, pace)
+            }));
         }
         for (region, tablet) in self.tablets() {
             jobs.push(Box::new(|pace| region.capture(tablet, pace)));
@@ -193,6 +212,20 @@ impl Fleet<'_> {
             Ok(())
         }));
         jobs.push(Box::new(|pace| nemesis::inject(self, pace, &results)));
+        // A job's place decides its random stream, so those that can be left out come last.
+        for region in self.regions.iter().filter(|_| !self.plan.basic_writes) {
+            for node in self.cloud.endpoints.chunks(1) {
+                let (promoter, patcher) = (client(region, node), client(region, node));
+                jobs.push(Box::new(move |pace| region.promote(&promoter, pace)));
+                jobs.push(Box::new(move |pace| region.patch(&patcher, pace)));
+            }
+            let nodes = client(region, &self.cloud.endpoints);
+            jobs.push(Box::new(move |pace| region.roll_back(&nodes, pace)));
+        }
+        if let Some(lost) = &self.lost {
+            let nodes = client(&self.regions[0], &self.cloud.endpoints);
+            jobs.push(Box::new(move |pace| lost.wipe(&nodes, pace)));
+        }
 
         self.harness.log(format_args!("{} s of load and faults", self.plan.seconds));
         let end = self.harness.clock.now() + Duration::from_secs(self.plan.seconds.into());

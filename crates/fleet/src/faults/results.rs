@@ -54,6 +54,10 @@ impl Results {
                     confirmations.extend(answer.is_ok().then_some(event.ended));
                     ("cloud: write", answer.is_ok())
                 }
+                (Call::Patch { answer, .. }, _) => ("cloud: patch", answer.is_ok()),
+                (Call::Promote { answer, .. }, _) => ("cloud: promote", answer.is_ok()),
+                (Call::Rollback { answer, .. }, _) => ("cloud: rollback", answer.is_ok()),
+                (Call::Ack(answer), _) => ("cloud: ack", answer.is_ok()),
                 (Call::Region(answer), _) => ("cloud: region", answer.is_ok()),
                 (Call::Feed { answer, .. }, _) => ("cloud: feed", answer.is_ok()),
                 (Call::Read { answer, .. }, _) => ("cloud: record", answer.is_ok()),

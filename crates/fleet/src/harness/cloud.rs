@@ -10,14 +10,13 @@ use cellsync_cloud::ImportPart;
 use cellsync_cloud::api::{Changes, CollectionSettings, Enrolment, Import, Record, Retrained};
 use cellsync_host::Host;
 use cellsync_server::{Key, Vector};
-use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::endpoint::{agent, trusting, urls};
 use super::{Client, Confinement, Endpoint, Harness, Metrics, Recorder, Server, for_each};
 use crate::data::Vectors;
 use crate::flags::Part;
-use crate::history::{History, Imported, Party};
+use crate::history::{Imported, Party};
 
 /// How long the back office waits for an answer.
 const OFFICE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -100,11 +99,8 @@ impl<'a> Cloud<'a> {
         imported: Imported,
     ) -> Result<Client> {
         let region = format!("{}{name}", self.harness.deployment.prefix);
-        let (tablets, events) = (Vec::new(), Vec::new());
-        let history =
-            History { region: region.clone(), shares, imported: imported.clone(), tablets, events };
-        let (clock, vectors, history) = (self.harness.clock, vectors.clone(), Mutex::new(history));
-        let recorder = Arc::new(Recorder { region, clock, vectors, history });
+        let recorder =
+            Recorder::new(region, shares, imported.clone(), self.harness.clock, vectors.clone());
         let office = self.client(
             &recorder,
             &in_order_for(&recorder.region, &self.endpoints),

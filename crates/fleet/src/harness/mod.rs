@@ -5,6 +5,7 @@ mod cloud;
 mod confinement;
 mod endpoint;
 mod metrics;
+mod recorder;
 mod server;
 mod tablet;
 
@@ -24,11 +25,12 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::flags::Deployment;
 use crate::history::Time;
-pub use client::{Client, Cursor, Recorder};
+pub use client::{Client, Cursor};
 pub use cloud::{Cloud, Node};
 pub use confinement::{Confinement, Footprint, MemoryCap, allowed_cores, disk_bytes};
 pub use endpoint::Endpoint;
 pub use metrics::Metrics;
+pub use recorder::Recorder;
 use server::Server;
 pub use tablet::{Tablet, TabletProcess};
 

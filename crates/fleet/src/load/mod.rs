@@ -130,6 +130,7 @@ impl Shared {
 /// Runs the load and checks it.
 pub fn run(plan: &Plan) -> Result<Results> {
     ensure!(plan.shift.captures < 1 << PLACE_BITS, "--captures must be under {}", 1 << PLACE_BITS);
+    ensure!(plan.shift.html.is_none(), "a load has no page: use --json instead of --html");
     ensure!(plan.lose_node_at_s.is_none() || plan.shift.nodes > 1, "losing a node takes two");
     Harness::run(&plan.shift.deployment, |harness| drive(plan, harness))
 }

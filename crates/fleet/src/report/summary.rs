@@ -43,7 +43,7 @@ pub fn verdict_table(verdicts: &Verdicts) -> Table {
 }
 
 pub fn wait_table<const N: usize>(waits: [(&str, &Latencies); N]) -> Table {
-    let rows = waits.map(|(name, times)| {
+    let rows = waits.into_iter().filter(|(_, times)| times.count() > 0).map(|(name, times)| {
         let [p50, p99, worst] =
             [0.5, 0.99, 1.0].map(|share| HumanCount(times.micros(share) / 1000));
         row([&name, &HumanCount(times.count()), &p50, &p99, &worst])

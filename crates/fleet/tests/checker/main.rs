@@ -1,6 +1,7 @@
 //! Tests the checker itself: it must pass each history that some ordering explains, and name the
 //! one promise that each doctored history breaks.
 
+mod back_office;
 mod script;
 
 use std::time::Duration;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cellsync_fleet::check::{Promise, Verdicts, check};
 use cellsync_fleet::data::{Clusters, Shape, Vectors};
 use cellsync_fleet::history::{
-    Answer, Call, Event, Failure, Filter, Found, History, Hit, Imported, Party, Record,
+    Answer, Call, Event, Failure, Filter, Found, History, Hit, Imported, Party, Promoted, Record,
     RegionState, Status, Stored, fingerprint,
 };
 
@@ -76,6 +76,24 @@ impl Script {
         let upsert = upsert.iter().map(|&record| record.clone()).collect();
         let delete = delete.iter().map(|&id| id.into()).collect();
         self.call(Party::Cloud, Call::Change { upsert, delete, answer })
+    }
+
+    pub fn patch(&mut self, record: &Record, answer: Answer<u64>) -> &mut Script {
+        self.call(Party::Cloud, Call::Patch { records: vec![record.clone()], answer })
+    }
+
+    /// Asks for one capture's promotion. The answer is its version, and whether it was promoted.
+    pub fn promote(&mut self, record: &Record, answer: Answer<(u64, bool)>) -> &mut Script {
+        let ids = vec![record.id.clone()];
+        let answer = answer.map(|(version, is_promoted)| Promoted {
+            version,
+            promoted: if is_promoted { ids.clone() } else { Vec::new() },
+        });
+        self.call(Party::Cloud, Call::Promote { ids, answer })
+    }
+
+    pub fn roll_back(&mut self, to: u64, version: u64) -> &mut Script {
+        self.call(Party::Cloud, Call::Rollback { to, answer: Ok(version) })
     }
 
     pub fn add(&mut self, tablet: Party, record: &Record) -> &mut Script {

@@ -101,7 +101,6 @@ mod tests {
 
     /// A search of a small set reads nearly all of it, so only a larger one tests where it stops.
     #[test]
-    #[ignore = "the search stops too soon on scattered queries"]
     fn hard_queries_are_answered_by_a_search_that_stops_early() {
         let hard = SYNTHETIC.iter().filter(|(name, _)| ["topics", "modality gap"].contains(name));
         let size = Size { rows: 100_000, queries: 300 };

@@ -3,14 +3,13 @@
 //! It blocks, because a thread can wake within microseconds of when a search is due, and an async
 //! timer only within a millisecond. It parses answers with types of its own, not the product's.
 
+mod back_office;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use parking_lot::Mutex;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -18,37 +17,13 @@ use serde_json::{Value, json};
 use ureq::http::{Method, Request};
 
 use super::endpoint::{agent, trusting};
-use super::{Clock, Endpoint};
-use crate::data::Vectors;
-use crate::history::{
-    Answer, Call, Event, Failure, Filter, Found, History, Hit, Party, Record, RegionState, Status,
-    Stored, Time, fingerprint,
-};
+use super::{Endpoint, Recorder};
+use crate::history::{Answer, Call, Failure, Filter, Found, Hit, Party, Record, Status, Time};
+pub use back_office::Cursor;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The `k` of every search.
 const TOP: usize = 10;
-const FEED_PAGE: usize = 10_000;
-
-/// A region's history, while it is being made.
-pub struct Recorder {
-    pub region: String,
-    pub clock: Clock,
-    pub vectors: Arc<dyn Vectors>,
-    pub history: Mutex<History>,
-}
-
-impl Recorder {
-    pub fn enter_tablet(&self, name: &str) -> Party {
-        let tablets = &mut self.history.lock().tablets;
-        tablets.push(name.to_owned());
-        Party::Tablet(tablets.len() - 1)
-    }
-
-    pub fn record(&self, party: Party, sent: Time, ended: Time, call: Call) {
-        self.history.lock().events.push(Event { party, sent, ended, call });
-    }
-}
 
 /// Calls one party. After a failure it moves on to that party's next address.
 pub struct Client {
@@ -62,13 +37,6 @@ pub struct Client {
     authorization: String,
     /// How long it goes on repeating a call that is safe to repeat.
     patience: Duration,
-}
-
-/// A reader's place in the capture feed.
-#[derive(Default)]
-pub struct Cursor {
-    after: Option<String>,
-    pub skipped: usize,
 }
 
 impl Client {
@@ -89,73 +57,6 @@ impl Client {
             authorization: format!("Bearer {key}"),
             patience: timeout.max(Duration::from_secs(120)),
         }
-    }
-
-    pub fn set_sharing(&self, shares: bool) -> Answer<()> {
-        let body = encode(&json!({ "captures": if shares { "share" } else { "hold" } }));
-        self.with_retries(|| self.send(Method::PUT, &self.region_path(""), &body).map(drop))
-    }
-
-    pub fn change(&self, upsert: Vec<Record>, delete: Vec<String>) -> Answer<u64> {
-        #[derive(Serialize)]
-        struct Body<'a> {
-            upsert: Vec<Outgoing<'a>>,
-            delete: &'a [String],
-        }
-        #[derive(Deserialize)]
-        struct Reply {
-            version: u64,
-        }
-        let outgoing = upsert.iter().map(|record| self.outgoing(record)).collect();
-        let body = encode(&Body { upsert: outgoing, delete: &delete });
-        let call =
-            || Ok(self.ask::<Reply>(Method::POST, &self.region_path("/changes"), &body)?.version);
-        self.recorded(call, |answer| Call::Change { upsert, delete, answer })
-    }
-
-    pub fn region(&self) -> Answer<RegionState> {
-        self.recorded(|| self.ask(Method::GET, &self.region_path(""), &[]), Call::Region)
-    }
-
-    /// The next page of the feed. It is empty at the end.
-    pub fn feed(&self, cursor: &mut Cursor) -> Answer<Vec<Stored>> {
-        let skipped = cursor.skipped;
-        let page = self.recorded(
-            || self.feed_page(&mut cursor.after),
-            |answer| Call::Feed { skipped, answer },
-        )?;
-        cursor.skipped += page.len();
-        Ok(page)
-    }
-
-    /// The page that follows the cursor `after`, which it moves on. It is not recorded.
-    pub fn feed_page(&self, after: &mut Option<String>) -> Answer<Vec<Stored>> {
-        #[derive(Deserialize)]
-        struct Page {
-            captures: Vec<Incoming<String>>,
-            next: Value,
-        }
-        let from =
-            after.as_ref().map_or(String::new(), |after| format!("&after={}", escape(after)));
-        let path = self.region_path(&format!("/captures?limit={FEED_PAGE}&encoding=base64{from}"));
-        let page: Page = self.ask(Method::GET, &path, &[])?;
-        let captures = page.captures.into_iter().map(|capture| {
-            let bytes = BASE64_STANDARD.decode(&capture.vector);
-            let bytes = bytes.map_err(|error| Failure::Malformed(error.to_string()))?;
-            Ok(stored(capture.id, &bytemuck::pod_collect_to_vec(&bytes), capture.payload))
-        });
-        let captures = captures.collect::<Answer<_>>()?;
-        *after = Some(page.next.as_str().map_or_else(|| page.next.to_string(), str::to_owned));
-        Ok(captures)
-    }
-
-    pub fn read(&self, id: &str) -> Answer<Option<Stored>> {
-        let path = self.region_path(&format!("/records/{}", escape(id)));
-        let call = || match self.ask::<Incoming<Vec<f32>>>(Method::GET, &path, &[]) {
-            Err(Failure::Status(404, _)) => Ok(None),
-            other => other.map(|record| Some(stored(record.id, &record.vector, record.payload))),
-        };
-        self.recorded(call, |answer| Call::Read { id: id.to_owned(), answer })
     }
 
     /// Adds captures. Like an app, it sends them again under the same keys until they are saved.
@@ -197,6 +98,15 @@ impl Client {
 
     /// The answer, or the failure, is left to the checker.
     pub fn search_among(&self, query: u64, filter: Filter, due: Time) {
+        self.ask_search(query, filter, due).ok();
+    }
+
+    /// Searches now, and gives the answer.
+    pub fn find(&self, query: u64) -> Answer<Found> {
+        self.ask_search(query, Filter::new(), self.recorder.clock.now())
+    }
+
+    fn ask_search(&self, query: u64, filter: Filter, due: Time) -> Answer<Found> {
         #[derive(Serialize)]
         struct Body<'a> {
             vector: Vec<f32>,
@@ -212,7 +122,7 @@ impl Client {
         };
         self.recorder.clock.sleep_until(due);
         let call = || self.ask::<Results>(Method::POST, &path, &body)?.of(&self.recorder.region);
-        self.recorded(call, |answer| Call::Search { query, k: TOP, filter, due, answer }).ok();
+        self.recorded(call, |answer| Call::Search { query, k: TOP, filter, due, answer })
     }
 
     /// Repeats a call through overload and outages.
@@ -277,17 +187,29 @@ impl Client {
     }
 
     fn ask<T: DeserializeOwned>(&self, method: Method, path: &str, body: &[u8]) -> Answer<T> {
-        let reply = self.send(method, path, body)?;
-        serde_json::from_slice(&reply).map_err(|error| Failure::Malformed(error.to_string()))
+        parse(&self.send(method, path, body)?)
     }
 
     fn send(&self, method: Method, path: &str, body: &[u8]) -> Answer<Vec<u8>> {
+        self.send_once(method, path, body, None)
+    }
+
+    /// Requests with the same `key` take effect once.
+    fn send_once(
+        &self,
+        method: Method,
+        path: &str,
+        body: &[u8],
+        key: Option<&str>,
+    ) -> Answer<Vec<u8>> {
         let current = self.current.load(Relaxed);
         let request = Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.endpoints[current].url))
             .header("authorization", &self.authorization)
             .header("content-type", "application/json");
+        let request =
+            key.into_iter().fold(request, |request, key| request.header("idempotency-key", key));
         let exchange = || -> Result<_, ureq::Error> {
             let mut response = match body {
                 [] => self.agent.run(request.body(())?)?,
@@ -309,12 +231,12 @@ impl Client {
     }
 }
 
-fn encode(body: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(body).expect("requests are plain data")
+fn parse<T: DeserializeOwned>(reply: &[u8]) -> Answer<T> {
+    serde_json::from_slice(reply).map_err(|error| Failure::Malformed(error.to_string()))
 }
 
-fn escape(text: &str) -> String {
-    utf8_percent_encode(text, NON_ALPHANUMERIC).to_string()
+fn encode(body: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(body).expect("requests are plain data")
 }
 
 fn payload_text(payload: Option<Value>) -> String {
@@ -334,17 +256,6 @@ struct Outgoing<'a> {
 enum Name<'a> {
     Id(&'a str),
     Key(&'a str),
-}
-
-#[derive(Deserialize)]
-struct Incoming<V> {
-    id: String,
-    vector: V,
-    payload: Option<Value>,
-}
-
-fn stored(id: String, vector: &[f32], payload: Option<Value>) -> Stored {
-    Stored { id, vector: fingerprint(vector), payload: payload_text(payload) }
 }
 
 #[derive(Deserialize)]

@@ -71,8 +71,8 @@ pub fn collapse(bytes: &[u8]) {
     let _ = super::advise_memory(bytes, MADV_COLLAPSE);
 }
 
-/// Says whether the `bytes` mapped from a file's `offset` are all cached, and if so moves them to the list
-/// that is evicted last.
+/// Says whether the `bytes` mapped from a file's `offset` are all cached, and if so moves them to
+/// the list that is evicted last.
 pub fn touch(path: &Path, offset: u64, bytes: &[u8]) -> bool {
     let is_cached = uncached_runs(bytes) == 0;
     // The first use marks a page, and the second promotes it.

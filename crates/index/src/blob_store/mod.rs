@@ -1,7 +1,7 @@
 //! Named, immutable blobs in mapped files, committed atomically.
 //!
 //! Blobs are appended to *segment files*, and a *journal* says which lie where. A commit syncs the
-//! segment files, then the journal, and only then deletes segment files. `docs/index-format.md` has the rest.
+//! files, then the journal, and only then deletes files. `docs/index-format.md` has the rest.
 
 mod cache;
 mod folder;
@@ -395,7 +395,7 @@ impl BlobStore {
     }
 
     fn tidy(&mut self) {
-        // Otherwise the disk may name another commit than the last, and it would need its segment files.
+        // Otherwise the disk may name another commit than the last, and it would need its files.
         if self.journal.is_certain() {
             self.segments.remove_unused();
         }

@@ -58,7 +58,7 @@ pub(super) struct SegmentFiles {
     all: BTreeMap<u32, SegmentFile>,
     /// The segment file that each stream appends to.
     current: [Option<u32>; Stream::ALL.len()],
-    /// Blobs that the disk had no room for, by the number of a segment file that will never exist. After
+    /// Blobs that the disk had no room for, by the number of a file that will never exist. After
     /// a restart they are missing, and are made again.
     on_heap: BTreeMap<u32, Bytes>,
     next_number: u32,

@@ -60,8 +60,8 @@ impl BlobStore {
         garbage::choose(&usage, self.is_short_of_space())
     }
 
-    /// Moves some blobs out of the segment file that needs it most. The commit that empties it deletes it.
-    /// Those with `dead` bytes inside are left for their owner to write again, smaller.
+    /// Moves some blobs out of the segment file that needs it most. The commit that empties it
+    /// deletes it. Those with `dead` bytes inside are left for their owner to write again, smaller.
     pub fn compact(&mut self, dead: &[(BlobId, u64)]) -> Result<Findings> {
         let Some((segment, _)) = self.most_garbage(dead) else { return Ok(Findings::default()) };
         self.segments.seal(segment);

@@ -1,7 +1,8 @@
 //! The one answer to damage: read every record, drop the unreadable, and recompute the rest.
 //!
 //! A flipped bit in a page costs one record, or two if it hits a text's start. One in the offsets,
-//! the liveness bits, the cells or the anchors costs the rows that its blob speaks for. Any other costs nothing.
+//! the liveness bits, the cells or the anchors costs the rows that its blob covers. Any other
+//! costs nothing.
 
 use std::sync::Arc;
 

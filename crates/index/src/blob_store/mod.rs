@@ -420,7 +420,13 @@ impl BlobStore {
         Ok(self.reserve.room()?)
     }
 
-    /// Whether the disk is so full that the reserve has been broken into.
+    /// Whether the change under way can write more than it must, without spending the reserve.
+    pub fn may_grow(&self) -> bool {
+        self.purpose == Purpose::Growing || !self.is_short_of_space()
+    }
+
+    /// Whether the disk is so full that the reserve has been broken into. It also seems so in the
+    /// middle of a change that adds much, since the reserve grows only at a commit.
     pub fn is_short_of_space(&self) -> bool {
         !self.locations.is_empty() && self.reserve.size() < self.reserve_target()
     }

@@ -1,10 +1,12 @@
 //! What an index takes of the disk, and what it does when the disk is full.
 
-use cellsync_codec::{Key, Record};
-use cellsync_host::MemoryDisk;
-use cellsync_index::{Error, Result};
+use std::path::Path;
 
-use crate::model::{Change, Model, POOL, faults, open, settle, used_disk};
+use cellsync_codec::{Key, Record};
+use cellsync_host::{Host, MemoryDisk};
+use cellsync_index::{Error, Index, Result};
+
+use crate::model::{Change, Model, POOL, faults, open, settle, space, used_disk};
 
 fn is_full<T>(outcome: Result<T>) -> bool {
     outcome.is_err_and(|error| error.is_disk_full())
@@ -33,6 +35,67 @@ fn a_commit_of_one_record_writes_a_few_kilobytes() {
     let after = disk.counters();
     assert!(after.bytes_written - before.bytes_written < 300 * 12_000, "{before:?} {after:?}");
     assert!(after.syncs - before.syncs < 300 * 5, "{before:?} {after:?}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_index_keeps_no_file_open_and_maps_little_more_than_its_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path().canonicalize().unwrap();
+    let entries = |dir: &Path| std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let check = |_: &Index| {
+        let mut open = entries(Path::new("/proc/self/fd")).filter_map(|fd| fd.read_link().ok());
+        assert_eq!(open.find(|path| path.starts_with(&dir)), None);
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+        let ours = maps.lines().filter(|line| line.contains(dir.to_str().unwrap()));
+        let address = |line: &str, n| {
+            u64::from_str_radix(line.split(['-', ' ']).nth(n).unwrap(), 16).unwrap()
+        };
+        let mapped: u64 = ours.map(|line| address(line, 1) - address(line, 0)).sum();
+        let files: u64 = entries(&dir).map(|path| path.metadata().unwrap().len()).sum();
+        assert!(mapped > files / 2 && mapped < files * 13 / 10, "{mapped} for {files}");
+    };
+    let mut index = Index::open(Host::real().disk, &dir, space()).unwrap();
+    for seed in 0..4 {
+        Model::default().apply(&mut index, Change::inserting(10_000), seed).unwrap();
+    }
+    check(&index);
+    drop(index);
+    check(&Index::open(Host::real().disk, &dir, space()).unwrap());
+}
+
+#[test]
+fn payloads_are_compressed_even_after_their_shape_changes() {
+    let disk = MemoryDisk::new(0);
+    let mut index = open(&disk);
+    let shapes = [
+        r#"{"kind":"photo","inspector":"north crew","status":"open","asset":"transformer "#,
+        r#"{"manual":"switchgear, volume 2","language":"en-GB","revision":"superseded","page":"#,
+    ];
+    let payload = |row: usize| format!(r#"{}"{row}"}}"#, shapes[usize::from(row >= 64 << 10)]);
+    let mut fill = |rows: std::ops::Range<usize>| {
+        let mut change = index.begin();
+        POOL.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
+        for row in rows {
+            let code = &POOL.codes[row % POOL.codes.len()];
+            change
+                .insert(0, Record { id: &row.to_string(), payload: &payload(row), code })
+                .unwrap();
+        }
+        change.commit(b"").unwrap();
+        let texts = disk
+            .files()
+            .into_iter()
+            .filter(|(path, _)| path.extension().is_some_and(|e| e == "texts"));
+        texts.map(|(_, size)| size as usize).sum::<usize>()
+    };
+    let (first, both) = (fill(0..64 << 10), fill(64 << 10..72 << 10));
+    assert!(first < (64 << 10) * shapes[0].len() / 2, "{first}");
+    assert!(both - first < (8 << 10) * shapes[1].len() / 2, "{}", both - first);
+    let snapshot = open(&disk).snapshot();
+    for row in (0..72 << 10).step_by(97) {
+        assert_eq!(snapshot.get(&row.to_string()).unwrap().payload, payload(row));
+    }
 }
 
 #[test]

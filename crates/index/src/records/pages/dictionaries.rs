@@ -71,7 +71,7 @@ impl Dictionaries {
             .min_by_key(|&(bytes, _)| bytes);
         let is_due = best.is_none() || stripe.is_multiple_of(TRAIN_EVERY_STRIPES);
         // On a full disk, a page that is written again must only shrink.
-        let trained = (is_due && !store.is_short_of_space()).then(|| self.train(&long)).flatten();
+        let trained = (is_due && store.may_grow()).then(|| self.train(&long)).flatten();
         let is_better =
             |new: &Dictionary| best.as_ref().is_none_or(|(old, _)| trial_bytes(new) * 10 < old * 9);
         let Some(new) = trained.filter(is_better).map(Arc::new) else {

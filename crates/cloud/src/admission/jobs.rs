@@ -12,10 +12,37 @@ pub(crate) struct JobLimits {
     pub computing: Semaphore,
     /// Putting together a page of a feed or of the status, which takes tens of megabytes.
     pub pages: Semaphore,
+    /// Publishing an import, an epoch or anything else that goes through a whole region.
+    pub large_publishes: Semaphore,
+    /// Logging such a change, and waiting until it is published.
+    pub rollouts: Semaphore,
+    /// Publishing anything less.
+    pub small_publishes: Semaphore,
+    /// Making small merged packs. One of a full step counts as eight.
+    pub merges: Semaphore,
+    /// Putting together a download of cells.
+    pub downloads: Semaphore,
+    /// Searching a region's search replica.
+    pub searches: Semaphore,
+    /// Reading a whole region for a search or a preview.
+    pub scans: Semaphore,
+    /// Filling a search replica.
+    pub replica_fills: Semaphore,
 }
 
 impl Default for JobLimits {
     fn default() -> JobLimits {
-        JobLimits { computing: Semaphore::new(8), pages: Semaphore::new(8) }
+        JobLimits {
+            computing: Semaphore::new(8),
+            pages: Semaphore::new(8),
+            large_publishes: Semaphore::new(1),
+            rollouts: Semaphore::new(1),
+            small_publishes: Semaphore::new(4),
+            merges: Semaphore::new(64),
+            downloads: Semaphore::new(16),
+            searches: Semaphore::new(8),
+            scans: Semaphore::new(2),
+            replica_fills: Semaphore::new(1),
+        }
     }
 }

@@ -143,7 +143,7 @@ fn first_span(range: &Range, len: u64) -> Option<std::ops::Range<u64>> {
     Some(start..end)
 }
 
-/// A resource, by way of the outbox. If it isn't there, it comes `from_writer` or else from the store.
+/// A resource, by way of the download cache. If it isn't there, it comes `from_writer` or else from the store.
 async fn read(
     cloud: &Cloud,
     access: &Access,
@@ -152,14 +152,15 @@ async fn read(
     from_writer: impl Future<Output = Option<Response<Bytes>>>,
 ) -> Answer<Bytes> {
     let owner = matches!(resource, Resource::Receipts { .. }).then_some(&access.device);
-    let (outbox, name) = (&cloud.outbox, Digest::of_value(&(region, owner, resource)));
-    if let Some(bytes) = outbox.get(name) {
+    let (download_cache, name) =
+        (&cloud.download_cache, Digest::of_value(&(region, owner, resource)));
+    if let Some(bytes) = download_cache.get(name) {
         return Ok(bytes);
     }
     let full = || no_room(cloud, "downloads of", region);
     // These take work to put together, so they are refused before that.
     if matches!(resource, Resource::Members { .. } | Resource::Records { .. })
-        && !outbox.budget.has_room_for(region)
+        && !download_cache.budget.has_room_for(region)
     {
         return Err(full());
     }
@@ -170,5 +171,5 @@ async fn read(
             served.publication.resource(&access.device, resource).await?
         }
     };
-    outbox.hold(region, name, bytes).ok_or_else(full)
+    download_cache.hold(region, name, bytes).ok_or_else(full)
 }

@@ -101,7 +101,7 @@ pub(super) async fn verify(State(cloud): Shared) -> Answer<Json<Verified>> {
 pub(super) async fn metrics(State(cloud): Shared) -> impl IntoResponse {
     let metrics = &cloud.context.metrics;
     metrics.write_buffer_bytes.set(cloud.budget.held_bytes() as i64);
-    metrics.download_buffer_bytes.set(cloud.outbox.budget.held_bytes() as i64);
+    metrics.download_buffer_bytes.set(cloud.download_cache.budget.held_bytes() as i64);
     metrics.heap_bytes.set(cellsync_host::heap_bytes().unwrap_or(0) as i64);
     metrics.nodes_up.set(cloud.cluster.nodes_up() as i64);
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], metrics.text())

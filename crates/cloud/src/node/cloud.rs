@@ -34,7 +34,7 @@ pub(crate) struct Cloud {
     pub cluster: Cluster,
     /// For writes.
     pub budget: Arc<Budget>,
-    pub outbox: DownloadCache,
+    pub download_cache: DownloadCache,
     pub upload_writer: Arc<uploads::Writer>,
     /// By device. Those who ask with keys count as one, with the empty name.
     pub requests: ConcurrencyLimit,
@@ -71,7 +71,7 @@ impl Cloud {
             audit: AuditLog::new(context.clone()),
             cluster: Cluster::new(context.clone(), peers),
             budget: Budget::new(context.tuning.write_buffer_bytes),
-            outbox: DownloadCache::new(context.tuning.download_buffer_bytes),
+            download_cache: DownloadCache::new(context.tuning.download_buffer_bytes),
             upload_writer: uploads::Writer::new(context.clone()),
             requests: ConcurrencyLimit::default(),
             uploads: ConcurrencyLimit::default(),

@@ -130,7 +130,7 @@ impl Publication {
             return Ok(());
         }
 
-        let _turn = shared.small_jobs.acquire().await;
+        let _turn = shared.context.jobs.small_publishes.acquire().await;
         let mut draft = Draft::new(self, &parent, parent.manifest.version).await?;
         let snapshot = &mut draft.snapshot;
         snapshot.parts_from = snapshot.parts_from.max(oldest.number);
@@ -162,7 +162,7 @@ impl Publication {
         let (began_ms, part) = (shared.context.steady_unix_ms(), self.parts.new_name(&earlier));
         let (mut copy, mut writer) =
             (Snapshot::clone(&earlier), BlobWriter::for_later(&self.blobs, part));
-        let turn = shared.large_jobs.acquire().await;
+        let turn = shared.context.jobs.large_publishes.acquire().await;
         for tree in copy.every_tree_mut().into_values() {
             tree.rewrite(&mut writer).await?;
         }
@@ -174,7 +174,7 @@ impl Publication {
         if !parent.accepts(&[part]) {
             return Ok(());
         }
-        let _turn = shared.small_jobs.acquire().await;
+        let _turn = shared.context.jobs.small_publishes.acquire().await;
         let mut draft = Draft::new(self, &parent, parent.manifest.version).await?;
         draft.rewrite(&earlier, &copy).await?;
         let snapshot = &mut draft.snapshot;

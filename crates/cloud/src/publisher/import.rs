@@ -253,7 +253,8 @@ impl Publication {
     /// What importing `parts` would do to the newest version.
     pub async fn preview_import(&self, parts: &[Digest]) -> Result<ImportPreview> {
         self.check_import(parts, true).await?;
-        let (_turn, snapshot) = (self.shared.scans.acquire().await, self.refresh().await?);
+        let (_turn, snapshot) =
+            (self.shared.context.jobs.scans.acquire().await, self.refresh().await?);
         let (staged, mut preview) =
             (self.staged(&snapshot, parts).await?, ImportPreview::default());
         for row in differences(&self.blobs, &snapshot, &staged).await? {

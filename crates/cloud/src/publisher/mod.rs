@@ -44,7 +44,7 @@ use cellsync_codec::Space;
 use cellsync_protocol::Collection;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 pub(crate) use self::epochs::{Epoch, Training};
 pub use self::import::ImportPart;
@@ -59,15 +59,6 @@ use crate::log::Log;
 use crate::{Error, Result};
 
 const FOLDER: &str = "published";
-/// How many regions are published at once, besides one import or epoch.
-const PUBLISHES: usize = 4;
-/// How many small merged packs are made at once. One of a full step counts as eight.
-const MERGES: usize = 64;
-/// How many downloads of cells are put together at once.
-const DOWNLOADS: usize = 16;
-/// How many searches of replicas run at once, and how many that read a whole region.
-const SEARCHES: usize = 8;
-const SCANS: usize = 2;
 
 /// One for each node.
 pub(crate) struct Publisher {
@@ -87,18 +78,6 @@ struct Shared {
     epochs: Log<Option<Epoch>>,
     /// With their records' sizes. The one searched last comes first.
     replicas: Mutex<Vec<(Arc<search_replica::SearchReplica>, u64)>>,
-    /// Turns to go through a whole region.
-    large_jobs: Semaphore,
-    /// Turns to log a change to a whole large region, and publish that.
-    rollouts: Semaphore,
-    /// Turns to publish anything less.
-    small_jobs: Semaphore,
-    merges: Semaphore,
-    downloads: Semaphore,
-    searches: Semaphore,
-    scans: Semaphore,
-    /// Turns to fill a search replica.
-    replica_fills: Semaphore,
 }
 
 /// One region's published versions.
@@ -130,14 +109,6 @@ impl Publisher {
             cache: Arc::new(Cache::new(tuning.cache_bytes)),
             epochs: Log::new(context.clone(), Path::from("epochs")),
             replicas: Mutex::default(),
-            large_jobs: Semaphore::new(1),
-            rollouts: Semaphore::new(1),
-            small_jobs: Semaphore::new(PUBLISHES),
-            merges: Semaphore::new(MERGES),
-            downloads: Semaphore::new(DOWNLOADS),
-            searches: Semaphore::new(SEARCHES),
-            scans: Semaphore::new(SCANS),
-            replica_fills: Semaphore::new(1),
             context,
             tuning: Arc::new(tuning),
         };

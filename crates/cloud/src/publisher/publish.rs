@@ -116,8 +116,8 @@ impl Publication {
     }
 
     async fn turn_for_large_job(&self) -> Option<SemaphorePermit<'_>> {
-        let turn = self.shared.rollouts.acquire().await.ok();
-        drop(self.shared.large_jobs.acquire().await);
+        let turn = self.shared.context.jobs.rollouts.acquire().await.ok();
+        drop(self.shared.context.jobs.large_publishes.acquire().await);
         turn
     }
 
@@ -159,8 +159,13 @@ impl Publication {
                 [(_, Change::Epoch(_) | Change::Rollback { .. })] => self.is_large(&snapshot),
                 _ => false,
             };
-            let _turn =
-                if is_large { &shared.large_jobs } else { &shared.small_jobs }.acquire().await;
+            let _turn = if is_large {
+                &shared.context.jobs.large_publishes
+            } else {
+                &shared.context.jobs.small_publishes
+            }
+            .acquire()
+            .await;
             let mut draft = Draft::new(self, &snapshot, commits[commits.len() - 1].version).await?;
             draft.apply(commits, history).await?;
             match self.commit(&snapshot, draft).await? {

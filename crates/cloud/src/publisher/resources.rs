@@ -34,7 +34,7 @@ impl Publication {
             | Resource::Members { version, .. }
             | Resource::Records { version, .. } => version,
         };
-        let _turn = self.shared.downloads.acquire().await;
+        let _turn = self.shared.context.jobs.downloads.acquire().await;
         self.in_version(version, |snapshot, metadata| self.part_of(snapshot, metadata, resource))
             .await
     }

@@ -51,10 +51,10 @@ impl Publication {
         // The replica may become ready while a scan waits for its turn.
         let _scan = match replica.at(version) {
             Some(_) => None,
-            None => shared.scans.acquire().await.ok(),
+            None => shared.context.jobs.scans.acquire().await.ok(),
         };
         if let Some((version, records)) = replica.at(version) {
-            let (_turn, query) = (shared.searches.acquire().await, query.clone());
+            let (_turn, query) = (shared.context.jobs.searches.acquire().await, query.clone());
             if let Some(hits) = shared.offload(move || query.search_in(&records)).await {
                 return Ok((version, hits));
             }

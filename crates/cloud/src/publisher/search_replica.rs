@@ -178,7 +178,7 @@ impl Publication {
     /// Takes one step, unless that has been collected or the replica is evicted meanwhile.
     async fn take_step(&self, replica: &SearchReplica, writer: &Writer, step: Step) -> Result<()> {
         let _turn = match step.route {
-            Route::Compare => self.shared.replica_fills.acquire().await.ok(),
+            Route::Compare => self.shared.context.jobs.replica_fills.acquire().await.ok(),
             _ => None,
         };
         let install = |part| async move {

@@ -225,7 +225,8 @@ async fn deletes_are_published_during_an_erasure_and_erased_by_a_later_one() {
     tokio::time::advance(Duration::from_hours(40 * 24)).await;
 
     // The erasure has chosen what to copy, and waits for its turn.
-    let (region, turn) = (node.region(REGION), node.shared.large_jobs.acquire().await);
+    let (region, turn) =
+        (node.region(REGION), node.shared.context.jobs.large_publishes.acquire().await);
     let (collected, ()) = tokio::join!(region.collect(), async {
         tokio::time::sleep(Duration::from_secs(1)).await;
         world.log([Change::Delete("secret".into())]);
@@ -301,7 +302,7 @@ async fn a_search_that_scans_the_store_finds_what_the_replica_does() {
             let hits = region.search(query).await.unwrap().1;
             Vec::from_iter(hits.into_iter().map(|hit| (hit.id, hit.distance)))
         };
-        let turn = region.shared.replica_fills.acquire().await;
+        let turn = region.shared.context.jobs.replica_fills.acquire().await;
         let scanned = search().await;
         drop(turn);
         tokio::time::sleep(Duration::from_secs(1)).await;

@@ -42,15 +42,12 @@ pub struct Corpus {
     pub space: Space,
     pub base: Matrix,
     pub made: Vec<Vec<f32>>,
-    pub queries: Vec<Vec<f32>>,
 }
 
 impl Corpus {
     pub fn open(folder: &Path, metric: Metric) -> Result<Corpus> {
         let base = Matrix::open(&folder.join("base.npy"), "'<f4'")?;
-        let queries = Matrix::open(&folder.join("queries.npy"), "'<f4'")?;
-        let queries = (0..queries.rows).map(|row| queries.row(row).to_vec()).collect();
-        Ok(Corpus { space: Space::new(base.columns, metric, 1)?, base, made: Vec::new(), queries })
+        Ok(Corpus { space: Space::new(base.columns, metric, 1)?, base, made: Vec::new() })
     }
 
     pub fn vector(&self, row: usize) -> &[f32] {

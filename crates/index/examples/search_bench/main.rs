@@ -33,7 +33,8 @@ struct Options {
     /// The metric that the nearest rows were found with.
     #[arg(long, default_value_t)]
     metric: Metric,
-    /// Measure filters, captures, a hot cell and mass deletes instead, in an empty index folder.
+    /// Measure filters, captures, a hot cell and mass deletes instead, in an empty index folder,
+    /// with the first kind of query.
     #[arg(long)]
     stress: bool,
     /// Measure the index as it is, without finishing its upkeep.
@@ -62,10 +63,13 @@ struct Options {
 fn main() -> Result<()> {
     let options = Options::parse();
     let corpus = Corpus::open(&options.data, options.metric)?;
+    let (folder, k) = (options.data.join("kinds"), options.k);
+    let kinds = if options.kinds.is_empty() { kinds_in(&folder)? } else { options.kinds };
     if options.stress {
-        return stress::run(corpus, &options.index);
+        let kind = kinds.first().context("there are no queries")?;
+        let (queries, _) = read_kind(&corpus, &folder, kind, k, None)?;
+        return stress::run(corpus, queries, &options.index);
     }
-    let k = options.k;
     let started = Instant::now();
     let mut index = Index::open(Host::real().disk, &options.index, corpus.space.clone())?;
     println!("open: {:.1?}", started.elapsed());
@@ -86,8 +90,6 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let (pause, counts_pages) = (Duration::from_millis(options.pause_ms), options.count_pages);
-    let folder = options.data.join("kinds");
-    let kinds = if options.kinds.is_empty() { kinds_in(&folder)? } else { options.kinds };
     for kind in &kinds {
         let (queries, kth) = read_kind(&corpus, &folder, kind, k, options.query)?;
         let run =

@@ -28,10 +28,10 @@ const CLUSTERS: usize = 50;
 type Cells = [(Cell, Vec<usize>)];
 
 /// Runs every case. A tenth of the corpus stands in for captures. `dir` must be empty.
-pub fn run(mut corpus: Corpus, dir: &Path) -> Result<()> {
+pub fn run(mut corpus: Corpus, queries: Vec<Vec<f32>>, dir: &Path) -> Result<()> {
     let all: Vec<usize> = (0..corpus.base.rows).collect();
     let (captures, region): (Vec<usize>, Vec<usize>) = all.iter().partition(|&row| row % 10 == 0);
-    let (cells, queries) = (corpus.cells(&region)?, corpus.queries.clone());
+    let cells = corpus.cells(&region)?;
     let grades = grades(&corpus)?;
     let payload =
         |row: usize| json!(BTreeMap::from_iter(FIELDS.into_iter().zip(grades[row]))).to_string();
@@ -40,7 +40,7 @@ pub fn run(mut corpus: Corpus, dir: &Path) -> Result<()> {
     report("fresh", &corpus, &[&fresh], &region, &queries, None)?;
 
     for (field, name) in FIELDS.into_iter().enumerate() {
-        for under in [1, 100, 200, 500, 1000, 2500, 5000] {
+        for under in [1, 20, 150, 500, 1000, 2500, 5000] {
             let filter = Filter::try_from(json!({name: {"lt": under}}))?;
             let rows: Vec<usize> =
                 region.iter().copied().filter(|&row| grades[row][field] < under).collect();

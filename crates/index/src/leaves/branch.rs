@@ -26,7 +26,8 @@ use super::posting_list::{Blocks, PostingList};
 pub(crate) struct Leaf {
     pub centroid: Centroid,
     pub number: u32,
-    /// A [`PostingList`], and a short or empty one that takes inserts so that the first needn't change.
+    /// Two [`PostingList`]s: the *base*, and a short or empty *delta* that takes inserts so that the
+    /// base needn't be written again.
     pub blobs: [Bytes; 2],
 }
 
@@ -58,7 +59,7 @@ struct Head {
     shape: Shape,
 }
 
-/// A leaf that has a [`Shape::radius`].
+/// A *loose* leaf is one that was made in bulk, and so has a [`Shape::radius`].
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LooseLeaf {
     /// Its position in the branch.
@@ -190,17 +191,17 @@ mod tests {
     proptest! {
         #[test]
         fn a_branch_reads_back_and_a_damaged_one_never_panics(
-            residuals in prop::collection::vec(0.0_f32..20.0, 1..40),
+            offsets in prop::collection::vec(0.0_f32..20.0, 1..40),
             dot: bool,
             damage: (prop::sample::Index, u8),
         ) {
             let space = Space::new(64, if dot { Metric::Dot } else { Metric::L2 }, 1).unwrap();
-            // The greater residuals make tight leaves, whose centroids are floats.
+            // The greater offsets make tight leaves, whose centroids are floats.
             let leaf = |(number, offset): (u32, &f32)| {
                 let members = [[offset - 1.0; 64], [offset + 1.0; 64]];
                 Leaf::bare(number, Centroid::of(space.metric(), members.iter().map(|m| &m[..])))
             };
-            let leaves: Vec<Leaf> = (1..).zip(&residuals).map(leaf).collect();
+            let leaves: Vec<Leaf> = (1..).zip(&offsets).map(leaf).collect();
             let mut blob = Branch::write(&space, 0, &leaves);
             let branch = Branch::read_for(&space, &aligned(&blob), &leaves).unwrap();
             for (read, leaf) in branch.leaves.iter().zip(&leaves) {

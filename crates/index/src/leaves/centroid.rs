@@ -150,7 +150,7 @@ impl Encoder {
         point.iter().zip(&self.centroid).map(|(point, centroid)| point - centroid)
     }
 
-    /// Appends an residual that has the signs of a block's `lane`, and about its member's length.
+    /// Appends a residual that has the signs of a block's `lane`, and about its member's length.
     pub fn guess_residual(&self, block: &[u8], lane: usize, residuals: &mut Vec<f32>) {
         let scale =
             Factors::read(block, lane).scale / if self.metric == Metric::Dot { 1.0 } else { 2.0 };

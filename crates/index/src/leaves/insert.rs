@@ -27,8 +27,8 @@ const BULK_ROWS: usize = 4096;
 /// be rewritten more often.
 const DELTA_CODES: usize = 2 * LANES;
 
-/// How many of a new leaf's members are asked whether they would rather join the old leaves.
-const ASKED: usize = 6;
+/// How many of a new leaf's members are compared with the old leaves.
+const SAMPLED: usize = 6;
 
 /// How many leaves' new blobs are made side by side before they are stored. Bases take about 20 KB.
 const MERGED_AT_ONCE: usize = 128;
@@ -37,7 +37,7 @@ const SPLIT_AT_ONCE: usize = 64;
 const THREAD_LEAVES: usize = 4;
 
 /// A leaf, and the entries that it is to get.
-type Arrivals = (LeafPosition, Vec<Entry>);
+type Arexisting = (LeafPosition, Vec<Entry>);
 
 impl Tree {
     /// Adds live rows, and says how many went into new leaves, with no spilled copy.
@@ -49,8 +49,8 @@ impl Tree {
     ) -> Result<usize> {
         let mut left = Vec::new();
         if rows.len() >= BULK_ROWS || (self.branches.is_empty() && !rows.is_empty()) {
-            let rivals = self.clone();
-            self.bulk_load(rows, &rivals, &mut left, records, store)?;
+            let existing = self.clone();
+            self.bulk_load(rows, &existing, &mut left, records, store)?;
         } else {
             left.extend(rows);
         }
@@ -71,11 +71,11 @@ impl Tree {
         Ok(())
     }
 
-    /// Clusters `rows` into new leaves. Those that fit the leaves of `rivals` better are `left`.
+    /// Clusters `rows` into new leaves. Those that fit the leaves of `existing` better are `left`.
     fn bulk_load(
         &mut self,
         rows: &[Row],
-        rivals: &Tree,
+        existing: &Tree,
         left: &mut Vec<Row>,
         records: &Records,
         store: &mut BlobStore,
@@ -86,16 +86,16 @@ impl Tree {
             let groups = divide(rows, parts, self.width(), |rows| Points::of_rows(records, rows));
             return groups
                 .iter()
-                .try_for_each(|rows| self.bulk_load(rows, rivals, left, records, store));
+                .try_for_each(|rows| self.bulk_load(rows, existing, left, records, store));
         }
         let entries: Vec<Entry> = rows.iter().map(|&row| Entry { row, is_primary: true }).collect();
         let batch = Batch::decode(&entries, records);
         let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
-        let judge = |cluster: &Vec<usize>| {
+        let worthwhile = |cluster: &Vec<usize>| {
             let leaf = batch.leaf(&self.space, cluster);
-            rivals.yields_to(&leaf, cluster, &batch.points).then_some(leaf)
+            existing.is_improved_by(&leaf, cluster, &batch.points).then_some(leaf)
         };
-        let new_leaves: Vec<_> = clusters.par_iter().map(judge).collect();
+        let new_leaves: Vec<_> = clusters.par_iter().map(worthwhile).collect();
         let mut leaves = Vec::new();
         for (leaf, cluster) in new_leaves.into_iter().zip(clusters) {
             match leaf {
@@ -108,22 +108,22 @@ impl Tree {
 
     /// Whether a new leaf suits its members about as well as this tree's leaves do. A few rows on
     /// every topic make wide leaves, which a search for one of those rows would rank too low.
-    fn yields_to(&self, leaf: &NewLeaf, cluster: &[usize], points: &Points) -> bool {
+    fn is_improved_by(&self, leaf: &NewLeaf, cluster: &[usize], points: &Points) -> bool {
         if self.branches.is_empty() {
             return true;
         }
-        let asked = cluster.iter().step_by(cluster.len().div_ceil(ASKED));
-        let asked: Vec<&[f32]> = asked.map(|&at| points.get(at)).collect();
+        let sample = cluster.iter().step_by(cluster.len().div_ceil(SAMPLED));
+        let sample: Vec<&[f32]> = sample.map(|&at| points.get(at)).collect();
         let mut centroid = vec![0.0; self.width()];
         leaf.centroid.decode(&mut centroid);
         let own: f32 =
-            asked.iter().map(|p| dense::squared_distance(Isa::best(), p, &centroid)).sum();
+            sample.iter().map(|p| dense::squared_distance(Isa::best(), p, &centroid)).sum();
         let mut router = Router::default();
-        let rival: f32 =
-            asked.iter().map(|p| router.assign(&self.branches, p, false).distance).sum();
+        let old: f32 =
+            sample.iter().map(|p| router.assign(&self.branches, p, false).distance).sum();
         // A centroid has been pulled towards each of its own members.
         let unpulled = 1.0 - 1.0 / cluster.len() as f32;
-        own < 1.05 * rival * unpulled * unpulled
+        own < 1.05 * old * unpulled * unpulled
     }
 
     /// Adds each of `rows` to its leaves. Leaves that they outgrow are made anew.
@@ -134,7 +134,7 @@ impl Tree {
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let mut arrivals: BTreeMap<LeafPosition, Vec<Entry>> = BTreeMap::new();
+        let mut arexisting: BTreeMap<LeafPosition, Vec<Entry>> = BTreeMap::new();
         let mut outgrown = BTreeSet::new();
         for (&row, assigned) in rows.iter().zip(assignments) {
             // Under dot a leaf is ranked by its radius, so a member far beyond that would be missed.
@@ -143,12 +143,12 @@ impl Tree {
                 outgrown.insert(assigned.primary);
             }
             for (position, is_primary) in assigned.leaves().zip([true, false]) {
-                arrivals.entry(position).or_default().push(Entry { row, is_primary });
+                arexisting.entry(position).or_default().push(Entry { row, is_primary });
             }
         }
-        let arrivals = Vec::from_iter(arrivals);
-        self.merge(&arrivals, records, store)?;
-        for &(position, _) in &arrivals {
+        let arexisting = Vec::from_iter(arexisting);
+        self.merge(&arexisting, records, store)?;
+        for &(position, _) in &arexisting {
             let lists = self.leaf(position).lists(self.width());
             let primaries = lists.iter().map(PostingList::primaries).sum();
             if parts_for(primaries, lists.iter().map(|list| list.rows.len()).sum()) > 1 {
@@ -162,21 +162,21 @@ impl Tree {
     /// becomes one base. Whatever is written again loses its dead entries.
     pub fn merge(
         &mut self,
-        arrivals: &[Arrivals],
+        arexisting: &[Arexisting],
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        arrivals.chunks(MERGED_AT_ONCE).try_for_each(|some| self.merge_some(some, records, store))
+        arexisting.chunks(MERGED_AT_ONCE).try_for_each(|some| self.merge_some(some, records, store))
     }
 
     fn merge_some(
         &mut self,
-        arrivals: &[Arrivals],
+        arexisting: &[Arexisting],
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let mut olds = Vec::with_capacity(arrivals.len());
-        for (position, fresh) in arrivals {
+        let mut olds = Vec::with_capacity(arexisting.len());
+        for (position, fresh) in arexisting {
             let delta = self.checked(*position, Leaf::DELTA, store)?;
             let fits =
                 PostingList::new(&delta, self.width()).rows.len() + fresh.len() <= DELTA_CODES;
@@ -185,11 +185,11 @@ impl Tree {
                 false => (Leaf::BASE, [self.checked(*position, Leaf::BASE, store)?, delta]),
             });
         }
-        let pairs = arrivals.par_iter().zip(&olds).with_min_len(THREAD_LEAVES);
+        let pairs = arexisting.par_iter().zip(&olds).with_min_len(THREAD_LEAVES);
         let blobs: Vec<_> = pairs
             .map(|((position, fresh), (_, old))| self.merged(*position, old, fresh, records))
             .collect();
-        for (((position, _), (which, _)), blob) in arrivals.iter().zip(olds).zip(blobs) {
+        for (((position, _), (which, _)), blob) in arexisting.iter().zip(olds).zip(blobs) {
             self.put(*position, which, &blob, store)?;
             if which == Leaf::BASE {
                 self.put(*position, Leaf::DELTA, &[], store)?;

@@ -20,7 +20,7 @@ pub(super) const LEAF_ROWS: usize = 192;
 /// A leaf with fewer live primary copies isn't worth a visit.
 pub(super) const FEWEST_ROWS: usize = LEAF_ROWS / 4;
 
-/// Into how many leaves these entries should go. A spilled copy weighs half as much as a first, and
+/// Into how many leaves these entries should go. A spilled copy weighs half as much as a primary, and
 /// a leaf is left whole until it weighs almost twice what it was made with.
 pub(super) fn parts_for(primaries: usize, entries: usize) -> usize {
     let (weight, usual) = (primaries + entries, 3 * LEAF_ROWS);

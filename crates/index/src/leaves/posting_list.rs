@@ -1,8 +1,8 @@
-//! A blob of one-bit codes and the rows that they stand for.
+//! A posting list: a blob of one-bit codes and the rows that they stand for.
 //!
 //! | Bytes | Content |
 //! | --- | --- |
-//! | whole blocks | the *block_centroids*: a code for the mean of each block below, if there are over two |
+//! | whole blocks | the *block centroids*: a code for the mean of each block below, if there are over two |
 //! | 4 for each lane of those | that block's variance, as in [`super::centroid::Shape`] |
 //! | whole blocks | the codes, the rows' primary copies before their spilled ones |
 //! | 4 for each code | its row |
@@ -191,7 +191,7 @@ pub(super) fn write<'a>(
     blob
 }
 
-/// The block_centroids and variances for blocks whose members have these `residuals`.
+/// The centroids and variances of blocks whose members have these `residuals`.
 fn block_centroids(width: usize, residuals: &[f32], encoder: &mut Encoder) -> Vec<u8> {
     let (mut block_centroids, mut variances) = (Blocks::new(width), Vec::new());
     if residuals.len() > FEW_BLOCKS * LANES * width {

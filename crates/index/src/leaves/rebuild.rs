@@ -23,10 +23,10 @@ use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::records::{Records, Row};
 
-/// The rounds that move the centroids. Twice as many save searches about a twentieth of their scan.
+/// The rounds that move the centroids. Eight would raise recall by about 0.003 at the same budget.
 const ROUNDS: u32 = 2;
 
-/// How many clusters are dispersed in a step.
+/// How many clusters are reassigned in a step.
 const STEP_CLUSTERS: usize = 128;
 
 /// The primary and the spilled copies that a leaf has been given.
@@ -41,7 +41,7 @@ pub(crate) struct Rebuild {
     rounds_left: u32,
     /// The centroids of this round.
     branches: Vec<Arc<Branch>>,
-    /// Who is yet to be given to them.
+    /// The clusters whose rows are yet to be assigned to them.
     clusters: Vec<Cluster>,
     /// By branch and leaf of `branches`, until each branch is gathered.
     members: Vec<Vec<Members>>,

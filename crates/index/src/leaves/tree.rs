@@ -14,9 +14,9 @@ use super::route::LeafPosition;
 use crate::blob_store::{BlobId, BlobStore};
 use crate::{Error, Result};
 
-/// The kinds of blob: from 64 on they are short-lived. Leaves and branches are numbered from one counter.
+/// The kind of a branch's blob. Leaves and branches are numbered from one counter.
 const BRANCH: u8 = 33;
-/// By position in [`Leaf::blobs`].
+/// The kinds of a leaf's blobs, by position in [`Leaf::blobs`]. Kinds from 64 on are short-lived.
 pub(super) const LISTS: [u8; 2] = [32, 65];
 
 /// How many leaves a branch is made with. It is divided at three times as many.
@@ -27,7 +27,7 @@ pub(super) const BRANCH_LEAVES: usize = 128;
 pub(crate) struct Totals {
     /// The number of the next leaf or branch.
     pub next: u32,
-    /// First copies, of live and dead rows.
+    /// Primary copies, of live and dead rows.
     pub primaries: usize,
     pub bytes: usize,
 }
@@ -216,7 +216,7 @@ impl Tree {
         }
     }
 
-    /// Makes the totals true again, whatever damage did to it.
+    /// Makes the totals true again, whatever damage did to them.
     pub fn recount(&mut self) {
         (self.totals.primaries, self.totals.bytes) = (0, 0);
         let branches = self.branches.clone();

@@ -22,8 +22,8 @@ const TRIALS: usize = 1280;
 const STEP_TRIALS: usize = 16;
 
 /// The share of their top ten that residual trials may miss at the ceiling, and that stored rows may.
-/// Typed queries miss under half as much as residuals do.
-const RESIDUAL_LOSS: f32 = 0.031;
+/// The hardest typed queries have missed from a half to nine tenths as much as residuals, by the model.
+const RESIDUAL_LOSS: f32 = 0.028;
 const ROW_LOSS: f32 = 0.01;
 
 /// The share of its top ten that a search may expect to miss when it only just stops early.

@@ -38,6 +38,19 @@ const SHARED_BUDGET: f32 = 30_000.0;
 const CHUNK_LEAVES: usize = 32;
 const CHUNK_BLOCKS: usize = 192;
 
+/// How many standard errors a row's lower bound lies under its estimate, in an index of so many
+/// `rows`, after so many codes were `chosen`.
+pub(super) fn margin(rows: usize, chosen: usize) -> f32 {
+    match (rows, chosen) {
+        // Among so few rows, a margin that loses none costs next to nothing.
+        (..=2048, _) => 5.0,
+        // This loses about one true neighbour in 500.
+        (_, ..=100_000) => 2.4,
+        // The long scans that are left have candidates by the thousand, and the fewest neighbours.
+        _ => 2.0,
+    }
+}
+
 /// The large arrays of a [`Scan`], which a thread keeps from one search to the next.
 #[derive(Debug, Default)]
 pub(super) struct ScanMemory {
@@ -141,6 +154,7 @@ impl<'a> Scan<'a> {
         if budget < LEAST_GROWTH * chosen || budget == 0.0 {
             return false;
         }
+        self.scope.margin = margin(self.scope.part.rows, self.chosen);
         let target = budget.min((MOST_GROWTH * chosen).max(FLOOR));
         if budget.min(self.scope.part.rows as f32) >= SHARED_BUDGET {
             workers.call_helpers();

@@ -6,7 +6,7 @@ use cellsync_host::Paging;
 
 use super::blocks::Harvest;
 use super::rerank::{Candidate, Reranker, Scored};
-use super::scan::{Scan, ScanMemory};
+use super::scan::{Scan, ScanMemory, margin};
 use super::scope::Scope;
 use super::stop::Progress;
 use super::workers::Workers;
@@ -14,14 +14,6 @@ use super::{Part, Work};
 use crate::filter::Selection;
 use crate::leaves::PreparedQuery;
 use crate::records::Row;
-
-/// How many standard errors a row's lower bound lies under its estimate. About one true neighbour in
-/// 500 is lost to that.
-const MARGIN: f32 = 2.1;
-
-/// Among this few rows, a margin that loses none costs next to nothing.
-const FEW_ROWS: usize = 2048;
-const SURE_MARGIN: f32 = 5.0;
 
 /// An index of no more rows is taken to be in memory: asking costs a system call.
 const RESIDENT_ROWS: usize = 150_000;
@@ -83,7 +75,7 @@ impl Searcher {
             number,
             query,
             selection: selections.map(|selections| &selections[number as usize]),
-            margin: if part.rows <= FEW_ROWS { SURE_MARGIN } else { MARGIN },
+            margin: margin(part.rows, 0),
             is_paging,
         });
         let start = |scope| Scan::start(scope, memories.pop().unwrap_or_default(), harvest);

@@ -1,0 +1,92 @@
+# One budget for every kind of query
+
+This replaces the rule in [stop-rule.md](stop-rule.md).
+
+## Problem
+
+Typed queries got recall 0.87 to 0.91 after a restart or among easy ones, and 33 to 59 ms at p99 otherwise. The old rule was tuned
+on stored rows, whose neighbours lie in a few leaves. A debt shared between searches made up for harder ones, too late and too much.
+
+All figures are for the 2M text set unless stated. Those in the first three sections are from NumPy, on the leaves of 0.1.0, and count
+the true neighbours that a scan meets. The codes lose another 0.008 to 0.016.
+
+## Ranking
+
+Share met at a budget of 40,000 and 160,000 codes, with centroids charged by their bytes:
+
+| Ranking | Fault note | Word | Random |
+| --- | --- | --- | --- |
+| whole leaves in order | 0.930 / 0.980 | 0.917 / 0.973 | 0.798 / 0.956 |
+| blocks, by distance + 0.35 variance (0.1.0) | 0.955 / 0.989 | 0.942 / 0.982 | 0.712 / 0.913 |
+| blocks, by standard deviations to the tenth hit | 0.958 / 0.990 | 0.944 / 0.981 | 0.853 / 0.959 |
+
+So whole leaves need about 1.7 times the bytes, even in a long scan. Made linear at the edge of the scan, the third row gives a weight
+of 0.3 for stored rows and 0.67 for random directions: the two constants that 0.1.0 had found by trial. The search uses that linear form,
+since it doesn't bury a narrow leaf that has since taken in an outlier.
+
+Each doubling of the budget only halves the misses. No ranking that I tried changed that.
+
+## What says that a search may stop
+
+Each rule was set so that every typed kind met 0.975, under a ceiling of 160,000. The median budget of held-out queries:
+
+| Rule | Held-out | Note |
+| --- | --- | --- |
+| the same budget for all | 113,000 | |
+| the tenth's cosine + 0.06 ln(work) | 14,000 | its constants belong to one model, and it ignores how crowded the query's surroundings are |
+| the cosine that the next block's members would need | 28,000 to 80,000 | a word's neighbours hide among millions of unlikely codes, not in the next block |
+| sum over all unscanned codes of (tenth's distance / theirs)^10 | 5,000 | among text, photos of new things always stopped at the floor |
+| sum of exp(−20 κ²), κ being the cosine that each would need | 9,000 | |
+| that sum over the work done (chosen) | 20,000 | |
+
+I had expected the third to win, as 0.1.0 had. The sums win because they count how many codes are left as well as how likely each is.
+
+The fifth is quicker than the chosen one, but only right on average: queries that only just pass it missed 3 to 5%, and a user's queries may
+all be such. Misses in a thousand, by the sum when the search stops:
+
+| Codes scanned, and the sum | Stored rows | Held-out | Words | Photos of new things, among text |
+| --- | --- | --- | --- | --- |
+| 5,000; 100 to 300 | 10 | 8 | 32 | 15 |
+| 5,000; 300 to 1,000 | 21 | 31 | 53 | 58 |
+| 14,000; 300 to 1,000 | 6 | 10 | 25 | 13 |
+| 14,000; 1,000 to 3,000 | 14 | 18 | 49 | 20 |
+| 40,000; 1,000 to 3,000 | 2 | 5 | 21 | |
+
+The sum means about the same for text and photos, and the safe sum grows with the work. Calibration therefore finds where trials' losses
+cross 1.2%, and not where their mean does.
+
+## Trials that are hard enough
+
+Queries made from stored rows, at 160,000 codes. The hardest typed kinds met 0.986.
+
+| Trial | Met |
+| --- | --- |
+| the sum or the difference of two rows | 0.997 |
+| a row, pushed away from its centroid | 0.995 |
+| a row minus its centroid (chosen) | 0.968 |
+
+A residual asks for what sets a passage apart from its topic, which is what a typed word does. On MiniLM, typed queries miss under half as
+much as residuals, and I first allowed residuals 3.5%. On e5-small-v2 with its prefixes, part numbers missed nine tenths as much and got 0.949.
+The allowance is now 2.8%, which costs MiniLM's queries a fifth more time than they need.
+
+With 384 residual trials, the ceiling of one index varied from 110,000 to 170,000. It now takes 960.
+
+## Hits that are no better than chance
+
+The same sum with all 384 dimensions is the number of hits that chance would put in the unscanned codes. It needs no calibration. In the
+product, for random directions, where the codes allow 0.961:
+
+| Codes left to chance | Margin, in standard errors | Recall | Scanned, median | Reranked, median |
+| --- | --- | --- | --- | --- |
+| 1 | 2.3 | 0.948 | 200,000 | 9,800 |
+| 0.5 | 2.0 | 0.953 | 407,000 | 9,200 |
+| 0.5 | 2.6 | 0.955 | 407,000 | 19,700 |
+| 0.25 | 2.3 | 0.957 | 796,000 | 16,300 |
+
+My first sum left out the unscanned blocks of opened leaves. For one large round cluster those are all that there is.
+
+## What went away
+
+The limit of each round is the exact distance of the tenth hit so far, where it was an estimate. That removed the second walk, the allowance for
+lucky estimates and the case of [near-duplicates that share one error](flattered-bursts.md). A filter is a larger `k`, which removed its own brake.
+No commit calibrates any more: an index that has outgrown its rule scans a third of itself until upkeep has.

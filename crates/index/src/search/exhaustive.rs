@@ -10,11 +10,12 @@ use crate::leaves::Probe;
 /// How many lists' rows are being fetched while one is tested against a filter.
 const LISTS_AHEAD: usize = 4;
 
-/// What ranking costs for each code that it chooses, and reading a row's number, as shares of a code.
-const RANKING_COST: f32 = 0.44;
-const ROW_COST: f32 = 0.08;
+/// The time that ranking takes for each code that it chooses, and that testing a row takes, as shares
+/// of the time to scan a code.
+const RANKING_COST: f32 = 0.8;
+const ROW_COST: f32 = 0.15;
 
-/// Whether an exhaustive scan reads fewer bytes than choosing `budget` codes by rank would.
+/// Whether an exhaustive scan is quicker than choosing `budget` codes by rank would.
 pub(super) fn is_cheaper(scope: &Scope<'_>, budget: f32) -> bool {
     let rows = scope.part.rows as f32;
     let share = scope.selection.map_or(1.0, |selection| selection.at_most() as f32 / rows);

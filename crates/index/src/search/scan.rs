@@ -160,7 +160,10 @@ impl<'a> Scan<'a> {
             workers.call_helpers();
         }
         let all = 0..self.unopened.lanes() as u32;
-        if exhaustive::is_cheaper(&self.scope, target) {
+        // The budget may yet shrink as the limit falls, but not the part of it that a filter causes.
+        let expected =
+            if self.scope.selection.is_some() { budget.min(4.0 * target) } else { target };
+        if exhaustive::is_cheaper(&self.scope, expected) {
             self.exhaustive.get_or_insert(all.clone());
         }
         if self.exhaustive.is_some() {

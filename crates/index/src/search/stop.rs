@@ -9,6 +9,10 @@ pub(super) const FLOOR: f32 = 2048.0;
 /// have two codes, and only one need be scanned, so far fewer hits are lost than this.
 const LEFT_TO_CHANCE: f32 = 0.45;
 
+/// The ceiling grows as this power of [`Progress::depth`]. A third is enough for a filter that passes
+/// rows at random, but one that leaves out the query's topic leaves only scattered hits.
+const DEPTH_POWER: f32 = 0.4;
+
 /// The thresholds that calibration chose for an index.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StopRule {
@@ -39,7 +43,7 @@ impl StopRule {
 
     /// The codes that the search needs in all. It ends once it has scanned that many.
     pub(super) fn budget(&self, now: &Progress) -> f32 {
-        let ceiling = self.ceiling * now.depth.max(1.0).cbrt();
+        let ceiling = self.ceiling * now.depth.max(1.0).powf(DEPTH_POWER);
         // It stops short of the ceiling only if little that is left could hold a better hit.
         let early = (now.scanned * now.plausible / self.tolerance).sqrt();
         // It goes past the ceiling only if its hits are no nearer than chance brings rows.

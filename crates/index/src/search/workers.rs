@@ -42,7 +42,8 @@ impl Workers {
         }
     }
 
-    /// Runs `work` on each of `chunks`.
+    /// Runs `work` on each of `chunks`. `tools/model_arm.py` looks for this function in a trace.
+    #[inline(never)]
     pub fn run<T: Sync, Out: Merge>(
         &mut self,
         chunks: std::slice::Chunks<'_, T>,

@@ -64,3 +64,67 @@ finding them. The row test is one gather for 16 rows, once its index is known to
 
 A sweep would be slow for matches that lie everywhere, so a search starts as a walk, and changes over when it has met
 under 0.6 of the matches that chance predicts. At 0.8, chance itself tripped it, and p99 doubled for random matches.
+
+## Lists, negation, strings' ranges and places
+
+0.1.0's segments hashed strings. A hash can't answer a range or a prefix, and under `$not` a collision would drop a true
+match. A whole filtered search has 3 ms, so finding its rows should take well under 1 ms, in about 100 MB. `0d28ea7` replaced
+the segments with shards. All times below are for 2M rows on one core of an EPYC (Zen 5) VM, with the caches flushed first.
+They are medians, because other work kept the machine's load at 45 to 80.
+
+**Ranges.** I tried four layouts in a throwaway program, on a field that differs in every row. The sizes and times leave
+out the dictionary, which all but roaring share.
+
+| Layout | MB | 0.1% match | 10% | 50% | 90% |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| postings in value order, as in 0.1.0 | 4.1 | 0.03 | 0.13 | 0.37 | 0.61 ms |
+| **those, and a bitmap for each 8,192** | 6.1 | 0.05 | 0.17 | 0.29 | 0.40 |
+| 16 bit slices of the value's rank | 4.1 | 0.38 | 0.38 | 0.40 | 0.36 |
+| a roaring bitmap for each of 1,024 buckets | 4.3 | 0.01 | 0.30 | 1.36 | 6.47 |
+
+I had expected the bitmaps to win by more: this processor sets three bits a nanosecond. They stay because they halve the
+bytes that a wide range reads, and a frequent value needs a bitmap anyway. Bit slices read all 4 MB for one asset, and can't
+hold a list. Cumulative bitmaps would need only two reads, but are wrong as soon as a row has two values.
+
+**Places.** The first two are from the same program, on flat 16-bit coordinates, which flatters them. The third is the
+real code, with its 0.13 ms of fixed cost, on places of which half are in towns.
+
+| Layout | MB | 2 km | 20 km | 100 km |
+| --- | ---: | ---: | ---: | ---: |
+| test every row | 8 | 1.80 | 1.87 | 1.76 ms |
+| a Z-order curve, searched for the circle's cells | 20 | 0.18 | 0.73 | 2.57 |
+| **a ball tree on the unit sphere** | 19 | 0.19 | 0.32 | 0.93 |
+
+The curve needs a binary search for each of hundreds of cells, in each shard, and its cells don't adapt to towns. In three
+dimensions a circle is one comparison of squared distances, with no case for a pole or the date line.
+
+**Exact, without storing every string.** Whole notes would take more than all the rest. So a rare key is cut off four bytes
+after it is unique, as in SuRF, and the payload decides the few comparisons that those bytes can't. Places near a circle's
+edge go the same way. I first meant to keep a superset and let the check of each hit remove the extras. But
+`{"$not": {"asset": X}}` near X's own records would then have had false matches at the very top of every search.
+
+**Long lists of values** are the weak case, because each value is looked up in each of 31 shards. 1,000 assets took 10 to
+16 ms until `f1909a8` gave each column a Bloom filter, for 8 MB, and now take 2.2 ms. That is still a miss. One dictionary
+for the whole index would end it, but needs merges. I did not cache selections: it would help only this case, only when it
+is repeated on one snapshot, and readers would need a lock.
+
+**Under a memory cap** the field index is on the disk, which I noticed only when a first run took 9 ms for one asset.
+Reading ahead a whole column would thrash under a tight cap. Fetching just the needed pages (`ec02e9a`) did little, since the
+tables that name those pages, and the lengths between sections, still faulted one by one. `8f23ffc` fetches in three waves.
+With about 40 MB of page cache, starting cold:
+
+| Filter | Faulting | Three waves |
+| --- | ---: | ---: |
+| one asset | 3.1 | 0.8 ms |
+| a day | 9.2 | 1.3 |
+| half of the days | 7.9 | 1.5 |
+| within 2 km | 21.2 | 3.7 |
+| within 100 km | 17.9 | 7.4 |
+| 1,000 assets | 4.1 | 11.2 |
+
+**Upgrading.** Old segments lack lists, so they are wrong even for old filters, and records with only lists have none. So
+they are not read at all. A shard's header has a checksum, and rows with no readable shard are filtered by their payloads,
+which also serves the last few rows and a damaged header. Indexing 2M records again takes 6 processor seconds.
+
+**A list's order** is by key. Row order would be free, but a record gets a new row when it is patched, and a capture moves
+from one index to another, so pages would repeat and skip records.

@@ -48,3 +48,26 @@ cut out, and is kept only if the general parser then finds the vector's field at
 | `.jsonl.gz`, with `zlib-rs` in place of `miniz_oxide` | 17.0, 16.0 | 7.9, 7.2 |
 
 Old and new ran in turn, on 24 cores of a 32-core AMD EPYC (Zen 5) VM that other work kept full.
+
+**Parquet with Arrow after all** (`f4209ab`). The column reader returns no rows at an empty page, which I took for the end of
+the row group. So 343 of 400 ids got another row's vector, and nothing compared the count with the footer's. The row reader
+also made text of decimals, and integers of nanoseconds. Arrow's reader has neither fault, and every reader's count is now
+checked. It costs the command about twice the processor time on a file with six payload columns, 4.1 s against 2.2 for
+200,000 rows, spread over the cores. I kept our own conversion to JSON: Arrow's writes bytes as hexadecimal.
+
+Arrow has two traps of its own. It reads Spark's INT96 timestamps as nanoseconds, so the common "until 9999" would wrap
+around; they are read as microseconds. And it gives a variant's encoded bytes as an ordinary struct; those are refused.
+
+**A data frame's index is the id.** An unnamed integer index may be real ids or what a selection left of the row numbers.
+Refusing it would be safe, but would refuse most filtered frames. The labels are what pandas shows for those rows, so they
+win, the command says so, and `--first-id 0` overrules them. With `partition_cols`, pandas writes one range into every part
+and the ids are lost; that is refused.
+
+**A CSV column has one type,** found by a pass of its own. Typing each cell is quicker, but makes the asset `123` a number
+and `123A` text. My first version then turned a whole column into text, in silence, for one `#DIV/0!` or a decimal comma,
+which variants of a sample file showed. A column that is mostly numbers is now refused at its first other cell. Of about 370
+variants of CSV, JSON and id files, the only one that is still misread is a row of totals under a column for each value.
+The CSV library takes a quote that is never closed as the rest of the file, so a mark is put after the last line to show it.
+
+**Behind a proxy** the parts start at 8 MiB and shrink on a 413. Always sending under 1 MiB would be simpler, but makes nine
+times as many objects in the store for everyone.

@@ -183,6 +183,12 @@ def test_parquet_vectors_of_integers_or_text(tmp_path: Path, vectors: Floats) ->
         assert imported(path) == numbered(whole)
 
 
+def test_parquet_with_a_column_for_each_value(tmp_path: Path, vectors: Floats) -> None:
+    frame = pd.DataFrame(vectors).add_prefix("emb_").sort_index(axis=1)
+    frame.assign(kind="mast").to_parquet(path := tmp_path / "a.parquet")
+    assert imported(path) == labelled(vectors, range(200), [{"kind": "mast"}] * 200)
+
+
 def test_a_frames_index_gives_the_ids(tmp_path: Path, vectors: Floats) -> None:
     frame = pd.DataFrame({"vector": list(vectors)})
     indexes = [

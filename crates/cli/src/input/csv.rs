@@ -2,7 +2,6 @@
 //!
 //! Opening reads the whole file once, to find each column's type.
 
-use std::collections::BTreeMap;
 use std::io::Read;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,7 +9,7 @@ use csv::StringRecord;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::cells::{self, CellType, Tally, parse_float, parse_list};
-use super::fields::{UNNAMED_INDEX, check_distinct};
+use super::fields::{UNNAMED_INDEX, check_distinct, numbered_columns};
 use super::parallel::map_ahead;
 use super::{Entry, Fields, Origin, Source, Stream, Text};
 
@@ -92,12 +91,8 @@ impl Csv {
         if let Some(name) = fields.text_fields().find(|name| !names.contains(name)) {
             bail!("it has no column {name:?}, which --text-fields names");
         }
-        self.vector = match fields.vector(names.iter().copied()) {
-            Ok(name) => Vec::from_iter(names.iter().position(|&other| other == name)),
-            Err(error) => numbered_columns(names, fields.required_vector())
-                .ok_or(error)
-                .context("the first line must name the columns")?,
-        };
+        self.vector =
+            fields.vector_columns(names).context("the first line must name the columns")?;
         let takes_index = fields.takes_index(names.iter().copied());
         for (position, &name) in names.iter().enumerate() {
             // pandas and R write the index first, with no name. Read back, it gets this one.
@@ -233,27 +228,4 @@ fn is_header(cells: &[&str]) -> Result<bool> {
         return Ok(true);
     }
     Ok(2 * numbers <= cells.len())
-}
-
-/// The one set of columns that are named like `v0`, `v1`, `v2`, with `prefix` if there is one.
-fn numbered_columns(names: &[&str], prefix: Option<&str>) -> Option<Vec<usize>> {
-    let mut by_stem = BTreeMap::<_, Vec<_>>::new();
-    for (position, name) in names.iter().enumerate() {
-        let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
-        if let Ok(number) = name[stem.len()..].parse::<usize>() {
-            by_stem.entry(stem).or_default().push((number, position));
-        }
-    }
-    by_stem.retain(|stem, columns| {
-        columns.sort_unstable();
-        let is_named =
-            prefix.is_none_or(|prefix| stem.trim_end_matches('_') == prefix.trim_end_matches('_'));
-        is_named && columns.len() > 1
-    });
-    let (_, columns) = by_stem.pop_first().filter(|_| by_stem.is_empty())?;
-    // With a gap in the numbers, the vector would lack a value.
-    let first = columns[0].0;
-    let is_whole =
-        first <= 1 && columns.iter().zip(first..).all(|(column, number)| column.0 == number);
-    is_whole.then(|| columns.iter().map(|&(_, position)| position).collect())
 }

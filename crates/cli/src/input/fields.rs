@@ -85,6 +85,14 @@ impl Fields {
         }
     }
 
+    /// The position of the vector's column in a table, or those of a column for each of its values.
+    pub fn vector_columns(&self, names: &[&str]) -> Result<Vec<usize>> {
+        match self.vector(names.iter().copied()) {
+            Ok(name) => Ok(Vec::from_iter(names.iter().position(|&other| other == name))),
+            Err(error) => numbered_columns(names, self.required_vector()).ok_or(error),
+        }
+    }
+
     /// Whether a field other than the vector's is read at all.
     pub fn wants(&self, name: &str) -> bool {
         self.may_be_id(name)
@@ -182,4 +190,27 @@ pub fn check_distinct<'a>(mut columns: impl Iterator<Item = &'a str>) -> Result<
         Some(name) => bail!("two columns are named {name:?}: rename one"),
         None => Ok(()),
     }
+}
+
+/// The one set of columns that are named like `v0`, `v1`, `v2`, with `prefix` if there is one.
+pub fn numbered_columns(names: &[&str], prefix: Option<&str>) -> Option<Vec<usize>> {
+    let mut by_stem = BTreeMap::<_, Vec<_>>::new();
+    for (position, name) in names.iter().enumerate() {
+        let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
+        if let Ok(number) = name[stem.len()..].parse::<usize>() {
+            by_stem.entry(stem).or_default().push((number, position));
+        }
+    }
+    by_stem.retain(|stem, columns| {
+        columns.sort_unstable();
+        let is_named =
+            prefix.is_none_or(|prefix| stem.trim_end_matches('_') == prefix.trim_end_matches('_'));
+        is_named && columns.len() > 1
+    });
+    let (_, columns) = by_stem.pop_first().filter(|_| by_stem.is_empty())?;
+    // With a gap in the numbers, the vector would lack a value.
+    let first = columns[0].0;
+    let is_whole =
+        first <= 1 && columns.iter().zip(first..).all(|(column, number)| column.0 == number);
+    is_whole.then(|| columns.iter().map(|&(_, position)| position).collect())
 }

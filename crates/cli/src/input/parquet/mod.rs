@@ -93,7 +93,8 @@ impl Parquet {
         table.index.take_if(|_| !self.takes_index);
         let bytes_of = |(_, batch): &(u64, RecordBatch)| batch.get_array_memory_size();
         let blocks = map_ahead(table.batches()?, bytes_of, move |(first, batch)| {
-            let vectors = values::vectors(&batch[&table.vector[..]])?.into_par_iter().enumerate();
+            let columns = Vec::from_iter(table.vector.iter().map(|name| &batch[&name[..]]));
+            let vectors = values::vectors(&columns)?.into_par_iter().enumerate();
             let entry = |(row, vector): (_, Result<_>)| {
                 let entry = table.entry(&batch, first, row)?;
                 Ok(Entry { vector: vector?, origin: part.origin(), ..entry })
@@ -122,7 +123,8 @@ struct Table {
     file: File,
     metadata: ArrowReaderMetadata,
     rows: u64,
-    vector: String,
+    /// One column that holds lists, or a column for each value.
+    vector: Vec<String>,
     /// The columns that are fields.
     columns: Vec<FieldRef>,
     /// Fields that its folders' names give to every row.
@@ -144,7 +146,8 @@ impl Table {
 
         let names = || schema.fields().iter().map(|field| &field.name()[..]);
         check_distinct(names())?;
-        let vector = fields.vector(names())?.to_owned();
+        let vector = fields.vector_columns(&Vec::from_iter(names()))?;
+        let vector = Vec::from_iter(vector.into_iter().map(|at| schema.field(at).name().clone()));
         let index = Index::of(&schema, rows)?;
         let all_names = names().chain(partition.keys().map(String::as_str));
         let takes_index = fields.takes_index(all_names.chain(index.as_ref().and_then(Index::name)));
@@ -156,7 +159,7 @@ impl Table {
         };
         let is_field = |field: &&FieldRef| {
             let is_leftover = pandas::is_unnamed_index(field, takes_index);
-            *field.name() != vector
+            !vector.contains(field.name())
                 && wants(field.name())
                 && (!is_leftover || fields.is_id(field.name()))
         };
@@ -179,7 +182,7 @@ impl Table {
     fn batches(&self) -> Result<Stream<'static, (u64, RecordBatch)>> {
         let index = self.index.as_ref().and_then(Index::column);
         let names = self.columns.iter().map(|column| &column.name()[..]);
-        let names = names.chain([&self.vector[..]]).chain(index);
+        let names = names.chain(self.vector.iter().map(String::as_str)).chain(index);
         let roots = names.map(|name| self.metadata.schema().index_of(name));
         let roots = roots.collect::<Result<Vec<_>, _>>()?;
         let (file, metadata) = (self.file.try_clone()?, self.metadata.clone());

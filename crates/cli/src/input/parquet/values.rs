@@ -8,8 +8,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Float16Type, Float32Type, Float64Type, Int64Type};
-use arrow_array::{Array, ArrayRef, downcast_dictionary_array};
+use arrow_array::types::{
+    ArrowTimestampType, Float16Type, Float32Type, Float64Type, Int64Type, TimestampMicrosecondType,
+    TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType,
+};
+use arrow_array::{Array, ArrayRef, Float32Array, downcast_dictionary_array};
 use arrow_cast::cast;
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
@@ -19,9 +22,29 @@ use uuid::Uuid;
 use crate::input::cells::{float32_json, parse_list};
 use crate::input::fields::LEAVE_OUT;
 
-/// A column's vectors: lists of any kind of number, or such lists as text.
-pub fn vectors(column: &ArrayRef) -> Result<Vec<Result<Vec<f32>>>> {
-    const MISSING: &str = "the vector is null or empty, or has a null in it";
+const MISSING: &str = "the vector is null or empty, or has a null in it";
+
+/// Each row's vector, from one column of lists or a column for each value.
+pub fn vectors(columns: &[&ArrayRef]) -> Result<Vec<Result<Vec<f32>>>> {
+    if let [column] = columns {
+        return lists(column);
+    }
+    let are_numbers = columns.iter().all(|column| column.data_type().is_numeric());
+    ensure!(are_numbers, "its numbered columns are not all numbers: give --vector-field");
+    let columns =
+        columns.iter().map(|column| Ok(cast(column, &DataType::Float32)?.as_primitive().clone()));
+    let columns = columns.collect::<Result<Vec<Float32Array>>>()?;
+    let vector = |row| {
+        columns
+            .iter()
+            .map(|one| one.is_valid(row).then(|| one.value(row)).context(MISSING))
+            .collect()
+    };
+    Ok((0..columns[0].len()).map(vector).collect())
+}
+
+/// Lists of any kind of number, or such lists as text.
+fn lists(column: &ArrayRef) -> Result<Vec<Result<Vec<f32>>>> {
     if column.data_type().is_string() {
         let texts = cast(column, &DataType::LargeUtf8)?;
         let texts = texts.as_string::<i64>().iter();
@@ -80,15 +103,14 @@ pub fn json(field: &Field, array: &dyn Array, row: usize) -> Result<Box<RawValue
         other if other.is_string() && extension == "arrow.json" => {
             serde_json::from_str(&text(array, row)?)?
         }
-        Utf8 | LargeUtf8 | Utf8View | Date32 | Time32(_) | Time64(_) => {
-            to_raw_value(&text(array, row)?)?
-        }
+        Utf8 => to_raw_value(array.as_string::<i32>().value(row))?,
+        LargeUtf8 => to_raw_value(array.as_string::<i64>().value(row))?,
+        Utf8View | Date32 | Time32(_) | Time64(_) => to_raw_value(&text(array, row)?)?,
         Date64 => json(field, &cast(&array.slice(row, 1), &Date32)?, 0)?,
-        Timestamp(unit, _) => {
-            // Arrow keeps instants in UTC, and one with no zone is taken to be so too.
-            let ticks = cast(&array.slice(row, 1), &Int64)?;
-            to_raw_value(&(text(&cast(&ticks, &Timestamp(*unit, None))?, 0)? + "Z"))?
-        }
+        Timestamp(TimeUnit::Second, _) => instant::<TimestampSecondType>(array, row)?,
+        Timestamp(TimeUnit::Millisecond, _) => instant::<TimestampMillisecondType>(array, row)?,
+        Timestamp(TimeUnit::Microsecond, _) => instant::<TimestampMicrosecondType>(array, row)?,
+        Timestamp(TimeUnit::Nanosecond, _) => instant::<TimestampNanosecondType>(array, row)?,
         Duration(unit) => {
             let ticks = cast(&array.slice(row, 1), &Int64)?.as_primitive::<Int64Type>().value(0);
             to_raw_value(&(ticks as f64 / per_second(*unit)))?
@@ -128,6 +150,13 @@ pub fn json(field: &Field, array: &dyn Array, row: usize) -> Result<Box<RawValue
         },
         other => bail!("it holds {other}, which JSON lacks: save it as text, or {LEAVE_OUT}"),
     })
+}
+
+/// Arrow keeps instants in UTC, and one with no zone is taken to be so too.
+fn instant<T: ArrowTimestampType>(array: &dyn Array, row: usize) -> Result<Box<RawValue>> {
+    let time = array.as_primitive::<T>().value_as_datetime(row);
+    let time = time.with_context(|| format!("its year is out of range: {LEAVE_OUT}"))?;
+    Ok(to_raw_value(&format!("{}T{}Z", time.date(), time.time()))?)
 }
 
 fn object(entries: impl Iterator<Item = Result<(String, Box<RawValue>)>>) -> Result<Box<RawValue>> {

@@ -122,3 +122,5 @@ Reading 100 MB of another file under the cap evicted 80 MB of leaves and no payl
 is promoted at its second use, but Linux doesn't count a read of the page that the same descriptor read last. So a pass of two one-byte reads
 marked each huge page once, and the first loaded, which are the most valuable, went first. With a descriptor for each read, all that is
 kept is active, and the same 100 MB evicts filters and payloads only.
+
+Touching 1 GB at every commit and every 4 MB was then more than it took. It is now done when half of the spare memory's worth has passed through.

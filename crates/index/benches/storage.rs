@@ -414,7 +414,7 @@ fn spread(mut times: Vec<Duration>) -> String {
 /// Runs `work`, and prints its time, what it wrote, the heap's peak and the folder's size.
 fn measure<T>(name: &str, dir: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let (written_before, started) = (proc_number("self/io", "wchar:")?, Instant::now());
-    let read_before = proc_number("self/io", "read_bytes:")?;
+    let (read_before, cpu_before) = (proc_number("self/io", "read_bytes:")?, thread_seconds()?);
     let is_done = AtomicBool::new(false);
     let (outcome, took, peak_kb) = std::thread::scope(|scope| {
         let watcher = scope.spawn(|| {
@@ -432,11 +432,18 @@ fn measure<T>(name: &str, dir: &Path, work: impl FnOnce() -> Result<T>) -> Resul
     let written = (proc_number("self/io", "wchar:")? - written_before) / 1e6;
     let sizes = std::fs::read_dir(dir)?.map(|entry| Ok(entry?.metadata()?.len() as f64 / 1e6));
     let (disk, heap) = (sizes.sum::<Result<f64>>()?, peak_kb / 1e3);
+    let cpu = thread_seconds()? - cpu_before;
     let read = (proc_number("self/io", "read_bytes:")? - read_before) / 1e6;
     println!(
-        "{name}: {took:.1?}, {read:.0} MB read, {written:.2} MB written, heap {heap:.0} MB, disk {disk:.0} MB"
+        "{name}: {took:.1?}, {cpu:.2} s on this thread, {read:.0} MB read, {written:.2} MB written, heap {heap:.0} MB, disk {disk:.0} MB"
     );
     outcome
+}
+
+/// The processor time that this thread has had.
+fn thread_seconds() -> Result<f64> {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat")?;
+    Ok(text.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e9)
 }
 
 /// The number after `label` in a file under `/proc`.

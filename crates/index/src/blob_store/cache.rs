@@ -3,7 +3,7 @@
 //! Searches use mappings that are advised as random, so that a fault reads one page. Linux then
 //! stops noticing their reads, and under a memory cap would evict the oldest pages, however busy.
 //! So the writer plans what fits and loads it. The streams that fit whole are *kept*: it touches
-//! them whenever a few megabytes of other data have passed through the cache, and loads again what
+//! them before other data can fill the memory that they leave, and loads again whatever of them
 //! has gone. The rest is loaded once, and then gives way to whatever searches read.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,6 +96,12 @@ impl Plan {
         Plan { extents: searched, kept, spare_bytes, is_tight }
     }
 
+    /// Whether so many bytes, passing through the cache, could soon push out what is kept.
+    fn is_threatened_by(&self, bytes: u64) -> bool {
+        let allowed = |spare: u64| (spare / 2).clamp(REVIEW_EVERY_BYTES, MOST_PAGED_BYTES);
+        self.spare_bytes.is_some_and(|spare| bytes > allowed(spare))
+    }
+
     /// The least valuable first, since what is touched first is evicted first.
     fn kept(&self) -> impl Iterator<Item = &Extent> {
         self.extents[..self.kept].iter().rev()
@@ -111,7 +117,9 @@ pub(super) struct Cache {
     sizes: Option<BTreeMap<u32, u64>>,
     /// What the writer has read and written since then.
     passed_bytes: u64,
-    /// [`paged_bytes`] at that time.
+    /// What it had read and written by then, since the last touch.
+    untouched_bytes: u64,
+    /// [`paged_bytes`] at the last touch.
     paged_bytes: u64,
 }
 
@@ -151,10 +159,15 @@ impl Cache {
             for (segment, size) in segments.of(Stream::Tables) {
                 segments.file(segment).inspect(|file| file.advise(0..size, Advice::Cold));
             }
+        }
+        self.untouched_bytes += std::mem::take(&mut self.passed_bytes);
+        let is_due = are_searches_paging || self.plan.is_threatened_by(self.untouched_bytes);
+        if self.plan.is_tight && is_due {
             cold.extend(self.plan.kept().filter(|extent| !extent.touch(segments)));
+            (self.untouched_bytes, self.paged_bytes) = (0, paged_bytes());
         }
         self.sizes = Some(SEARCHED.into_iter().flat_map(|stream| segments.of(stream)).collect());
-        (self.cold, self.passed_bytes, self.paged_bytes) = (cold, 0, paged_bytes());
+        self.cold = cold;
     }
 
     /// Notes that the writer has read or written `bytes`, and says whether a review is due.
@@ -165,10 +178,7 @@ impl Cache {
 
     /// Whether searches have read so much from the disk that what is kept may be evicted next.
     pub fn is_threatened(&self) -> bool {
-        let paged = paged_bytes() - self.paged_bytes;
-        self.plan
-            .spare_bytes
-            .is_some_and(|spare| paged > (spare / 2).clamp(REVIEW_EVERY_BYTES, MOST_PAGED_BYTES))
+        self.plan.is_threatened_by(paged_bytes() - self.paged_bytes)
     }
 
     pub fn is_starved(&self) -> bool {

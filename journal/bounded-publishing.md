@@ -20,13 +20,13 @@ upserted since its check, so it failed in any busy region. Its second check now 
 as publishing, and more in a large region, so one second of writes is no bound on the wait. Not built.
 
 **By count:** chosen. At most 20,000 records are unpublished, which is two snapshots' worth. With four writers of 5,000
-records of 64 values, on a crowded machine, the worst read waited 3.6 s in one run and 4.9 s in another.
+records of 64 values, on a crowded machine, the worst read waited 3.6, 4.9 and 7.5 s in three runs. In the last, the node got less than one core.
 
 ## Stored bytes
 
 I expected smaller backlogs to store less. They didn't: 4.6 GB. Most of it was merging, as a run was rewritten whenever a
 quarter as much had come after it. Keys that only rise, those of originals and packs, now extend a large run without
-rewriting it, and other large runs are merged at one to one.
+rewriting it, and other large runs are merged at one to one. That left 1.3 GB published, beside 0.38 GB of log.
 
 My first version used that ratio only for large updates. The next small update then made every merge that had been put off, which a
 test of one record's cost caught. The ratio now depends on the run.

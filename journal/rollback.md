@@ -31,6 +31,9 @@ be dropped and come back, which merging packs has to cancel.
 The random histories found one more thing. A rollback can insert a record and remove it again in one version, which
 gave a cell a new version and no line in the pack.
 
+The simulator found a rollback that was skipped, because its log had been collected, and yet was answered 200. The check afterwards
+had read the log from the node's memory. It now asks the store for the floor.
+
 ## What it costs
 
 Snapshots are kept for 8 days instead of 1. To keep erasure within 46 days, packs are kept for 23 instead of 30. Erasing

@@ -49,7 +49,9 @@ impl Publication {
             return Err(gone());
         }
         let base = self.snapshot_at(newest, from as u64).await?;
-        history.after(base.slot).await?;
+        if base.slot + 1 < history.floor().await? {
+            return Err(gone());
+        }
         Ok((base, link.target.unix_ms))
     }
 }

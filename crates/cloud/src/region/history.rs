@@ -69,4 +69,7 @@ pub(crate) trait History: Send + Sync {
     /// The next commits after `slot`, a bounded amount, and none at the end. Slots count from 1.
     /// It loads no held capture's vector.
     async fn after(&self, slot: u64) -> Result<Vec<Commit>>;
+
+    /// The first slot that the store still has, whatever this node remembers.
+    async fn floor(&self) -> Result<u64>;
 }

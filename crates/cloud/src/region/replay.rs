@@ -30,6 +30,10 @@ pub(crate) struct Replay {
 
 #[async_trait::async_trait]
 impl History for Replay {
+    async fn floor(&self) -> Result<u64> {
+        self.region.log.floor().await
+    }
+
     async fn after(&self, slot: u64) -> Result<Vec<Commit>> {
         let mut head = self.region.seen().await?;
         if head.slot <= slot {

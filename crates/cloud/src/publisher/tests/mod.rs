@@ -38,6 +38,8 @@ fn collection() -> Collection {
 #[derive(Clone, Default)]
 struct Model {
     commits: Vec<Commit>,
+    /// Earlier slots can still be read, as from a node's memory.
+    floor: u64,
     version: u64,
     records: BTreeMap<String, RawRecord>,
     versions: BTreeMap<u64, BTreeMap<String, RawRecord>>,
@@ -47,6 +49,10 @@ struct Model {
 
 #[async_trait::async_trait]
 impl History for Mutex<Model> {
+    async fn floor(&self) -> Result<u64> {
+        Ok(self.lock().floor)
+    }
+
     async fn after(&self, slot: u64) -> Result<Vec<Commit>> {
         tokio::task::yield_now().await;
         Ok(self.lock().commits.iter().skip(slot as usize).take(3).cloned().collect())

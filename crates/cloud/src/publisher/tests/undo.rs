@@ -110,6 +110,18 @@ async fn a_version_can_be_rolled_back_to_for_seven_days() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_version_whose_log_is_collected_is_not_kept_even_if_the_node_remembers_it() {
+    let (mut world, node, _) = started(small(), 50).await;
+    let (region, good) = (node.region(REGION), world.head());
+    world.churn(&node, 0, 50).await;
+    let next_slot = world.model.lock().commits.len() as u64;
+    for (floor, is_kept) in [(next_slot, true), (next_slot + 1, false)] {
+        world.model.lock().floor = floor;
+        assert_eq!(region.keeps(good, &world.model).await.unwrap(), is_kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_a_rollback_a_patch_or_a_deletion_of_the_region_removes_is_erased() {
     for undo in [
         Change::Rollback { to: 2 },

@@ -34,5 +34,5 @@ drained in 54 and 57 s. The light clients' medians were 85 and 49 s, and their w
 ## A wrong guess
 
 With a node frozen, one client in a region that shares took 129 s to catch up, which looked like a hang. The others had taken a few
-seconds. The bytes downloaded point to another cause: a client that polls late is given all
-that the region has shared meanwhile, before it holds the version that it was due.
+seconds. A real tablet then did the same, and had downloaded 1.46 MB where another needed 69 KB. A client that polls late is given
+all that the region has shared meanwhile, before it holds the version that it was due.

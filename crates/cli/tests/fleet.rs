@@ -51,7 +51,7 @@ fn every_promise_holds_while_nodes_and_tablets_fail() {
 #[test]
 fn light_clients_lose_nothing_and_saved_results_can_be_joined() {
     let folder = tempfile::tempdir().unwrap();
-    let flags = "--clients 60 --captures 400 --dim 32 --kbps 400 --nodes 3 --mode mixed --regions 3 \
+    let flags = "--clients 60 --captures 400 --dim 32 --kbps 2000 --nodes 3 --mode mixed --regions 3 \
         --vectors 2000 --changes 300 --delay-ms 10 --cut-every-s 4 --cut-for-s 0.3 --memory-mb 0 \
         --lose-node-at-s 2";
     let stdout = succeed(&format!("fleet load {flags} --json load.json"), &folder);

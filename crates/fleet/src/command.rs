@@ -65,9 +65,9 @@ pub fn fleet(args: FleetArgs) -> Result<()> {
         Some(Other::Faults(plan)) => {
             publish(&plan.deployment.json, &None, || faults::run(plan).map(Outcome::Faults))
         }
-        Some(Other::Load(plan)) => publish(&plan.shift.deployment.json, &plan.shift.html, || {
-            load::run(plan).map(Outcome::Load)
-        }),
+        Some(Other::Load(plan)) => {
+            publish(&plan.shift.deployment.json, &None, || load::run(plan).map(Outcome::Load))
+        }
         Some(Other::Corpus(plan)) => {
             publish(&plan.deployment.json, &None, || corpus::run(plan).map(Outcome::Corpus))
         }

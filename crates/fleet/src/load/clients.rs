@@ -159,7 +159,8 @@ impl Clients {
                 format!("{name} was given up on; its last error: {:?}", syncer.trouble())
             });
         }
-        shared.results.lock().driver_cpu += cpu_time() - cpu_before;
+        shared.results.lock().driver_cores =
+            (cpu_time() - cpu_before).div_duration_f64(shared.elapsed());
     }
 }
 

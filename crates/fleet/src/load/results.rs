@@ -40,7 +40,7 @@ pub struct Results {
     region_ticks: Vec<BTreeSet<u32>>,
     pub(super) nodes: Vec<NodeLog>,
     pub(super) online: Vec<Period>,
-    pub(super) driver_cpu: Duration,
+    pub(super) driver_cores: f64,
     pub(super) driver_lateness: Latencies,
     /// The real tablets among the clients.
     pub(super) tablets: Option<Report>,
@@ -180,7 +180,7 @@ impl Results {
             self.nodes = other.nodes;
         }
         self.online.iter_mut().zip(&other.online).for_each(|(ours, theirs)| ours.merge(theirs));
-        self.driver_cpu += other.driver_cpu;
+        self.driver_cores += other.driver_cores;
         self.driver_lateness.merge(&other.driver_lateness);
         self.verdicts.merge(other.verdicts);
         self.tablets.as_mut().zip(other.tablets).map_or(Ok(()), |(ours, theirs)| ours.merge(theirs))

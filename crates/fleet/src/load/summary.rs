@@ -39,7 +39,7 @@ impl Results {
             ),
             format!(
                 "The drivers used {:.1} cores, and their timers were {} ms late at p99",
-                self.driver_cpu.as_secs_f64() / self.seconds.len().max(1) as f64,
+                self.driver_cores,
                 self.driver_lateness.micros(0.99) / 1000,
             ),
         ];
@@ -104,8 +104,12 @@ impl Results {
             let rates = |counter: fn(&Metrics) -> u64| {
                 growth.iter().map(move |(grew, time)| counter(grew) as f64 / time.as_secs_f64())
             };
-            let total = |counter| rates(counter).sum::<f64>();
-            let busiest = |counter| match total(counter) / growth.len() as f64 {
+            // A lost node counts in the totals only for the time that it was up.
+            let longest = growth.iter().map(|(_, time)| time.as_secs_f64()).fold(1.0, f64::max);
+            let total = |counter: fn(&Metrics) -> u64| {
+                growth.iter().map(|(grew, _)| counter(grew) as f64).sum::<f64>() / longest
+            };
+            let busiest = |counter| match rates(counter).sum::<f64>() / growth.len() as f64 {
                 mean if mean > 0.0 => format!("{:.2}", rates(counter).fold(0.0, f64::max) / mean),
                 _ => "-".to_owned(),
             };

@@ -108,7 +108,7 @@ paths:
                   type: array
                   maxItems: 10000
                   items: {type: object, additionalProperties: false, required: [id, payload], properties: {id: {type: string}, payload: {}}}
-                  description: New payloads for records that the region has. Any other id is 404.
+                  description: New payloads for records that the region has. Any other id is 404. A record that is deleted while the request is under way stays deleted.
                 delete: {type: array, maxItems: 10000, items: {type: string}}
             example:
               upsert: [{id: pole-17, vector: [0.1, 0.7, 0.2, 0.4], payload: {kind: photo}}]

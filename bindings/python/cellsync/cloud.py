@@ -283,7 +283,7 @@ class Cloud:
     def audit(self, after: str | None = None) -> Iterator[AuditPage]:
         """Each admin write once, a page at a time, until the present."""
         while True:
-            page = self._call("GET", f"audit?{urlencode({'after': after or ''})}")
+            page = self._call("GET", f"audit?limit=10000&{urlencode({'after': after or ''})}")
             if not page["entries"]:
                 return
             after = str(page["next"])

@@ -126,7 +126,8 @@ async fn sending_again(sends_first: bool) {
     let backup = lost.backup();
     let frames = [
         Tablet::frame((1, 1), None, &[add("gone"), add("reused"), add("kept")]),
-        Tablet::frame((1, 4), None, &[add("reused"), delete("kept"), add("kept")]),
+        Tablet::frame((1, 4), None, &[add("reused"), delete("kept")]),
+        Tablet::frame((2, 1), Some((1, 5)), &[add("kept")]),
     ];
     tablet.upload(&node, &[], &frames[..1]).await;
     node.ok(CHANGE, json!({"delete": ["t/gone", "t/reused"]})).await;

@@ -1,6 +1,7 @@
 //! Calls that concern the whole cloud.
 
 use bytes::Bytes;
+use cellsync_server::MAX_RECORDS;
 use reqwest::Method;
 
 use super::{Result, decode, escape};
@@ -19,7 +20,8 @@ impl Client {
 
     /// A page of the admin writes, from the start or after a cursor.
     pub async fn audit(&self, after: Option<&str>) -> Result<Audit> {
-        self.get(&format!("audit?after={}", escape(after.unwrap_or_default()))).await
+        self.get(&format!("audit?limit={MAX_RECORDS}&after={}", escape(after.unwrap_or_default())))
+            .await
     }
 
     /// Makes devices follow the history that the store now holds.

@@ -193,14 +193,13 @@ impl Cloud {
         ticket: Ticket,
     ) -> Result<()> {
         let logged = log.marks(log.head().await?, &device, &[stream]).await?[0];
-        let (mut due, mut deleted_here) = (Vec::new(), BTreeSet::new());
+        let mut due = Vec::new();
         for (seq, id, is_add) in writes {
-            if !is_add {
-                plan.deletes.entry(id.clone()).or_insert(version + 1);
-                deleted_here.insert(id);
-            } else if let Some(&deleted) = plan.deletes.get(&id)
-                && deleted <= version + u64::from(deleted_here.contains(&id))
-            {
+            let deleted = plan.deletes.get(&id).copied();
+            // A later delete stays as it is. This run's own made the next version.
+            if !is_add && deleted.is_none_or(|deleted| deleted <= version + 1) {
+                plan.deletes.insert(id, version);
+            } else if is_add && deleted.is_some_and(|deleted| deleted <= version) {
                 plan.deletes.remove(&id);
                 due.extend((seq > logged).then_some(id));
             }

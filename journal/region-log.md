@@ -31,6 +31,7 @@ the writer only their names. That would save a hop for each byte, but orphans wo
 of their own, and repeats would be stored. It was not built. With full links that hop matters (see
 [failover](failover.md)), so a reply now names the writer, and a tablet that has its URL goes there. A redirect
 was ruled out: it would send a token to a URL that the tablet was never given, and break behind a load balancer.
+The alternative was [built later](stored-uploads.md), and won.
 
 One `PUT` at a time caps a region. On separate machines a region taking 30 MB/s confirmed in 0.7 s
 (p50), and the busiest may need five times that. So a body over 4 MiB goes first as parallel stripes,
@@ -128,3 +129,5 @@ a back-office job that was down for a month lost confirmed data on default setti
 
 The bookmark is a cursor, so its slot's digest shows when it is from another history. A read-only key doesn't move it: a
 dashboard's look at the feed is no sign that anyone has kept it.
+
+Reading no longer moves anything: see [promotion](promotion.md#acknowledging).

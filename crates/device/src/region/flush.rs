@@ -174,16 +174,17 @@ impl Region {
         let mut waiting: Vec<_> =
             captures.missing.iter().copied().chain(table.live_after(captures.flushed)).collect();
         waiting.drain(..waiting.len().saturating_sub(MAX_MEMTABLE_BYTES / self.point_bytes()));
-        let in_memtable: BTreeSet<_> = captures.memtable.iter().map(|fresh| fresh.number).collect();
+        let in_memtable: BTreeSet<_> =
+            captures.memtable.iter().map(|capture| capture.number).collect();
         waiting.retain(|number| !in_memtable.contains(number));
         drop(state);
 
         let originals = self.originals(&waiting)?;
         let state = &mut *self.state();
         // A delete may have come while they were being read.
-        let live = originals.into_iter().filter(|fresh| state.table.is_live(fresh.number));
+        let live = originals.into_iter().filter(|capture| state.table.is_live(capture.number));
         state.captures.memtable.extend(live.map(Arc::new));
-        state.captures.memtable.sort_by_key(|fresh| fresh.number);
+        state.captures.memtable.sort_by_key(|capture| capture.number);
         state.captures.is_behind = state.has_backlog();
         self.publish(state);
         Ok(())
@@ -296,7 +297,7 @@ impl Region {
         }
         if outcome.is_ok() {
             captures.flushed = note.flushed;
-            captures.memtable.retain(|fresh| fresh.number > note.flushed);
+            captures.memtable.retain(|capture| capture.number > note.flushed);
             captures.missing.drain(..missing);
         }
         state.show_index(index);
@@ -315,7 +316,7 @@ impl Region {
         for chunk in numbers.chunks((self.size_factor() * CHUNK_BYTES / self.point_bytes()).max(1))
         {
             let originals: Vec<_> =
-                self.originals(chunk)?.into_iter().map(|fresh| fresh.original).collect();
+                self.originals(chunk)?.into_iter().map(|capture| capture.original).collect();
             change.upsert_originals(&originals, &|id| self.point_of(id, note.flushed))?;
         }
         change.commit(&sealed::seal(note))?;

@@ -108,7 +108,7 @@ impl State {
         let State { table, captures, records, .. } = self;
         let ended = table.take_ended();
         if !ended.is_empty() {
-            captures.memtable.retain(|fresh| table.is_live(fresh.number));
+            captures.memtable.retain(|capture| table.is_live(capture.number));
             captures.snapshot = captures.snapshot.without(ended.iter().copied());
             records.iter_mut().for_each(|records| records.uncover(table, &ended));
             captures.stale.extend(ended);

@@ -51,12 +51,14 @@ enum Segment {
     Split,
 }
 
-/// The fewest spans that cover `slots`, newest first. The oldest may start before them.
+/// A few spans that cover `slots`, newest first. The oldest may start before them, but by half of
+/// its length at most, so that a commit which checks a few slots never has to index thousands.
 pub(super) fn spans(slots: RangeInclusive<u64>) -> impl Iterator<Item = Span> {
     let (first, mut last) = slots.into_inner();
     std::iter::from_fn(move || {
         let mut len = 1;
-        while len < LARGEST_SPAN && last.is_multiple_of(len * FAN_OUT) {
+        let longest = LARGEST_SPAN.min(2 * (last + 1).saturating_sub(first));
+        while len * FAN_OUT <= longest && last.is_multiple_of(len * FAN_OUT) {
             len *= FAN_OUT;
         }
         let span = (last >= first.max(1)).then_some(Span { last, len })?;
@@ -185,7 +187,8 @@ mod tests {
         fn few_spans_cover_each_slot_once(first in 1..100_000u64, count in 0..100_000u64) {
             let mut next = first + count - 1;
             for (at, span) in spans(first..=next).enumerate() {
-                prop_assert!(span.last == next && next >= first && (at as u64) < 3 * FAN_OUT + 4);
+                prop_assert!(span.last == next && next >= first && (at as u64) < 5 * FAN_OUT);
+                prop_assert!(span.len <= 2 * (next + 1 - first));
                 next -= span.len;
             }
             prop_assert!(next < first);

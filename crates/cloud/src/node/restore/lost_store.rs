@@ -8,7 +8,7 @@ use cellsync_server::MAX_RECORDS;
 use object_store::path::Path;
 
 use super::sequel::{Plan, Sequel};
-use crate::api::{Carried, Changes};
+use crate::api::{CaptureMode, Carried, Changes};
 use crate::audit::Author;
 use crate::control::{Control, Edit};
 use crate::node::Cloud;
@@ -109,7 +109,8 @@ impl Cloud {
     ) -> Result<Plan> {
         let (log, mut sequel) = (self.region(region), Sequel::default());
         faults.check(&format!("the deletes in {region}"), sequel.read(&log, lost).await)?;
-        let mut plan = sequel.plan();
+        let has_nodes = !self.context.store.is_empty(&"nodes".into()).await?;
+        let mut plan = sequel.plan(has_nodes);
         if !control.regions.contains(region) || control.collection().is_none() {
             // It has no records but those that tablets send again.
             (plan.region_deleted, plan.rollback) = (None, None);
@@ -192,16 +193,20 @@ impl Cloud {
         LoggedRun { device, stream, version, frames, writes }: LoggedRun,
         ticket: Ticket,
     ) -> Result<()> {
-        let logged = log.marks(log.head().await?, &device, &[stream]).await?[0];
+        let head = log.head().await?;
+        let holds = head.state.mode == CaptureMode::Hold;
+        let logged = log.marks(head, &device, &[stream]).await?[0];
         let mut due = Vec::new();
         for (seq, id, is_add) in writes {
             let deleted = plan.deletes.get(&id).copied();
-            // A later delete stays as it is. This run's own made the next version.
+            // A later delete stays as it is. This run's own made the next version, and is marked 0.
             if !is_add && deleted.is_none_or(|deleted| deleted <= version + 1) {
-                plan.deletes.insert(id, version);
+                plan.deletes.insert(id, 0);
             } else if is_add && deleted.is_some_and(|deleted| deleted <= version) {
                 plan.deletes.remove(&id);
-                due.extend((seq > logged).then_some(id));
+                // A shared add replaces the old record anyway, and a tablet's own delete is in its
+                // uploads. A needless delete could race the tablet, and land after the new add.
+                due.extend((holds && deleted != Some(0) && seq > logged).then_some(id));
             }
         }
         delete(log, ticket, due).await?;

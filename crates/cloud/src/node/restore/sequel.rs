@@ -96,8 +96,9 @@ impl Sequel {
         }
     }
 
-    /// Leaves out the removals that a later rollback undid.
-    pub fn plan(mut self) -> Plan {
+    /// Leaves out the removals that a later rollback undid. If the restored store `has_nodes`, tablets
+    /// may be sending their writes again at this very moment.
+    pub fn plan(mut self, has_nodes: bool) -> Plan {
         let mut plan = Plan { history: self.history, settings: self.settings, ..Plan::default() };
         let owner = |id: &str| split_capture_id(id).map(|(device, _)| device.to_owned());
         for (version, change) in self.removals.into_iter().rev() {
@@ -113,7 +114,7 @@ impl Sequel {
         // A rollback to a later version undid only writes that are lost anyway.
         plan.rollback.take_if(|to| *to >= self.common_version || plan.region_deleted.is_some());
 
-        let resent = self.device_deletes.keys().filter(|_| self.has_diverged);
+        let resent = self.device_deletes.keys().filter(|_| self.has_diverged || has_nodes);
         let owners =
             BTreeSet::from_iter(plan.deletes.keys().chain(resent).filter_map(|id| owner(id)));
         self.uploads.retain(|device, _| owners.contains(device));
@@ -144,7 +145,7 @@ mod tests {
             (8, delete("undone")),
             (9, Change::Rollback { to: 6 }),
         ];
-        let plan = Sequel { removals, common_version: 4, ..Sequel::default() }.plan();
+        let plan = Sequel { removals, common_version: 4, ..Sequel::default() }.plan(false);
         assert_eq!(Vec::from_iter(plan.deletes.keys()), ["kept", "undone, and then redone"]);
         assert_eq!(plan.rollback, None);
     }

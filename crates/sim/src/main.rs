@@ -29,12 +29,7 @@ struct Args {
     #[arg(long, default_value_t = 20)]
     failures: u64,
     /// Leave these kinds of fault out, to see whether a failure needs them
-    #[arg(
-        long,
-        value_delimiter = ',',
-        value_name = "FAULTS",
-        default_value = "lost-store-carried-over"
-    )]
+    #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
     without: Vec<Fault>,
 }
 

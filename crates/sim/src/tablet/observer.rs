@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use cellsync::Engine;
-use cellsync_protocol::{Next, PollReply, open, routes};
+use cellsync_protocol::{Next, PollReply, Route, Step, open, routes};
 use parking_lot::Mutex;
 
 use crate::faults::Fault;
@@ -24,6 +24,8 @@ pub(crate) struct LinkObserver {
     pub uploads: Mutex<BTreeMap<Tag, Duration>>,
     /// An operator has ordered a wipe, which may have reached the cloud.
     pub may_be_wiped: AtomicBool,
+    /// The cloud has had no pack for some step, and told the tablet to compare cells.
+    pub was_told_to_compare: Arc<AtomicBool>,
 }
 
 impl fmt::Debug for LinkObserver {
@@ -34,13 +36,14 @@ impl fmt::Debug for LinkObserver {
 
 impl LinkObserver {
     pub fn new(world: &Arc<World>, name: &str) -> Arc<LinkObserver> {
-        let (engine, uploads, may_be_wiped) = Default::default();
+        let (engine, uploads, may_be_wiped, was_told_to_compare) = Default::default();
         Arc::new(LinkObserver {
             world: world.clone(),
             name: name.into(),
             engine,
             uploads,
             may_be_wiped,
+            was_told_to_compare,
         })
     }
 
@@ -75,10 +78,15 @@ impl LinkObserver {
         let world = self.world.clone();
         let polled = REGIONS.into_iter().find(|region| routes::poll(region) == path);
         let polled = polled.map(|region| (region, world.model(region).sent()));
+        let was_told_to_compare = self.was_told_to_compare.clone();
         move |chunk| {
-            if let Some((region, sent)) = polled
-                && let Ok(reply) = open::<PollReply>(chunk)
-                && reply.next != Next::Unassigned
+            let Some(((region, sent), reply)) = polled.zip(open::<PollReply>(chunk).ok()) else {
+                return;
+            };
+            if matches!(reply.next, Next::Step(Step { route: Route::Compare, .. })) {
+                was_told_to_compare.store(true, Relaxed);
+            }
+            if reply.next != Next::Unassigned
                 && !world.sim.has_injected(Fault::CloudRestored)
                 && let Err(error) = world.model(region).covers(sent, reply.head)
             {

@@ -1,6 +1,7 @@
 //! Lasting conditions that a tablet must work through, with no other fault to excuse it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -83,8 +84,13 @@ impl Tablet {
             }
             if world.sim.chance(0.3) {
                 // It may refuse this download, which must not hold up the next.
+                self.observer.was_told_to_compare.store(false, Relaxed);
                 admin.import(region, 1).await?;
                 drop(self.sync(&engine, SYNC_TIME).await?);
+                if self.observer.was_told_to_compare.load(Relaxed) {
+                    // The change was too large for a pack. Versions arrive whole, so no delete can pass it.
+                    break;
+                }
             }
             if admin.delete_one_of(region, &self.check_view(&engine)?[region]).await? {
                 world.sim.record(Fault::DeleteOnFullDisk);

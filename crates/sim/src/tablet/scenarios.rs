@@ -156,7 +156,9 @@ impl Tablet {
         for (path, size) in self.disk.files() {
             left.extend(Payload::tags_in(&self.disk.open(&path)?.map(0..size)?));
         }
-        left.split_off(&first_unconfirmed);
+        let kept = left.split_off(&first_unconfirmed);
+        let shown = contents.values().map(|all| all.len()).sum::<usize>();
+        ensure!(shown > 0 && shown == kept.len(), "it searches {shown} of the captures {kept:?}");
         ensure!(left.is_empty(), "{} still has the records {left:?}", self.name);
         // An app that kept its bundle would bring the records back itself.
         self.bundle = None;

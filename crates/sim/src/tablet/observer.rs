@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use cellsync::Engine;
@@ -24,8 +24,8 @@ pub(crate) struct LinkObserver {
     pub uploads: Mutex<BTreeMap<Tag, Duration>>,
     /// An operator has ordered a wipe, which may have reached the cloud.
     pub may_be_wiped: AtomicBool,
-    /// The cloud has had no pack for some step, and told the tablet to compare cells.
-    pub was_told_to_compare: Arc<AtomicBool>,
+    /// The bytes of the largest step that the cloud has named. One that compares cells has no bound.
+    pub largest_step: Arc<AtomicU64>,
 }
 
 impl fmt::Debug for LinkObserver {
@@ -36,14 +36,14 @@ impl fmt::Debug for LinkObserver {
 
 impl LinkObserver {
     pub fn new(world: &Arc<World>, name: &str) -> Arc<LinkObserver> {
-        let (engine, uploads, may_be_wiped, was_told_to_compare) = Default::default();
+        let (engine, uploads, may_be_wiped, largest_step) = Default::default();
         Arc::new(LinkObserver {
             world: world.clone(),
             name: name.into(),
             engine,
             uploads,
             may_be_wiped,
-            was_told_to_compare,
+            largest_step,
         })
     }
 
@@ -78,14 +78,17 @@ impl LinkObserver {
         let world = self.world.clone();
         let polled = REGIONS.into_iter().find(|region| routes::poll(region) == path);
         let polled = polled.map(|region| (region, world.model(region).sent()));
-        let was_told_to_compare = self.was_told_to_compare.clone();
+        let largest_step = self.largest_step.clone();
         move |chunk| {
             let Some(((region, sent), reply)) = polled.zip(open::<PollReply>(chunk).ok()) else {
                 return;
             };
-            if matches!(reply.next, Next::Step(Step { route: Route::Compare, .. })) {
-                was_told_to_compare.store(true, Relaxed);
-            }
+            let bytes = match reply.next {
+                Next::Step(Step { route: Route::Pack { bytes, .. }, .. }) => bytes,
+                Next::Step(Step { route: Route::Compare, .. }) => u64::MAX,
+                _ => 0,
+            };
+            largest_step.fetch_max(bytes, Relaxed);
             if reply.next != Next::Unassigned
                 && !world.sim.has_injected(Fault::CloudRestored)
                 && let Err(error) = world.model(region).covers(sent, reply.head)

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cellsync_host::Disk;
 use tokio::time::sleep;
 
-use super::{SYNC_TIME, Tablet};
+use super::{RESERVE_BYTES, SYNC_TIME, Tablet};
 use crate::admin::Admin;
 use crate::faults::Fault;
 use crate::model::Tag;
@@ -18,6 +18,8 @@ use crate::payload::Payload;
 const MOST_SHORT_LIVES: u32 = 60;
 /// From the confirmation of a delete until an online tablet no longer returns its record.
 const DELETE_DELAY: Duration = Duration::from_secs(2);
+/// A download may take half of the reserve, and needs three times its own size.
+const LARGEST_STEP_ON_A_FULL_DISK: u64 = RESERVE_BYTES / 6;
 
 impl Tablet {
     /// The index is damaged under the open device. Once its check has found that, it syncs with no restart.
@@ -84,11 +86,11 @@ impl Tablet {
             }
             if world.sim.chance(0.3) {
                 // It may refuse this download, which must not hold up the next.
-                self.observer.was_told_to_compare.store(false, Relaxed);
+                self.observer.largest_step.store(0, Relaxed);
                 admin.import(region, 1).await?;
                 drop(self.sync(&engine, SYNC_TIME).await?);
-                if self.observer.was_told_to_compare.load(Relaxed) {
-                    // The change was too large for a pack. Versions arrive whole, so no delete can pass it.
+                if self.observer.largest_step.load(Relaxed) > LARGEST_STEP_ON_A_FULL_DISK {
+                    // It gave other records new codes. Versions arrive whole, so no delete can pass it.
                     break;
                 }
             }

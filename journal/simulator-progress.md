@@ -61,6 +61,9 @@ in the log. A rollback is played only when its result doesn't depend on a write 
 | `--lost-store` dropped deletes and overwrote new tokens, without a word, when the fork had been collected | 1 in 45 |
 | It left out tablets' own deletes, and deletes from before a region's deletion | 1 in 250 |
 | It deleted a capture that had been deleted and added again, if the tablet had already sent both again | 1 in 60 |
+| A rollback whose log had been collected was skipped, and answered 200 from a node's memory of that log | 1 in 5,000 |
+| On a disk that stays full, the device's reserve is spent after a few deletes, while the indexes' reserves are whole. **Not fixed** | 9 of 300 that play three to five rounds |
+| A rarer form of the capture that `--lost-store` deletes. **Not fixed** | about 1 in 2,000 |
 
 ## Wrong guesses
 
@@ -69,6 +72,8 @@ in the log. A rollback is played only when its result doesn't depend on a write 
 - An empty object as the body of a change looked like a slip that must be refused. Both of its lists are optional.
 - The first full-disk scenario asked for every sync to succeed, and failed on a version that removed nothing from that
   tablet. It now deletes a record that the tablet shows. Reading that failure led to the insert before the delete, which was a real bug.
+- A delete that stayed behind an insert on a full disk was put down to a step with no pack. The step had one, of up to 7 KB,
+  since the insert gave other records new codes. That is more than the simulated reserve admits, and versions arrive whole.
 - Scores were required to stay right under damage to an open index. A damaged anchor moves them until the check finds
   it, in 3 seeds of 2,500, and the promises now say so.
 - Three seeds were kept in the tests because they had once found bugs. Any change to the workload makes them play

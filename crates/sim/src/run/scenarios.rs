@@ -18,7 +18,7 @@ use crate::world::REGIONS;
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
 /// The faults that have one.
-const SCENARIOS: [Fault; 10] = [
+const SCENARIOS: [Fault; 11] = [
     Fault::OpenIndexBitFlipped,
     Fault::IndexSectorUnreadable,
     Fault::ShortLives,
@@ -29,6 +29,7 @@ const SCENARIOS: [Fault; 10] = [
     Fault::IdleTabletOnline,
     Fault::Wiped,
     Fault::RegionDeleted,
+    Fault::ManyDeletesOnFullDisk,
 ];
 
 impl Run {
@@ -45,7 +46,9 @@ impl Run {
                 tablet.repair_while_open(scenario).await
             }
             Fault::ShortLives => tablet.live_briefly().await,
-            Fault::DeleteOnFullDisk => tablet.delete_on_a_full_disk().await,
+            Fault::DeleteOnFullDisk | Fault::ManyDeletesOnFullDisk => {
+                tablet.delete_on_a_full_disk(scenario).await
+            }
             Fault::KeyReused => tablet.reuse_keys_on_a_new_image().await,
             Fault::SteadyWrites => self.read_beside_steady_writes(number).await,
             Fault::NodeLostStore => self.sync_past_a_lost_store().await,

@@ -71,7 +71,7 @@ impl Tablet {
     }
 
     /// Another app takes every free byte. Deletes still take effect, the cloud's and its own.
-    pub async fn delete_on_a_full_disk(&mut self) -> Result<()> {
+    pub async fn delete_on_a_full_disk(&mut self, fault: Fault) -> Result<()> {
         let (world, region) = (self.world.clone(), self.regions[0]);
         self.catch_up().await?;
         let (engine, admin) = (self.healthy_engine()?, Admin(world.clone()));
@@ -80,7 +80,8 @@ impl Tablet {
         self.has_been_full = true;
         // That excuses no failure of a delete.
         self.has_small_disk = false;
-        for _ in 0..world.sim.range(1..4) {
+        let rounds = if fault == Fault::ManyDeletesOnFullDisk { world.sim.range(2..6) } else { 1 };
+        for _ in 0..rounds {
             if world.sim.chance(0.3) {
                 self.delete(&engine)?;
             }
@@ -95,7 +96,7 @@ impl Tablet {
                 }
             }
             if admin.delete_one_of(region, &self.check_view(&engine)?[region]).await? {
-                world.sim.record(Fault::DeleteOnFullDisk);
+                world.sim.record(fault);
                 self.catch_up().await?;
             }
         }

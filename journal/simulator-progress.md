@@ -63,7 +63,7 @@ in the log. A rollback is played only when its result doesn't depend on a write 
 | It deleted a capture that had been deleted and added again, if the tablet had already sent both again | 1 in 60 |
 | A rollback whose log had been collected was skipped, and answered 200 from a node's memory of that log | 1 in 5,000 |
 | On a disk that stays full, the device's reserve is spent after a few deletes, while the indexes' reserves are whole. **Not fixed** | 9 of 300 that play three to five rounds |
-| A rarer form of the capture that `--lost-store` deletes. **Not fixed** | about 1 in 2,000 |
+| A rarer form of the capture that `--lost-store` deletes. **Not fixed** | 3 in 2,000 |
 
 ## Wrong guesses
 
@@ -75,7 +75,7 @@ in the log. A rollback is played only when its result doesn't depend on a write 
 - A delete that stayed behind an insert on a full disk was put down to a step with no pack. The step had one, of up to 7 KB,
   since the insert gave other records new codes. That is more than the simulated reserve admits, and versions arrive whole.
 - Scores were required to stay right under damage to an open index. A damaged anchor moves them until the check finds
-  it, in 3 seeds of 2,500, and the promises now say so.
+  it, in 3 seeds of 2,500. That is now allowed until the next full check.
 - Three seeds were kept in the tests because they had once found bugs. Any change to the workload makes them play
   something else, so they went.
 
@@ -83,4 +83,4 @@ in the log. A rollback is played only when its result doesn't depend on a write 
 
 The simulator links one release. For the upgrade it was also built once with a copy of 0.1.0's crates, behind adapters for the disk and the
 link. Real 0.1.0 nodes and tablets then ran beside new ones, and were upgraded one by one at random restarts, among all the faults.
-That build needs a second copy of the source, so it isn't kept.
+500 seeds passed, on 39d3a60. That build needs a second copy of the source, so it isn't kept.

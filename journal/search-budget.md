@@ -83,10 +83,14 @@ product, for random directions, where the codes allow 0.961:
 | 0.5 | 2.6 | 0.955 | 407,000 | 19,700 |
 | 0.25 | 2.3 | 0.957 | 796,000 | 16,300 |
 
+I chose 0.45, and then found 0.945 for random directions on 200,000 generated vectors whose topics are flat, and 0.953 for topics of four records. It is
+now 0.15. That costs the median, but hardly p99, whose queries scanned everything already.
+
 My first sum left out the unscanned blocks of opened leaves. For one large round cluster those are all that there is.
 
 ## What went away
 
 The limit of each round is the exact distance of the tenth hit so far, where it was an estimate. That removed the second walk, the allowance for
 lucky estimates and the case of [near-duplicates that share one error](flattered-bursts.md). A filter is a larger `k`, which removed its own brake.
-No commit calibrates any more: an index that has outgrown its rule scans a third of itself until upkeep has.
+No commit calibrates any more: an index that has outgrown its rule is scanned whole until upkeep has. A third of it was
+tried first: it was no quicker, since nearly every leaf had to be opened, and got 0.937 on wide vectors straight after a sync.

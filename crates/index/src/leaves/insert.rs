@@ -37,7 +37,7 @@ const SPLIT_AT_ONCE: usize = 64;
 const THREAD_LEAVES: usize = 4;
 
 /// A leaf, and the entries that it is to get.
-type Arexisting = (LeafPosition, Vec<Entry>);
+type Arrivals = (LeafPosition, Vec<Entry>);
 
 impl Tree {
     /// Adds live rows, and says how many went into new leaves, with no spilled copy.
@@ -134,7 +134,7 @@ impl Tree {
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let mut arexisting: BTreeMap<LeafPosition, Vec<Entry>> = BTreeMap::new();
+        let mut arrivals: BTreeMap<LeafPosition, Vec<Entry>> = BTreeMap::new();
         let mut outgrown = BTreeSet::new();
         for (&row, assigned) in rows.iter().zip(assignments) {
             // Under dot a leaf is ranked by its radius, so a member far beyond that would be missed.
@@ -143,12 +143,12 @@ impl Tree {
                 outgrown.insert(assigned.primary);
             }
             for (position, is_primary) in assigned.leaves().zip([true, false]) {
-                arexisting.entry(position).or_default().push(Entry { row, is_primary });
+                arrivals.entry(position).or_default().push(Entry { row, is_primary });
             }
         }
-        let arexisting = Vec::from_iter(arexisting);
-        self.merge(&arexisting, records, store)?;
-        for &(position, _) in &arexisting {
+        let arrivals = Vec::from_iter(arrivals);
+        self.merge(&arrivals, records, store)?;
+        for &(position, _) in &arrivals {
             let lists = self.leaf(position).lists(self.width());
             let primaries = lists.iter().map(PostingList::primaries).sum();
             if parts_for(primaries, lists.iter().map(|list| list.rows.len()).sum()) > 1 {
@@ -162,21 +162,21 @@ impl Tree {
     /// becomes one base. Whatever is written again loses its dead entries.
     pub fn merge(
         &mut self,
-        arexisting: &[Arexisting],
+        arrivals: &[Arrivals],
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        arexisting.chunks(MERGED_AT_ONCE).try_for_each(|some| self.merge_some(some, records, store))
+        arrivals.chunks(MERGED_AT_ONCE).try_for_each(|some| self.merge_some(some, records, store))
     }
 
     fn merge_some(
         &mut self,
-        arexisting: &[Arexisting],
+        arrivals: &[Arrivals],
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let mut olds = Vec::with_capacity(arexisting.len());
-        for (position, fresh) in arexisting {
+        let mut olds = Vec::with_capacity(arrivals.len());
+        for (position, fresh) in arrivals {
             let delta = self.checked(*position, Leaf::DELTA, store)?;
             let fits =
                 PostingList::new(&delta, self.width()).rows.len() + fresh.len() <= DELTA_CODES;
@@ -185,11 +185,11 @@ impl Tree {
                 false => (Leaf::BASE, [self.checked(*position, Leaf::BASE, store)?, delta]),
             });
         }
-        let pairs = arexisting.par_iter().zip(&olds).with_min_len(THREAD_LEAVES);
+        let pairs = arrivals.par_iter().zip(&olds).with_min_len(THREAD_LEAVES);
         let blobs: Vec<_> = pairs
             .map(|((position, fresh), (_, old))| self.merged(*position, old, fresh, records))
             .collect();
-        for (((position, _), (which, _)), blob) in arexisting.iter().zip(olds).zip(blobs) {
+        for (((position, _), (which, _)), blob) in arrivals.iter().zip(olds).zip(blobs) {
             self.put(*position, which, &blob, store)?;
             if which == Leaf::BASE {
                 self.put(*position, Leaf::DELTA, &[], store)?;

@@ -6,6 +6,7 @@
 //! rebuild starts again.
 
 use std::mem::replace;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use cellsync_codec::Space;
@@ -92,13 +93,13 @@ impl Rebuild {
         Rebuild { end, rounds_left, branches, clusters, members, next, leaves, unplaced }
     }
 
-    /// Takes one step, and returns what is left to do.
+    /// Takes one step, and returns what is left to do, or at last how many rows are loose.
     pub fn step(
         mut self,
         tree: &mut Tree,
         records: &Records,
         store: &mut BlobStore,
-    ) -> Result<Option<Rebuild>> {
+    ) -> Result<ControlFlow<usize, Rebuild>> {
         if !self.clusters.is_empty() {
             self.reassign(records);
         } else if let Some(members) = self.members.pop() {
@@ -107,17 +108,16 @@ impl Rebuild {
                 _ => self.move_centroids(&members, &tree.space, records),
             }
         } else if self.rounds_left == 0 {
-            self.swap(tree, records, store)?;
-            return Ok(None);
+            return self.swap(tree, records, store).map(ControlFlow::Break);
         } else if self.next.is_empty() {
             // Every row that it began with has died.
-            return Ok(None);
+            return Ok(ControlFlow::Break(0));
         } else {
             drop(self.branches);
             let next = Rebuild::round(&tree.space, self.end, self.rounds_left - 1, self.next);
             self = Rebuild { unplaced: self.unplaced, ..next };
         }
-        Ok(Some(self))
+        Ok(ControlFlow::Continue(self))
     }
 
     fn reassign(&mut self, records: &Records) {
@@ -185,7 +185,7 @@ impl Rebuild {
         Ok(())
     }
 
-    fn swap(mut self, tree: &mut Tree, records: &Records, store: &mut BlobStore) -> Result<()> {
+    fn swap(mut self, tree: &mut Tree, records: &Records, store: &mut BlobStore) -> Result<usize> {
         self.leaves.iter_mut().flatten().for_each(|leaf| tree::attach(leaf, store));
         tree.has_gaps = self.leaves.iter().flatten().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
         tree.branches = Arc::default();
@@ -197,7 +197,7 @@ impl Rebuild {
         tree.insert_singly(&self.unplaced, records, store)?;
         let since: Vec<Row> =
             (self.end..records.end()).filter(|&row| records.is_live(row)).collect();
-        tree.insert(&since, records, store).map(drop)
+        tree.insert(&since, records, store)
     }
 }
 

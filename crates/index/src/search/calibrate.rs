@@ -163,7 +163,7 @@ impl Trial {
         let mut growth = GROWTH * (1.0 + (query.row % 8) as f32 / 16.0);
         let mut rounds = Vec::new();
         let task = Task {
-            parts: &[part],
+            parts: &[Part { rule: far, ..part }],
             point: &query.point,
             k: K,
             selections: None,
@@ -171,7 +171,10 @@ impl Trial {
         };
         searcher.scan(task, |_, now, candidates| {
             rounds.push((*now, candidates));
-            far.budget(now).min(std::mem::replace(&mut growth, GROWTH) * now.scanned)
+            let budget = far.budget(now).min(std::mem::replace(&mut growth, GROWTH) * now.scanned);
+            // Only an exhaustive scan shows the neighbours that ranking puts last of all.
+            let is_last = now.scanned >= 0.8 * far.ceiling;
+            if is_last && !query.is_residual { f32::INFINITY } else { budget }
         });
         let first_met = |row| searcher.candidates().iter().position(|one| one.row == row);
         let met = Vec::from_iter(searcher.best().iter().filter_map(|hit| first_met(hit.row)));

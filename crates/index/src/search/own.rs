@@ -8,6 +8,7 @@ use cellsync_kernels::groups::Optimism;
 
 use super::frontier::Frontier;
 use super::scope::Scope;
+use super::stop::StopRule;
 use crate::leaves::{LeafLanes, LooseLeaf, Probe};
 
 /// A row was assigned to its nearest leaf. This many leave room for the leaves made since then.
@@ -39,11 +40,12 @@ pub(super) fn rank_leaves(
     leaves: &mut Frontier,
 ) -> OwnLeaves {
     let (query, branches, mut loose) = (scope.query, scope.part.branches, Vec::new());
+    let is_ranked = scope.part.rule != StopRule::EXHAUSTIVE;
     let mut picked = Vec::from_iter(0..branches.len() as u32);
     lanes.estimate(branches, &picked, query, |branch, estimator| {
         let (start, error) = (leaves.lanes(), estimator.error());
         estimator.run(&mut leaves.intake(query, bytemuck::cast_slice(&branch.variances)));
-        for &LooseLeaf { leaf, shape, scale } in &branch.loose {
+        for &LooseLeaf { leaf, shape, scale } in branch.loose.iter().filter(|_| is_ranked) {
             let lane = start + leaf as usize;
             let width = if query.metric() == Metric::Dot { 0.0 } else { shape.variance };
             if scope

@@ -9,7 +9,7 @@ use super::blocks::{self, Block, Harvest};
 use super::frontier::Frontier;
 use super::opened::Opened;
 use super::scope::Scope;
-use super::stop::{FLOOR, Progress};
+use super::stop::{FLOOR, Progress, StopRule};
 use super::workers::Workers;
 use super::{exhaustive, own};
 use crate::leaves::LeafLanes;
@@ -21,6 +21,9 @@ const RANKED_EACH: f32 = 3.5;
 /// many candidates before the limit came down.
 const LEAST_GROWTH: f32 = 1.15;
 const MOST_GROWTH: f32 = 8.0;
+
+/// Once a scan has chosen a code for one row in this many, its limit will fall little further.
+const FIRM_ONE_IN: f32 = 20.0;
 
 /// The blocks that are scanned before there is any limit, so that each of their rows is a candidate.
 const FIRST_BLOCKS: usize = 16;
@@ -97,6 +100,9 @@ impl<'a> Scan<'a> {
             exhaustive: None,
         };
         scan.scan_due(first, f32::INFINITY, &mut Workers::default(), harvest);
+        if scope.part.rule == StopRule::EXHAUSTIVE {
+            scan.exhaustive = Some(0..scan.unopened.lanes() as u32);
+        }
         scan
     }
 
@@ -139,7 +145,13 @@ impl<'a> Scan<'a> {
             None => part.rows as f32 / part.records.count() as f32,
         };
         let (scanned, depth) = (self.chosen as f32, k as f32 / 10.0 * rarity);
-        Progress { scanned, depth, plausible, by_chance: NORMAL_TAIL * normal }
+        Progress {
+            scanned,
+            depth,
+            share: self.scope.share,
+            plausible,
+            by_chance: NORMAL_TAIL * normal,
+        }
     }
 
     /// Scans one round towards `budget`, for rows within `limit`. Returns false if it has got there.
@@ -160,9 +172,11 @@ impl<'a> Scan<'a> {
             workers.call_helpers();
         }
         let all = 0..self.unopened.lanes() as u32;
-        // The budget may yet shrink as the limit falls, but not the part of it that a filter causes.
-        let expected =
-            if self.scope.selection.is_some() { budget.min(4.0 * target) } else { target };
+        // The budget shrinks as the limit falls, so the next few rounds alone are certain at first.
+        let is_firm =
+            budget == f32::INFINITY || chosen * FIRM_ONE_IN >= self.scope.part.rows as f32;
+        let foreseen = if self.scope.selection.is_some() { 4.0 * target } else { target };
+        let expected = if is_firm && chosen >= FLOOR / 2.0 { budget } else { budget.min(foreseen) };
         if exhaustive::is_cheaper(&self.scope, expected) {
             self.exhaustive.get_or_insert(all.clone());
         }

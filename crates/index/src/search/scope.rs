@@ -15,6 +15,8 @@ pub(super) struct Scope<'a> {
     pub part: Part<'a>,
     /// Its position among the parts.
     pub number: u32,
+    /// [`super::stop::Progress::share`].
+    pub share: f32,
     pub query: &'a PreparedQuery,
     pub selection: Option<&'a Selection>,
     /// How many standard errors a row's lower bound lies under its estimate.

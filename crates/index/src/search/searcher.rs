@@ -70,9 +70,11 @@ impl Searcher {
         let is_paging = self.start(task);
         let Searcher { query, memories, harvest, reranker, .. } = self;
         query.set(point, parts[0].records.anchors().space().metric());
+        let rows: usize = parts.iter().map(|part| part.rows).sum();
         let scopes = (0..).zip(parts).map(|(number, &part)| Scope {
             part,
             number,
+            share: part.rows as f32 / rows as f32,
             query,
             selection: selections.map(|selections| &selections[number as usize]),
             margin: margin(part.rows, 0),

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 pub(super) const FLOOR: f32 = 2048.0;
 
 /// How many codes within reach by chance alone may be left unscanned, for each ten hits. Most rows
-/// have two codes, and only one need be scanned, so far fewer hits are lost than this.
-const LEFT_TO_CHANCE: f32 = 0.45;
+/// have two codes and only one need be scanned, but real data has luckier directions than chance.
+const LEFT_TO_CHANCE: f32 = 0.15;
 
 /// The ceiling grows as this power of [`Progress::depth`]. A third is enough for a filter that passes
 /// rows at random, but one that leaves out the query's topic leaves only scattered hits.
@@ -29,6 +29,8 @@ pub(super) struct Progress {
     pub scanned: f32,
     /// The hits wanted, over ten. A filter that passes one row in `n` multiplies it by `n`.
     pub depth: f32,
+    /// This index's share of all the rows that the search covers, and so of the hits that it may lose.
+    pub share: f32,
     /// The unscanned codes, each weighed by how plausibly it is nearer than the worst hit.
     pub plausible: f32,
     /// How many of them would be nearer if they lay around their centroids in random directions.
@@ -36,16 +38,14 @@ pub(super) struct Progress {
 }
 
 impl StopRule {
-    /// For an index that calibration has yet to see: every query counts as a very hard one.
-    pub fn cautious(rows: usize) -> StopRule {
-        StopRule { ceiling: (rows as f32 / 3.0).max(least_ceiling(rows)), tolerance: 0.0 }
-    }
+    /// For an index that calibration has yet to see: every search scans all of it.
+    pub const EXHAUSTIVE: StopRule = StopRule { ceiling: f32::INFINITY, tolerance: 0.0 };
 
     /// The codes that the search needs in all. It ends once it has scanned that many.
     pub(super) fn budget(&self, now: &Progress) -> f32 {
         let ceiling = self.ceiling * now.depth.max(1.0).powf(DEPTH_POWER);
         // It stops short of the ceiling only if little that is left could hold a better hit.
-        let early = (now.scanned * now.plausible / self.tolerance).sqrt();
+        let early = (now.scanned * now.plausible / (self.tolerance * now.share)).sqrt();
         // It goes past the ceiling only if its hits are no nearer than chance brings rows.
         ceiling.min(early).max(now.budget_for_chance()).max(FLOOR)
     }
@@ -59,6 +59,6 @@ pub(super) fn least_ceiling(rows: usize) -> f32 {
 impl Progress {
     /// The part of the budget that needs no calibration.
     pub fn budget_for_chance(&self) -> f32 {
-        self.scanned * self.by_chance / (LEFT_TO_CHANCE * self.depth)
+        self.scanned * self.by_chance / (LEFT_TO_CHANCE * self.depth * self.share)
     }
 }

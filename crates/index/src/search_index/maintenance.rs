@@ -1,5 +1,7 @@
 //! When the search index is purged, rebuilt and calibrated. Each job runs in short steps.
 
+use std::ops::ControlFlow;
+
 use super::{CALIBRATION, Calibration, LOOSE_ONE_IN, SearchIndex, Wear, churn};
 use crate::Result;
 use crate::blob_store::BlobStore;
@@ -27,7 +29,8 @@ pub(crate) struct Maintenance {
 enum Job {
     /// The branches before this one are still to be purged.
     Purge(u32),
-    Rebuild(Rebuild),
+    /// With the [`churn`] when it began.
+    Rebuild(Rebuild, u64),
     Calibrate(Trials),
 }
 
@@ -48,8 +51,7 @@ impl Maintenance {
         let (now, count) = (churn(records), records.count());
         let changed = now.saturating_sub(index.wear.rebuilt_at) as usize;
         let is_calibrated = index.calibrated(records).is_some()
-            && index.calibration.is_some_and(|last| last.churn >= index.wear.rebuilt_at)
-            && index.calibration.is_some_and(|last| last.loose <= index.wear.loose);
+            && index.calibration.is_some_and(|last| last.rebuilt_at == index.wear.rebuilt_at);
         if self.purged_at != Some(now) && index.tree.needs_purge(records) {
             Some(Need::Purge)
         } else if count < SMALL_ROWS {
@@ -72,7 +74,9 @@ impl Maintenance {
         let job = match (current, self.need(index, records)) {
             (Some((job, _)), _) => job,
             (None, Some(Need::Purge)) => Job::Purge(u32::MAX),
-            (None, Some(Need::Rebuild)) => Job::Rebuild(Rebuild::new(&index.tree, records, store)),
+            (None, Some(Need::Rebuild)) => {
+                Job::Rebuild(Rebuild::new(&index.tree, records, store), churn(records))
+            }
             (None, Some(Need::Calibration)) => Job::Calibrate(Trials::new(index.part(records))),
             (None, None) => return Ok(()),
         };
@@ -101,19 +105,21 @@ impl Maintenance {
                 index.tree.recount();
                 self.purged_at = Some(churn(records));
             }
-            Job::Rebuild(rebuild) => {
-                if let Some(rest) = rebuild.step(&mut index.tree, records, store)? {
-                    return Ok(Some(Job::Rebuild(rest)));
+            Job::Rebuild(rebuild, began_at) => {
+                match rebuild.step(&mut index.tree, records, store)? {
+                    ControlFlow::Continue(rest) => return Ok(Some(Job::Rebuild(rest, began_at))),
+                    ControlFlow::Break(loose) => {
+                        index.wear = Wear { rebuilt_at: began_at, loose };
+                    }
                 }
-                index.wear = Wear { rebuilt_at: churn(records), loose: 0 };
             }
             Job::Calibrate(mut trials) => {
                 let Some(result) = trials.step(index.part(records)) else {
                     return Ok(Some(Job::Calibrate(trials)));
                 };
-                let (churn, end, loose) = (churn(records), records.end(), index.wear.loose);
+                let (Wear { rebuilt_at, loose }, end) = (index.wear, records.end());
                 let calibration =
-                    index.calibration.insert(Calibration { result, churn, end, loose });
+                    index.calibration.insert(Calibration { result, rebuilt_at, end, loose });
                 CALIBRATION.write(calibration, store)?;
             }
         }

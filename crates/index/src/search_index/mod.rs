@@ -45,7 +45,7 @@ struct Wear {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Calibration {
     result: Calibrated,
-    churn: u64,
+    rebuilt_at: u64,
     end: Row,
     loose: usize,
 }
@@ -171,7 +171,7 @@ impl SearchIndex {
     /// What a search needs.
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
         let rows = self.tree.totals.primaries;
-        let rule = self.calibrated(records).map_or(StopRule::cautious(rows), |it| it.rule);
+        let rule = self.calibrated(records).map_or(StopRule::EXHAUSTIVE, |it| it.rule);
         Part {
             records,
             branches: &self.tree.branches,

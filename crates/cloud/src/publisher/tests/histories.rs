@@ -14,7 +14,7 @@ type Seen = BTreeMap<&'static str, usize>;
 #[tokio::test(start_paused = true)]
 async fn every_version_that_a_tablet_reaches_is_the_logs() {
     let seeds =
-        std::env::var("CELLSYNC_PUBLISHER_SEeditions").map_or(40, |seeds| seeds.parse().unwrap());
+        std::env::var("CELLSYNC_PUBLISHER_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
     let mut seen = Seen::new();
     for seed in 0..seeds {
         println!("seed {seed}");

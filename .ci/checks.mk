@@ -1,0 +1,107 @@
+# The checks that .ci/run makes, and what each must wait for.
+
+SHELL := bash
+.ONESHELL:
+.SHELLFLAGS := -euo pipefail -c
+# Or cargo's build scripts would take make's flags for their own.
+unexport MAKEFLAGS MFLAGS
+
+CHECKS := lint tests simulator ceph nginx arm android python kotlin swift demo
+SET_UP := packages debug-build release-build ceph-install kotlin-install swift-install
+.PHONY: all $(CHECKS) $(SET_UP)
+all: $(CHECKS)
+
+target := $(abspath $(or $(CARGO_TARGET_DIR),target))
+
+# Heads a step's log, and adds its outcome and time to the summary.
+define begin
+printf '\n== %s\n' $@
+finish() {
+    local outcome=$$([ $$1 = 0 ] && echo passed || echo FAILED)
+    printf '%-15s %s in %4d s\n' $@ $$outcome $$SECONDS | tee -a "$$CI_SUMMARY"
+}
+trap 'finish $$?' EXIT
+endef
+
+# Steps that only compute run under `nice`, so that they don't starve the tests that have timeouts.
+
+packages:
+	$(begin)
+	apt-get -qq update
+	apt-get -qq install -y bubblewrap chromium debootstrap gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
+	    libjna-java nginx qemu-user
+
+# Cargo locks a target folder for a whole build, so clippy has one of its own.
+lint:
+	$(begin)
+	for manifest in Cargo.toml fuzz/Cargo.toml; do
+	    cargo fmt --manifest-path $$manifest --all --check
+	    nice cargo clippy --manifest-path $$manifest --target-dir $(target)/lint --workspace --all-targets -- -D warnings
+	done
+
+debug-build:
+	$(begin)
+	cargo test --locked --workspace --no-run
+
+tests: debug-build packages
+	$(begin)
+	cargo test --locked --workspace
+
+# The tests' build has made it. `cargo run -p` would build it again, with other features.
+simulator: debug-build
+	$(begin)
+	nice $(target)/debug/cellsync-sim --count 2000
+
+ceph-install: packages
+	$(begin)
+	tools/ceph.sh install $(target)/ceph
+
+ceph: debug-build ceph-install
+	$(begin)
+	(
+	    trap 'tools/ceph.sh stop $(target)/ceph-data' EXIT
+	    variables=$$(tools/ceph.sh start $(target)/ceph $(target)/ceph-data)
+	    eval "$$variables"
+	    cargo test --locked --workspace --test sockets -- --include-ignored
+	)
+
+nginx: debug-build packages
+	$(begin)
+	cargo test --locked --workspace --test commands -- --ignored nginx
+
+android: packages
+	$(begin)
+	nice bindings/mobile/check-android.sh
+
+arm: packages
+	$(begin)
+	nice tools/test-arm.sh
+
+release-build:
+	$(begin)
+	cargo build --release --locked -p cellsync-cli
+
+python: release-build packages
+	$(begin)
+	tools/test-python.sh
+
+demo: release-build
+	$(begin)
+	$(target)/release/cellsync demo
+
+kotlin-install:
+	$(begin)
+	micromamba create -q -y -p $(target)/kotlin -c conda-forge kotlin
+
+kotlin: release-build kotlin-install packages
+	$(begin)
+	PATH=$$PATH:$(target)/kotlin/libexec/kotlin/bin bindings/mobile/kotlin/test.sh
+
+swift-install: packages
+	$(begin)
+	bindings/mobile/swift/in-debian-13.sh true
+
+# After Kotlin, since both generate their sources in one folder.
+swift: kotlin swift-install
+	$(begin)
+	bindings/mobile/swift/test.sh bindings/mobile/swift/in-debian-13.sh

@@ -1,0 +1,76 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their figures, and the choice. The files are history, so they keep
+the words and figures of their day. The [manual](../README.md#manual) describes the product as it is.
+
+## Codes and search
+
+| File | Decision |
+| --- | --- |
+| [codes](codes.md) | Records are trellis-coded, with no trained codebook. |
+| [code-widths](code-widths.md) | A record gets as many bits as its neighbourhood needs, measured from an anchor. |
+| [leaves](leaves.md) | A device makes its own IVF leaves, with spilled copies, apart from the cells. |
+| [scan](scan.md) | One block layout and six-bit tables serve every processor. |
+| [blocks](blocks.md) | A code for each block's centroid lets a search skip most of a leaf. |
+| [own-vector](own-vector.md) | Every leaf is estimated, so that a record is found by its own vector. |
+| [stop-rule](stop-rule.md), [flattered-bursts](flattered-bursts.md) | Release 0.1.0's ways to end a search, since replaced. |
+| [search-budget](search-budget.md) | One budget, calibrated on residuals, serves every kind of query. |
+| [links](links.md) | Links between rows were built, and lost to their costs. |
+| [search-threads](search-threads.md) | Long scans are shared with helpers that the caller never waits to wake. |
+| [regroup](regroup.md), [rebuild-cost](rebuild-cost.md) | When the leaves are rebuilt, and how that was made cheaper. |
+| [filters](filters.md) | Filters are answered from an inverted index, without parsing JSON. |
+
+## A tablet's storage
+
+| File | Decision |
+| --- | --- |
+| [blob-store](blob-store.md) | An index is immutable blobs in mapped files, committed through a mirrored journal. |
+| [record-layout](record-layout.md) | Codes lie apart from ids and payloads, which are compressed. |
+| [page-cache](page-cache.md) | The writer decides what stays in memory under a cap. |
+| [bad-sectors](bad-sectors.md) | An unreadable sector becomes noted damage, and never ends the process. |
+| [capture-log](capture-log.md) | Captures go to a log of their own, with one `fsync` an add. |
+| [bulk-loading](bulk-loading.md) | How a plain index takes in millions of vectors. |
+
+## Sync
+
+| File | Decision |
+| --- | --- |
+| [sync-protocol](sync-protocol.md) | Receipts tell a tablet when its own writes end. |
+| [steps](steps.md) | A tablet takes a few merged packs, which others share. |
+| [epochs](epochs.md) | A retrain sends only who moves where. |
+| [upload-pacing](upload-pacing.md) | An upload's size follows the link. |
+| [held-polls](held-polls.md) | An idle tablet keeps one poll open. |
+| [tablet-failover](tablet-failover.md) | How a tablet leaves a lost node within five seconds. |
+| [cacheable-downloads](cacheable-downloads.md) | A proxy can cache first downloads, while the cloud checks tokens. |
+| [sync-boundary](sync-boundary.md) | The sync decides apart from the data and the network. |
+| [frozen-formats](frozen-formats.md) | Each release's files and messages are kept, and tested against. |
+
+## The cloud
+
+| File | Decision |
+| --- | --- |
+| [region-log](region-log.md) | Writes are ordered by create-if-absent on an object store. |
+| [failover](failover.md) | How a dead node is told from a slow one. |
+| [published-trees](published-trees.md) | Published state is sorted maps that any node can take over. |
+| [bounded-publishing](bounded-publishing.md) | A read waits only for the writes before it. |
+| [whole-region-jobs](whole-region-jobs.md) | Who waits for work on a whole region. |
+| [rollback](rollback.md) | A rollback is a new version that sends only what differs. |
+| [backups](backups.md) | How a restored store's versions get above a lost history's. |
+| [audit](audit.md) | Where each admin write is recorded, so that none is missed. |
+| [long-commands](long-commands.md) | A long command takes effect once behind a balancer. |
+
+## Interfaces, tests and benchmarks
+
+| File | Decision |
+| --- | --- |
+| [import-files](import-files.md) | How files are read, so that none is misread in silence. |
+| [http-search](http-search.md) | What a search over HTTP costs, and how that was cut. |
+| [bindings](bindings.md) | How the bindings are made and tested without their platforms. |
+| [simulator](simulator.md), [simulator-progress](simulator-progress.md) | The simulator judges what clients see, and bounds every wait. |
+| [history-checker](history-checker.md) | The promises are checked from outside, on real processes. |
+| [benchmark-queries](benchmark-queries.md) | The benchmark asks hard and filtered queries, of records with payloads. |
+| [peer-comparison](peer-comparison.md) | Each peer is given its best settings. |
+| [light-clients](light-clients.md) | The load test's clients run a tablet's own sync. |
+| [fleet-scale](fleet-scale.md) | What broke first as the fleet grew. |
+| [year](year.md) | A year is run in fast motion. |
+| [baseline](baseline.md) | The commit that later versions are timed against. |

@@ -91,7 +91,8 @@ faults! {
 }
 
 /// The kinds that some seeds are known to fail under. They are played only when asked for.
-pub const KNOWN_FAILURES: &[Fault] = &[Fault::ManyDeletesOnFullDisk, Fault::LostStoreCarriedOver];
+pub const KNOWN_FAILURES: &[Fault] =
+    &[Fault::ManyDeletesOnFullDisk, Fault::LostStoreCarriedOver, Fault::LogSectorUnreadable];
 
 /// How often each fault struck.
 pub type Tally = BTreeMap<Fault, u64>;

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 use std::thread::{self, Thread};
 
-/// How often a waiting thread looks again before it sleeps: some 100 µs' worth. A search's
-/// jobs follow each other sooner than that.
-const SPINS: u32 = 400;
+/// How often a waiting thread looks again before it sleeps, and how often it pauses between two looks
+/// that let other threads run: some 200 µs' worth in all. A search's jobs follow each other sooner.
+const LOOKS: u32 = 8000;
+const LOOKS_PER_YIELD: u32 = 400;
 
 type Job = &'static (dyn Fn() + Sync);
 
@@ -24,7 +25,8 @@ struct Shared {
 /// Its threads last as long as the process.
 pub struct Team {
     shared: Arc<Shared>,
-    helpers: Vec<Thread>,
+    /// Each helper wakes the next, since a wake-up costs its caller tens of microseconds.
+    first: Option<Thread>,
 }
 
 impl Team {
@@ -32,17 +34,19 @@ impl Team {
     #[allow(clippy::disallowed_methods, reason = "no result depends on which thread did what")]
     pub fn new(name: &str, helpers: usize) -> Team {
         let shared = Arc::new(Shared::default());
-        let spawn = |_| {
-            let shared = shared.clone();
-            let handle = thread::Builder::new().name(name.into()).spawn(move || help(&shared));
-            Some(handle.ok()?.thread().clone())
-        };
-        Team { helpers: (0..helpers).filter_map(spawn).collect(), shared }
+        let mut last = None;
+        for _ in 0..helpers {
+            let (shared, next) = (shared.clone(), last.clone());
+            let spawned =
+                thread::Builder::new().name(name.into()).spawn(move || help(&shared, next));
+            last = spawned.map(|handle| handle.thread().clone()).ok().or(last);
+        }
+        Team { first: last, shared }
     }
 
     /// Wakes the helpers, for a job that is about to come.
     pub fn wake(&self) {
-        self.helpers.iter().for_each(Thread::unpark);
+        self.first.iter().for_each(Thread::unpark);
     }
 
     /// Runs `job` on this thread, and on each helper that is ready before it has ended here.
@@ -74,26 +78,30 @@ impl Drop for Posted<'_> {
     }
 }
 
-/// Tries [`SPINS`] times, and in between lets any thread run that shares this core.
+/// Tries [`LOOKS`] times, and now and then lets any thread run that shares this core.
 fn spin<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
-    (0..SPINS).find_map(|_| {
-        attempt().or_else(|| {
-            thread::yield_now();
-            None
-        })
+    (1..=LOOKS).find_map(|look| {
+        if look % LOOKS_PER_YIELD == 0 {
+            thread::yield_now()
+        } else {
+            std::hint::spin_loop()
+        }
+        attempt()
     })
 }
 
-fn help(shared: &Shared) {
+fn help(shared: &Shared, next: Option<Thread>) {
     let mut seen = 0;
     loop {
         let Some(posted) =
             spin(|| Some(shared.posted.load(Ordering::Acquire)).filter(|&now| now != seen))
         else {
             thread::park();
+            next.iter().for_each(Thread::unpark);
             continue;
         };
         seen = posted;
+        next.iter().for_each(Thread::unpark);
         if let Ok(Some(job)) = shared.job.try_read().as_deref() {
             job();
         }

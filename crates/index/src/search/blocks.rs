@@ -5,7 +5,6 @@ use cellsync_kernels::{Isa, prefetch, prefetch_start};
 
 use super::rerank::Candidate;
 use super::scope::Scope;
-use super::workers::Merge;
 use crate::filter::Selection;
 use crate::leaves::{Centroid, CodeTerms, LocalTable, PostingList};
 use crate::records::Row;
@@ -89,11 +88,12 @@ pub(super) struct Harvest {
     pub matched: usize,
 }
 
-impl Merge for Harvest {
-    fn merge(&mut self, mut later: Harvest) {
-        self.candidates.append(&mut later.candidates);
-        self.scanned += later.scanned;
-        self.matched += later.matched;
+impl Harvest {
+    /// Moves all of `other` here.
+    pub fn take_from(&mut self, other: &mut Harvest) {
+        self.candidates.append(&mut other.candidates);
+        self.scanned += std::mem::take(&mut other.scanned);
+        self.matched += std::mem::take(&mut other.matched);
     }
 }
 

@@ -1,9 +1,9 @@
 //! The leaves, or the blocks, that a search knows of and has yet to look into.
 
 use cellsync_codec::Metric;
-use cellsync_kernels::Isa;
 use cellsync_kernels::groups::{self, Optimism, Reach, greater, lesser};
 use cellsync_kernels::signs::{self, Factors, LANES, Sink};
+use cellsync_kernels::{Isa, dense};
 
 use crate::leaves::{PreparedQuery, SIGN_ERROR};
 
@@ -12,7 +12,7 @@ use crate::leaves::{PreparedQuery, SIGN_ERROR};
 pub(super) struct Frontier {
     means: Vec<f32>,
     variances: Vec<f32>,
-    /// Scratch.
+    /// As of the last [`Frontier::rank`].
     ranks: Vec<f32>,
 }
 
@@ -39,9 +39,19 @@ impl Frontier {
         self.means[lane] = f32::INFINITY;
     }
 
-    pub fn append(&mut self, other: &mut Frontier) {
-        self.means.append(&mut other.means);
-        self.variances.append(&mut other.variances);
+    /// Ranks the groups, by lane. Lower is better.
+    pub fn rank(&mut self, by: Optimism) -> &[f32] {
+        groups::rank(Isa::best(), &self.means, &self.variances, by, &mut self.ranks);
+        &self.ranks
+    }
+
+    /// Takes out up to `most` of the groups whose last ranks are within `worst`, and gives their lanes.
+    pub fn take_ranked(&mut self, worst: f32, most: usize) -> Vec<u32> {
+        let mut lanes = Vec::with_capacity(self.lanes() / 4);
+        dense::positions_at_most(Isa::best(), &self.ranks, worst, &mut lanes);
+        lanes.truncate(most);
+        lanes.iter().for_each(|&lane| self.remove(lane as usize));
+        lanes
     }
 
     /// A group's members are the likelier to be hits, the wider it is. Its width is worth less, the
@@ -60,8 +70,7 @@ impl Frontier {
     pub fn pick(&mut self, count: usize, by: Optimism, lanes: &mut Vec<u32>) {
         lanes.clear();
         if count > 0 {
-            groups::rank(Isa::best(), &self.means, &self.variances, by, &mut self.ranks);
-            signs::smallest(Isa::best(), &self.ranks, count, lanes);
+            signs::smallest(Isa::best(), self.rank(by), count, lanes);
         }
     }
 

@@ -3,42 +3,62 @@
 use cellsync_kernels::signs::LANES;
 use cellsync_kernels::{prefetch, prefetch_start};
 
-use super::blocks::{Block, OpenList};
+use super::blocks::{self, Block, Harvest, OpenList};
 use super::frontier::Frontier;
 use super::scope::Scope;
-use super::workers::Merge;
 use crate::leaves::{Leaf, LocalTable, Probe};
+
+/// How many leaves are opened together.
+pub(super) const BATCH_LEAVES: usize = 48;
 
 /// How many leaves are being fetched while one is opened.
 const LEAVES_AHEAD: usize = 4;
 
 /// A block of an opened list.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct BlockId {
-    /// The list's position in [`Opened::lists`].
+struct BlockId {
+    /// The list's position in [`Batch::lists`].
     list: u32,
     block: u32,
 }
 
-/// The leaves that a search has opened.
-#[derive(Debug, Default)]
-pub(super) struct Opened<'a> {
+/// Some leaves that a search has opened. One thread works on it at a time.
+#[derive(Debug)]
+pub(super) struct Batch<'a> {
     lists: Vec<OpenList<'a>>,
     /// Their blocks that wait for a turn, and the first block of each [`LANES`] of those.
     pub frontier: Frontier,
     firsts: Vec<BlockId>,
     /// Those that are scanned whatever their rank.
-    pub due: Vec<BlockId>,
-    /// How many leaves there are, and how many blocks they have in all.
-    pub leaves: usize,
+    due: Vec<BlockId>,
+    /// How many blocks they have in all, and how many of those have been chosen.
     pub blocks: usize,
+    pub chosen: usize,
+    pub harvest: Harvest,
 }
 
-impl<'a> Opened<'a> {
-    /// Starts with no leaf, and with the memory of an earlier `frontier`.
+impl<'a> Batch<'a> {
+    /// Starts with no leaf, and with the memory of an earlier `frontier`. The rest is allocated here,
+    /// since threads that free each other's memory wait for the allocator's locks.
     pub fn new(mut frontier: Frontier) -> Self {
         frontier.clear();
-        Opened { frontier, ..Opened::default() }
+        let harvest =
+            Harvest { candidates: Vec::with_capacity(BATCH_LEAVES), ..Harvest::default() };
+        let [firsts, due] = [3, 2].map(|each| Vec::with_capacity(each * BATCH_LEAVES));
+        Batch {
+            lists: Vec::with_capacity(2 * BATCH_LEAVES),
+            frontier,
+            firsts,
+            due,
+            blocks: 0,
+            chosen: 0,
+            harvest,
+        }
+    }
+
+    /// How many blocks are due.
+    pub fn due(&self) -> usize {
+        self.due.len()
     }
 
     /// Opens leaves. Blocks that have no centroid are due, and so are the primary copies of any
@@ -50,7 +70,6 @@ impl<'a> Opened<'a> {
         let bases = Vec::from_iter(leaves.clone().map(|leaf| leaf.list(Leaf::BASE, query.width())));
         bases.iter().for_each(|base| prefetch_start(base.head));
         bases.iter().take(LEAVES_AHEAD).for_each(|base| prefetch(base.head));
-        self.leaves += probes.len();
         for (at, ((probe, leaf), base)) in probes.iter().zip(leaves).zip(&bases).enumerate() {
             let (centroid, start) = (&leaf.centroid, self.frontier.lanes());
             let later = bases.get(at + LEAVES_AHEAD).map_or(&[][..], |base| base.head);
@@ -94,30 +113,21 @@ impl<'a> Opened<'a> {
         self.lists.push(list);
     }
 
-    /// Makes the blocks in some `lanes` of the frontier due.
-    pub fn choose(&mut self, lanes: &[u32]) {
-        self.due.extend(lanes.iter().map(|&lane| {
+    /// Scans up to `most_due` of the blocks that are due, and those in some `lanes` of the frontier,
+    /// for rows within `limit`.
+    pub fn scan(&mut self, scope: &Scope<'_>, most_due: usize, lanes: &[u32], limit: f32) {
+        let due = self.due.drain(..most_due.min(self.due.len()));
+        let mut blocks = Vec::with_capacity(due.len() + lanes.len());
+        self.chosen += due.len() + lanes.len();
+        let ranked = lanes.iter().map(|&lane| {
             let first = self.firsts[lane as usize / LANES];
             BlockId { block: first.block + lane % LANES as u32, ..first }
-        }));
-    }
-
-    /// Finds the codes of `ids`.
-    pub fn blocks_of(&self, ids: &[BlockId]) -> Vec<Block<'_>> {
-        let mut blocks = Vec::with_capacity(ids.len());
-        blocks.extend(ids.iter().filter_map(|id| self.lists[id.list as usize].block(id.block)));
-        blocks
-    }
-}
-
-impl Merge for Opened<'_> {
-    fn merge(&mut self, mut later: Self) {
-        let shift = |id: &BlockId| BlockId { list: id.list + self.lists.len() as u32, ..*id };
-        self.firsts.extend(later.firsts.iter().map(shift));
-        self.due.extend(later.due.iter().map(shift));
-        self.lists.append(&mut later.lists);
-        self.frontier.append(&mut later.frontier);
-        self.leaves += later.leaves;
-        self.blocks += later.blocks;
+        });
+        due.chain(ranked)
+            .for_each(|id| blocks.extend(self.lists[id.list as usize].block(id.block)));
+        if let Some(selection) = scope.selection {
+            Block::keep_matching(&mut blocks, selection);
+        }
+        blocks::scan(scope, &blocks, limit, &mut self.harvest);
     }
 }

@@ -118,11 +118,14 @@ impl Reranker {
             score(parts, &mut self.scorers, is_paging, rows, limit, &mut scored);
         } else {
             workers.call_helpers();
-            workers.run(rows.chunks(SHARED_ROWS / 4), &mut scored, |rows, scored| {
+            let mut jobs =
+                Vec::from_iter(rows.chunks(SHARED_ROWS / 4).map(|rows| (rows, Vec::new())));
+            workers.run(&mut jobs, |(rows, scored)| {
                 let mut scorers = Vec::new();
                 aim(&mut scorers, parts, &self.point);
                 score(parts, &mut scorers, is_paging, rows, limit, scored);
             });
+            scored.extend(jobs.into_iter().flat_map(|(_, scored)| scored));
         }
         for one in scored {
             if one.distance <= self.limit() {

@@ -1,13 +1,14 @@
 //! Scanning one index in rounds, the most promising codes first.
 //!
 //! Each round opens more leaves, and scans the best blocks of all that are open. It scans against the
-//! limit that it began with, so its chunks can run side by side.
+//! limit that it began with, so batches of leaves can be worked on side by side.
 
-use cellsync_kernels::signs::LANES;
+use cellsync_kernels::Isa;
+use cellsync_kernels::signs::{self, LANES};
 
-use super::blocks::{self, Block, Harvest};
+use super::blocks::Harvest;
 use super::frontier::Frontier;
-use super::opened::Opened;
+use super::opened::{BATCH_LEAVES, Batch};
 use super::scope::Scope;
 use super::stop::{FLOOR, Progress, StopRule};
 use super::workers::Workers;
@@ -35,11 +36,14 @@ const PLAUSIBLE_DIMENSIONS: f32 = 32.0;
 /// Where hits lie, the normal distribution's tail is about this share of [`Frontier::weigh`]'s weight.
 const NORMAL_TAIL: f32 = 0.1;
 
-/// A scan with a budget of this many codes is shared among the cores, in chunks of so many leaves or
-/// blocks.
+/// A scan with a budget of this many codes is shared among the cores.
 const SHARED_BUDGET: f32 = 30_000.0;
-const CHUNK_LEAVES: usize = 32;
-const CHUNK_BLOCKS: usize = 192;
+
+/// A round's blocks are chosen by a threshold, from a sample of the ranks with about this many under it.
+const SAMPLED_BLOCKS: usize = 400;
+
+/// How many batches' memory a thread keeps from one search to the next.
+const KEPT_BATCHES: usize = 64;
 
 /// How many standard errors a row's lower bound lies under its estimate, in an index of so many
 /// `rows`, after so many codes were `chosen`.
@@ -58,7 +62,8 @@ pub(super) fn margin(rows: usize, chosen: usize) -> f32 {
 #[derive(Debug, Default)]
 pub(super) struct ScanMemory {
     lanes: LeafLanes,
-    frontiers: [Frontier; 2],
+    leaves: Frontier,
+    blocks: Vec<Frontier>,
 }
 
 /// One part's share of a search.
@@ -66,7 +71,11 @@ pub(super) struct Scan<'a> {
     scope: Scope<'a>,
     lanes: LeafLanes,
     unopened: Frontier,
-    opened: Opened<'a>,
+    opened: Vec<Batch<'a>>,
+    /// How many leaves those have.
+    leaves: usize,
+    /// Memory for more of them.
+    spare: Vec<Frontier>,
     /// The average mean and variance of the leaves that were opened last.
     edge: Option<(f32, f32)>,
     /// [`own::OwnLeaves::distance`].
@@ -81,33 +90,44 @@ pub(super) struct Scan<'a> {
 impl<'a> Scan<'a> {
     /// Ranks the leaves, opens the query's own, and scans a few of their blocks.
     pub fn start(scope: Scope<'a>, memory: ScanMemory, harvest: &mut Harvest) -> Scan<'a> {
-        let ScanMemory { mut lanes, frontiers: [mut unopened, blocks] } = memory;
+        let ScanMemory { mut lanes, leaves: mut unopened, blocks: mut spare } = memory;
         unopened.clear();
         let own = own::rank_leaves(&scope, &mut lanes, &mut unopened);
         own.probes.iter().for_each(|probe| unopened.remove(probe.lane as usize));
-        let mut opened = Opened::new(blocks);
-        opened.open(&scope, &own.probes, own.distance);
-        let (edge, own_distance, first) = (None, own.distance, opened.due.len().min(FIRST_BLOCKS));
+        let batch = |probes| {
+            let mut batch = Batch::new(spare.pop().unwrap_or_default());
+            batch.open(&scope, probes, own.distance);
+            batch
+        };
+        let mut opened = Vec::from_iter(own.probes.chunks(BATCH_LEAVES).map(batch));
+        opened
+            .iter_mut()
+            .take(1)
+            .for_each(|nearest| nearest.scan(&scope, FIRST_BLOCKS, &[], f32::INFINITY));
+        let exhaustive =
+            (scope.part.rule == StopRule::EXHAUSTIVE).then(|| 0..unopened.lanes() as u32);
+        let (leaves, own_distance) = (own.probes.len(), own.distance);
         let mut scan = Scan {
             scope,
             lanes,
             unopened,
             opened,
-            edge,
+            leaves,
+            spare,
+            edge: None,
             own_distance,
             chosen: 0,
             matched: 0,
-            exhaustive: None,
+            exhaustive,
         };
-        scan.scan_due(first, f32::INFINITY, &mut Workers::default(), harvest);
-        if scope.part.rule == StopRule::EXHAUSTIVE {
-            scan.exhaustive = Some(0..scan.unopened.lanes() as u32);
-        }
+        scan.gather(harvest);
         scan
     }
 
-    pub fn into_memory(self) -> ScanMemory {
-        ScanMemory { lanes: self.lanes, frontiers: [self.unopened, self.opened.frontier] }
+    pub fn into_memory(mut self) -> ScanMemory {
+        self.spare.extend(self.opened.into_iter().rev().map(|batch| batch.frontier));
+        self.spare.drain(..self.spare.len().saturating_sub(KEPT_BATCHES));
+        ScanMemory { lanes: self.lanes, leaves: self.unopened, blocks: self.spare }
     }
 
     pub fn scope(&self) -> &Scope<'a> {
@@ -116,12 +136,12 @@ impl<'a> Scan<'a> {
 
     /// How many leaves it has opened.
     pub fn leaves(&self) -> usize {
-        self.opened.leaves
+        self.leaves
     }
 
     /// The budget that it must reach before the stop rule has a say, if it has yet to.
     pub fn committed_budget(&self) -> Option<f32> {
-        match (&self.exhaustive, self.opened.due.len()) {
+        match (&self.exhaustive, self.due()) {
             (Some(lanes), _) => Some(if lanes.is_empty() { 0.0 } else { f32::INFINITY }),
             (None, 0) => None,
             (None, due) => Some(
@@ -133,13 +153,18 @@ impl<'a> Scan<'a> {
     }
 
     /// Where a search for `k` hits stands, if the worst so far is at `limit`.
-    pub fn progress(&self, k: usize, limit: f32) -> Progress {
+    pub fn progress(&self, k: usize, limit: f32, workers: &mut Workers) -> Progress {
         let Scope { part, query, selection, .. } = self.scope;
         let dim = part.records.anchors().space().dim() as f32;
-        let [leaves, blocks] = [&self.unopened, &self.opened.frontier]
-            .map(|frontier| frontier.weigh(query, limit, [PLAUSIBLE_DIMENSIONS.min(dim), dim]));
+        let dimensions = [PLAUSIBLE_DIMENSIONS.min(dim), dim];
+        let blocks = self.opened.iter().map(|batch| (&batch.frontier, LANES as f32));
+        let all = [(&self.unopened, part.codes_per_leaf)].into_iter().chain(blocks);
+        let mut jobs = Vec::from_iter(all.map(|(frontier, codes)| (frontier, [codes; 2])));
+        workers.run(&mut jobs, |(frontier, codes)| {
+            *codes = frontier.weigh(query, limit, dimensions).map(|weight| weight * codes[0]);
+        });
         let [plausible, normal] =
-            [0, 1].map(|at| leaves[at] * part.codes_per_leaf + blocks[at] * LANES as f32);
+            [0, 1].map(|at| jobs.iter().map(|(_, codes)| codes[at]).sum::<f32>());
         let rarity = match selection {
             Some(_) => (self.chosen + 1) as f32 / (self.matched + 1) as f32,
             None => part.rows as f32 / part.records.count() as f32,
@@ -184,49 +209,64 @@ impl<'a> Scan<'a> {
             self.scan_in_order((target - chosen) as usize, limit, workers, harvest);
             return true;
         }
-        self.choose(target as usize, limit, workers);
-        if self.opened.due.is_empty() {
+        let before = self.chosen;
+        self.scan_best(target as usize, limit, workers);
+        self.gather(harvest);
+        if self.chosen == before {
             // Nothing is left, unless damage has hidden some blocks' centroids.
             self.exhaustive = Some(if self.unopened.is_empty() { 0..0 } else { all });
         }
-        self.scan_due(self.opened.due.len(), limit, workers, harvest);
         true
     }
 
-    /// Opens more leaves, and makes the best blocks due until about `target` codes have been chosen.
-    fn choose(&mut self, target: usize, limit: f32, workers: &mut Workers) {
+    /// Opens more leaves, and scans the best blocks until about `target` codes have been chosen.
+    fn scan_best(&mut self, target: usize, limit: f32, workers: &mut Workers) {
         let Scan { ref scope, ref lanes, own_distance, .. } = *self;
         let edge = self.edge.map(|(mean, variance)| (mean - limit, variance));
         let (optimism, mut picked) =
             (Frontier::optimism(scope.query, edge), Vec::with_capacity(256));
-        let unranked = RANKED_EACH * target as f32 - (self.opened.blocks * LANES) as f32;
-        let count = (unranked / scope.part.codes_per_leaf).ceil() as usize;
-        self.edge = self.unopened.take(count, optimism, &mut picked).or(self.edge);
-        workers.run(picked.chunks(CHUNK_LEAVES), &mut self.opened, |some, opened| {
-            opened.open(scope, &scope.measure(lanes, some), own_distance);
-        });
-        let count = target.saturating_sub(self.chosen).div_ceil(LANES);
-        self.opened.frontier.take(
-            count.saturating_sub(self.opened.due.len()),
-            optimism,
-            &mut picked,
+        let ranked: usize = self.opened.iter().map(|batch| batch.blocks * LANES).sum();
+        let count =
+            ((RANKED_EACH * target as f32 - ranked as f32) / scope.part.codes_per_leaf).ceil();
+        self.edge = self.unopened.take(count as usize, optimism, &mut picked).or(self.edge);
+        self.leaves += picked.len();
+
+        let wanted = target.saturating_sub(self.chosen).div_ceil(LANES);
+        // An odd stride doesn't fall in step with the lanes of a leaf.
+        let stride = (wanted / SAMPLED_BLOCKS) | 1;
+        let fresh = picked.chunks(BATCH_LEAVES);
+        let leaves = std::iter::repeat_n(&[][..], self.opened.len()).chain(fresh.clone());
+        self.opened.extend(fresh.map(|_| Batch::new(self.spare.pop().unwrap_or_default())));
+        let sample = || Vec::with_capacity(3 * BATCH_LEAVES * LANES / stride);
+        let mut jobs = Vec::from_iter(
+            self.opened.iter_mut().zip(leaves).map(|(batch, leaves)| (batch, leaves, sample())),
         );
-        self.opened.choose(&picked);
+        workers.run(&mut jobs, |(batch, leaves, sample)| {
+            batch.open(scope, &scope.measure(lanes, leaves), own_distance);
+            sample.extend(batch.frontier.rank(optimism).iter().step_by(stride));
+        });
+
+        let wanted = wanted.saturating_sub(jobs.iter().map(|(batch, ..)| batch.due()).sum());
+        let mut sample = Vec::from_iter(jobs.iter().map(|(.., sample)| &sample[..])).concat();
+        sample.resize(sample.len().next_multiple_of(LANES), f32::INFINITY);
+        let worst = signs::threshold(Isa::best(), &sample, wanted.div_ceil(stride).max(1));
+        workers.run(&mut self.opened, |batch| {
+            let lanes = batch.frontier.take_ranked(worst, wanted);
+            batch.scan(scope, usize::MAX, &lanes, limit);
+        });
     }
 
-    /// Scans the first `count` of the blocks that are due.
-    fn scan_due(&mut self, count: usize, limit: f32, workers: &mut Workers, harvest: &mut Harvest) {
-        let (Scan { scope, opened, .. }, matched) = (&*self, harvest.matched);
-        workers.run(opened.due[..count].chunks(CHUNK_BLOCKS), harvest, |ids, harvest| {
-            let mut blocks = opened.blocks_of(ids);
-            if let Some(selection) = scope.selection {
-                Block::keep_matching(&mut blocks, selection);
-            }
-            blocks::scan(scope, &blocks, limit, harvest);
-        });
-        self.opened.due.drain(..count);
-        self.chosen += count * LANES;
-        self.matched += harvest.matched - matched;
+    fn due(&self) -> usize {
+        self.opened.iter().map(Batch::due).sum()
+    }
+
+    /// Collects what the batches have scanned.
+    fn gather(&mut self, harvest: &mut Harvest) {
+        for batch in &mut self.opened {
+            self.chosen += std::mem::take(&mut batch.chosen) * LANES;
+            self.matched += batch.harvest.matched;
+            harvest.take_from(&mut batch.harvest);
+        }
     }
 
     /// Takes an exhaustive scan about `codes` further.
@@ -241,9 +281,12 @@ impl<'a> Scan<'a> {
         let share = codes as f32 / scope.part.rows as f32;
         let count = 1 + (share.min(1.0) * self.unopened.lanes() as f32) as usize;
         let next = Vec::from_iter(self.exhaustive.iter_mut().flatten().take(count));
-        workers.run(next.chunks(CHUNK_LEAVES), harvest, |some, harvest| {
+        let mut jobs =
+            Vec::from_iter(next.chunks(BATCH_LEAVES).map(|some| (some, Harvest::default())));
+        workers.run(&mut jobs, |(some, harvest)| {
             exhaustive::scan(scope, &scope.measure(lanes, some), limit, harvest);
         });
+        jobs.iter_mut().for_each(|(_, some)| harvest.take_from(some));
         self.chosen += codes;
     }
 }

@@ -95,7 +95,8 @@ impl Searcher {
             reranked = harvest.candidates.len();
             let limit = reranker.limit();
             for scan in &mut scans {
-                let ruled = || budget(&scan.scope().part, &scan.progress(k, limit), reranked);
+                let ruled =
+                    || budget(&scan.scope().part, &scan.progress(k, limit, &mut workers), reranked);
                 let budget = scan.committed_budget().unwrap_or_else(ruled);
                 is_going |= scan.advance(budget, limit, &mut workers, harvest);
             }

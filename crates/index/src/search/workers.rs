@@ -1,4 +1,4 @@
-//! Sharing a long search among the cores. The result doesn't depend on who did which chunk.
+//! Sharing a long search among the cores. The result doesn't depend on who did which job.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,18 +15,6 @@ static TEAM: LazyLock<Option<Mutex<Team>>> = LazyLock::new(|| {
     (helpers > 0).then(|| Mutex::new(Team::new("cellsync-search", helpers)))
 });
 
-/// The output of some chunks.
-pub(super) trait Merge: Default + Send {
-    /// Adds that of the chunks that follow.
-    fn merge(&mut self, later: Self);
-}
-
-impl<T: Send> Merge for Vec<T> {
-    fn merge(&mut self, mut later: Vec<T>) {
-        self.append(&mut later);
-    }
-}
-
 /// Whoever does one search's work: at first, its own thread alone.
 #[derive(Default)]
 pub(super) struct Workers {
@@ -42,30 +30,20 @@ impl Workers {
         }
     }
 
-    /// Runs `work` on each of `chunks`. `tools/model_arm.py` looks for this function in a trace.
+    /// Runs `work` on each of `jobs`. `tools/model_arm.py` looks for this function in a trace.
     #[inline(never)]
-    pub fn run<T: Sync, Out: Merge>(
-        &mut self,
-        chunks: std::slice::Chunks<'_, T>,
-        out: &mut Out,
-        work: impl Fn(&[T], &mut Out) + Sync,
-    ) {
-        let Some(team) = self.team.as_mut().filter(|_| chunks.len() > 1) else {
-            return chunks.for_each(|chunk| work(chunk, out));
+    pub fn run<Job: Send>(&mut self, jobs: &mut [Job], work: impl Fn(&mut Job) + Sync) {
+        let Some(team) = self.team.as_mut().filter(|_| jobs.len() > 1) else {
+            return jobs.iter_mut().for_each(work);
         };
-        let next = AtomicUsize::new(0);
-        let done = Vec::from_iter(chunks.clone().map(|_| Mutex::new(None)));
+        let (next, done) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let jobs = Vec::from_iter(jobs.iter_mut().map(Mutex::new));
         team.run(&|| {
-            loop {
-                let at = next.fetch_add(1, Ordering::Relaxed);
-                let Some(chunk) = chunks.clone().nth(at) else { break };
-                let mut out = Out::default();
-                work(chunk, &mut out);
-                *done[at].lock() = Some(out);
+            while let Some(job) = jobs.get(next.fetch_add(1, Ordering::Relaxed)) {
+                work(&mut job.lock());
+                done.fetch_add(1, Ordering::Relaxed);
             }
         });
-        for later in done {
-            out.merge(later.into_inner().expect("a helper panicked"));
-        }
+        assert_eq!(done.into_inner(), jobs.len(), "a helper panicked");
     }
 }

@@ -26,7 +26,7 @@ use std::array::from_fn;
 use half::bf16;
 
 pub use self::members::members;
-pub use self::select::smallest;
+pub use self::select::{smallest, threshold};
 pub use self::table::Table;
 use crate::cache::prefetch_share;
 use crate::{Isa, Level};

@@ -33,6 +33,13 @@ pub fn smallest(isa: Isa, values: &[f32], count: usize, positions: &mut Vec<u32>
     }
 }
 
+/// A finite number that `count` of `values` are at most, and few more, or else all that are finite.
+/// `values` has a multiple of [`LANES`], and no NaN.
+pub fn threshold(isa: Isa, values: &[f32], count: usize) -> f32 {
+    let vectors: &[[f32; LANES]] = bytemuck::cast_slice(values);
+    dispatch!(isa, bisect(vectors: &[[f32; LANES]], count: usize) -> f32)
+}
+
 #[inline(always)]
 fn pick<S: Simd>(s: S, values: &[f32], count: usize, positions: &mut Vec<u32>) {
     let vectors = values.as_chunks::<LANES>().0;
@@ -45,21 +52,20 @@ fn pick<S: Simd>(s: S, values: &[f32], count: usize, positions: &mut Vec<u32>) {
                 *least = cast(s.min(s.load(least), s.load(vector)));
             }
         }
-        threshold(s, &groups[..stripes], count)
+        bisect(s, &groups[..stripes], count)
     } else if count > 2 * SAMPLED && vectors.len() >= 2 * STRIPES {
         // An odd stride doesn't fall in step with the values' own grouping.
         let stride = (count / SAMPLED).min(vectors.len() / STRIPES) | 1;
         let sample = Vec::from_iter(vectors.iter().step_by(stride).copied());
-        threshold(s, &sample, count * sample.len() / vectors.len())
+        bisect(s, &sample, count * sample.len() / vectors.len())
     } else {
-        threshold(s, vectors, count)
+        bisect(s, vectors, count)
     };
     append_at_most(s, values, threshold, positions);
 }
 
-/// A finite number that `count` of the values are at most, and few more, or else all the finite.
 #[inline(always)]
-fn threshold<S: Simd>(s: S, vectors: &[[f32; LANES]], count: usize) -> f32 {
+fn bisect<S: Simd>(s: S, vectors: &[[f32; LANES]], count: usize) -> f32 {
     let (mut least, mut negated) = (s.splat(f32::MAX), s.splat(f32::MAX));
     for vector in vectors {
         let (value, finite) = (s.load(vector), s.min(s.load(vector), s.splat(f32::MAX)));

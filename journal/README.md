@@ -50,6 +50,8 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | File | Decision |
 | --- | --- |
 | [region-log](region-log.md) | Writes are ordered by create-if-absent on an object store. |
+| [stored-uploads](stored-uploads.md) | Any node stores an upload, and the region's writer only orders it. |
+| [promotion](promotion.md) | A promotion is checked inside its commit, so a deleted capture never returns. |
 | [failover](failover.md) | How a dead node is told from a slow one. |
 | [published-trees](published-trees.md) | Published state is sorted maps that any node can take over. |
 | [bounded-publishing](bounded-publishing.md) | A read waits only for the writes before it. |

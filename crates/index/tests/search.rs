@@ -242,6 +242,45 @@ fn recall_holds_for_queries_far_from_easy_data() {
 }
 
 #[test]
+fn recall_holds_for_queries_about_several_topics_at_once() {
+    let mut source = Source::new();
+    let vectors = source.topics(20_900);
+    let (stored, held_out) = vectors.split_at(20_000);
+    let mixed = |three: &[Vec<f32>]| (0..DIM).map(|i| three.iter().map(|v| v[i]).sum()).collect();
+    let queries: Vectors = held_out.chunks(3).map(mixed).collect();
+    Model::of(Metric::Cosine, stored).assert_recall(&queries);
+}
+
+#[test]
+#[allow(clippy::disallowed_methods, reason = "searches must contend for the helper threads")]
+fn an_answer_depends_on_neither_earlier_queries_nor_a_restart_nor_threads() {
+    let mut source = Source::new();
+    let mut model = Model::of(Metric::Cosine, &source.blob(40_000, DIM));
+    model.settle();
+    let points: Vectors = source.blob(40, DIM).iter().map(|query| model.project(query)).collect();
+    let answer = |snapshot: &Snapshot, point: &[f32]| {
+        let found = find(&[snapshot], point, 10);
+        (ids(&found), found.work.scanned)
+    };
+    let snapshot = model.index.snapshot();
+    let first: Vec<_> = points.iter().map(|point| answer(&snapshot, point)).collect();
+    assert!(first.iter().all(|(_, scanned)| *scanned >= 30_000), "too short to be shared");
+
+    model.reopen();
+    let snapshot = model.index.snapshot();
+    std::thread::scope(|scope| {
+        for easy in model.points.values().take(3) {
+            scope.spawn(|| {
+                for (point, first) in points.iter().zip(&first).rev() {
+                    answer(&snapshot, easy);
+                    assert_eq!(&answer(&snapshot, point), first);
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn thousands_of_exact_copies_cost_neither_recall_nor_a_full_scan() {
     let mut source = Source::new();
     let mut vectors = source.topics(4000);

@@ -22,8 +22,8 @@ const TRIALS: usize = 1280;
 const STEP_TRIALS: usize = 16;
 
 /// The share of their top ten that residual trials may miss at the ceiling, and that stored rows may.
-/// The hardest typed queries have missed from a half to nine tenths as much as residuals, by the model.
-const RESIDUAL_LOSS: f32 = 0.028;
+/// The hardest typed queries miss about as much as residuals do, and the codes lose more besides.
+const RESIDUAL_LOSS: f32 = 0.022;
 const ROW_LOSS: f32 = 0.01;
 
 /// The share of its top ten that a search may expect to miss when it only just stops early.

@@ -26,6 +26,10 @@ entry's row would remove a neighbour in the same cell and subtract the right dig
 deleted record still in it. Checking the whole 80 KB chunk at each look-up would read it from the disk each time under a cap. Checksums
 inside the chunk would need a new format. So the first check hashes each 128 entries onto the heap, and a look-up checks those around its key.
 
+The simulator found a silent loss in the capture log. An unreadable stretch went unreported if its first write had expired,
+since it might be a torn call whose successor had been trimmed. But a sector holds many writes, and the later ones were unsent.
+Now every write that the stretch could hold must have expired. At the end of the newest segment nothing limits those, so such a stretch is always reported.
+
 ## f2fs with `fsync_mode=nobarrier`
 In Linux 6.12, `f2fs_do_sync_file` skips `f2fs_issue_flush` in that mode. But syncing a folder writes a checkpoint, whose last block is sent
 with `REQ_PREFLUSH | REQ_FUA`. `f2fs_write_checkpoint` returns early if nothing is dirty, and `fdatasync` overwrites in place, which dirties nothing.

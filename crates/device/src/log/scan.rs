@@ -33,8 +33,8 @@ pub struct Contents {
 pub struct Known<'a> {
     /// The writes up to this one have been synced.
     pub durable: u64,
-    /// Whether a write is no longer needed.
-    pub is_forgotten: &'a dyn Fn(u64) -> bool,
+    /// Whether none of some writes is needed any longer.
+    pub are_forgotten: &'a dyn Fn(Range<u64>) -> bool,
 }
 
 /// An intact entry, less its content.
@@ -158,7 +158,9 @@ impl Log {
                 break;
             }
             ends_in_damage = gap.end == bytes.len();
-            if (known.is_forgotten)(missing) {
+            // Only a later entry or segment limits which writes the stretch held.
+            let next = seen.get(*before).map_or(u64::MAX, |seen| seen.line.number).min(numbers.end);
+            if (known.are_forgotten)(missing..next) {
                 // It may be a torn call, and the segment that cut it off has since been trimmed.
                 continue;
             }

@@ -21,8 +21,9 @@ use crate::table::{Ledger, Slot, WriteState, WriteTable};
 fn load(log: &Log, thorough: bool) -> Result<(WriteTable, Contents, DoubleWriteFile)> {
     let (file, stored) = DoubleWriteFile::open::<Ledger>(log.disk.clone(), &log.dir, "ledger")?;
     let durable = stored.as_ref().map_or(0, Ledger::written);
-    let is_forgotten = |number| stored.as_ref().is_some_and(|ledger| ledger.has_forgotten(number));
-    let known = Known { durable, is_forgotten: &is_forgotten };
+    let are_forgotten =
+        |numbers| stored.as_ref().is_some_and(|ledger| ledger.has_forgotten(numbers));
+    let known = Known { durable, are_forgotten: &are_forgotten };
     let mut slots = Vec::new();
     let mut contents = log.load(known, thorough, |line| slots.push(line.into()))?;
     let ledger = match stored {

@@ -1,6 +1,7 @@
 //! The part of a table that the log doesn't hold.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cellsync_codec::Key;
 use cellsync_protocol::{Digest, Held, Receipt};
@@ -82,14 +83,14 @@ impl Ledger {
         self.states.iter().map(|(count, _)| count).sum()
     }
 
-    /// Whether a write was no longer kept when this was saved.
-    pub fn has_forgotten(&self, number: u64) -> bool {
+    /// Whether all of these writes were no longer kept when this was saved.
+    pub fn has_forgotten(&self, numbers: Range<u64>) -> bool {
         let mut end = 0;
         let run = self.states.iter().find(|(count, _)| {
             end += count;
-            number <= end
+            numbers.start <= end
         });
-        run.is_some_and(|(_, state)| state.is_none())
+        run.is_some_and(|(_, state)| state.is_none()) && numbers.end <= end + 1
     }
 
     fn push_states(&mut self, count: u64, state: Option<WriteState>) {

@@ -253,6 +253,34 @@ async fn deletes_from_the_cloud_reach_a_tablet_whose_disk_is_full() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bad_sector_that_starts_with_an_expired_write_and_takes_unsent_ones_is_reported() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    for _ in 0..10 {
+        tablet.finish_upkeep();
+        tokio::time::advance(DAY).await;
+    }
+    tablet.add(101..103);
+    let tablet = tablet.restart(|disk, _| {
+        let mut segments = disk.files();
+        segments.retain(|(path, _)| path.extension() == Some("log".as_ref()));
+        assert_eq!(segments.len(), 1);
+        disk.break_sector(&segments[0].0, 0).unwrap();
+    });
+    assert_eq!(
+        (tablet.found(), tablet.engine.status().damage.len()),
+        (set((0..50).chain([100])), 1)
+    );
+
+    tablet.add([103]);
+    let tablet = tablet.restart(|disk, _| disk.lose_power());
+    assert_eq!(tablet.sync().await.damage.len(), 1);
+    assert_eq!(site.feed("r").await, [100, 103]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reimaged_tablet_tells_a_retry_from_a_conflict_by_the_shared_record() {
     let site = Site::new("share").await;
     let first = site.tablet().await;

@@ -54,6 +54,13 @@ The simulator found a fourth: a damaged leaf on a full disk failed the open, bec
 no leaves and scanning would have needed search to know of that state. Instead, a blob that finds no room at open
 stays on the heap, under the number of a volume that doesn't exist, and after a restart is simply missing.
 
+It found a fifth on a disk that stays full. The device gave its whole reserve to the first delete from the cloud, and garbage
+and the index's own reserve soaked that up. With no byte free, the next delete couldn't be staged, so the index never
+dipped into its reserve and saw no reason to compact. Two changes fix it. Staging, the ledger and the device's own deletes borrow
+from the replica's reserve, and upkeep takes back what is left of the device's. Borrowing alone passed the simulator, but a
+test in which another app takes every freed byte was refused within 60 deletes. With both, it passes all 300. Writing
+checkpoints sooner on a full disk seemed necessary too, but no test needed it and it made one fail, so it was dropped.
+
 ## Damage
 Every kind of damage leads to one audit, which reads all records. Mending only the blob at fault would be quicker,
 but it means a rarely run path for each kind of blob, and the audit checks itself.

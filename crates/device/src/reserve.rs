@@ -6,11 +6,15 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_host::{Disk, ReserveFile};
+use cellsync_index::ReserveHandle;
+use parking_lot::RwLock;
 
 use crate::{Error, Result};
 
 /// The most that the reserve grows by in one step of upkeep.
 const STEP_BYTES: u64 = 1 << 20;
+/// The first amount that is borrowed for a write of unknown size.
+const LEAST_LOAN_BYTES: u64 = 4 << 10;
 
 /// Space that is given up when the disk is full.
 #[derive(Debug)]
@@ -20,11 +24,14 @@ pub struct DiskReserve {
     margin: u64,
     /// How large the reserve should be.
     wanted: AtomicU64,
+    /// Shared by all work that space has been given up for, so that it isn't taken back meanwhile.
+    spending: RwLock<()>,
 }
 
 impl DiskReserve {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, margin: u64) -> Result<DiskReserve> {
-        Ok(DiskReserve { file: ReserveFile::open(disk, dir)?, margin, wanted: margin.into() })
+        let file = ReserveFile::open(disk, dir)?;
+        Ok(DiskReserve { file, margin, wanted: margin.into(), spending: RwLock::new(()) })
     }
 
     pub fn free_bytes(&self) -> Result<u64> {
@@ -47,6 +54,7 @@ impl DiskReserve {
     pub fn insist<T>(&self, mut work: impl FnMut() -> Result<T>) -> Result<T> {
         match work() {
             Err(Error::DiskFull) => {
+                let _spending = self.spending.read_recursive();
                 self.release_for(u64::MAX)?;
                 work()
             }
@@ -54,15 +62,41 @@ impl DiskReserve {
         }
     }
 
-    /// Whether `bytes` would fit in half of the space that there is with the reserve given up. The
-    /// rest is for the device's own deletes.
-    pub fn could_hold(&self, bytes: u64) -> Result<bool> {
-        Ok(bytes <= self.free_bytes()?.saturating_add(self.file.size()) / 2)
+    /// Like [`DiskReserve::insist`], for work that a delete needs. If the reserve is spent, it borrows
+    /// from an index's, a little at a time, since compaction needs the rest.
+    pub fn insist_borrowing<T>(
+        &self,
+        lender: &ReserveHandle,
+        mut work: impl FnMut() -> Result<T>,
+    ) -> Result<T> {
+        let _spending = self.spending.read_recursive();
+        let (mut outcome, mut loan) = (self.insist(&mut work), LEAST_LOAN_BYTES);
+        let mut has_more = lender.size() > 0;
+        while has_more && matches!(outcome, Err(Error::DiskFull)) {
+            has_more = loan < lender.size();
+            lender.release_for(self.free_bytes()?.saturating_add(loan))?;
+            (outcome, loan) = (work(), 2 * loan);
+        }
+        outcome
+    }
+
+    /// Whether `bytes` would fit in half of the space that there is with this reserve and the
+    /// `lender`'s given up. The rest is for the device's own deletes, and for compaction.
+    pub fn could_hold(&self, bytes: u64, lender: &ReserveHandle) -> Result<bool> {
+        Ok(bytes <= self.free_bytes()?.saturating_add(self.file.size() + lender.size()) / 2)
     }
 
     /// Gives up as much of the reserve as it takes to have `bytes` free.
     pub fn release_for(&self, bytes: u64) -> Result<()> {
         Ok(self.file.release_for(bytes)?)
+    }
+
+    /// Takes back what was given up and is still free, before another app does.
+    pub fn take_back(&self) -> Result<()> {
+        let Some(_alone) = self.spending.try_write() else { return Ok(()) };
+        let size = self.file.size();
+        let within_reach = self.wanted.load(Relaxed).min(size + self.free_bytes()?.min(STEP_BYTES));
+        Ok(self.file.resize(within_reach.max(size))?)
     }
 
     /// Grows the reserve a step towards holding a compacted segment of `segment_bytes`.

@@ -16,6 +16,7 @@ mod snapshot;
 mod transaction;
 mod writer;
 
+pub use blob_store::ReserveHandle;
 pub use error::{Error, Result};
 pub use filter::*;
 pub use originals::Original;

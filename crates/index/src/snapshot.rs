@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member};
 
+use crate::ReserveHandle;
 use crate::records::{Records, StoredRecord};
 use crate::search_index::SearchIndex;
 
@@ -12,6 +13,7 @@ pub struct Snapshot {
     pub(crate) records: Records,
     pub(crate) search_index: SearchIndex,
     pub(crate) note: Bytes,
+    pub(crate) reserve: ReserveHandle,
 }
 
 impl Snapshot {
@@ -23,6 +25,11 @@ impl Snapshot {
     /// What the writer stored with this commit. It is empty in a new index.
     pub fn note(&self) -> &[u8] {
         &self.note
+    }
+
+    /// The disk space that the index holds back, which can be borrowed without waiting for its writer.
+    pub fn reserve(&self) -> &ReserveHandle {
+        &self.reserve
     }
 
     /// The anchors that the records' codes need.

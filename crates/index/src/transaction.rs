@@ -104,7 +104,12 @@ impl<'a> Transaction<'a> {
         let records = self.draft.records.clone();
         self.search_index.insert(self.searchable_end..records.end(), &records, self.store)?;
         self.searchable_end = records.end();
-        Ok(Snapshot { records, search_index: self.search_index.clone(), note })
+        Ok(Snapshot {
+            records,
+            search_index: self.search_index.clone(),
+            note,
+            reserve: self.store.reserve(),
+        })
     }
 
     /// Makes the change durable, with a `note` of the caller's. After an error the index is as it

@@ -57,8 +57,8 @@ impl Index {
             draft.repair(&mut store)?;
         }
         let search_index = SearchIndex::load(&space, &draft.records, &mut store)?;
-        let last =
-            Snapshot { records: draft.records, search_index, note: store.label().note.clone() };
+        let (note, reserve) = (store.label().note.clone(), store.reserve());
+        let last = Snapshot { records: draft.records, search_index, note, reserve };
         let damaged = store.missing();
         let mut index = Index {
             store,

@@ -29,8 +29,15 @@ pub fn maintain(core: &Core) -> Result<bool> {
     }
     context.view.free_replaced();
     let log_bytes = regions.all.iter().map(|region| region.state().log_bytes()).max();
-    outcome
-        .and(context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0))))?;
+    let refilled = context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0)));
+    let is_busy = regions.all.iter().any(|region| region.is_busy());
+    let is_space_in_use =
+        (is_busy && outcome.is_ok()) || regions.all.iter().any(|region| region.is_using_reserve());
+    if !is_space_in_use && context.reserve.is_short() {
+        // If this fails, the space is still there for a delete, only not held.
+        _ = context.reserve.take_back();
+    }
+    outcome.and(refilled)?;
     if !context.reserve.is_short() {
         core.saved.save_if_due()?;
         let (file, identity) = &mut *identity.lock();
@@ -38,7 +45,7 @@ pub fn maintain(core: &Core) -> Result<bool> {
             file.save(identity)?;
         }
     }
-    Ok(regions.all.iter().any(|region| region.is_busy()))
+    Ok(is_busy)
 }
 
 /// Takes a step of the daily check, if that is due.

@@ -100,7 +100,9 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
         plan.push((region, deletes));
     }
     for (region, deletes) in plan {
-        core.context.reserve.insist(|| region.write(&deletes))?;
+        core.context
+            .reserve
+            .insist_borrowing(&region.replica_reserve(), || region.write(&deletes))?;
     }
     Ok(())
 }

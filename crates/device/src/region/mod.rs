@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use cellsync_codec::Key;
-use cellsync_index::{Index, Snapshot};
+use cellsync_index::{Index, ReserveHandle, Snapshot};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
@@ -152,6 +152,13 @@ impl Region {
         }
     }
 
+    /// The space that the replica holds back. A delete borrows from it, since its compaction is what
+    /// frees the deleted records.
+    pub fn replica_reserve(&self) -> ReserveHandle {
+        let records = &self.state().records;
+        records.as_ref().map(|records| records.whole.reserve().clone()).unwrap_or_default()
+    }
+
     /// Makes the ledger durable, if it has changed.
     pub fn save_ledger(&self) -> Result<()> {
         let mut file = self.ledger.lock();
@@ -162,7 +169,7 @@ impl Region {
         state.table.edit_ledger().hiding = state.records.as_ref().and_then(Records::hiding);
         let ledger = state.table.ledger_to_save();
         drop(state);
-        self.context.reserve.insist(|| file.save(&ledger))
+        self.context.reserve.insist_borrowing(&self.replica_reserve(), || file.save(&ledger))
     }
 
     /// For work that a full disk must not stop. Upkeep tries again.

@@ -14,6 +14,8 @@ use crate::Error;
 const DISK_BYTES_PER_PACK_BYTE: u64 = 3;
 /// About what staging a step takes beside its pack: a folder, the receipts, and a commit.
 const STAGING_BYTES: u64 = 64 << 10;
+/// The same without the commit, for which the replica has its own reserve.
+const LEAST_STAGING_BYTES: u64 = 16 << 10;
 
 /// How downloads are let onto a full disk. A delete must reach it, so a step that fits the reserve is
 /// downloaded even then. It is installed unless it only adds records, and no later step waits behind it.
@@ -28,14 +30,19 @@ pub(super) struct Admission {
 }
 
 impl Region {
+    /// Whether a step under way needs the space that the reserve has given up.
+    pub fn is_using_reserve(&self) -> bool {
+        self.state().admission.uses_reserve
+    }
+
     fn make_room(&self, step: &Step) -> crate::Result<()> {
-        let reserve = &self.context.reserve;
+        let (reserve, lender) = (&self.context.reserve, self.replica_reserve());
         let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
         let bytes = pack_bytes.saturating_mul(DISK_BYTES_PER_PACK_BYTE);
         let admitted = reserve.admit(bytes);
         let fits_reserve = matches!(admitted, Err(Error::DiskFull))
             && step.route != Route::Compare
-            && reserve.could_hold(bytes)?;
+            && reserve.could_hold(bytes, &lender)?;
         let mut state = self.state();
         let Admission { head, uses_reserve, refused_head } = &mut state.admission;
         *uses_reserve = fits_reserve && *refused_head != Some(*head);
@@ -43,7 +50,8 @@ impl Region {
             return admitted;
         }
         drop(state);
-        reserve.release_for(pack_bytes + STAGING_BYTES)
+        reserve.release_for(pack_bytes + STAGING_BYTES)?;
+        Ok(lender.release_for(pack_bytes + LEAST_STAGING_BYTES)?)
     }
 
     /// Gives the whole reserve to a step that deserves it, and turns down any other.
@@ -137,14 +145,15 @@ impl cellsync_sync::Region for Region {
         step: &Step,
         part: Part,
     ) -> Result<cellsync_replica::Result<bool>, LocalError> {
-        if self.state().admission.uses_reserve {
-            self.spend_reserve_on(step, &part)?;
-        }
-        let is_last = part.is_last();
-        Ok(Region::install(self, step, part, true)?.map(|()| is_last))
+        let (uses_reserve, is_last) = (self.state().admission.uses_reserve, part.is_last());
+        let admitted = if uses_reserve { self.spend_reserve_on(step, &part) } else { Ok(()) };
+        let outcome = admitted.and_then(|()| Region::install(self, step, part, true));
+        self.state().admission.uses_reserve &= !is_last && matches!(outcome, Ok(Ok(())));
+        Ok(outcome?.map(|()| is_last))
     }
 
     fn abandon(&self) {
+        self.state().admission.uses_reserve = false;
         Region::abandon(self);
     }
 

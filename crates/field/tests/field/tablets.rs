@@ -253,6 +253,41 @@ async fn deletes_from_the_cloud_reach_a_tablet_whose_disk_is_full() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deletes_go_on_while_another_app_takes_every_byte_that_comes_free() {
+    for (dim, has_default_tuning) in [(8, false), (256, false), (256, true)] {
+        let site = Site::with_dim("hold", dim).await;
+        site.insert("r", 50..400).await;
+        let mut tablet = site.tablet().await;
+        if has_default_tuning {
+            tablet = tablet.restart(|_, options| options.tuning = Default::default());
+        }
+        tablet.add(400..430);
+        tablet.sync().await;
+        (0..5).for_each(|_| tablet.finish_upkeep());
+        let mut expected = tablet.found();
+        for number in 0..300 {
+            tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+            if number % 10 == 9 {
+                let own = 400 + number / 10;
+                let deleted = tablet.engine.delete(&[format!("t/{own}")]);
+                deleted.unwrap_or_else(|error| panic!("{own} at {dim} dimensions: {error}"));
+                expected.remove(&own);
+            }
+            let version = site.delete(&[&format!("r{number}")]).await;
+            expected.remove(&number);
+            let status = tablet.try_sync(MINUTE).await;
+            let status = status.unwrap_or_else(|error| panic!("{number} at {dim}: {error}"));
+            assert!(
+                status.versions["r"] >= version && tablet.found() == expected,
+                "{number} at {dim}"
+            );
+            // Upkeep that would add data is refused.
+            assert!((0..1000).any(|_| !tablet.engine.maintain().unwrap_or(false)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bad_sector_that_starts_with_an_expired_write_and_takes_unsent_ones_is_reported() {
     let site = Site::new("share").await;
     let tablet = site.tablet().await;

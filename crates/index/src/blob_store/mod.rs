@@ -32,6 +32,7 @@ pub(crate) use garbage::Garbage;
 use journal::{Commit, Condition, Journal};
 use kind::Stream;
 use reserve::Reserve;
+pub use reserve::ReserveHandle;
 use segment_files::{ALIGNMENT, SegmentFiles};
 pub(crate) use upkeep::Findings;
 
@@ -171,7 +172,7 @@ impl BlobStore {
             segments: SegmentFiles::open(folder.clone(), locations.values())?,
             journal,
             condition_at_open,
-            reserve: Reserve(ReserveFile::open(disk, dir)?),
+            reserve: Reserve(Arc::new(ReserveFile::open(disk, dir)?)),
             folder,
             locations,
             label,
@@ -413,6 +414,10 @@ impl BlobStore {
             + self.segments.rewrite_bytes()
             + self.segments.compaction_bytes()
             + 2 * checkpoint
+    }
+
+    pub fn reserve(&self) -> ReserveHandle {
+        self.reserve.handle()
     }
 
     /// The free bytes of the disk and the reserve.

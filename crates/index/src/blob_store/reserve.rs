@@ -1,16 +1,38 @@
 //! How much disk space an index holds back, and what may spend it.
 
 use std::io;
+use std::sync::{Arc, Weak};
 
 use cellsync_host::ReserveFile;
 
 /// A write can take a little more than its length: whole blocks, and a new file's header.
 const MARGIN_BYTES: u64 = 8 << 10;
 
+/// Lets an index's owner borrow from its reserve, to prepare a removal on a full disk. The next
+/// commit takes the space back. Once the index is closed, it has nothing to lend.
+#[derive(Clone, Debug, Default)]
+pub struct ReserveHandle(Weak<ReserveFile>);
+
+impl ReserveHandle {
+    /// How many bytes the reserve holds.
+    pub fn size(&self) -> u64 {
+        self.0.upgrade().map_or(0, |file| file.size())
+    }
+
+    /// Gives up as much as it takes for the disk to have `bytes` free, or else all.
+    pub fn release_for(&self, bytes: u64) -> io::Result<()> {
+        self.0.upgrade().map_or(Ok(()), |file| file.release_for(bytes))
+    }
+}
+
 #[derive(Debug)]
-pub(super) struct Reserve(pub ReserveFile);
+pub(super) struct Reserve(pub Arc<ReserveFile>);
 
 impl Reserve {
+    pub fn handle(&self) -> ReserveHandle {
+        ReserveHandle(Arc::downgrade(&self.0))
+    }
+
     pub fn size(&self) -> u64 {
         self.0.size()
     }

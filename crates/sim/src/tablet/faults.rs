@@ -106,8 +106,10 @@ impl Tablet {
         } else if sim.plans(Fault::IndexBitFlipped, 0.2) {
             self.damage_index(Fault::IndexBitFlipped)?;
         } else if self.log_damage.is_none() {
-            let faults = [Fault::LogBitFlipped, Fault::LogSectorUnreadable];
-            if let Some(fault) = faults.into_iter().find(|&fault| sim.plans(fault, 0.02)) {
+            let faults = [(Fault::LogBitFlipped, 0.03), (Fault::LogSectorUnreadable, 0.02)];
+            if let Some((fault, _)) =
+                faults.into_iter().find(|&(fault, odds)| sim.plans(fault, odds))
+            {
                 self.damage_log(fault)?;
             }
         }

@@ -91,8 +91,7 @@ faults! {
 }
 
 /// The kinds that some seeds are known to fail under. They are played only when asked for.
-pub const KNOWN_FAILURES: &[Fault] =
-    &[Fault::ManyDeletesOnFullDisk, Fault::LostStoreCarriedOver, Fault::LogSectorUnreadable];
+pub const KNOWN_FAILURES: &[Fault] = &[Fault::LostStoreCarriedOver];
 
 /// How often each fault struck.
 pub type Tally = BTreeMap<Fault, u64>;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_codec::{Key, Record};
 use cellsync_host::{Disk, MemoryDisk};
-use cellsync_index::{Filter, FilterError, Index, Query, search};
+use cellsync_index::{Filter, FilterError, Index, MAX_K, Query, search};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -287,10 +287,17 @@ fn check(index: &Index, model: &Payloads, filters: usize, rng: &mut ChaCha8Rng) 
         let page: Vec<_> = page.iter().map(|record| &record.id[..]).collect();
         assert_eq!(page, expected[skipped..expected.len().min(skipped + limit)], "{json}");
 
-        let query = Query { point: &random_point(rng), k: 50, filter: Some(&filter) };
-        let (hits, expected) = (search(&[&snapshot], query).hits, BTreeSet::from_iter(expected));
-        assert_eq!(hits.len(), query.k.min(expected.len()), "{json}");
-        assert!(hits.iter().all(|hit| expected.contains(&hit.record.id[..])), "{json}");
+        let (point, expected) = (random_point(rng), BTreeSet::from_iter(expected));
+        for k in [50, MAX_K] {
+            let hits = search(&[&snapshot], Query { point: &point, k, filter: Some(&filter) }).hits;
+            let found = BTreeSet::from_iter(hits.iter().map(|hit| &hit.record.id[..]));
+            assert_eq!(hits.len(), found.len(), "{json}");
+            if expected.len() <= k {
+                assert_eq!(found, expected, "{json}");
+            } else {
+                assert!(found.len() == k && found.is_subset(&expected), "{json}");
+            }
+        }
     }
 }
 

@@ -267,7 +267,7 @@ paths:
   /v1/regions/{region}/parts:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
-      summary: Checks and stores one part of an import, for about a day
+      summary: Checks and stores one part of an import, for at least 8 days
       requestBody:
         description: At most 16 MiB, as `cellsync import` and `cellsync_cloud::ImportPart` write it.
         content: {application/octet-stream: {}}

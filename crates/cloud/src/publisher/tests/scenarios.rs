@@ -270,13 +270,21 @@ async fn neither_the_store_nor_the_anchors_grow_in_a_year() {
 
 #[tokio::test(start_paused = true)]
 async fn parts_that_are_never_imported_are_collected() {
-    let (mut world, node, _) = started(small(), 50).await;
+    let day = Duration::from_secs(86_400);
+    let brief = PublishTuning { rollback_window: day / 2, version_retention: day, ..small() };
+    abandon_a_part(brief, 1, 4).await;
+    abandon_a_part(small(), 8, 32).await;
+}
+
+/// Both counts of days run from when the part is staged.
+async fn abandon_a_part(tuning: PublishTuning, kept_days: u32, gone_after_days: u32) {
+    let (mut world, node, _) = started(tuning, 50).await;
     let record = RawRecord { payload: "\"abandoned\"".into(), ..world.record("x".into()) };
     let region = node.region(REGION);
     let part = region.stage(part_of(&[record])).await.unwrap();
-    world.age(&node, 1).await;
+    world.age(&node, kept_days).await;
     assert!(region.is_staged(part).await.unwrap());
-    world.age(&node, 32).await;
+    world.age(&node, gone_after_days - kept_days).await;
     assert!(!world.stores("abandoned").await && !region.is_staged(part).await.unwrap());
     assert!(matches!(region.check_import(&[part], true).await, Err(Error::Invalid(_))));
 

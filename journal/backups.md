@@ -55,3 +55,16 @@ Four things were wrong in the first version, and the simulator found or foresaw 
 3. The search for the last common slot took the slot under the higher floor for common. It now proves that by the next slot's parent.
 4. A tablet sends its recent captures again after a restore, so an add came after the carried delete of it. The restore now logs such a
    tablet's uploads itself, in their order with the deletes.
+
+That replay then failed 8 seeds of 2,000. Six lacked a capture whose key had been deleted and used again. We guessed that a carried
+delete raced the tablet, and removed the needless deletes, but the seeds still failed. A trace of both logs showed that no delete was at
+fault. A tablet that sends its writes again leaves out the adds that it has deleted, and the replay logged such an add over the newer one.
+
+- **Leaving out every add that was later deleted** needs no look at the restored log, but the feed would lose those captures.
+- **Leaving out the whole frame** strands the frames that wait for it, and the other writes in it.
+- **Leaving out a write only if the restored log has a later one of its id** costs nothing on a stopped cloud. We do this. On a running
+  cloud a tablet can still send that later write between the look and the replay, which is why the manual stops the nodes first.
+
+In the other two, a promoted or overwritten capture had gone with its region, and its tablet showed it again. Such ids now count as deletes.
+Reading the code found two more faults: a carried delete removed a capture that only the restored store had seen, and a second restore
+repeated its deletes if it found fewer of them due.

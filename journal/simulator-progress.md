@@ -64,7 +64,8 @@ in the log. A rollback is played only when its result doesn't depend on a write 
 | A rollback whose log had been collected was skipped, and answered 200 from a node's memory of that log | 1 in 5,000 |
 | On a disk that stays full, the device's reserve is spent after a few deletes, while the indexes' reserves are whole | 9 of 300 that play three to five rounds |
 | A capture log's only segment became unreadable, and the loss of its captures wasn't reported. **Not fixed** | 1 in 2,000 or fewer |
-| A rarer form of the capture that `--lost-store` deletes. **Not fixed** | 3 in 2,000 |
+| `--lost-store` logged an old add over the capture that had reused its key | 6 in 2,000 |
+| It brought back a promoted capture that had gone with its region | 2 in 2,000 |
 
 ## Wrong guesses
 

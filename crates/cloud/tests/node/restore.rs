@@ -1,8 +1,10 @@
 //! What a restore does about all that was revoked and deleted after its backup.
 
+use std::time::Duration;
+
 use cellsync_cloud::api::{Carried, Restore};
 use cellsync_cloud::{Error, Tuning};
-use cellsync_protocol::Poll;
+use cellsync_protocol::{Action, Poll, Write};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
@@ -141,6 +143,112 @@ async fn sending_again(sends_first: bool) {
     tablet.upload(&restored, &[], &frames).await;
     assert_eq!(present(&restored, "t%2Fgone t%2Freused t%2Fkept").await, "t%2Freused t%2Fkept");
     assert_eq!(restored.captured("north").await, node.captured("north").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reused_key_survives_a_tablet_that_sends_it_again_during_the_restore() {
+    for delay_ms in (0..1500).step_by(50) {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start().await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        tablet.capture(&node, 1).await;
+        let backup = lost.backup();
+        let frames = [Tablet::frame((1, 2), None, &[delete("1"), add("1")])];
+        tablet.upload(&node, &[], &frames).await;
+
+        let (slow, other) = (backup.start_idle().await, backup.start_idle().await);
+        *slow.link.write_delay.lock() = Duration::from_millis(100);
+        let send_again = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            tablet.upload(&other, &[], &frames).await
+        };
+        tokio::join!(biased; restore(&slow, &lost, false), send_again).0.unwrap();
+        assert_eq!(present(&other, "t%2F1").await, "t%2F1", "after {delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_carried_delete_spares_a_capture_that_the_lost_store_never_saw() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let backup = lost.backup();
+    let frames = [
+        Tablet::frame((1, 1), None, &[add("own"), add("office"), add("gone"), delete("own")]),
+        Tablet::frame((1, 5), None, &[add("own"), add("office")]),
+    ];
+    tablet.upload(&node, &[], &frames[..1]).await;
+    node.ok(CHANGE, json!({"delete": ["t/office", "t/gone"]})).await;
+
+    let restored = backup.start_idle().await;
+    tablet.upload(&restored, &[], &frames).await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "t%2Fown t%2Foffice t%2Fgone").await, "t%2Fown t%2Foffice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_repeats_no_delete_though_a_tablet_has_reused_a_key() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let backup = lost.backup();
+    tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[delete("1"), add("1")])]).await;
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+
+    let restored = backup.start_idle().await;
+    for name in backup.stored("nodes").await.into_keys() {
+        backup.objects.delete(&name.into()).await.unwrap();
+    }
+    restore(&restored, &lost, false).await.unwrap();
+    restored.upsert("north", &["a"]).await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(present(&restored, "a t%2F1").await, "a t%2F1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_a_tablet_left_out_is_not_replayed_over_its_reused_key() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let backup = lost.backup();
+    let newer = Write { action: Action::Add { payload: "\"newer\"".into() }, ..add("reused") };
+    let reuse = [delete("reused"), newer, add("gone"), add("last")];
+    let first = Tablet::frame((1, 1), None, &[add("first"), add("reused")]);
+    tablet.upload(&node, &[], &[first, Tablet::frame((2, 1), Some((1, 2)), &reuse)]).await;
+    node.ok(CHANGE, json!({"delete": ["t/gone"]})).await;
+
+    // The tablet has erased the add that it deleted, and is cut off while it sends the rest again.
+    let restored = backup.start_idle().await;
+    let first = Tablet::frame((1, 1), None, &[add("first")]);
+    tablet.upload(&restored, &[], &[first, Tablet::frame((2, 1), Some((1, 1)), &reuse[..2])]).await;
+    for _ in 0..2 {
+        restore(&restored, &lost, false).await.unwrap();
+        tablet.upload(&restored, &[], &[Tablet::frame((2, 3), Some((2, 2)), &reuse[2..])]).await;
+        assert_eq!(restored.get("/v1/regions/north/records/t%2Freused").await["payload"], "newer");
+        assert_eq!(present(&restored, "t%2Ffirst t%2Fgone t%2Flast").await, "t%2Ffirst t%2Flast");
+    }
+    let last = "/v1/regions/north/records/t%2Flast";
+    assert_eq!(restored.get(last).await["vector"], node.get(last).await["vector"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_went_with_its_region_stays_deleted_when_it_is_sent_again() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let backup = lost.backup();
+    tablet.capture(&node, 1).await;
+    node.ok("DELETE /v1/devices/t", Value::Null).await;
+    node.ok("DELETE /v1/regions/north", Value::Null).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+
+    let restored = backup.start_idle().await;
+    restore(&restored, &lost, false).await.unwrap();
+    tablet.capture(&restored, 1).await;
+    tablet.capture(&restored, 2).await;
+    assert_eq!(present(&restored, "a t%2F1 t%2F2").await, "t%2F2");
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cellsync_protocol::Digest;
+use cellsync_protocol::{Digest, split_capture_id};
 use cellsync_server::MAX_RECORDS;
 use object_store::path::Path;
 
+use super::resent::Resent;
 use super::sequel::{Plan, Sequel};
 use crate::api::{CaptureMode, Carried, Changes};
 use crate::audit::Author;
@@ -139,6 +140,7 @@ impl Cloud {
     ) -> Result<()> {
         let log = self.region(region);
         let ticket = Ticket { request: plan.history, since_slot: log.head().await?.slot, author };
+        let planned = Vec::from_iter(plan.deletes.keys().cloned());
         if let Some(to) = plan.rollback {
             self.roll_back(control, region, ticket, to).await?;
         }
@@ -148,16 +150,22 @@ impl Cloud {
         if !plan.uploads.is_empty() {
             self.prepare(control, region, None).await?;
         }
+        let own = Replay { region: log.clone(), collection: lost.collection.clone() };
+        let owners = planned.iter().filter_map(|id| Some(split_capture_id(id)?.0.to_owned()));
+        let mut resent =
+            Resent::new(own, owners.collect(), plan.common_slot.unwrap_or(ticket.since_slot));
         for (slot, devices) in std::mem::take(&mut plan.uploads) {
             let runs = lost.runs_of(&devices, slot).await;
             for run in faults.check(&format!("the uploads to {region}"), runs)?.unwrap_or_default()
             {
                 self.delete_region_if_due(&log, &mut plan, run.version, ticket).await?;
-                self.upload_again(control, &log, &mut plan, run, ticket).await?;
+                self.upload_again(control, &log, &mut plan, &mut resent, run, ticket).await?;
             }
         }
         self.delete_region_if_due(&log, &mut plan, u64::MAX, ticket).await?;
-        delete(&log, ticket, plan.deletes.into_keys().collect()).await
+        let spared = spare_newer_captures(&log, lost, &mut resent, &mut plan).await;
+        faults.check(&format!("the deletes of captures in {region}"), spared)?;
+        delete(&log, ticket, &planned, |id| plan.deletes.contains_key(id)).await
     }
 
     /// Deletes the region if the lost history had done so by `version`.
@@ -173,7 +181,7 @@ impl Cloud {
         };
         // First, because any write brings a deleted region back.
         let earlier = plan.deletes.extract_if(.., |_, version| *version < deleted);
-        delete(log, ticket, earlier.map(|(id, _)| id).collect()).await?;
+        delete(log, ticket, &Vec::from_iter(earlier.map(|(id, _)| id)), |_| true).await?;
         self.require_current_format().await?;
         // The lost history has checked that every held capture was acknowledged.
         let head = log.head().await?;
@@ -190,12 +198,16 @@ impl Cloud {
         control: &Control,
         log: &Arc<Region>,
         plan: &mut Plan,
-        LoggedRun { device, stream, version, frames, writes }: LoggedRun,
+        resent: &mut Resent,
+        run: LoggedRun,
         ticket: Ticket,
     ) -> Result<()> {
         let head = log.head().await?;
         let holds = head.state.mode == CaptureMode::Hold;
-        let logged = log.marks(head, &device, &[stream]).await?[0];
+        let logged = log.marks(head, &run.device, &[run.stream]).await?[0];
+        resent.catch_up().await?;
+        let frames = resent.frames_to_replay(&run, logged)?;
+        let LoggedRun { device, version, writes, .. } = run;
         let mut due = Vec::new();
         for (seq, id, is_add) in writes {
             let deleted = plan.deletes.get(&id).copied();
@@ -209,18 +221,52 @@ impl Cloud {
                 due.extend((holds && deleted != Some(0) && seq > logged).then_some(id));
             }
         }
-        delete(log, ticket, due).await?;
+        delete(log, ticket, &due, |_| true).await?;
         let vectors = self.vectors(control)?;
         let (checked, _) = Checked::new(&device, frames, &vectors.collection, &vectors.space)?;
         log.upload(Upload::Inline(checked), &[]).await.map(drop)
     }
 }
 
-async fn delete(log: &Arc<Region>, of_plan: Ticket, ids: Vec<String>) -> Result<()> {
+/// Drops the deletes of keys that tablets have used again in uploads that the `lost` history never
+/// saw. There are such uploads only if nodes have run on the restored store.
+async fn spare_newer_captures(
+    log: &Region,
+    lost: &Replay,
+    resent: &mut Resent,
+    plan: &mut Plan,
+) -> Result<()> {
+    resent.catch_up().await?;
+    let shares = log.head().await?.state.mode == CaptureMode::Share;
+    // A held add replaces no record, so the back office's delete is still needed.
+    let needless = plan.deletes.iter().filter(|(_, deleted)| shares || **deleted == 0);
+    for id in Vec::from_iter(needless.map(|(id, _)| id.clone())) {
+        let Some((device, _)) = split_capture_id(&id) else { continue };
+        for add in resent.adds_of(&id) {
+            let lost_head = lost.region.seen().await?;
+            if add.seq > lost.region.marks(lost_head, device, &[add.stream]).await?[0] {
+                plan.deletes.remove(&id);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Deletes those of `ids` that are due. A request is named after all of its chunk, so that a second
+/// restore repeats none even if it finds fewer due.
+async fn delete(
+    log: &Arc<Region>,
+    of_plan: Ticket,
+    ids: &[String],
+    is_due: impl Fn(&str) -> bool,
+) -> Result<()> {
     for ids in ids.chunks(MAX_RECORDS) {
-        let request = Digest::of_value(&(of_plan.request, ids));
-        let ticket = Ticket { request, since_slot: log.seen().await?.slot, ..of_plan };
-        log.write(Write::Change(ticket, Batch::new(Changes::deletes(ids.into()), None)?)).await?;
+        let due = Vec::from_iter(ids.iter().filter(|id| is_due(id)).cloned());
+        if !due.is_empty() {
+            let request = Digest::of_value(&(of_plan.request, ids));
+            let ticket = Ticket { request, since_slot: log.seen().await?.slot, ..of_plan };
+            log.write(Write::Change(ticket, Batch::new(Changes::deletes(due), None)?)).await?;
+        }
     }
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! lost store, or else the operator has to accept that they are undone.
 
 mod lost_store;
+mod resent;
 mod sequel;
 
 use std::collections::{BTreeMap, BTreeSet};

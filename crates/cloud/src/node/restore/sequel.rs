@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellsync_protocol::{Digest, split_capture_id};
 
 use crate::api::RegionSettings;
-use crate::region::history::{Change, Commit, History};
+use crate::region::history::{Change, Commit, History, RawRecord};
 use crate::region::{Head, Region, Replay};
 use crate::{Error, Result};
 
@@ -14,11 +14,13 @@ use crate::{Error, Result};
 pub(super) struct Sequel {
     /// The digest of the lost log's head.
     history: Digest,
+    /// The last slot that both histories have, if that is known.
+    common_slot: Option<u64>,
     /// The last version that both histories have.
     common_version: u64,
     settings: Option<RegionSettings>,
-    /// The back office's deletes, rollbacks and deletions of the region, in order, with their versions.
-    removals: Vec<(u64, Change)>,
+    /// In order, with their versions.
+    events: Vec<(u64, Event)>,
     /// Each id that a device deleted, with the last version that did.
     device_deletes: BTreeMap<String, u64>,
     /// Whether the restored store has been written to, so that tablets may have sent some of it again.
@@ -27,11 +29,25 @@ pub(super) struct Sequel {
     uploads: BTreeMap<String, Vec<u64>>,
 }
 
+/// A change that bears on what a restore has to delete.
+enum Event {
+    /// The back office deleted an id.
+    Delete(String),
+    /// A capture's id became a record, which ends if the region is deleted.
+    CaptureRecorded(String),
+    Rollback {
+        to: u64,
+    },
+    RegionDeleted,
+}
+
 /// The writes that repeat a [`Sequel`].
 #[derive(Debug, Default)]
 pub(super) struct Plan {
     /// It goes into each write's request id, so that a second restore doesn't do it all again.
     pub history: Digest,
+    /// The last slot that both histories have, if that is known.
+    pub common_slot: Option<u64>,
     pub settings: Option<RegionSettings>,
     /// The lost version that last deleted the region.
     pub region_deleted: Option<u64>,
@@ -63,7 +79,7 @@ impl Sequel {
         let is_untouched = !self.has_diverged && !head.state.is_deleted();
         self.settings =
             Some(settings(&head)).filter(|&lost| is_untouched && lost != settings(&own_head));
-        self.history = head.digest;
+        (self.history, self.common_slot) = (head.digest, common);
         if *slot < head.slot {
             let version = log.read(*slot + 1, *slot + 1).await?[0].entry.version;
             self.common_version = version.min(own_head.state.version);
@@ -86,9 +102,14 @@ impl Sequel {
     fn note(&mut self, Commit { slot, changes, .. }: Commit) {
         for (version, change) in changes {
             match change {
-                Change::Delete(_) | Change::Rollback { .. } | Change::Clear => {
-                    self.removals.push((version, change));
+                Change::Delete(id) => self.events.push((version, Event::Delete(id))),
+                Change::Upsert(RawRecord { id, .. }) | Change::Share(RawRecord { id, .. })
+                    if split_capture_id(&id).is_some() =>
+                {
+                    self.events.push((version, Event::CaptureRecorded(id)));
                 }
+                Change::Rollback { to } => self.events.push((version, Event::Rollback { to })),
+                Change::Clear => self.events.push((version, Event::RegionDeleted)),
                 Change::DeviceDelete(id) => _ = self.device_deletes.insert(id, version),
                 Change::Logged { device, .. } => self.uploads.entry(device).or_default().push(slot),
                 _ => {}
@@ -99,16 +120,21 @@ impl Sequel {
     /// Leaves out the removals that a later rollback undid. If the restored store `has_nodes`, tablets
     /// may be sending their writes again at this very moment.
     pub fn plan(mut self, has_nodes: bool) -> Plan {
-        let mut plan = Plan { history: self.history, settings: self.settings, ..Plan::default() };
+        let Sequel { history, common_slot, settings, .. } = self;
+        let mut plan = Plan { history, common_slot, settings, ..Plan::default() };
         let owner = |id: &str| split_capture_id(id).map(|(device, _)| device.to_owned());
-        for (version, change) in self.removals.into_iter().rev() {
-            match change {
+        for (version, event) in self.events.into_iter().rev() {
+            match event {
                 _ if plan.rollback.is_some_and(|to| version > to) => {}
                 // Deleting the region ends its records, but not the captures that tablets hold.
-                Change::Delete(id) if plan.region_deleted.is_some() && owner(&id).is_none() => {}
-                Change::Delete(id) => _ = plan.deletes.entry(id).or_insert(version),
-                Change::Rollback { to } => plan.rollback = Some(to),
-                _ => _ = plan.region_deleted.get_or_insert(version),
+                Event::Delete(id) if plan.region_deleted.is_some() && owner(&id).is_none() => {}
+                Event::CaptureRecorded(_) if plan.region_deleted.is_none() => {}
+                // A tablet would otherwise bring back a capture that went with the region.
+                Event::Delete(id) | Event::CaptureRecorded(id) => {
+                    plan.deletes.entry(id).or_insert(version);
+                }
+                Event::Rollback { to } => plan.rollback = Some(to),
+                Event::RegionDeleted => _ = plan.region_deleted.get_or_insert(version),
             }
         }
         // A rollback to a later version undid only writes that are lost anyway.
@@ -137,15 +163,15 @@ mod tests {
 
     #[test]
     fn a_delete_counts_unless_a_rollback_that_still_holds_has_undone_it() {
-        let delete = |id: &str| Change::Delete(id.into());
-        let removals = vec![
+        let delete = |id: &str| Event::Delete(id.into());
+        let events = vec![
             (5, delete("kept")),
             (6, delete("undone, and then redone")),
-            (7, Change::Rollback { to: 5 }),
+            (7, Event::Rollback { to: 5 }),
             (8, delete("undone")),
-            (9, Change::Rollback { to: 6 }),
+            (9, Event::Rollback { to: 6 }),
         ];
-        let plan = Sequel { removals, common_version: 4, ..Sequel::default() }.plan(false);
+        let plan = Sequel { events, common_version: 4, ..Sequel::default() }.plan(false);
         assert_eq!(Vec::from_iter(plan.deletes.keys()), ["kept", "undone, and then redone"]);
         assert_eq!(plan.rollback, None);
     }

@@ -61,6 +61,9 @@ from the replica's reserve, and upkeep takes back what is left of the device's. 
 test in which another app takes every freed byte was refused within 60 deletes. With both, it passes all 300. Writing
 checkpoints sooner on a full disk seemed necessary too, but no test needed it and it made one fail, so it was dropped.
 
+One of 5,000 seeds still fails (2237). Its delete waits behind the first insert into an empty replica, which must set up a reserve of
+24 KB from the simulated device's 16 KB. A real device holds at least 512 KB. It is not fixed.
+
 ## Damage
 Every kind of damage leads to one audit, which reads all records. Mending only the blob at fault would be quicker,
 but it means a rarely run path for each kind of blob, and the audit checks itself.

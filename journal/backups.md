@@ -68,3 +68,7 @@ fault. A tablet that sends its writes again leaves out the adds that it has dele
 In the other two, a promoted or overwritten capture had gone with its region, and its tablet showed it again. Such ids now count as deletes.
 Reading the code found two more faults: a carried delete removed a capture that only the restored store had seen, and a second restore
 repeated its deletes if it found fewer of them due.
+
+With those fixes 7,000 seeds passed. Once two more kinds of fault were played, seed 1158 failed: a record was replaced at version 4, backed up
+at 7, and rolled back to 3 in the lost history. The restore repeats that rollback, as it should, but the check lets nothing return that the
+backup had replaced. The kind stays off by default until that check is replaced by one that follows the rollback.

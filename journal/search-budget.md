@@ -98,3 +98,9 @@ The limit of each round is the exact distance of the tenth hit so far, where it 
 lucky estimates and the case of [near-duplicates that share one error](flattered-bursts.md). A filter is a larger `k`, which removed its own brake.
 No commit calibrates any more: an index that has outgrown its rule is scanned whole until upkeep has. A third of it was
 tried first: it was no quicker, since nearly every leaf had to be opened, and got 0.937 on wide vectors straight after a sync.
+
+## Small indexes
+
+The least ceiling was 40 times the root of the rows, which is 4,000 codes for 10,000 rows. There, after a third of the rows had been replaced, scattered
+queries got 0.949 to 0.955, while 20,000 rows got 0.989. The load test showed it, and no trial had. Scanning a small index whole is cheap, so no ceiling
+is now under 16,384. From 6,000 to 30,000 rows those queries get 0.985 or more.

@@ -52,8 +52,9 @@ impl StopRule {
 }
 
 /// No ceiling is lower, whatever calibration sees: real queries can be unlike all its trials.
+/// A small index has the fewest trials, and scanning all of it takes about a tenth of a millisecond.
 pub(super) fn least_ceiling(rows: usize) -> f32 {
-    40.0 * (rows as f32).sqrt()
+    (40.0 * (rows as f32).sqrt()).max(16_384.0)
 }
 
 impl Progress {

@@ -99,6 +99,16 @@ mod tests {
         assert_promise_holds(SYNTHETIC, SMALL, Route::Capture);
     }
 
+    /// Such a region has few trials to calibrate with, and loses more once its records have changed.
+    #[test]
+    fn a_small_region_keeps_a_margin_over_the_promise() {
+        let (_, make) = SYNTHETIC.iter().find(|(name, _)| *name == "topics").unwrap();
+        let set = make(Size { rows: 10_000, queries: 500 });
+        for searches in trial::run(&set, Route::Sync).unwrap().kinds {
+            assert!(searches.least_recall() >= 0.975, "{}", searches.least_recall());
+        }
+    }
+
     /// A search of a small set reads nearly all of it, so only a larger one tests where it stops.
     #[test]
     fn hard_queries_are_answered_by_a_search_that_stops_early() {

@@ -35,7 +35,7 @@ loop, decides its p99.
 
 ## 0.1.0 beside it
 
-The figures are in [targets.md](../docs/targets.md#beside-the-baseline). Three of them went the wrong way, and were not
+The figures are in `docs/targets.md` of release 0.1.0. Three of them went the wrong way, and were not
 profiled: catching up at 2 Mbps, bytes read from the disk, and one search of 19 ms.
 
 The main job's p99 on text was 538 µs at `931dd5a`, on a Xeon, and is 923 µs on an EPYC whose memory the peers' benchmark

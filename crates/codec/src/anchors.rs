@@ -97,6 +97,15 @@ impl Anchors {
         self.needed_by(code).last().is_none_or(complete).then_some(()).ok_or(CodeError)
     }
 
+    /// Whether the anchors that `code` needs still hold the bytes that were inserted.
+    pub fn are_intact_for(&self, code: &[u8]) -> bool {
+        let is_intact = |id: AnchorId| {
+            let (page, slot) = (&self.pages[self.find_page(id).ok()?].1, (id % PAGE_IDS) as usize);
+            Some(hash(id, page.anchors[slot].as_ref()?) == page.hashes[slot])
+        };
+        self.needed_by(code).all(|id| is_intact(id) == Some(true))
+    }
+
     /// The anchors that `code` needs, directly or through another, nearest first. If one is
     /// missing, the list ends with it.
     pub fn needed_by(&self, code: &[u8]) -> impl Iterator<Item = AnchorId> {
@@ -146,11 +155,15 @@ impl Anchors {
         });
         let page = Arc::make_mut(&mut pages[place].1);
         let slot = (id % PAGE_IDS) as usize;
-        let hash = anchor.as_ref().map_or(0, |bytes| xxh3_64_with_seed(bytes, id.into()));
+        let hash = anchor.as_ref().map_or(0, |bytes| hash(id, bytes));
         self.digest = self.digest.wrapping_sub(page.hashes[slot]).wrapping_add(hash);
         (page.anchors[slot], page.hashes[slot]) = (anchor, hash);
         if page.anchors.iter().all(Option::is_none) {
             pages.remove(place);
         }
     }
+}
+
+fn hash(id: AnchorId, anchor: &[u8]) -> u64 {
+    xxh3_64_with_seed(anchor, id.into())
 }

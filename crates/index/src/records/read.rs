@@ -23,11 +23,17 @@ impl Records {
         self.pages.prefetch_offsets(row);
     }
 
-    /// A whole record, if it matches its digest. A mismatch is noted for the writer to repair.
+    /// A whole record, if it matches its digest and its anchors are intact. Otherwise its score may
+    /// be wrong, and the damage is noted for the writer to repair.
     pub fn checked(&self, row: Row) -> Option<StoredRecord<'_>> {
         let mut buffer = Vec::new();
         let Record { id, payload, .. } = self.read(row, &mut buffer)?;
-        Some(StoredRecord { id: id.into(), payload: payload.into(), code: self.code(row)? })
+        let code = self.code(row)?;
+        if !self.anchors.are_intact_for(code) {
+            self.note_damage();
+            return None;
+        }
+        Some(StoredRecord { id: id.into(), payload: payload.into(), code })
     }
 
     /// [`Records::checked`] for a search's hits, which may be of several indexes.

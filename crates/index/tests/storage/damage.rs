@@ -120,6 +120,18 @@ fn the_anchors_digest_is_true_again_once_a_damaged_anchor_is_replaced() {
 }
 
 #[test]
+fn a_record_whose_anchor_goes_bad_in_an_open_index_is_withheld() {
+    let (disk, model) = used_disk(2300);
+    let snapshot = open(&disk).snapshot();
+    let (anchor, bytes) = &POOL.anchors[0];
+    let needs_it = |code| snapshot.anchors().needed_by(code).any(|id| id == *anchor);
+    let (id, _) = model.records.iter().find(|(_, stored)| needs_it(stored.code)).unwrap();
+    assert!(snapshot.get(id).is_some());
+    flip_after(&disk, "0", bytes, 90);
+    assert!(snapshot.get(id).is_none() && snapshot.is_damaged());
+}
+
+#[test]
 fn a_key_entry_that_goes_bad_after_its_check_removes_no_other_record() {
     let (base, mut model) = used_disk(2300);
     let (id, stored) = model.records.pop_first().unwrap();

@@ -1,8 +1,9 @@
 //! The cloud: one node in this process, with one region, and its back office.
 
-use std::path::PathBuf;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
 
-use crate::data::Vectors;
+use crate::data::{Vectors, payloads};
 use anyhow::{Context, Result, bail};
 use cellsync::Options;
 use cellsync_cloud::api::{
@@ -15,7 +16,7 @@ use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-const REGION: &str = "region";
+pub const REGION: &str = "region";
 /// The vectors in one part of an import, or in one change.
 const REQUEST_BYTES: usize = 8 << 20;
 const PARTS_AT_ONCE: usize = 8;
@@ -25,13 +26,24 @@ pub struct LocalCloud {
     url: String,
     office: Client,
     runtime: Runtime,
-    folder: TempDir,
+    store: PathBuf,
+    _folder: TempDir,
 }
 
 impl LocalCloud {
     pub fn start(dim: usize, metric: Metric, tuning: Tuning) -> Result<LocalCloud> {
+        LocalCloud::start_on(None, dim, metric, tuning)
+    }
+
+    /// With a `store` that outlasts it, or else with a new one.
+    pub fn start_on(
+        store: Option<&Path>,
+        dim: usize,
+        metric: Metric,
+        tuning: Tuning,
+    ) -> Result<LocalCloud> {
         let folder = tempfile::Builder::new().prefix("cellsync-trial-").tempdir()?;
-        let store = folder.path().join("store");
+        let store = store.map_or_else(|| folder.path().join("store"), Path::to_owned);
         let admin_key = Key::generate(&cellsync_host::Host::real());
         let config = Config {
             store: store.to_str().context("the folder's name is not text")?.into(),
@@ -52,7 +64,7 @@ impl LocalCloud {
         let collection = CollectionSettings { dim: Some(dim), metric, ..Default::default() };
         runtime.block_on(office.put_collection(&collection))?;
         runtime.block_on(office.put_region(REGION, &RegionSettings::default()))?;
-        Ok(LocalCloud { url, office, runtime, folder })
+        Ok(LocalCloud { url, office, runtime, store, _folder: folder })
     }
 
     /// Has each tablet go on searching up to `keep` of its captures, which join no region.
@@ -64,28 +76,65 @@ impl LocalCloud {
     }
 
     pub fn store(&self) -> PathBuf {
-        self.folder.path().join("store")
+        self.store.clone()
+    }
+
+    /// How many records a region has. It is made if there is none.
+    pub fn count(&self, region: &str) -> Result<u64> {
+        self.runtime.block_on(self.office.put_region(region, &RegionSettings::default()))?;
+        Ok(self.runtime.block_on(self.office.region(region))?.count)
     }
 
     pub fn import(&self, vectors: &dyn Vectors, rows: &[u64]) -> Result<()> {
+        self.import_to(REGION, vectors, rows, |_| String::new())
+    }
+
+    pub fn import_with_payloads(
+        &self,
+        region: &str,
+        vectors: &dyn Vectors,
+        rows: &[u64],
+    ) -> Result<()> {
+        self.import_to(region, vectors, rows, payloads::payload)
+    }
+
+    fn import_to(
+        &self,
+        region: &str,
+        vectors: &dyn Vectors,
+        rows: &[u64],
+        payload: fn(u64) -> String,
+    ) -> Result<()> {
         let build = |rows: &[u64]| {
             let mut part = ImportPart::new();
-            rows.iter().for_each(|&row| part.push(&row.to_string(), "", &vectors.row(row)));
+            for &row in rows {
+                part.push(&row.to_string(), &payload(row), &vectors.row(row));
+            }
             part.finish()
         };
         let (mut parts, part_rows) = (Vec::new(), request_rows(vectors));
         for rows in rows.chunks(PARTS_AT_ONCE * part_rows) {
             let bodies: Vec<_> = rows.par_chunks(part_rows).map(build).collect();
-            let staged = bodies.into_iter().map(|body| self.office.stage(REGION, body));
+            let staged = bodies.into_iter().map(|body| self.office.stage(region, body));
             parts.extend(self.runtime.block_on(futures::future::try_join_all(staged))?);
         }
-        self.runtime.block_on(self.office.import(REGION, &Import { parts, overwrite: false }))?;
+        self.runtime.block_on(self.office.import(region, &Import { parts, overwrite: true }))?;
         Ok(())
+    }
+
+    pub fn bundle(&self, path: &Path) -> Result<()> {
+        let mut file = BufWriter::new(std::fs::File::create(path)?);
+        self.runtime.block_on(self.office.bundle(REGION, &mut file))?;
+        Ok(file.flush()?)
+    }
+
+    pub fn reassign(&self, tablet: &str, region: &str) -> Result<()> {
+        Ok(self.runtime.block_on(self.office.reassign(tablet, vec![region.into()]))?)
     }
 
     /// The options of a new tablet, which syncs only when it is told to.
     pub fn enroll(&self, name: &str) -> Result<Options> {
-        let tablet = Enrolment { name: name.into(), regions: vec![REGION.into()], replace: false };
+        let tablet = Enrolment { name: name.into(), regions: vec![REGION.into()], replace: true };
         let token = self.runtime.block_on(self.office.enroll(vec![tablet]))?.concat();
         Ok(Options { auto_sync: false, ..Options::synced(&self.url, token) })
     }

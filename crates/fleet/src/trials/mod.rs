@@ -5,10 +5,15 @@ mod cloud;
 mod drift;
 #[cfg(test)]
 mod epochs;
+mod full_region;
+mod growth;
+mod memory;
 mod queries;
+mod questions;
 mod recall;
 mod strain;
 mod tablet;
+mod work;
 mod year;
 
 use anyhow::Result;
@@ -33,6 +38,12 @@ enum Command {
     Strain(strain::Plan),
     /// A year of retrains, drift, churn and captures on a full tablet
     Year(year::Plan),
+    /// Searches beside a first download, seeding, an upgrade, a reassignment and mass deletes
+    Work(work::Plan),
+    /// Searches under a memory cap, or after a power loss on a slow disk
+    Memory(memory::Plan),
+    /// The cost of a first download, at several sizes
+    Growth(growth::Plan),
     #[command(hide = true)]
     Tablet,
 }
@@ -44,6 +55,9 @@ impl Trial {
             Command::Recall(plan) => recall::run(&plan),
             Command::Strain(plan) => strain::run(&plan),
             Command::Year(plan) => year::run(&plan),
+            Command::Work(plan) => work::run(&plan),
+            Command::Memory(plan) => memory::run(&plan),
+            Command::Growth(plan) => growth::run(&plan),
             Command::Tablet => tablet::serve(),
         }
     }

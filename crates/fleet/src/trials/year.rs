@@ -64,10 +64,9 @@ impl Plan {
 
     fn cloud_tuning(&self) -> Tuning {
         let mut tuning = Tuning::default();
+        tuning.retention = self.shorten(tuning.retention);
+        // Erasure keeps its real pace: each copies the whole region, and no tablet sees it.
         let publish = &mut tuning.publish;
-        for span in [&mut tuning.retention, &mut publish.erase_every] {
-            *span = self.shorten(*span);
-        }
         // An import, and a tablet's upkeep, take as long as ever. Parts and packs must outlast them.
         publish.pack_retention = self.shorten(4 * publish.pack_retention);
         publish.version_retention = self.shorten(7 * publish.version_retention);

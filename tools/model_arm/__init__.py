@@ -1,0 +1,1 @@
+"""A model of one search on Cortex-A55 cores."""

@@ -76,15 +76,15 @@ impl WriteTable {
     }
 
     /// Drops the writes that have expired and are no longer searched. With `short_of_space`, a
-    /// deleted capture goes as soon as it is confirmed. A delete stays for as long as it may have to
-    /// hide a record, also in a region that was left and may come back from an old bundle.
+    /// capture that this device deleted goes as soon as it is confirmed. One that the cloud ended
+    /// stays, since it may have been promoted or patched, and a restore would need it. A delete stays
+    /// for as long as it may have to hide a record, also in a region that was left and may come back
+    /// from an old bundle.
     pub fn forget(&mut self, short_of_space: bool) {
         let ledger = &self.ledger;
         let is_spent = |slot: &Slot| match slot.state {
             WriteState::Live => false,
-            WriteState::Deleted | WriteState::Touched if short_of_space => {
-                slot.number <= ledger.confirmed
-            }
+            WriteState::Deleted if short_of_space => slot.number <= ledger.confirmed,
             WriteState::Delete if slot.number > ledger.covered => false,
             WriteState::Delete if self.is_refused(slot) && self.overrides(slot.key) => false,
             _ => slot.number <= ledger.ages.expired,

@@ -205,6 +205,30 @@ async fn a_cloud_from_a_backup_is_reported_and_sent_what_it_lost() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_keeps_promoted_and_patched_captures_for_a_cloud_from_a_backup() {
+    for mode in MODES {
+        let mut site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        let backup = site.store.fork();
+        tablet.add(100..103);
+        tablet.sync().await;
+        site.call("POST", "regions/r/promote", json!({"ids": ["t/100", "t/101"]})).await;
+        let patch = json!({"patch": [{"id": "t/101", "payload": 201}]});
+        site.call("POST", "regions/r/changes", patch).await;
+        tablet.sync().await;
+        tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+        tablet.finish_upkeep();
+        tablet.disk.set_capacity(None);
+
+        site.go_back_to(backup).await;
+        site.call("POST", "restore", json!({"accept_loss": true})).await;
+        tablet.sync().await;
+        assert_eq!(site.feed("r").await, [100, 101, 102], "{mode}");
+        assert_eq!(tablet.found(), set((0..50).chain(100..103)), "{mode}");
+    }
+}
+
 /// After a restore, a download that was begun before it can name what its version doesn't have.
 #[tokio::test(start_paused = true)]
 async fn a_download_that_the_cloud_calls_invalid_gives_way_to_a_poll() {

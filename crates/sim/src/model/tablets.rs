@@ -117,6 +117,22 @@ impl Model {
         kept.map(|(id, &(_, tag))| (id.clone(), tag)).collect()
     }
 
+    /// The captures that their tablets' disks still have, and that only the back office has followed.
+    pub fn kept_captures(&self) -> impl Iterator<Item = (String, Tag)> {
+        self.writes.iter().filter_map(|(id, writes)| {
+            let is_tablets = |write: &&Write| self.outcomes[write.0.0].author.is_some();
+            let &(batch, tag) = writes.iter().rfind(is_tablets)?;
+            Some((id.clone(), tag.filter(|_| self.outcomes[batch.0].is_on_disk())?))
+        })
+    }
+
+    /// Whether a tablet has written to `id` after its capture `tag`, on any of its disks.
+    pub fn is_replaced_by_tablet(&self, id: &str, tag: Tag) -> bool {
+        let writes = self.writes.get(id).into_iter().flatten();
+        let mut later = writes.skip_while(|write| write.1 != Some(tag)).skip(1);
+        later.any(|(batch, _)| self.outcomes[batch.0].author.is_some())
+    }
+
     /// Whether the only write to `id` is a capture.
     pub fn is_written_once_by_a_tablet(&self, id: &str) -> bool {
         matches!(self.writes[id][..], [(batch, _)] if self.outcomes[batch.0].author.is_some())

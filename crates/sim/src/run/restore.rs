@@ -153,10 +153,10 @@ impl Run {
         let sent: BTreeSet<_> = self.tablets.iter().flat_map(Tablet::uploads).collect();
         // A feed that forgets can't show what arrived, but nothing that never set off did.
         let is_in_feed = |region, tag| feeds.get(region).unwrap_or(&sent).contains(&tag);
-        let (mut lost, replaced) = (BTreeSet::new(), self.world.replaced());
-        for (region, writes) in &owed {
-            let adds = writes.iter().filter_map(|(id, tag)| Some((id.clone(), (*tag)?)));
-            lost.extend(adds.filter(|&(_, tag)| !is_in_feed(region, tag)));
+        let mut lost = BTreeSet::new();
+        for region in REGIONS {
+            let model = self.world.model(region);
+            lost.extend(model.kept_captures().filter(|&(_, tag)| !is_in_feed(region, tag)));
         }
 
         for tablet in &mut self.tablets {
@@ -197,7 +197,8 @@ impl Run {
                     if cloud.get(id) != Some(&tag) {
                         ensure!(is_own, "{} still has {id}", tablet.name);
                         let is_held = holds && is_in_feed(region, tag);
-                        if !is_held && !tablet.had_let_go(tag, fork, replaced.contains(&tag)) {
+                        let is_replaced = self.world.model(region).is_replaced_by_tablet(id, tag);
+                        if !is_held && !tablet.had_let_go(tag, fork, is_replaced) {
                             lost.insert((id.clone(), tag));
                         }
                     }
@@ -213,7 +214,7 @@ impl Run {
 impl Tablet {
     /// Whether an old disk may have brought back a capture that the tablet no longer had when it sent
     /// its later writes again. That was confirmed before the fork, and had then outlived the
-    /// retention, or been replaced and dropped from a full disk.
+    /// retention, or been replaced by the tablet itself and dropped from a full disk.
     fn had_let_go(&self, tag: Tag, fork: &Fork, is_replaced: bool) -> bool {
         let sent_at = self.observer.uploads.lock().get(&tag).copied();
         sent_at.zip(self.rolled_back_at).is_some_and(|(sent_at, rolled_back_at)| {

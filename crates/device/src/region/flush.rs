@@ -117,6 +117,14 @@ impl State {
         captures.snapshot = whole.without(captures.stale.iter().copied());
     }
 
+    fn extend_memtable(&mut self, originals: Vec<Unindexed>) {
+        // A delete may have come while they were being read.
+        let live = originals.into_iter().filter(|capture| self.table.is_live(capture.number));
+        self.captures.memtable.extend(live.map(Arc::new));
+        self.captures.memtable.sort_by_key(|capture| capture.number);
+        self.captures.is_behind = self.has_backlog();
+    }
+
     /// Whether some live captures are neither in the index nor in the memtable.
     fn has_backlog(&self) -> bool {
         let captures = &self.captures;
@@ -160,10 +168,21 @@ impl Region {
     pub(super) fn rebuild_index(&self) -> Result<()> {
         let Context { host, folder, space, .. } = &*self.context;
         let (mut index, dir) = (self.index.lock(), folder.captures_index(&self.name));
+        // Searches find the live captures in the memtable until the new index has them.
+        let live = self.state().table.live_after(0).collect();
+        let originals = self.read_for_memtable(live)?;
+        let mut state = self.state();
+        state.drop_ended();
+        state.captures.flushed = 0;
+        state.compare_index(index.snapshot());
+        state.extend_memtable(originals);
+        self.publish(&mut state);
+        drop(state);
+
         host.disk.remove_dir_all(&dir)?;
         host.disk.sync_dir(&folder.indexes(&self.name))?;
         *index = Index::open(host.disk.clone(), &dir, space.clone())?;
-        self.state().show_index(&index);
+        self.state().compare_index(index.snapshot());
         self.flush(&mut index)
     }
 
@@ -171,23 +190,23 @@ impl Region {
     fn fill_memtable(&self) -> Result<()> {
         let state = self.state();
         let State { table, captures, .. } = &*state;
-        let mut waiting: Vec<_> =
+        let waiting =
             captures.missing.iter().copied().chain(table.live_after(captures.flushed)).collect();
-        waiting.drain(..waiting.len().saturating_sub(MAX_MEMTABLE_BYTES / self.point_bytes()));
-        let in_memtable: BTreeSet<_> =
-            captures.memtable.iter().map(|capture| capture.number).collect();
-        waiting.retain(|number| !in_memtable.contains(number));
         drop(state);
-
-        let originals = self.originals(&waiting)?;
+        let originals = self.read_for_memtable(waiting)?;
         let state = &mut *self.state();
-        // A delete may have come while they were being read.
-        let live = originals.into_iter().filter(|capture| state.table.is_live(capture.number));
-        state.captures.memtable.extend(live.map(Arc::new));
-        state.captures.memtable.sort_by_key(|capture| capture.number);
-        state.captures.is_behind = state.has_backlog();
+        state.extend_memtable(originals);
         self.publish(state);
         Ok(())
+    }
+
+    /// Reads as many of the last of these captures as the memtable can hold, except those that it has.
+    fn read_for_memtable(&self, mut numbers: Vec<u64>) -> Result<Vec<Unindexed>> {
+        numbers.drain(..numbers.len().saturating_sub(MAX_MEMTABLE_BYTES / self.point_bytes()));
+        let in_memtable: BTreeSet<_> =
+            self.state().captures.memtable.iter().map(|capture| capture.number).collect();
+        numbers.retain(|number| !in_memtable.contains(number));
+        self.originals(&numbers)
     }
 
     /// Returns once every durable add is searchable, and the memtable is within its limit.
@@ -297,8 +316,12 @@ impl Region {
         }
         if outcome.is_ok() {
             captures.flushed = note.flushed;
-            captures.memtable.retain(|capture| capture.number > note.flushed);
             captures.missing.drain(..missing);
+            // Those that this commit had no room for are searched here until the next.
+            let waiting = BTreeSet::from_iter(&captures.missing);
+            captures.memtable.retain(|capture| {
+                capture.number > note.flushed || waiting.contains(&capture.number)
+            });
         }
         state.show_index(index);
         state.captures.is_behind =

@@ -87,6 +87,27 @@ async fn a_fault_at_any_point_of_a_wipe_leaves_it_undone_or_done() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unconfirmed_captures_are_searched_wherever_a_wipe_stops() {
+    let site = Site::new("hold").await;
+    let original = in_use(&site).await;
+    // Enough of them to be in the index, which a wipe replaces.
+    original.add(7_000_203..7_000_210);
+    original.finish_upkeep();
+    let unconfirmed = set(7_000_200..7_000_210);
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    for after in 0.. {
+        let tablet = original.copy(after);
+        // The disk takes no call from then on, so the last view stays as a search would have met it.
+        tablet.disk.inject(after, Fault::Kill);
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        assert!(tablet.found().is_superset(&unconfirmed), "after {after} changes");
+        if tablet.disk.counters().faults == 0 {
+            return assert_eq!(tablet.found(), unconfirmed);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_does_not_stop_a_wipe() {
     let site = Site::new("hold").await;
     let tablet = in_use(&site).await;

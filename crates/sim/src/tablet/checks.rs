@@ -163,7 +163,6 @@ impl Tablet {
         let (contents, status) = self.contents(engine).with_context(|| self.name.clone())?;
         let Status { versions, count, pending, complete, last_error, .. } = &status;
         let name = &self.name;
-        let is_being_wiped = self.may_be_wiped() && status.revoked && !status.wiped && *count == 0;
         self.world.sim.trace(format_args!(
             "{name} is at {versions:?}: {count} records, {pending} pending, complete: {complete}, {last_error:?}"
         ));
@@ -186,8 +185,6 @@ impl Tablet {
                 Some(version) if *complete && !self.may_have_index_damage => {
                     model.saw_all(Some(name), version, seen, &excused)
                 }
-                // A wipe that is under way, or that a disk fault has stopped, shows nothing at all.
-                None if is_being_wiped => saw_some(),
                 _ if self.may_have_index_damage => saw_some(),
                 _ => saw_some().and(model.saw_own(name, seen)),
             }

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::replay::{WINDOW, captures};
+use super::retention::overtaken;
 use super::state::Entry;
 use super::{Head, Replay};
 use crate::log::Slot;
@@ -90,7 +91,7 @@ impl Replay {
     ) -> Result<(Vec<FeedEntry>, Cursor)> {
         match self.page(after, limit).await {
             // A collection may have overtaken the read, and taken nothing that it needs.
-            Err(Error::Gone(_)) => self.page(after, limit).await,
+            Err(Error::Unavailable(_)) => self.page(after, limit).await,
             page => page,
         }
     }
@@ -109,8 +110,8 @@ impl Replay {
                     Cursor::new(overlap(&wanted, &newest.entry).end, newest.number, newest.digest);
             }
             let reads = try_join_all(slots.into_iter().map(|slot| self.read(slot, wanted.clone())));
-            let (read, next) =
-                tokio::try_join!(biased; reads, self.following(&head, last, cursor.passed..end))?;
+            let following = self.following(&head, last, cursor.passed..end);
+            let (read, next) = tokio::try_join!(biased; reads, following).map_err(overtaken)?;
             page.extend(read.into_iter().flatten());
             slots = next;
         }
@@ -130,7 +131,7 @@ impl Replay {
         }
         // By the store's floor, as this node may still remember slots that were collected.
         let floor = self.region.log.floor().await?.max(head.state.deleted_slot);
-        let slot = self.slot(floor.max(cursor.slot).min(head.slot)).await?;
+        let slot = self.slot(floor.max(cursor.slot).min(head.slot)).await.map_err(overtaken)?;
         let kept_from = slot.entry.captures;
         match after {
             None if kept_from > 0 => {

@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::history::{Change, RawRecord};
 use super::id_index::{Fingerprint, is_capture_id, spans};
 use super::replay::{WINDOW, captures, run_changes};
+use super::retention::overtaken;
 use super::state::{Entry, LoggedUpload, Op};
 use super::{Batch, Head, Replay, Ticket, Write};
 use crate::log::Slot;
@@ -47,10 +48,16 @@ impl PendingPromotion {
         if head.slot < self.checked_slot {
             return Err(Error::Unavailable("the store has lost the end of a log".into()));
         }
-        let mut last = self.found.clone();
-        last.extend(self.replay.last_writes(&self.ids, self.checked_slot + 1..=head.slot).await?);
-        if head.state.deleted_slot > self.checked_slot {
-            return Err(Error::Conflict("the region was deleted meanwhile".into()));
+        let (mut last, unchecked) = (self.found.clone(), self.checked_slot + 1..=head.slot);
+        if !unchecked.is_empty() && head.state.answered(self.ticket.request).is_none() {
+            last.extend(self.replay.last_writes(&self.ids, unchecked).await?);
+            if head.state.deleted_slot > self.checked_slot {
+                return Err(Error::Conflict("the region was deleted meanwhile".into()));
+            }
+            // A slot that was collected unread may have had a delete.
+            if self.replay.region.log.floor().await? > self.checked_slot + 1 {
+                return Err(self.replay.region.log.expired(self.checked_slot + 1));
+            }
         }
         Ok(Write::Change(self.ticket, Batch::of_upserts(last.into_values().flatten())))
     }
@@ -58,7 +65,11 @@ impl PendingPromotion {
 
 impl Replay {
     /// Makes records of those of `ids` that are live held captures, as one version.
-    pub async fn promote(&self, ticket: Ticket, mut ids: Vec<String>) -> Result<Promotion> {
+    pub async fn promote(&self, ticket: Ticket, ids: Vec<String>) -> Result<Promotion> {
+        self.look_up_and_commit(ticket, ids).await.map_err(overtaken)
+    }
+
+    async fn look_up_and_commit(&self, ticket: Ticket, mut ids: Vec<String>) -> Result<Promotion> {
         let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
         let (head, found) = match self.look_up(&wanted).await {
             // A collection overtook the search.

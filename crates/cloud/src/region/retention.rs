@@ -13,6 +13,15 @@ use super::{Cursor, Region, Ticket, Write};
 use crate::log::{ATTEMPTS, Slot};
 use crate::{Error, Result};
 
+/// The error of a call that was reading slots while a collection took them. [`Error::Gone`] would
+/// tell its client that the call was refused for good, and has changed nothing.
+pub(super) fn overtaken(error: Error) -> Error {
+    match error {
+        Error::Gone(cause) => Error::Unavailable(format!("a collection overtook it: {cause}")),
+        error => error,
+    }
+}
+
 impl Region {
     /// Collects the slots up to `published_slot` that have passed their retention.
     pub async fn collect(self: &Arc<Self>, published_slot: u64) -> Result<()> {
@@ -77,7 +86,9 @@ impl Region {
             let is_needed = |entry: &Entry| entry.holds_captures_past(acknowledged.passed());
             let unchecked = acknowledged.slot().max(head.state.deleted_slot)..=head.slot;
             if acknowledged.passed() < captures
-                && self.log.find(unchecked, |slot| is_needed(&slot.entry)).await?.is_some()
+                && (self.log.find(unchecked, |slot| is_needed(&slot.entry)).await)
+                    .map_err(overtaken)?
+                    .is_some()
             {
                 return Err(Error::Conflict(
                     "the region has held captures that are not acknowledged: read its feed to the \

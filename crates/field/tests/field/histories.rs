@@ -218,7 +218,7 @@ async fn a_full_disk_keeps_promoted_and_patched_captures_for_a_cloud_from_a_back
         site.call("POST", "regions/r/changes", patch).await;
         tablet.sync().await;
         tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
-        tablet.finish_upkeep();
+        (0..10).for_each(|_| _ = tablet.engine.maintain());
         tablet.disk.set_capacity(None);
 
         site.go_back_to(backup).await;

@@ -3,7 +3,6 @@
 //! A page fault reads one page and waits for it. A reader who knows what comes next does far
 //! better by asking for it all first. None of this changes what is read, so it needs no simulation.
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,8 +12,11 @@ use crate::real::{read_ahead, system};
 const REQUEST_BYTES: [usize; 2] = [2 << 20, 128 << 10];
 /// The unit in which the system counts a thread's reads.
 const BLOCK_BYTES: u64 = 512;
-/// How many rounds a [`Paging`] stays on after the last one that read from the disk.
-const PATIENCE_ROUNDS: u32 = 8;
+/// Waiting for one page takes about as long as asking for this many pieces does.
+const FAULT_IN_FETCHES: f32 = 64.0;
+/// A [`Paging`] goes by about this many of the latest pieces.
+const RECENT_PIECES: f32 = 512.0;
+const PAGE_BYTES: f32 = 4096.0;
 
 /// Starts loading mapped bytes from the disk, and returns at once. It costs a system call.
 pub fn fetch(bytes: &[u8]) {
@@ -53,52 +55,54 @@ fn fetch_addresses(range: Range<usize>) {
 
 static PAGED_BYTES: AtomicU64 = AtomicU64::new(0);
 
-thread_local! {
-    /// The blocks that this thread has read inside [`Paging::apart`].
-    static BLOCKS_APART: Cell<i64> = const { Cell::new(0) };
-}
-
-fn blocks_read() -> i64 {
-    system::blocks_read() - BLOCKS_APART.get()
-}
-
 /// How many bytes all of this process's [`Paging`]s have seen read from the disk.
 pub fn paged_bytes() -> u64 {
     PAGED_BYTES.load(Relaxed)
 }
 
-/// Tells one thread whether [`fetch`] is worth its cost, from whether it has waited on the disk.
-#[derive(Debug, Default)]
+/// Tells whether [`fetch`] is worth its cost for one kind of data, from how often that was on the disk.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Paging {
-    blocks_read: i64,
-    rounds_left: u32,
+    pages_per_piece: f32,
 }
 
 impl Paging {
-    /// Begins a round of work, such as a search, and says whether recent ones read from the disk.
-    pub fn is_likely(&mut self) -> bool {
-        let now = blocks_read();
-        let before = std::mem::replace(&mut self.blocks_read, now);
-        self.end_round(now - before);
-        self.rounds_left > 0
-    }
-
-    /// Runs a round of `work` on bytes that may be on the disk while all others are in memory. It
-    /// is told whether recent rounds read from the disk, and no other `Paging` sees what it reads.
-    pub fn apart<T>(&mut self, work: impl FnOnce(bool) -> T) -> T {
-        let before = blocks_read();
-        let outcome = work(self.rounds_left > 0);
-        let blocks = blocks_read() - before;
-        BLOCKS_APART.set(BLOCKS_APART.get() + blocks);
-        self.end_round(blocks);
+    /// Runs `work`, which reads so many `pieces` on this thread, and tells it whether to fetch them first.
+    pub fn watch<T>(&mut self, pieces: usize, work: impl FnOnce(bool) -> T) -> T {
+        let before = system::blocks_read();
+        let outcome = work(self.is_likely());
+        let bytes = (system::blocks_read() - before) as u64 * BLOCK_BYTES;
+        if bytes > 0 {
+            PAGED_BYTES.fetch_add(bytes, Relaxed);
+        }
+        self.note(pieces as f32, bytes as f32 / PAGE_BYTES);
         outcome
     }
 
-    fn end_round(&mut self, blocks_read: i64) {
-        self.rounds_left = self.rounds_left.saturating_sub(1);
-        if blocks_read > 0 {
-            self.rounds_left = PATIENCE_ROUNDS;
-            PAGED_BYTES.fetch_add(blocks_read as u64 * BLOCK_BYTES, Relaxed);
+    fn is_likely(self) -> bool {
+        self.pages_per_piece * FAULT_IN_FETCHES > 1.0
+    }
+
+    fn note(&mut self, pieces: f32, pages: f32) {
+        let recent = self.pages_per_piece * RECENT_PIECES;
+        self.pages_per_piece = ((recent + pages) / (RECENT_PIECES + pieces)).min(1.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_stray_reads_start_no_fetching_and_a_cold_file_does_at_once() {
+        let mut paging = Paging::default();
+        for _ in 0..100 {
+            paging.note(200.0, 2.0);
+            assert!(!paging.is_likely());
         }
+        paging.note(16.0, 16.0);
+        assert!(paging.is_likely());
+        (0..5).for_each(|_| paging.note(200.0, 0.0));
+        assert!(!paging.is_likely());
     }
 }

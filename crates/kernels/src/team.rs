@@ -12,7 +12,7 @@ use std::thread::{self, Thread};
 const LOOKS: u32 = 8000;
 const LOOKS_PER_YIELD: u32 = 400;
 
-type Job = &'static (dyn Fn() + Sync);
+type Job = &'static (dyn Fn(usize) + Sync);
 
 #[derive(Default)]
 struct Shared {
@@ -25,23 +25,28 @@ struct Shared {
 /// Its threads last as long as the process.
 pub struct Team {
     shared: Arc<Shared>,
-    /// Each helper wakes the next, since a wake-up costs its caller tens of microseconds.
+    /// It wakes the other helpers, since a wake-up costs its caller tens of microseconds.
     first: Option<Thread>,
+    threads: usize,
 }
 
 impl Team {
-    /// Starts this many helpers, or as many as the system allows.
+    /// Starts one helper or more, or as many as the system allows.
     #[allow(clippy::disallowed_methods, reason = "no result depends on which thread did what")]
     pub fn new(name: &str, helpers: usize) -> Team {
         let shared = Arc::new(Shared::default());
-        let mut last = None;
-        for _ in 0..helpers {
-            let (shared, next) = (shared.clone(), last.clone());
-            let spawned =
-                thread::Builder::new().name(name.into()).spawn(move || help(&shared, next));
-            last = spawned.map(|handle| handle.thread().clone()).ok().or(last);
-        }
-        Team { first: last, shared }
+        let spawn = |number: usize, others: Vec<Thread>| {
+            let shared = shared.clone();
+            let builder = thread::Builder::new().name(name.into());
+            Some(builder.spawn(move || help(&shared, number, &others)).ok()?.thread().clone())
+        };
+        let others = (2..=helpers).filter_map(|number| spawn(number, Vec::new())).collect();
+        Team { first: spawn(1, others), shared, threads: 1 + helpers }
+    }
+
+    /// How many threads may run a job, with the caller's.
+    pub fn threads(&self) -> usize {
+        self.threads
     }
 
     /// Wakes the helpers, for a job that is about to come.
@@ -49,16 +54,17 @@ impl Team {
         self.first.iter().for_each(Thread::unpark);
     }
 
-    /// Runs `job` on this thread, and on each helper that is ready before it has ended here.
-    pub fn run(&mut self, job: &(dyn Fn() + Sync)) {
+    /// Runs `job` on this thread, and on each helper that is ready before it has ended here. It is
+    /// given the thread's number, which is 0 for this one.
+    pub fn run(&mut self, job: &(dyn Fn(usize) + Sync)) {
         // SAFETY: helpers use the job only while they hold the lock for reading. `Posted` takes it
         // back under the lock for writing before this function returns or unwinds.
-        let lasting = unsafe { std::mem::transmute::<&(dyn Fn() + Sync), Job>(job) };
+        let lasting = unsafe { std::mem::transmute::<&(dyn Fn(usize) + Sync), Job>(job) };
         let _posted = Posted(&self.shared);
         self.shared.set(Some(lasting));
         self.shared.posted.fetch_add(1, Ordering::Release);
         self.wake();
-        job();
+        job(0);
     }
 }
 
@@ -90,20 +96,20 @@ fn spin<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
     })
 }
 
-fn help(shared: &Shared, next: Option<Thread>) {
+fn help(shared: &Shared, number: usize, others: &[Thread]) {
     let mut seen = 0;
     loop {
         let Some(posted) =
             spin(|| Some(shared.posted.load(Ordering::Acquire)).filter(|&now| now != seen))
         else {
             thread::park();
-            next.iter().for_each(Thread::unpark);
+            others.iter().for_each(Thread::unpark);
             continue;
         };
         seen = posted;
-        next.iter().for_each(Thread::unpark);
+        others.iter().for_each(Thread::unpark);
         if let Ok(Some(job)) = shared.job.try_read().as_deref() {
-            job();
+            job(number);
         }
     }
 }
@@ -119,7 +125,7 @@ mod tests {
         let mut team = Team::new("test", 3);
         for tasks in (0..2000).map(|round| round % 50) {
             let (next, done) = (AtomicUsize::new(0), AtomicUsize::new(0));
-            team.run(&|| {
+            team.run(&|_| {
                 while next.fetch_add(1, Ordering::Relaxed) < tasks {
                     thread::yield_now();
                     done.fetch_add(1, Ordering::Relaxed);

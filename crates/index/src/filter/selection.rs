@@ -27,7 +27,8 @@ impl Selection {
         bits.extend(records.live_words());
         if !filter.is_empty() {
             PAGING.with_borrow_mut(|paging| {
-                paging.apart(|is_paging| apply_to_shards(filter, records, is_paging, &mut bits));
+                let apply = |is_paging| apply_to_shards(filter, records, is_paging, &mut bits);
+                paging.watch(records.shards().count(), apply);
             });
             records.unindexed_rows().for_each(|row| bits[row as usize / 64] &= !(1 << (row % 64)));
             records.visit(records.unindexed_rows(), |row, record| {

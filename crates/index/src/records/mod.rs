@@ -253,7 +253,7 @@ impl Records {
     pub fn rows_of(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Row> {
         let (mut rows, mut unknown) = (Vec::new(), BTreeSet::new());
         // What this reads from the disk counts towards the next review of the page cache.
-        Paging::default().apart(|_| {
+        Paging::default().watch(0, |_| {
             for key in keys {
                 match self.keys.find(key.0) {
                     Some(entries) => rows.extend(entries.iter().map(|entry| entry.row)),

@@ -38,8 +38,7 @@ impl Records {
 
     /// [`Records::checked`] for a search's hits, which may be of several indexes.
     ///
-    /// Ids and payloads are the first to leave the memory. This waits for them all at once, and
-    /// keeps those reads from making the thread's next search expect its codes on the disk too.
+    /// Ids and payloads are the first to leave the memory. This waits for them all at once.
     pub fn checked_hits<'a>(hits: &[(&'a Records, Row)]) -> Vec<Option<StoredRecord<'a>>> {
         thread_local!(static PAGING: RefCell<Paging> = RefCell::default());
         let read = |is_paging| {
@@ -51,7 +50,7 @@ impl Records {
             }
             hits.iter().map(|(records, row)| records.checked(*row)).collect()
         };
-        PAGING.with_borrow_mut(|paging| paging.apart(read))
+        PAGING.with_borrow_mut(|paging| paging.watch(hits.len(), read))
     }
 
     /// [`Records::checked`] for each of `rows`, without a copy. It asks the disk for many at once.
@@ -60,7 +59,7 @@ impl Records {
         let (mut rows, mut buffer, mut paging) = (rows.peekable(), Vec::new(), PAGING.take());
         while rows.peek().is_some() {
             let batch: Vec<Row> = rows.by_ref().take(VISITED_AT_ONCE).collect();
-            paging.apart(|is_paging| {
+            paging.watch(batch.len(), |is_paging| {
                 if is_paging {
                     let parts = batch
                         .iter()

@@ -26,7 +26,6 @@ pub(super) fn is_cheaper(scope: &Scope<'_>, budget: f32) -> bool {
 
 /// Scans the primary copies of the selected rows in some leaves.
 pub(super) fn scan(scope: &Scope<'_>, probes: &[Probe], limit: f32, harvest: &mut Harvest) {
-    scope.fetch(probes);
     let mut lists = Vec::with_capacity(2 * probes.len());
     for probe in probes {
         let leaf = scope.leaf(probe.position);

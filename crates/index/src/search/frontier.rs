@@ -22,6 +22,26 @@ impl Frontier {
         self.variances.clear();
     }
 
+    pub fn shrink_to(&mut self, lanes: usize) {
+        self.ranks.clear();
+        for values in [&mut self.means, &mut self.variances, &mut self.ranks] {
+            values.shrink_to(lanes);
+        }
+    }
+
+    /// Drops the lanes from `end` on.
+    pub fn truncate(&mut self, end: usize) {
+        self.means.truncate(end);
+        self.variances.truncate(end);
+    }
+
+    /// Adds empty lanes up to a multiple of [`LANES`], which ranking and weighing need.
+    pub fn pad(&mut self) {
+        let lanes = self.lanes().next_multiple_of(LANES);
+        self.means.resize(lanes, f32::INFINITY);
+        self.variances.resize(lanes, 0.0);
+    }
+
     pub fn lanes(&self) -> usize {
         self.means.len()
     }

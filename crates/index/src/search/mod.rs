@@ -9,16 +9,19 @@ mod blocks;
 mod calibrate;
 mod exhaustive;
 mod frontier;
-mod opened;
 mod own;
 mod rerank;
 mod scan;
 mod scope;
+mod score;
 mod searcher;
+mod shard;
 mod stop;
 mod workers;
 
 use std::sync::Arc;
+
+use cellsync_host::Paging;
 
 pub(crate) use self::calibrate::{Calibrated, Trials};
 use self::rerank::Scored;
@@ -85,6 +88,16 @@ pub(crate) struct Part<'a> {
     pub rule: StopRule,
 }
 
+/// An index of no more rows is taken to be in memory, since finding out takes system calls.
+const RESIDENT_ROWS: usize = 150_000;
+
+impl Part<'_> {
+    /// [`Paging::watch`], if it is large.
+    fn watch<T>(&self, paging: &mut Paging, pieces: usize, work: impl FnOnce(bool) -> T) -> T {
+        if self.rows > RESIDENT_ROWS { paging.watch(pieces, work) } else { work(false) }
+    }
+}
+
 /// A filter with no more matches than this has them all scored. Their codes may be on the disk.
 const FEW_MATCHES: usize = 1500;
 
@@ -92,6 +105,10 @@ const FEW_MATCHES: usize = 1500;
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
     let parts: Vec<Part<'a>> =
         parts.iter().map(|part| part.search_index.part(&part.records)).collect();
+    // They take about as long to wake as this thread does to find out whether the query is hard.
+    if parts.iter().any(scan::may_be_shared) {
+        workers::wake_helpers();
+    }
     let filter = query.filter.filter(|filter| !filter.is_empty());
     let selections: Option<Vec<Selection>> =
         filter.map(|filter| parts.iter().map(|part| filter.select(part.records)).collect());

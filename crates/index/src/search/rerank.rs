@@ -1,19 +1,21 @@
-//! Reranking: scoring candidates from their full codes, and keeping the best.
+//! Reranking: choosing the candidates that are worth scoring, and keeping the best.
 
-use cellsync_codec::Scorer;
-use cellsync_host::fetch_all;
-use cellsync_kernels::{prefetch, prefetch_start};
 use rustc_hash::FxHashSet;
 
 use super::Part;
-use super::workers::Workers;
+use super::score::Share;
+use super::workers::{SHARES, Workers};
 use crate::records::Row;
 
-/// How many codes are loaded together. Their pages are then looked up together too.
-const WAVE: usize = 16;
+/// So many rows are worth waking the helpers for, and so many worth sharing with helpers that are awake.
+const WAKING_ROWS: usize = 512;
+const SHARED_ROWS: usize = 24;
 
-/// More rows than this are shared among the cores, in chunks of a quarter as many.
-const SHARED_ROWS: usize = 1024;
+/// How many rows' memory a thread keeps from one search to the next.
+const KEPT_ROWS: usize = 2048;
+
+/// A batch is chosen from a sample that has about this many of its rows.
+const SAMPLED_ROWS: usize = 16;
 
 /// A row that a scan reported.
 #[derive(Clone, Copy, Debug)]
@@ -36,16 +38,13 @@ pub(super) struct Scored {
 /// Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(super) struct Reranker {
-    /// One for each part.
-    scorers: Vec<Scorer>,
+    shares: [Share; SHARES],
     point: Vec<f32>,
     /// The parts and rows that have been scored, or passed over for good.
     seen: FxHashSet<(u32, Row)>,
     /// The best `k` so far, nearest first.
     best: Vec<Scored>,
     k: usize,
-    /// Whether codes are likely to be on the disk and not in memory.
-    is_paging: bool,
     /// How many codes have been scored.
     pub scored: usize,
     /// Scratch.
@@ -53,13 +52,13 @@ pub(super) struct Reranker {
 }
 
 impl Reranker {
-    pub fn start(&mut self, parts: &[Part<'_>], point: &[f32], k: usize, is_paging: bool) {
-        aim(&mut self.scorers, parts, point);
+    pub fn start(&mut self, point: &[f32], k: usize) {
+        self.shares.iter_mut().for_each(|share| share.is_aimed = false);
         point.clone_into(&mut self.point);
         self.seen.clear();
-        self.seen.shrink_to(1024);
+        self.seen.shrink_to(KEPT_ROWS);
         self.best.clear();
-        (self.k, self.is_paging, self.scored) = (k, is_paging, 0);
+        (self.k, self.scored) = (k, 0);
     }
 
     /// Keeps a row out of the hits.
@@ -85,27 +84,22 @@ impl Reranker {
         workers: &mut Workers,
     ) {
         let (mut queue, limit) = (std::mem::take(&mut self.queue), self.limit());
-        let hopeful = candidates.iter().filter(|one| distance(one) < limit);
-        queue.extend(hopeful.map(|one| Scored {
-            distance: distance(one),
-            part: one.part,
-            row: one.row,
-        }));
+        let scored =
+            |one: &Candidate| Scored { distance: distance(one), part: one.part, row: one.row };
+        queue.extend(candidates.iter().map(scored));
+        keep(&mut queue, |one| one.distance < limit);
         let (mut batch, mut count) = (Vec::new(), self.k + self.k / 2);
         // The best go first, since they lower the limit and so spare many of the rest.
         while !queue.is_empty() {
-            let rest = queue.len().saturating_sub(count);
-            if rest > 0 {
-                queue.select_nth_unstable_by(rest, |a, b| b.distance.total_cmp(&a.distance));
-            }
+            let worst = nth_distance(&queue, count);
+            let best = queue.iter().filter(|one| one.distance <= worst);
             batch.clear();
-            batch.extend(queue.drain(rest..).map(|one| (one.part, one.row)));
-            batch.retain(|&(part, row)| {
-                self.seen.insert((part, row)) & parts[part as usize].records.is_live(row)
-            });
+            batch.extend(best.map(|one| (one.part, one.row)));
+            self.seen.reserve(batch.len());
+            keep(&mut batch, |&row| self.seen.insert(row));
             self.score(parts, &batch, workers);
             let limit = self.limit();
-            queue.retain(|one| one.distance < limit);
+            keep(&mut queue, |one| (one.distance > worst) & (one.distance < limit));
             count *= 4;
         }
         self.queue = queue;
@@ -113,73 +107,42 @@ impl Reranker {
 
     /// Scores `rows`, each with its part. None may have been scored before.
     pub fn score(&mut self, parts: &[Part<'_>], rows: &[(u32, Row)], workers: &mut Workers) {
-        let (mut scored, is_paging, limit) = (Vec::new(), self.is_paging, self.limit());
-        if rows.len() <= SHARED_ROWS {
-            score(parts, &mut self.scorers, is_paging, rows, limit, &mut scored);
-        } else {
-            workers.call_helpers();
-            let mut jobs =
-                Vec::from_iter(rows.chunks(SHARED_ROWS / 4).map(|rows| (rows, Vec::new())));
-            workers.run(&mut jobs, |(rows, scored)| {
-                let mut scorers = Vec::new();
-                aim(&mut scorers, parts, &self.point);
-                score(parts, &mut scorers, is_paging, rows, limit, scored);
-            });
-            scored.extend(jobs.into_iter().flat_map(|(_, scored)| scored));
+        if rows.len() >= WAKING_ROWS {
+            workers.share();
         }
-        for one in scored {
-            if one.distance <= self.limit() {
+        let used = if rows.len() >= SHARED_ROWS { workers.shares() } else { 1 };
+        let limit = self.limit();
+        workers.run(&mut self.shares[..used], |number, share| {
+            let rows = &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
+            share.score(parts, &self.point, rows, limit);
+        });
+        self.scored += self.shares[..used].iter().map(|share| share.count).sum::<usize>();
+        for one in self.shares[..used].iter_mut().flat_map(|share| share.scored.drain(..)) {
+            if self.best.get(self.k - 1).is_none_or(|worst| one < *worst) {
                 self.best.insert(self.best.partition_point(|other| *other < one), one);
                 self.best.truncate(self.k);
             }
         }
-        self.scored += rows.len();
     }
 }
 
-/// Readies a scorer for each part.
-fn aim(scorers: &mut Vec<Scorer>, parts: &[Part<'_>], point: &[f32]) {
-    scorers.resize_with(parts.len().max(scorers.len()), Scorer::default);
-    for (scorer, part) in scorers.iter_mut().zip(parts) {
-        scorer.aim(part.records.anchors(), point);
+/// A distance that about `count` of the `queue` are within, going by a sample.
+fn nth_distance(queue: &[Scored], count: usize) -> f32 {
+    if queue.len() <= count + count / 2 {
+        return f32::INFINITY;
     }
+    let stride = count.div_ceil(SAMPLED_ROWS);
+    let mut sample = Vec::from_iter(queue.iter().step_by(stride).map(|one| one.distance));
+    *sample.select_nth_unstable_by(count / stride, f32::total_cmp).1
 }
 
-/// Appends those of `rows` that are within `limit`, and whose codes are sound.
-fn score(
-    parts: &[Part<'_>],
-    scorers: &mut [Scorer],
-    is_paging: bool,
-    rows: &[(u32, Row)],
-    limit: f32,
-    scored: &mut Vec<Scored>,
-) {
-    let records = |part: u32| parts[part as usize].records;
-    rows.iter().for_each(|&(part, row)| records(part).prefetch_place(row));
-    if is_paging {
-        fetch_all(rows.iter().filter_map(|&(part, row)| records(part).code(row)), 0);
+/// [`Vec::retain`] with no branch, which would often be mispredicted here.
+pub(super) fn keep<T: Copy>(items: &mut Vec<T>, mut is_kept: impl FnMut(&T) -> bool) {
+    let mut kept = 0;
+    for at in 0..items.len() {
+        let item = items[at];
+        items[kept] = item;
+        kept += usize::from(is_kept(&item));
     }
-    let load = |wave: &[(u32, Row)]| {
-        let mut codes = [&[][..]; WAVE];
-        for (code, &(part, row)) in codes.iter_mut().zip(wave) {
-            *code = records(part).code(row).unwrap_or_default();
-        }
-        codes[..wave.len()].iter().for_each(|code| prefetch_start(code));
-        codes[..wave.len()].iter().for_each(|code| prefetch(code));
-        codes
-    };
-    let mut later = rows.chunks(WAVE).map(load);
-    let mut loaded = later.next();
-    for wave in rows.chunks(WAVE) {
-        let codes = std::mem::replace(&mut loaded, later.next()).unwrap_or_default();
-        for (&(part, _), code) in wave.iter().zip(codes) {
-            scorers[part as usize].prefetch(records(part).anchors(), code);
-        }
-        for (&(part, row), code) in wave.iter().zip(codes) {
-            let distance = scorers[part as usize].distance(records(part).anchors(), code);
-            if distance <= limit && distance.is_finite() {
-                scored.push(Scored { distance, part, row });
-            }
-        }
-    }
+    items.truncate(kept);
 }

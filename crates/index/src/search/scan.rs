@@ -1,18 +1,18 @@
 //! Scanning one index in rounds, the most promising codes first.
 //!
 //! Each round opens more leaves, and scans the best blocks of all that are open. It scans against the
-//! limit that it began with, so batches of leaves can be worked on side by side.
+//! limit that it began with, so its shards can be worked on side by side.
 
 use cellsync_kernels::Isa;
 use cellsync_kernels::signs::{self, LANES};
 
 use super::blocks::Harvest;
 use super::frontier::Frontier;
-use super::opened::{BATCH_LEAVES, Batch};
 use super::scope::Scope;
+use super::shard::{BATCH_LEAVES, Shard};
 use super::stop::{FLOOR, Progress, StopRule};
-use super::workers::Workers;
-use super::{exhaustive, own};
+use super::workers::{SHARES, Workers};
+use super::{Part, exhaustive, own};
 use crate::leaves::LeafLanes;
 
 /// How many blocks are ranked for each that is scanned.
@@ -42,9 +42,6 @@ const SHARED_BUDGET: f32 = 30_000.0;
 /// A round's blocks are chosen by a threshold, from a sample of the ranks with about this many under it.
 const SAMPLED_BLOCKS: usize = 400;
 
-/// How many batches' memory a thread keeps from one search to the next.
-const KEPT_BATCHES: usize = 64;
-
 /// How many standard errors a row's lower bound lies under its estimate, in an index of so many
 /// `rows`, after so many codes were `chosen`.
 pub(super) fn margin(rows: usize, chosen: usize) -> f32 {
@@ -58,12 +55,17 @@ pub(super) fn margin(rows: usize, chosen: usize) -> f32 {
     }
 }
 
+/// Whether a hard query would be shared among the cores.
+pub(super) fn may_be_shared(part: &Part<'_>) -> bool {
+    part.rule.ceiling.min(part.rows as f32) >= 2.0 * SHARED_BUDGET
+}
+
 /// The large arrays of a [`Scan`], which a thread keeps from one search to the next.
 #[derive(Debug, Default)]
 pub(super) struct ScanMemory {
     lanes: LeafLanes,
     leaves: Frontier,
-    blocks: Vec<Frontier>,
+    shards: Vec<Shard<'static>>,
 }
 
 /// One part's share of a search.
@@ -71,11 +73,9 @@ pub(super) struct Scan<'a> {
     scope: Scope<'a>,
     lanes: LeafLanes,
     unopened: Frontier,
-    opened: Vec<Batch<'a>>,
+    shards: Vec<Shard<'a>>,
     /// How many leaves those have.
     leaves: usize,
-    /// Memory for more of them.
-    spare: Vec<Frontier>,
     /// The average mean and variance of the leaves that were opened last.
     edge: Option<(f32, f32)>,
     /// [`own::OwnLeaves::distance`].
@@ -90,20 +90,14 @@ pub(super) struct Scan<'a> {
 impl<'a> Scan<'a> {
     /// Ranks the leaves, opens the query's own, and scans a few of their blocks.
     pub fn start(scope: Scope<'a>, memory: ScanMemory, harvest: &mut Harvest) -> Scan<'a> {
-        let ScanMemory { mut lanes, leaves: mut unopened, blocks: mut spare } = memory;
+        let ScanMemory { mut lanes, leaves: mut unopened, mut shards } = memory;
         unopened.clear();
         let own = own::rank_leaves(&scope, &mut lanes, &mut unopened);
         own.probes.iter().for_each(|probe| unopened.remove(probe.lane as usize));
-        let batch = |probes| {
-            let mut batch = Batch::new(spare.pop().unwrap_or_default());
-            batch.open(&scope, probes, own.distance);
-            batch
-        };
-        let mut opened = Vec::from_iter(own.probes.chunks(BATCH_LEAVES).map(batch));
-        opened
-            .iter_mut()
-            .take(1)
-            .for_each(|nearest| nearest.scan(&scope, FIRST_BLOCKS, &[], f32::INFINITY));
+        shards.resize_with(SHARES, Shard::default);
+        let mut shards: Vec<Shard<'a>> = shards;
+        shards[0].open(&scope, &own.probes, own.distance);
+        shards[0].scan(&scope, FIRST_BLOCKS, &[], f32::INFINITY);
         let exhaustive =
             (scope.part.rule == StopRule::EXHAUSTIVE).then(|| 0..unopened.lanes() as u32);
         let (leaves, own_distance) = (own.probes.len(), own.distance);
@@ -111,9 +105,8 @@ impl<'a> Scan<'a> {
             scope,
             lanes,
             unopened,
-            opened,
+            shards,
             leaves,
-            spare,
             edge: None,
             own_distance,
             chosen: 0,
@@ -124,10 +117,9 @@ impl<'a> Scan<'a> {
         scan
     }
 
-    pub fn into_memory(mut self) -> ScanMemory {
-        self.spare.extend(self.opened.into_iter().rev().map(|batch| batch.frontier));
-        self.spare.drain(..self.spare.len().saturating_sub(KEPT_BATCHES));
-        ScanMemory { lanes: self.lanes, leaves: self.unopened, blocks: self.spare }
+    pub fn into_memory(self) -> ScanMemory {
+        let shards = self.shards.into_iter().map(Shard::recycle).collect();
+        ScanMemory { lanes: self.lanes, leaves: self.unopened, shards }
     }
 
     pub fn scope(&self) -> &Scope<'a> {
@@ -153,18 +145,18 @@ impl<'a> Scan<'a> {
     }
 
     /// Where a search for `k` hits stands, if the worst so far is at `limit`.
-    pub fn progress(&self, k: usize, limit: f32, workers: &mut Workers) -> Progress {
+    pub fn progress(&mut self, k: usize, limit: f32, workers: &mut Workers) -> Progress {
         let Scope { part, query, selection, .. } = self.scope;
         let dim = part.records.anchors().space().dim() as f32;
         let dimensions = [PLAUSIBLE_DIMENSIONS.min(dim), dim];
-        let blocks = self.opened.iter().map(|batch| (&batch.frontier, LANES as f32));
-        let all = [(&self.unopened, part.codes_per_leaf)].into_iter().chain(blocks);
-        let mut jobs = Vec::from_iter(all.map(|(frontier, codes)| (frontier, [codes; 2])));
-        workers.run(&mut jobs, |(frontier, codes)| {
-            *codes = frontier.weigh(query, limit, dimensions).map(|weight| weight * codes[0]);
+        let shards = &mut self.shards[..workers.shares()];
+        let weigh = |frontier: &Frontier| frontier.weigh(query, limit, dimensions);
+        workers.run(shards, |_, shard| shard.weights = weigh(&shard.frontier));
+        let leaves = weigh(&self.unopened);
+        let [plausible, normal] = [0, 1].map(|at| {
+            let blocks: f32 = shards.iter().map(|shard| shard.weights[at]).sum();
+            leaves[at] * part.codes_per_leaf + blocks * LANES as f32
         });
-        let [plausible, normal] =
-            [0, 1].map(|at| jobs.iter().map(|(_, codes)| codes[at]).sum::<f32>());
         let rarity = match selection {
             Some(_) => (self.chosen + 1) as f32 / (self.matched + 1) as f32,
             None => part.rows as f32 / part.records.count() as f32,
@@ -192,9 +184,11 @@ impl<'a> Scan<'a> {
             return false;
         }
         self.scope.margin = margin(self.scope.part.rows, self.chosen);
-        let target = budget.min((MOST_GROWTH * chosen).max(FLOOR));
+        let next = (MOST_GROWTH * chosen).max(FLOOR);
+        // A short last round would cost more than it saved.
+        let target = if budget < 1.5 * next { budget } else { next };
         if budget.min(self.scope.part.rows as f32) >= SHARED_BUDGET {
-            workers.call_helpers();
+            workers.share();
         }
         let all = 0..self.unopened.lanes() as u32;
         // The budget shrinks as the limit falls, so the next few rounds alone are certain at first.
@@ -225,7 +219,7 @@ impl<'a> Scan<'a> {
         let edge = self.edge.map(|(mean, variance)| (mean - limit, variance));
         let (optimism, mut picked) =
             (Frontier::optimism(scope.query, edge), Vec::with_capacity(256));
-        let ranked: usize = self.opened.iter().map(|batch| batch.blocks * LANES).sum();
+        let ranked: usize = self.shards.iter().map(|shard| shard.blocks * LANES).sum();
         let count =
             ((RANKED_EACH * target as f32 - ranked as f32) / scope.part.codes_per_leaf).ceil();
         self.edge = self.unopened.take(count as usize, optimism, &mut picked).or(self.edge);
@@ -234,38 +228,36 @@ impl<'a> Scan<'a> {
         let wanted = target.saturating_sub(self.chosen).div_ceil(LANES);
         // An odd stride doesn't fall in step with the lanes of a leaf.
         let stride = (wanted / SAMPLED_BLOCKS) | 1;
-        let fresh = picked.chunks(BATCH_LEAVES);
-        let leaves = std::iter::repeat_n(&[][..], self.opened.len()).chain(fresh.clone());
-        self.opened.extend(fresh.map(|_| Batch::new(self.spare.pop().unwrap_or_default())));
-        let sample = || Vec::with_capacity(3 * BATCH_LEAVES * LANES / stride);
-        let mut jobs = Vec::from_iter(
-            self.opened.iter_mut().zip(leaves).map(|(batch, leaves)| (batch, leaves, sample())),
-        );
-        workers.run(&mut jobs, |(batch, leaves, sample)| {
-            batch.open(scope, &scope.measure(lanes, leaves), own_distance);
-            sample.extend(batch.frontier.rank(optimism).iter().step_by(stride));
+        let (shards, used) = (&mut self.shards[..workers.shares()], workers.shares());
+        workers.run(shards, |number, shard| {
+            let own = Vec::from_iter(picked.iter().copied().skip(number).step_by(used));
+            for batch in own.chunks(BATCH_LEAVES) {
+                shard.open(scope, &scope.measure(lanes, batch), own_distance);
+            }
+            shard.sample.clear();
+            shard.sample.extend(shard.frontier.rank(optimism).iter().step_by(stride));
         });
 
-        let wanted = wanted.saturating_sub(jobs.iter().map(|(batch, ..)| batch.due()).sum());
-        let mut sample = Vec::from_iter(jobs.iter().map(|(.., sample)| &sample[..])).concat();
+        let wanted = wanted.saturating_sub(shards.iter().map(Shard::due).sum());
+        let mut sample = Vec::from_iter(shards.iter().map(|shard| &shard.sample[..])).concat();
         sample.resize(sample.len().next_multiple_of(LANES), f32::INFINITY);
         let worst = signs::threshold(Isa::best(), &sample, wanted.div_ceil(stride).max(1));
-        workers.run(&mut self.opened, |batch| {
-            let lanes = batch.frontier.take_ranked(worst, wanted);
-            batch.scan(scope, usize::MAX, &lanes, limit);
+        workers.run(shards, |_, shard| {
+            let lanes = shard.frontier.take_ranked(worst, wanted);
+            shard.scan(scope, usize::MAX, &lanes, limit);
         });
     }
 
     fn due(&self) -> usize {
-        self.opened.iter().map(Batch::due).sum()
+        self.shards.iter().map(Shard::due).sum()
     }
 
-    /// Collects what the batches have scanned.
+    /// Collects what the shards have scanned.
     fn gather(&mut self, harvest: &mut Harvest) {
-        for batch in &mut self.opened {
-            self.chosen += std::mem::take(&mut batch.chosen) * LANES;
-            self.matched += batch.harvest.matched;
-            harvest.take_from(&mut batch.harvest);
+        for shard in &mut self.shards {
+            self.chosen += std::mem::take(&mut shard.chosen) * LANES;
+            self.matched += shard.harvest.matched;
+            harvest.take_from(&mut shard.harvest);
         }
     }
 
@@ -281,12 +273,13 @@ impl<'a> Scan<'a> {
         let share = codes as f32 / scope.part.rows as f32;
         let count = 1 + (share.min(1.0) * self.unopened.lanes() as f32) as usize;
         let next = Vec::from_iter(self.exhaustive.iter_mut().flatten().take(count));
-        let mut jobs =
-            Vec::from_iter(next.chunks(BATCH_LEAVES).map(|some| (some, Harvest::default())));
-        workers.run(&mut jobs, |(some, harvest)| {
-            exhaustive::scan(scope, &scope.measure(lanes, some), limit, harvest);
+        let (shards, used) = (&mut self.shards[..workers.shares()], workers.shares());
+        workers.run(shards, |number, shard| {
+            for batch in next.chunks(BATCH_LEAVES).skip(number).step_by(used) {
+                shard.scan_primaries(scope, &scope.measure(lanes, batch), limit);
+            }
         });
-        jobs.iter_mut().for_each(|(_, some)| harvest.take_from(some));
+        shards.iter_mut().for_each(|shard| harvest.take_from(&mut shard.harvest));
         self.chosen += codes;
     }
 }

@@ -1,6 +1,6 @@
 //! One part, as one search sees it.
 
-use cellsync_host::fetch_all;
+use cellsync_host::{Paging, fetch_all};
 
 use super::Part;
 use crate::filter::Selection;
@@ -21,8 +21,6 @@ pub(super) struct Scope<'a> {
     pub selection: Option<&'a Selection>,
     /// How many standard errors a row's lower bound lies under its estimate.
     pub margin: f32,
-    /// Whether leaves are likely to be on the disk and not in memory.
-    pub is_paging: bool,
 }
 
 impl<'a> Scope<'a> {
@@ -59,11 +57,14 @@ impl<'a> Scope<'a> {
         self.query.squared_distance(shape, distance) < NEAR_COPY * shape.radius
     }
 
-    /// Asks the disk for some leaves at once, if they are likely to be there.
-    pub fn fetch(&self, probes: &[Probe]) {
-        if self.is_paging {
-            let blobs = probes.iter().flat_map(|probe| &self.leaf(probe.position).blobs);
-            fetch_all(blobs.map(|blob| &blob[..]), 0);
-        }
+    /// Runs `work` on some leaves. If they are likely to be on the disk, it first asks for them all.
+    pub fn read_leaves(&self, paging: &mut Paging, probes: &[Probe], work: impl FnOnce()) {
+        self.part.watch(paging, probes.len(), |is_paging| {
+            if is_paging {
+                let blobs = probes.iter().flat_map(|probe| &self.leaf(probe.position).blobs);
+                fetch_all(blobs.map(|blob| &blob[..]), 0);
+            }
+            work();
+        });
     }
 }

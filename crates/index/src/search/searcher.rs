@@ -2,8 +2,6 @@
 
 use std::cell::RefCell;
 
-use cellsync_host::Paging;
-
 use super::blocks::Harvest;
 use super::rerank::{Candidate, Reranker, Scored};
 use super::scan::{Scan, ScanMemory, margin};
@@ -14,9 +12,6 @@ use super::{Part, Work};
 use crate::filter::Selection;
 use crate::leaves::PreparedQuery;
 use crate::records::Row;
-
-/// An index of no more rows is taken to be in memory: asking costs a system call.
-const RESIDENT_ROWS: usize = 150_000;
 
 /// How many candidates' memory a thread keeps from one search to the next.
 const KEPT_CANDIDATES: usize = 1 << 14;
@@ -40,7 +35,6 @@ pub(super) struct Searcher {
     memories: Vec<ScanMemory>,
     harvest: Harvest,
     reranker: Reranker,
-    paging: Paging,
 }
 
 impl Searcher {
@@ -67,8 +61,8 @@ impl Searcher {
         mut budget: impl FnMut(&Part<'_>, &Progress, usize) -> f32,
     ) -> Work {
         let Task { parts, point, k, selections, .. } = task;
-        let is_paging = self.start(task);
-        let Searcher { query, memories, harvest, reranker, .. } = self;
+        self.start(task);
+        let Searcher { query, memories, harvest, reranker } = self;
         query.set(point, parts[0].records.anchors().space().metric());
         let rows: usize = parts.iter().map(|part| part.rows).sum();
         let scopes = (0..).zip(parts).map(|(number, &part)| Scope {
@@ -78,7 +72,6 @@ impl Searcher {
             query,
             selection: selections.map(|selections| &selections[number as usize]),
             margin: margin(part.rows, 0),
-            is_paging,
         });
         let start = |scope| Scan::start(scope, memories.pop().unwrap_or_default(), harvest);
         let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
@@ -95,9 +88,10 @@ impl Searcher {
             reranked = harvest.candidates.len();
             let limit = reranker.limit();
             for scan in &mut scans {
-                let ruled =
-                    || budget(&scan.scope().part, &scan.progress(k, limit, &mut workers), reranked);
-                let budget = scan.committed_budget().unwrap_or_else(ruled);
+                let budget = scan.committed_budget().unwrap_or_else(|| {
+                    let now = scan.progress(k, limit, &mut workers);
+                    budget(&scan.scope().part, &now, reranked)
+                });
                 is_going |= scan.advance(budget, limit, &mut workers, harvest);
             }
         }
@@ -132,15 +126,12 @@ impl Searcher {
         Work { rescored: self.reranker.scored as u32, ..Work::default() }
     }
 
-    /// Forgets the last search, and says whether this one is likely to read from the disk.
-    fn start(&mut self, Task { parts, point, k, hidden, .. }: Task<'_>) -> bool {
-        let is_large = parts.iter().any(|part| part.rows > RESIDENT_ROWS);
-        let is_paging = is_large && self.paging.is_likely();
-        self.reranker.start(parts, point, k, is_paging);
+    /// Forgets the last search.
+    fn start(&mut self, Task { point, k, hidden, .. }: Task<'_>) {
+        self.reranker.start(point, k);
         hidden.into_iter().for_each(|row| self.reranker.exclude(0, row));
         self.harvest.candidates.clear();
         self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
         (self.harvest.scanned, self.harvest.matched) = (0, 0);
-        is_paging
     }
 }

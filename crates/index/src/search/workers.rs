@@ -6,42 +6,57 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use cellsync_kernels::Team;
 use parking_lot::{Mutex, MutexGuard};
 
-/// A tablet has four cores, and more would only wait for memory.
-const MOST_HELPERS: usize = 3;
+/// A long search is cut into this many shares, however many threads there are. A tablet has four cores.
+pub(super) const SHARES: usize = 4;
 
 /// The searches' own threads, so that they never queue behind upkeep. They start with the first long one.
 static TEAM: LazyLock<Option<Mutex<Team>>> = LazyLock::new(|| {
-    let helpers = (std::thread::available_parallelism().ok()?.get() - 1).min(MOST_HELPERS);
+    let helpers = std::thread::available_parallelism().ok()?.get().min(SHARES) - 1;
     (helpers > 0).then(|| Mutex::new(Team::new("cellsync-search", helpers)))
 });
+
+/// Wakes the helpers, unless another search has them. A thread of a pool gets none, since it is one of
+/// many that are busy.
+pub(super) fn wake_helpers() -> Option<MutexGuard<'static, Team>> {
+    let is_pooled = rayon::current_thread_index().is_some();
+    (!is_pooled).then(|| TEAM.as_ref()?.try_lock())?.inspect(|team| team.wake())
+}
 
 /// Whoever does one search's work: at first, its own thread alone.
 #[derive(Default)]
 pub(super) struct Workers {
+    is_shared: bool,
     team: Option<MutexGuard<'static, Team>>,
 }
 
 impl Workers {
-    /// Calls in the helpers, unless another search has them. A thread of a pool gets none, since it is
-    /// one of many that are busy.
-    pub fn call_helpers(&mut self) {
-        if self.team.is_none() && rayon::current_thread_index().is_none() {
-            self.team = TEAM.as_ref().and_then(Mutex::try_lock).inspect(|team| team.wake());
-        }
+    /// Has the rest of the search cut into [`SHARES`], and calls in the helpers for them.
+    pub fn share(&mut self) {
+        self.is_shared = true;
+        self.team = self.team.take().or_else(wake_helpers);
     }
 
-    /// Runs `work` on each of `jobs`. `tools/model_arm.py` looks for this function in a trace.
+    /// How many shares the work has.
+    pub fn shares(&self) -> usize {
+        if self.is_shared { SHARES } else { 1 }
+    }
+
+    /// Runs `work` on each of `jobs`, with its position. A thread takes the same positions every time,
+    /// and then any that others have yet to. `tools/model_arm.py` looks for this function in a trace.
     #[inline(never)]
-    pub fn run<Job: Send>(&mut self, jobs: &mut [Job], work: impl Fn(&mut Job) + Sync) {
+    pub fn run<Job: Send>(&mut self, jobs: &mut [Job], work: impl Fn(usize, &mut Job) + Sync) {
         let Some(team) = self.team.as_mut().filter(|_| jobs.len() > 1) else {
-            return jobs.iter_mut().for_each(work);
+            return jobs.iter_mut().enumerate().for_each(|(at, job)| work(at, job));
         };
-        let (next, done) = (AtomicUsize::new(0), AtomicUsize::new(0));
-        let jobs = Vec::from_iter(jobs.iter_mut().map(Mutex::new));
-        team.run(&|| {
-            while let Some(job) = jobs.get(next.fetch_add(1, Ordering::Relaxed)) {
-                work(&mut job.lock());
-                done.fetch_add(1, Ordering::Relaxed);
+        let (done, threads) = (AtomicUsize::new(0), team.threads());
+        let jobs = Vec::from_iter(jobs.iter_mut().map(|job| Mutex::new(Some(job))));
+        team.run(&|thread| {
+            let own = (thread..jobs.len()).step_by(threads);
+            for at in own.chain((0..jobs.len()).rev()) {
+                if let Some(job) = jobs[at].try_lock().and_then(|mut job| job.take()) {
+                    work(at, job);
+                    done.fetch_add(1, Ordering::Relaxed);
+                }
             }
         });
         assert_eq!(done.into_inner(), jobs.len(), "a helper panicked");

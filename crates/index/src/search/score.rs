@@ -1,0 +1,84 @@
+//! Scoring rows from their full codes, which lie scattered through the memory or the disk.
+
+use cellsync_codec::Scorer;
+use cellsync_host::{Paging, fetch_all};
+use cellsync_kernels::{prefetch, prefetch_start};
+
+use super::Part;
+use super::rerank::{Scored, keep};
+use crate::records::Row;
+
+/// How many codes are loaded together. Their pages are then looked up together too.
+const WAVE: usize = 16;
+
+/// One thread's share of the scoring.
+#[derive(Debug, Default)]
+#[repr(align(128))]
+pub(super) struct Share {
+    /// One for each part, once `is_aimed`.
+    scorers: Vec<Scorer>,
+    pub is_aimed: bool,
+    paging: Paging,
+    /// How many rows it scored last, and those of them that were within the limit.
+    pub count: usize,
+    pub scored: Vec<Scored>,
+}
+
+impl Share {
+    /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.
+    pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[(u32, Row)], limit: f32) {
+        let Share { scorers, is_aimed, paging, count, scored } = self;
+        let records = |part: u32| parts[part as usize].records;
+        rows.iter().for_each(|&(part, row)| records(part).prefetch_place(row));
+        let mut rows = rows.to_vec();
+        keep(&mut rows, |&(part, row)| records(part).is_live(row));
+        *count = rows.len();
+        if !std::mem::replace(is_aimed, true) {
+            scorers.resize_with(parts.len().max(scorers.len()), Scorer::default);
+            for (scorer, part) in scorers.iter_mut().zip(parts) {
+                scorer.aim(part.records.anchors(), point);
+            }
+        }
+        let largest = parts.iter().max_by_key(|part| part.rows).expect("a search has a part");
+        largest.watch(paging, rows.len(), |is_paging| {
+            if is_paging {
+                fetch_all(rows.iter().filter_map(|&(part, row)| records(part).code(row)), 0);
+            }
+            score_in_waves(parts, scorers, &rows, limit, scored);
+        });
+    }
+}
+
+/// Appends those of `rows` that are within `limit`. Each wave's codes load while the last is scored.
+fn score_in_waves(
+    parts: &[Part<'_>],
+    scorers: &mut [Scorer],
+    rows: &[(u32, Row)],
+    limit: f32,
+    scored: &mut Vec<Scored>,
+) {
+    let records = |part: u32| parts[part as usize].records;
+    let load = |wave: &[(u32, Row)]| {
+        let mut codes = [&[][..]; WAVE];
+        for (code, &(part, row)) in codes.iter_mut().zip(wave) {
+            *code = records(part).code(row).unwrap_or_default();
+        }
+        codes[..wave.len()].iter().for_each(|code| prefetch_start(code));
+        codes[..wave.len()].iter().for_each(|code| prefetch(code));
+        codes
+    };
+    let mut later = rows.chunks(WAVE).map(load);
+    let mut loaded = later.next();
+    for wave in rows.chunks(WAVE) {
+        let codes = std::mem::replace(&mut loaded, later.next()).unwrap_or_default();
+        for (&(part, _), code) in wave.iter().zip(codes) {
+            scorers[part as usize].prefetch(records(part).anchors(), code);
+        }
+        for (&(part, row), code) in wave.iter().zip(codes) {
+            let distance = scorers[part as usize].distance(records(part).anchors(), code);
+            if distance <= limit && distance.is_finite() {
+                scored.push(Scored { distance, part, row });
+            }
+        }
+    }
+}

@@ -25,6 +25,16 @@ const BEATS_TO_DOUBT: u32 = 2;
 /// With no doubt, a node still beats in the store this often.
 const BEATS_OF_REST: u32 = 240;
 
+impl Peer {
+    /// One that was never seen to beat may only be resting, and learns of this node from a ping
+    /// alone. If it has had one and still doesn't beat, it belongs to another store.
+    fn needs_pings(&self) -> bool {
+        let is_alive = self.is_alive();
+        let liveness = self.liveness.lock();
+        is_alive || liveness.proven || !liveness.has_had_ping
+    }
+}
+
 impl Cluster {
     /// Pings the other nodes. It never returns, and no silent one holds up the pings of the rest.
     pub async fn keep_pinging(&self) {
@@ -36,8 +46,7 @@ impl Cluster {
                 biased;
                 Some(()) = pings.next() => {}
                 _ = beats.tick() => {
-                    let may_answer = |peer: &Arc<Peer>| peer.is_alive() || peer.liveness.lock().proven;
-                    pings.extend(self.peers().into_iter().filter(may_answer).map(ping));
+                    pings.extend(self.peers().into_iter().filter(|peer| peer.needs_pings()).map(ping));
                 }
             }
         }
@@ -89,6 +98,7 @@ impl Cluster {
                 liveness.missed_beats = 0;
             }
             liveness.suspect &= status.is_none();
+            liveness.has_had_ping |= status.is_some();
         };
         peer.pings.run(ping).await;
     }

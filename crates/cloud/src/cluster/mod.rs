@@ -79,6 +79,8 @@ struct Liveness {
     answered: Instant,
     /// It was seen to beat. One that came with a copy of some other cluster's store never does.
     proven: bool,
+    /// It has answered a ping of this node's.
+    has_had_ping: bool,
     /// It failed to answer this node, and hasn't answered a ping since.
     suspect: bool,
 }
@@ -232,6 +234,7 @@ impl Cluster {
                 steady: None,
                 answered: now,
                 proven,
+                has_had_ping: false,
                 suspect: false,
             };
             let is_outdated = format < Format::Current as u8;

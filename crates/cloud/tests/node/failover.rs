@@ -285,6 +285,21 @@ async fn a_new_node_soon_finds_one_that_it_could_not_hear_while_it_started() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_node_soon_finds_one_that_its_first_pings_never_reached() {
+    let cluster = Cluster::new(Tuning::default());
+    let old = cluster.start().await;
+    wait(10).await;
+    cluster.set_reachable(&old, false);
+    let new = cluster.start().await;
+    wait(10).await;
+    cluster.set_reachable(&old, true);
+    wait(4).await;
+    for node in [old, new] {
+        assert_eq!(node.metric("cellsync_nodes_up").await, 2.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_stalls_for_every_node_moves_no_region() {
     let nodes = writer_first(&Cluster::new(Tuning::default())).await;
     wait(50).await;

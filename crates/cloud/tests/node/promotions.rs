@@ -96,3 +96,32 @@ async fn a_capture_stays_deleted_whenever_another_node_logs_the_delete() {
     }
     assert_eq!(outcomes.len(), 2, "the delete came both before and after");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_promotion_that_is_paused_past_a_retention_revives_nothing_and_is_not_refused() {
+    let mut statuses = BTreeSet::new();
+    for delay_ms in (5..300).step_by(10) {
+        let cluster = Cluster::new(Tuning { store_timeout: seconds(3600), ..Tuning::tiny() });
+        let (paused, other) = (cluster.start_idle().await, cluster.start().await);
+        wait(5).await;
+        other.hold("north").await;
+        let tablet = Tablet::enroll(&other, "t", "north").await;
+        tablet.capture(&other, 1).await;
+        *paused.link.read_delay.lock() = Duration::from_millis(10);
+        let promotion = paused.ask("POST /v1/regions/north/promote", json!({"ids": ["t/1"]}));
+        let ((status, answer), ()) = tokio::join!(promotion, async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            paused.link.cut.send_replace(true);
+            tablet.upload(&other, &[], &[Tablet::frame((1, 2), None, &[delete("1")])]).await;
+            let cursor = other.get("/v1/regions/north/captures").await["next"].take();
+            other.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
+            wait(600).await;
+            assert!(!cluster.has_stored("\"key\"").await, "the capture has been erased");
+            paused.link.cut.send_replace(false);
+        });
+        assert!(matches!(status, 200 | 503), "after {delay_ms} ms: {status} {answer}");
+        assert!(!has_record(&other, "t/1").await, "after {delay_ms} ms");
+        statuses.insert(status);
+    }
+    assert_eq!(statuses.len(), 2, "the pause came both in it and after it");
+}

@@ -128,7 +128,16 @@ impl Cluster {
 
     pub fn kill(&self, member: &Member) {
         member.node.kill();
-        self.network.0.lock().remove(&member.url);
+        self.set_reachable(member, false);
+    }
+
+    /// Whether the other nodes' requests reach `member`, or are refused.
+    pub fn set_reachable(&self, member: &Member, is_reachable: bool) {
+        let mut members = self.network.0.lock();
+        match is_reachable {
+            true => members.insert(member.url.clone(), member.clone()),
+            false => members.remove(&member.url),
+        };
     }
 
     /// The stored objects under `folder`, by name.

@@ -18,7 +18,7 @@ pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable};
 pub use memory::{Counters, Fault, MemoryDisk};
 pub use paging::{Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::heap_bytes;
-pub use real::{RealDisk, lower_priority, return_freed_memory, trim_heap};
+pub use real::{RealDisk, lower_priority, release, return_freed_memory, trim_heap};
 pub use reserve::ReserveFile;
 
 /// The calendar. It may jump either way, so no promise rests on it.

@@ -19,6 +19,7 @@ mod writer;
 pub use blob_store::ReserveHandle;
 pub use error::{Error, Result};
 pub use filter::*;
+pub use leaves::Load;
 pub use originals::Original;
 pub use records::StoredRecord;
 pub use search::{Found, Hit, MAX_K, Query, Work, search};

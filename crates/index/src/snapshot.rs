@@ -72,6 +72,24 @@ impl Snapshot {
         rest
     }
 
+    /// Whether upkeep has rebuilt the leaves and calibrated the search, as far as they need it.
+    pub fn is_settled(&self) -> bool {
+        self.search_index.is_settled(&self.records)
+    }
+
+    /// Says which records share each leaf, for [`crate::Transaction::follow_hint`], in about 15
+    /// bytes a record. There is none until it [is settled](Snapshot::is_settled).
+    pub fn leaf_hint(&self) -> Option<Vec<u8>> {
+        self.search_index.hint(&self.records)
+    }
+
+    /// The same commit, for searches that promise no recall because records are still missing. They
+    /// do about as much work as after upkeep, where they would otherwise scan everything.
+    pub fn provisional(mut self) -> Snapshot {
+        self.search_index.is_provisional = true;
+        self
+    }
+
     /// Whether a reader has met damage that [`crate::Index::maintain`] has yet to drop.
     pub fn is_damaged(&self) -> bool {
         self.records.is_damaged()

@@ -82,6 +82,11 @@ impl Index {
         Transaction::new(&mut self.store, &mut self.last)
     }
 
+    /// Whether searches are slow for want of upkeep that memory has room to do quickly.
+    pub fn awaits_leaves(&self) -> bool {
+        !self.last.is_settled() && !self.store.is_starved()
+    }
+
     /// Whether [`Index::maintain`] has anything to do.
     pub fn is_busy(&self) -> bool {
         self.due_tasks().next().is_some()

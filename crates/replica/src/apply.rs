@@ -6,6 +6,7 @@ use cellsync_index::{Snapshot, Transaction};
 use cellsync_protocol::{AnchorList, Pack, RecordLists, open};
 
 use crate::compare::Plan;
+use crate::read_ahead::ReadAhead;
 use crate::{Error, Result};
 
 /// `base` is what `change` began with.
@@ -72,12 +73,16 @@ pub(crate) fn plan(change: &mut Transaction, versions: &mut Vec<u64>, plan: &Pla
 }
 
 pub(crate) fn records(change: &mut Transaction, envelopes: &[Bytes]) -> Result<()> {
+    let mut read_ahead = ReadAhead::new(envelopes.iter().cloned());
     for envelope in envelopes {
+        read_ahead.advance(envelope.len());
         for list in open::<RecordLists>(envelope)?.0 {
             for record in list.records {
                 change.insert(list.cell, record)?;
             }
         }
+        // Under a memory cap, these pages would push out the index's.
+        cellsync_host::release(envelope);
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! A region at one version in one file, to seed a tablet with no network.
 //!
-//! The file is a run of envelopes: a head, the table, the anchors, and each cell's records.
+//! The file is a run of envelopes: a head, the table, the anchors, and each cell's records. A hint
+//! for the leaves may follow.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,6 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_codec::{Cell, Record};
+use cellsync_host::fetch;
+use cellsync_index::Snapshot;
 use cellsync_protocol::{
     AnchorList, CellMembers, CellRecords, Collection, Kind, Manifest, MemberLists, Message, Pick,
     RecordLists, Resource, Route, Step, Table, WireError, open, seal, sealed_len, unseal,
@@ -16,6 +19,7 @@ use futures::{Stream, StreamExt, TryFutureExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::{self, whole_cells};
+use crate::read_ahead::ReadAhead;
 use crate::{Error, Result, Sink, Source};
 
 /// What a bundle says that it holds.
@@ -40,6 +44,17 @@ impl Message for BundleHead {
     const KIND: Kind = Kind::BundleHead;
 }
 
+/// The section that holds a hint. To 0.1.0 it is an empty list of anchors, whose last bytes it ignores.
+#[derive(Serialize, Deserialize)]
+struct HintSection<'a> {
+    anchor_count: u8,
+    hint: &'a [u8],
+}
+
+impl Message for HintSection<'_> {
+    const KIND: Kind = Kind::AnchorList;
+}
+
 /// A checked bundle, which serves as the [`Source`] of its own [`Bundle::step`]. It holds no secret.
 #[derive(Debug)]
 pub struct Bundle {
@@ -48,6 +63,7 @@ pub struct Bundle {
     anchors: Vec<Bytes>,
     /// Each cell's envelopes, with the positions of their records.
     cells: BTreeMap<Cell, Vec<(Range<u32>, Bytes)>>,
+    leaf_hint: Option<Bytes>,
 }
 
 impl Bundle {
@@ -76,15 +92,29 @@ impl Bundle {
         sections.try_flatten_stream()
     }
 
-    /// Checks a whole file, which is best mapped.
+    /// What may be appended to a bundle of the region at about this snapshot's version, to spare
+    /// its tablets the making of leaves. There is none until the snapshot's upkeep has made them.
+    pub fn hint_section(snapshot: &Snapshot) -> Option<Vec<u8>> {
+        Some(seal(&HintSection { anchor_count: 0, hint: &snapshot.leaf_hint()? }))
+    }
+
+    /// Checks a whole file, which is best mapped. A hint that is cut or damaged is left out.
     pub fn open(mut bytes: Bytes) -> Result<Bundle> {
         let head: BundleHead = open(&next_envelope(&mut bytes)?)?;
         let table = next_envelope(&mut bytes)?;
         open::<Table>(&table)?;
-        let mut bundle = Bundle { head, table, anchors: Vec::new(), cells: BTreeMap::new() };
-        let mut count = 0;
+        let (anchors, cells, leaf_hint) = Default::default();
+        let mut bundle = Bundle { head, table, anchors, cells, leaf_hint };
+        let (mut count, mut read_ahead) = (0, ReadAhead::new([bytes.clone()]));
         while !bytes.is_empty() {
+            if count > 0 && count == bundle.head.manifest.count {
+                fetch(&bytes);
+                let section = open::<HintSection<'_>>(&bytes);
+                bundle.leaf_hint = section.ok().map(|section| bytes.slice_ref(section.hint));
+                break;
+            }
             let envelope = next_envelope(&mut bytes)?;
+            read_ahead.advance(envelope.len());
             if unseal(&envelope)?.0 == Kind::AnchorList as u8 {
                 bundle.anchors.push(envelope);
                 continue;
@@ -130,6 +160,7 @@ impl Bundle {
     fn records(&self, cell: Cell) -> Result<Vec<Record<'_>>> {
         let mut records = Vec::new();
         for (_, envelope) in self.cells.get(&cell).ok_or(Error::Gone)? {
+            fetch(envelope);
             records.extend(open::<RecordLists>(envelope)?.0.into_iter().flat_map(|l| l.records));
         }
         Ok(records)
@@ -175,6 +206,15 @@ impl Bundle {
 impl Source for Bundle {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
         sink(self.answer(resource)?.get(offset as usize..).unwrap_or_default())
+    }
+
+    fn leaf_hint(&self) -> Option<Bytes> {
+        self.leaf_hint.clone()
+    }
+
+    /// No search can run until a device's seeding has ended.
+    fn is_urgent(&self) -> bool {
+        true
     }
 
     fn envelopes(&self, resource: &Resource) -> Option<Vec<Bytes>> {

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use cellsync_codec::Key;
@@ -12,6 +13,9 @@ use crate::batches::{self, Batch, commit_len};
 use crate::compare::Plan;
 use crate::staging::Staging;
 use crate::{Error, Result, Source};
+
+/// A smaller region is searched quickly enough without its final leaves.
+const LARGE_REGION_BYTES: u64 = 128 << 20;
 
 /// One step, from [`crate::Replica::begin`] until its last part.
 #[derive(Debug)]
@@ -43,6 +47,8 @@ pub(crate) struct Batches {
     /// Those for the next part. They are kept, so that a cut doesn't have them all checked again.
     fetched: Vec<Batch>,
     envelopes: Vec<Bytes>,
+    /// While it is set, parts of upkeep follow the records. [`crate::Replica::install`] clears it.
+    awaits_leaves: Arc<AtomicBool>,
 }
 
 /// Downloaded data for one commit.
@@ -52,6 +58,7 @@ pub struct Part {
     pub(crate) staging: Staging,
     pub(crate) from: Option<u64>,
     pub(crate) content: Content,
+    pub(crate) leaf_hint: Option<Bytes>,
     is_last: bool,
     receipts: Vec<Receipt>,
 }
@@ -60,7 +67,14 @@ pub struct Part {
 pub(crate) enum Content {
     Nothing,
     Pack(Bytes),
-    Batches { plan: Arc<Plan>, is_first: bool, batches: Vec<Batch>, envelopes: Vec<Bytes> },
+    /// A step of upkeep, and the flag that asks for another.
+    Upkeep(Arc<AtomicBool>),
+    Batches {
+        plan: Arc<Plan>,
+        is_first: bool,
+        batches: Vec<Batch>,
+        envelopes: Vec<Bytes>,
+    },
 }
 
 impl Part {
@@ -72,7 +86,7 @@ impl Part {
     /// Whether installing it takes any record or capture out of the search.
     pub fn removes_records(&self) -> bool {
         let removes = match &self.content {
-            Content::Nothing => false,
+            Content::Nothing | Content::Upkeep(_) => false,
             Content::Pack(bytes) => open::<Pack>(bytes)
                 .is_ok_and(|pack| pack.cells.iter().any(|delta| !delta.removed.is_empty())),
             Content::Batches { plan, is_first, .. } => *is_first && plan.placement.drops_any(),
@@ -150,22 +164,36 @@ impl Download {
             Progress::Planned(batches) => batches.hand_out(),
             Progress::Begun { .. } => pack.map_or(Content::Nothing, Content::Pack),
         };
-        let (step, staging) = (self.step.clone(), self.staging.clone());
-        Ok(Part { step, staging, from: self.from, content, is_last, receipts })
+        let (step, staging, leaf_hint) =
+            (self.step.clone(), self.staging.clone(), source.leaf_hint());
+        Ok(Part { step, staging, from: self.from, content, leaf_hint, is_last, receipts })
     }
 
-    /// Fetches the records of the next part, and says whether they are the last.
+    /// Fetches the records of the next part, and says whether it is the last.
     async fn fetch_batches(&mut self, source: &dyn Source) -> Result<bool> {
         let version = self.step.target.version;
         if let Progress::Begun { base, epochs_differ } = &self.progress {
             let plan =
                 Arc::new(Plan::make(base, *epochs_differ, version, &self.staging, source).await?);
-            let (fetched, envelopes) = Default::default();
-            self.progress =
-                Progress::Planned(Batches { plan, done: 0, done_records: 0, fetched, envelopes });
+            let bytes = self.step.target.count.saturating_mul(plan.table.mean_record_bytes.into());
+            // With nothing to fetch, it has been restarted while it waited, and doesn't wait twice.
+            let awaits_leaves = self.from.is_none()
+                && bytes >= LARGE_REGION_BYTES
+                && batches::count(&plan.wanted) > 0
+                && !source.is_urgent();
+            let (done, done_records, fetched, envelopes) = Default::default();
+            let awaits_leaves = Arc::new(awaits_leaves.into());
+            let batches = Batches { plan, done, done_records, fetched, envelopes, awaits_leaves };
+            self.progress = Progress::Planned(batches);
         }
-        let Progress::Planned(Batches { plan, done, done_records, fetched, envelopes }) =
-            &mut self.progress
+        let Progress::Planned(Batches {
+            plan,
+            done,
+            done_records,
+            fetched,
+            envelopes,
+            awaits_leaves,
+        }) = &mut self.progress
         else {
             unreachable!("it has just been planned")
         };
@@ -189,12 +217,15 @@ impl Download {
             records += batch.records;
             fetched.push(batch);
         }
-        Ok(true)
+        Ok(!awaits_leaves.load(Relaxed))
     }
 }
 
 impl Batches {
     fn hand_out(&mut self) -> Content {
+        if self.fetched.is_empty() && self.awaits_leaves.load(Relaxed) {
+            return Content::Upkeep(self.awaits_leaves.clone());
+        }
         let (batches, envelopes) = (take(&mut self.fetched), take(&mut self.envelopes));
         let is_first = self.done == 0;
         self.done += batches.len();

@@ -13,6 +13,7 @@ mod bundle;
 mod compare;
 mod download;
 mod error;
+mod read_ahead;
 mod replica;
 mod source;
 mod staging;

@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Space};
 use cellsync_host::Disk;
-use cellsync_index::{Index, Snapshot};
+use cellsync_index::{Index, Load, Snapshot};
 use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +86,10 @@ impl Replica {
 
     /// The last commit.
     pub fn view(&self) -> View {
-        let snapshot = self.index.snapshot();
+        let snapshot = match self.note.manifest {
+            Some(_) => self.index.snapshot(),
+            None => self.index.snapshot().provisional(),
+        };
         let complete =
             !snapshot.is_damaged() && self.note.describes(snapshot.cells(), snapshot.anchors());
         View { snapshot, manifest: self.note.manifest.clone(), complete }
@@ -123,7 +128,20 @@ impl Replica {
 
     /// Commits a part. Only the last changes the manifest.
     pub fn install(&mut self, part: Part) -> Result<()> {
-        match self.commit(&part) {
+        if let Content::Upkeep(awaits_leaves) = &part.content {
+            // The leaves only make search quick, so the version doesn't wait out a failure.
+            let is_going = self.index.awaits_leaves() && self.index.maintain().is_ok();
+            awaits_leaves.store(is_going, Relaxed);
+            return Ok(());
+        }
+        let hint = part.leaf_hint.as_ref().filter(|_| part.is_last());
+        let outcome = match self.commit(&part, hint) {
+            Err(Error::Index(error)) if error.is_disk_full() && hint.is_some() => {
+                self.commit(&part, None)
+            }
+            outcome => outcome,
+        };
+        match outcome {
             Ok(()) => {
                 // The commit stands even if this fails, and the next step clears up.
                 let _ = part.free_staged();
@@ -143,14 +161,19 @@ impl Replica {
         }
     }
 
-    fn commit(&mut self, part: &Part) -> Result<()> {
+    fn commit(&mut self, part: &Part, hint: Option<&Bytes>) -> Result<()> {
         if part.from != self.version() {
             return Err(Error::Mismatch);
         }
         let mut note = Note { epoch: part.step.target.epoch, ..self.note.clone() };
         let (base, mut change) = (self.index.snapshot(), self.index.begin());
+        change.set_load(match (part.from, &part.leaf_hint) {
+            (Some(_), _) => Load::Ordinary,
+            (None, None) => Load::First,
+            (None, Some(_)) => Load::FirstWithHint,
+        });
         match &part.content {
-            Content::Nothing => {}
+            Content::Nothing | Content::Upkeep(_) => {}
             Content::Pack(bytes) => {
                 apply::pack(&base, &mut change, &mut note.cell_versions, &open(bytes)?)?
             }
@@ -167,6 +190,10 @@ impl Replica {
             if !note.describes(change.cells(), change.anchors()) {
                 return Err(Error::Mismatch);
             }
+        }
+        if let Some(hint) = hint {
+            cellsync_host::fetch(hint);
+            change.follow_hint(hint)?;
         }
         change.commit(&note.encode())?;
         self.note = note;

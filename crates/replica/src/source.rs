@@ -31,4 +31,15 @@ pub trait Source: Send + Sync {
     fn envelopes(&self, _resource: &Resource) -> Option<Vec<Bytes>> {
         None
     }
+
+    /// Another index's [`leaf_hint`](cellsync_index::Snapshot::leaf_hint) for the region, if it has one.
+    fn leaf_hint(&self) -> Option<Bytes> {
+        None
+    }
+
+    /// Whether a first download from it claims its version at once. Otherwise a large one makes its
+    /// final leaves first, and is searched provisionally until then.
+    fn is_urgent(&self) -> bool {
+        false
+    }
 }

@@ -12,6 +12,7 @@ use memmap2::MmapOptions;
 use rustix::fs::{Advice, fadvise};
 
 // The bindings to some C libraries, such as Android's, lack these.
+const MADV_PAGEOUT: i32 = 21;
 const MADV_POPULATE_READ: i32 = 22;
 const MADV_COLLAPSE: i32 = 25;
 const SCHED_BATCH: i32 = 3;
@@ -64,6 +65,11 @@ pub fn load_huge(file: &fs::File, range: Range<u64>) -> io::Result<()> {
     }
     // If no huge page is free, each further fault would be a request of its own.
     super::advise_memory(&mapping[..1], MADV_POPULATE_READ)
+}
+
+/// Evicts the pages that mapped `bytes` lie in.
+pub fn page_out(bytes: &[u8]) {
+    let _ = super::advise_memory(bytes, MADV_PAGEOUT);
 }
 
 /// Copies mapped small pages into huge ones.

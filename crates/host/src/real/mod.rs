@@ -67,6 +67,11 @@ pub fn trim_heap() {
     }
 }
 
+/// Frees the memory of mapped bytes that won't be read again. If they are, they come from the disk.
+pub fn release(bytes: &[u8]) {
+    system::page_out(bytes);
+}
+
 /// Lets the process's other threads go before this one, where the system has priorities for threads.
 pub fn lower_priority() {
     system::lower_priority();

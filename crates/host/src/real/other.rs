@@ -13,6 +13,8 @@ pub fn load_huge(_: &File, _: Range<u64>) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
+pub fn page_out(_bytes: &[u8]) {}
+
 pub fn collapse(_: &[u8]) {}
 
 pub fn touch(_: &Path, _: u64, _: &[u8]) -> bool {

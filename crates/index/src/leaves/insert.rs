@@ -1,20 +1,20 @@
-//! Adding rows to a tree: one by one to the leaves that it has, or in bulk as new leaves.
+//! Adding rows to a tree: one by one to the leaves that it has, unless they are many.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cellsync_codec::Metric;
 use cellsync_kernels::signs::LANES;
-use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 
 use super::assign::Assignment;
 use super::branch::Leaf;
+use super::bulk_load::Load;
 use super::centroid::Encoder;
-use super::new_leaf::{Batch, LEAF_ROWS, NewLeaf, parts_for};
-use super::points::{Points, divide, piece_len};
-use super::posting_list::{self, Entry, PostingList};
-use super::route::{LeafPosition, Router};
+use super::new_leaf::{Batch, parts_for};
+use super::points::piece_len;
+use super::posting_list::{self, Entry, Order, PostingList};
+use super::route::LeafPosition;
 use super::tree::Tree;
 use crate::Result;
 use crate::blob_store::BlobStore;
@@ -26,9 +26,6 @@ const BULK_ROWS: usize = 4096;
 /// The most codes in a delta. A longer one costs more to rewrite, and a shorter one makes its base
 /// be rewritten more often.
 const DELTA_CODES: usize = 2 * LANES;
-
-/// How many of a new leaf's members are compared with the old leaves.
-const SAMPLED: usize = 6;
 
 /// How many leaves' new blobs are made side by side before they are stored. Bases take about 20 KB.
 const MERGED_AT_ONCE: usize = 128;
@@ -47,14 +44,20 @@ impl Tree {
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<usize> {
-        let mut left = Vec::new();
-        if rows.len() >= BULK_ROWS || (self.branches.is_empty() && !rows.is_empty()) {
-            let existing = self.clone();
-            self.bulk_load(rows, &existing, &mut left, records, store)?;
-        } else {
-            left.extend(rows);
-        }
-        self.insert_singly(&left, records, store)?;
+        self.load(rows, Load::Ordinary, records, store)
+    }
+
+    /// [`Tree::insert`] for rows that are part of some `load`.
+    pub fn load(
+        &mut self,
+        rows: &[Row],
+        load: Load,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<usize> {
+        let is_bulk = rows.len() >= BULK_ROWS || (self.branches.is_empty() && !rows.is_empty());
+        let left = if is_bulk { &self.bulk_load(rows, load, records, store)? } else { rows };
+        self.insert_singly(left, records, store)?;
         Ok(rows.len() - left.len())
     }
 
@@ -69,61 +72,6 @@ impl Tree {
             self.insert_at(piece, &self.assign(piece, records), records, store)?;
         }
         Ok(())
-    }
-
-    /// Clusters `rows` into new leaves. Those that fit the leaves of `existing` better are `left`.
-    fn bulk_load(
-        &mut self,
-        rows: &[Row],
-        existing: &Tree,
-        left: &mut Vec<Row>,
-        records: &Records,
-        store: &mut BlobStore,
-    ) -> Result<()> {
-        let piece = piece_len(self.width());
-        if rows.len() > piece {
-            let parts = (3 * rows.len()).div_ceil(2 * piece).min(piece / 32);
-            let groups = divide(rows, parts, self.width(), |rows| Points::of_rows(records, rows));
-            return groups
-                .iter()
-                .try_for_each(|rows| self.bulk_load(rows, existing, left, records, store));
-        }
-        let entries: Vec<Entry> = rows.iter().map(|&row| Entry { row, is_primary: true }).collect();
-        let batch = Batch::decode(&entries, records);
-        let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
-        let worthwhile = |cluster: &Vec<usize>| {
-            let leaf = batch.leaf(&self.space, cluster);
-            existing.is_improved_by(&leaf, cluster, &batch.points).then_some(leaf)
-        };
-        let new_leaves: Vec<_> = clusters.par_iter().map(worthwhile).collect();
-        let mut leaves = Vec::new();
-        for (leaf, cluster) in new_leaves.into_iter().zip(clusters) {
-            match leaf {
-                Some(leaf) => leaves.push(leaf.store(self, store)?),
-                None => left.extend(cluster.into_iter().map(|at| rows[at])),
-            }
-        }
-        self.add(&leaves, store)
-    }
-
-    /// Whether a new leaf suits its members about as well as this tree's leaves do. A few rows on
-    /// every topic make wide leaves, which a search for one of those rows would rank too low.
-    fn is_improved_by(&self, leaf: &NewLeaf, cluster: &[usize], points: &Points) -> bool {
-        if self.branches.is_empty() {
-            return true;
-        }
-        let sample = cluster.iter().step_by(cluster.len().div_ceil(SAMPLED));
-        let sample: Vec<&[f32]> = sample.map(|&at| points.get(at)).collect();
-        let mut centroid = vec![0.0; self.width()];
-        leaf.centroid.decode(&mut centroid);
-        let own: f32 =
-            sample.iter().map(|p| dense::squared_distance(Isa::best(), p, &centroid)).sum();
-        let mut router = Router::default();
-        let old: f32 =
-            sample.iter().map(|p| router.assign(&self.branches, p, false).distance).sum();
-        // A centroid has been pulled towards each of its own members.
-        let unpulled = 1.0 - 1.0 / cluster.len() as f32;
-        own < 1.05 * old * unpulled * unpulled
     }
 
     /// Adds each of `rows` to its leaves. Leaves that they outgrow are made anew.
@@ -216,6 +164,7 @@ impl Tree {
             live,
             &mut encoder,
             fresh.iter().copied().zip(points.iter()),
+            Order::Arranged,
         )
     }
 

@@ -1,15 +1,17 @@
 //! An inverted file (IVF) of one-bit codes: small *leaves* of rows around local centroids.
 //!
 //! Every live row has a *primary* copy in its nearest leaf, and most have a *spilled* copy in
-//! another. Leaves hang from *branches*, which make up the [`Tree`]. `insert` adds rows to it, `purge`
-//! takes the dead ones out, and `rebuild` clusters it afresh. All of it follows from the records, so
-//! whatever is damaged is made again.
+//! another. Leaves hang from *branches*, which make up the [`Tree`]. `insert` and `bulk_load` add rows
+//! to it, `purge` takes the dead ones out, and `rebuild` clusters it afresh, unless `memberships` say how
+//! another index did. All of it follows from the records, so whatever is damaged is made again.
 
 mod arrange;
 mod assign;
 mod branch;
+mod bulk_load;
 mod centroid;
 mod insert;
+mod memberships;
 mod new_leaf;
 mod points;
 mod posting_list;
@@ -22,7 +24,9 @@ mod tree;
 
 pub(crate) use self::assign::Assignment;
 pub(crate) use self::branch::{Branch, Leaf, LooseLeaf};
+pub use self::bulk_load::Load;
 pub(crate) use self::centroid::{Centroid, Shape};
+pub(crate) use self::memberships::Memberships;
 pub(crate) use self::points::Points;
 pub(crate) use self::posting_list::PostingList;
 pub(crate) use self::query::{CodeTerms, LocalTable, PreparedQuery, SIGN_ERROR};

@@ -8,7 +8,7 @@ use super::assign;
 use super::branch::{Branch, Leaf};
 use super::centroid::{Centroid, Encoder, Shape};
 use super::points::Points;
-use super::posting_list::{self, Entry};
+use super::posting_list::{self, Entry, Order};
 use super::tree::{LISTS, Tree};
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
@@ -60,14 +60,20 @@ impl<'a> Batch<'a> {
         Centroid::of(space.metric(), members.map(|&at| self.points.get(at)))
     }
 
-    pub fn leaf(&self, space: &Space, cluster: &[usize]) -> NewLeaf {
-        self.leaf_around(space, self.centroid(space, cluster), cluster)
+    pub fn leaf(&self, space: &Space, cluster: &[usize], order: Order) -> NewLeaf {
+        self.leaf_around(space, self.centroid(space, cluster), cluster, order)
     }
 
-    fn leaf_around(&self, space: &Space, centroid: Centroid, cluster: &[usize]) -> NewLeaf {
+    fn leaf_around(
+        &self,
+        space: &Space,
+        centroid: Centroid,
+        cluster: &[usize],
+        order: Order,
+    ) -> NewLeaf {
         let mut encoder = Encoder::new(&centroid, space.width(), space.metric());
         let members = cluster.iter().map(|&at| (self.entries[at], self.points.get(at)));
-        let blob = posting_list::write(space.width(), &[], |_| true, &mut encoder, members);
+        let blob = posting_list::write(space.width(), &[], |_| true, &mut encoder, members, order);
         NewLeaf { centroid, blob, evicted: Vec::new() }
     }
 
@@ -81,7 +87,7 @@ impl<'a> Batch<'a> {
     ) -> Vec<NewLeaf> {
         let successor = |cluster: Vec<usize>| {
             if old.shape.radius >= 0.0 {
-                return self.leaf(space, &cluster);
+                return self.leaf(space, &cluster, Order::Arranged);
             }
             let mut centroid = self.centroid(space, &cluster);
             centroid.shape.radius = Shape::NO_RADIUS;
@@ -92,7 +98,7 @@ impl<'a> Batch<'a> {
                 })
             };
             let evicted = misplaced.into_iter().map(|at| self.entries[at].row).collect();
-            NewLeaf { evicted, ..self.leaf_around(space, centroid, &kept) }
+            NewLeaf { evicted, ..self.leaf_around(space, centroid, &kept, Order::Arranged) }
         };
         self.clusters().into_iter().map(successor).collect()
     }

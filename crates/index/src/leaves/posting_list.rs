@@ -145,6 +145,15 @@ impl Blocks {
     }
 }
 
+/// The order of the members in a list that is written.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Order {
+    /// Those that are alike share blocks.
+    Arranged,
+    /// They are in such an order already, or the list won't last long enough to repay one.
+    AsGiven,
+}
+
 /// Makes a blob of the entries of `old` lists that `keep` accepts, and of `fresh` points. It is
 /// empty if there are none.
 pub(super) fn write<'a>(
@@ -153,6 +162,7 @@ pub(super) fn write<'a>(
     keep: impl Fn(Row) -> bool,
     encoder: &mut Encoder,
     fresh: impl Iterator<Item = (Entry, &'a [f32])> + Clone,
+    order: Order,
 ) -> Vec<u8> {
     let (mut blocks, mut rows, mut primaries) = (Blocks::new(width), Vec::new(), 0);
     let mut arranged: Vec<f32> = Vec::new();
@@ -173,7 +183,11 @@ pub(super) fn write<'a>(
             members.push((entry.row, None));
             residuals.extend(encoder.residual(point));
         }
-        for at in arrange::order(width, &residuals, rows.len()) {
+        let positions = match order {
+            Order::Arranged => arrange::order(width, &residuals, rows.len()),
+            Order::AsGiven => Vec::from_iter(0..members.len()),
+        };
+        for at in positions {
             let ((row, code), residual) = (members[at], &residuals[at * width..][..width]);
             match code {
                 Some((block, lane)) => blocks.copy(block, lane),

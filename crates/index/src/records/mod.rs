@@ -220,6 +220,13 @@ impl Records {
         self.live_entries_from(from).map(|entry| (Key(entry.key), entry.row))
     }
 
+    /// Each live row, with the top half of its key and the bottom half of its digest. That tells a
+    /// record from all but a very few others, in any index. They come in about rising order.
+    pub fn fingerprints(&self) -> impl Iterator<Item = (u64, Row)> {
+        const TOP: u64 = u64::MAX << 32;
+        self.live_entries_from(Key(0)).map(|it| (it.key & TOP | it.digest & !TOP, it.row))
+    }
+
     fn live_entries_from(&self, from: Key) -> impl Iterator<Item = Entry> {
         let (mut listed, mut scanned, mut last) = (self.keys.iter_from(from.0), None, None);
         let entries = std::iter::from_fn(move || {

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::{CALIBRATION, Calibration, LOOSE_ONE_IN, SearchIndex, Wear, churn};
+use super::{LOOSE_ONE_IN, SearchIndex, Wear, churn};
 use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::leaves::Rebuild;
@@ -41,6 +41,21 @@ enum Need {
     Calibration,
 }
 
+impl SearchIndex {
+    /// Whether it needs neither a rebuild nor a calibration.
+    pub fn is_settled(&self, records: &Records) -> bool {
+        let is_calibrated = self.calibrated(records).is_some()
+            && self.calibration.is_some_and(|last| last.rebuilt_at == self.wear.rebuilt_at);
+        records.count() < SMALL_ROWS || (is_calibrated && !self.needs_rebuild(records))
+    }
+
+    pub(super) fn needs_rebuild(&self, records: &Records) -> bool {
+        let changed = churn(records).saturating_sub(self.wear.rebuilt_at) as usize;
+        let worn = (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * self.wear.loose);
+        records.count() >= SMALL_ROWS && worn > records.count()
+    }
+}
+
 impl Maintenance {
     /// Whether [`Maintenance::step`] has anything to do. It is quick.
     pub fn has_work(&self, index: &SearchIndex, records: &Records) -> bool {
@@ -49,17 +64,14 @@ impl Maintenance {
 
     fn need(&self, index: &SearchIndex, records: &Records) -> Option<Need> {
         let (now, count) = (churn(records), records.count());
-        let changed = now.saturating_sub(index.wear.rebuilt_at) as usize;
-        let is_calibrated = index.calibrated(records).is_some()
-            && index.calibration.is_some_and(|last| last.rebuilt_at == index.wear.rebuilt_at);
         if self.purged_at != Some(now) && index.tree.needs_purge(records) {
             Some(Need::Purge)
         } else if count < SMALL_ROWS {
             None
-        } else if (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * index.wear.loose) > count {
+        } else if index.needs_rebuild(records) {
             Some(Need::Rebuild)
         } else {
-            (!is_calibrated).then_some(Need::Calibration)
+            (!index.is_settled(records)).then_some(Need::Calibration)
         }
     }
 
@@ -117,10 +129,7 @@ impl Maintenance {
                 let Some(result) = trials.step(index.part(records)) else {
                     return Ok(Some(Job::Calibrate(trials)));
                 };
-                let (Wear { rebuilt_at, loose }, end) = (index.wear, records.end());
-                let calibration =
-                    index.calibration.insert(Calibration { result, rebuilt_at, end, loose });
-                CALIBRATION.write(calibration, store)?;
+                index.save_calibration(result, records, store)?;
             }
         }
         Ok(None)

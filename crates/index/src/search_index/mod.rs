@@ -1,6 +1,7 @@
 //! What makes search quick, all of which can be made again from the records: the leaves, and the
 //! stop rule that calibration chose for them.
 
+mod hint;
 mod maintenance;
 
 use std::ops::Range;
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::maintenance::Maintenance;
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
-use crate::leaves::{Assignment, Totals, Tree};
+use crate::leaves::{Assignment, Load, Totals, Tree};
 use crate::records::{Records, Row};
 use crate::search::{Calibrated, Part, StopRule};
 
@@ -31,6 +32,11 @@ const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 1
 /// one in that many has come in bulk.
 const ADDED_ONE_IN: usize = 4;
 const LOOSE_ONE_IN: usize = 16;
+
+/// A provisional search of more rows than this has a ceiling, of so many times their square root.
+/// That takes about as long as a hard query does once the leaves are rebuilt.
+const PROVISIONAL_ROWS: usize = 250_000;
+const PROVISIONAL_CEILING: f32 = 100.0;
 
 /// What has happened to the leaves since they were last rebuilt.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -58,6 +64,8 @@ pub(crate) struct SearchIndex {
     calibration: Option<Calibration>,
     /// Counts the changes that leave a job of [`Maintenance`] out of date.
     generation: u64,
+    /// See [`crate::Snapshot::provisional`]. It is never saved.
+    pub is_provisional: bool,
 }
 
 /// How many rows have ever been added, plus how many have died. It tells the time in an index.
@@ -74,7 +82,8 @@ impl SearchIndex {
             }
             None => (Tree::clear(space, store), Wear::default(), None),
         };
-        let mut index = SearchIndex { tree, wear, calibration, generation: 0 };
+        let mut index =
+            SearchIndex { tree, wear, calibration, generation: 0, is_provisional: false };
         index.tree.has_gaps |= index.tree.totals.primaries < records.count();
         if index.tree.has_gaps {
             index.finish(records, store)?;
@@ -86,6 +95,7 @@ impl SearchIndex {
     pub fn insert(
         &mut self,
         rows: Range<Row>,
+        load: Load,
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
@@ -93,7 +103,7 @@ impl SearchIndex {
         if rows.is_empty() && !self.tree.has_gaps {
             return Ok(());
         }
-        self.wear.loose += self.tree.insert(&rows, records, store)?;
+        self.wear.loose += self.tree.load(&rows, load, records, store)?;
         self.finish_adding(rows.len(), records, store)
     }
 
@@ -163,6 +173,18 @@ impl SearchIndex {
         ((ADDED_ONE_IN * added).max(LOOSE_ONE_IN * loosened) <= records.count()).then_some(result)
     }
 
+    /// Keeps a calibration of the index as it now is.
+    fn save_calibration(
+        &mut self,
+        result: Calibrated,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<()> {
+        let (Wear { rebuilt_at, loose }, end) = (self.wear, records.end());
+        CALIBRATION
+            .write(self.calibration.insert(Calibration { result, rebuilt_at, end, loose }), store)
+    }
+
     /// The share of stored rows' true top ten that calibration saw a search find.
     pub fn estimated_recall(&self, records: &Records) -> Option<f32> {
         self.calibrated(records).map(|calibrated| calibrated.recall)
@@ -171,7 +193,14 @@ impl SearchIndex {
     /// What a search needs.
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
         let rows = self.tree.totals.primaries;
-        let rule = self.calibrated(records).map_or(StopRule::EXHAUSTIVE, |it| it.rule);
+        let rule = match self.calibrated(records) {
+            Some(calibrated) => calibrated.rule,
+            None if self.is_provisional && rows > PROVISIONAL_ROWS => StopRule {
+                ceiling: PROVISIONAL_CEILING * (rows as f32).sqrt(),
+                ..StopRule::EXHAUSTIVE
+            },
+            None => StopRule::EXHAUSTIVE,
+        };
         Part {
             records,
             branches: &self.tree.branches,

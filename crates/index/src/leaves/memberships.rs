@@ -1,0 +1,224 @@
+//! Which records share each leaf of one index, so that another with about the same records needn't
+//! cluster them again.
+//!
+//! This holds no centroid and no code, only lists of members. So it doesn't depend on the leaves' byte
+//! layout, and whoever follows it works every number out from their own records.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::mem::replace;
+use std::sync::Arc;
+
+use cellsync_kernels::{Isa, dense};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::branch::Branch;
+use super::centroid::Shape;
+use super::new_leaf::{Batch, NewLeaf};
+use super::points::{Points, piece_len};
+use super::posting_list::{Entry, Order, PostingList};
+use super::route::Router;
+use super::tree::{Totals, Tree};
+use crate::Result;
+use crate::blob_store::BlobStore;
+use crate::records::{Records, Row};
+
+/// They are followed unless they lack one record in this many.
+const LACKING_ONE_IN: usize = 16;
+
+/// One leaf in this many is checked: it should be among so many of the nearest to its farthest member.
+const CHECKED_ONE_IN: usize = 4;
+const NEAREST_LEAVES: usize = 24;
+/// The memberships are wrong if one in this many of those leaves fails.
+const FAILING_ONE_IN: usize = 20;
+
+/// Stands for a member that has died.
+const NOBODY: u32 = u32::MAX;
+
+/// A posting list's primary and then its spilled copies, in the order of their blocks. Each is a
+/// position among the fingerprints, in 4 bytes.
+#[derive(Serialize, Deserialize)]
+struct List<'a> {
+    #[serde(borrow)]
+    primaries: Cow<'a, [u8]>,
+    #[serde(borrow)]
+    spilled: Cow<'a, [u8]>,
+}
+
+impl List<'_> {
+    fn len(&self) -> usize {
+        (self.primaries.len() + self.spilled.len()) / size_of::<u32>()
+    }
+}
+
+/// Any values make one that is safe to follow.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Memberships<'a> {
+    /// Each record's [`Records::fingerprints`] in 8 bytes, rising.
+    #[serde(borrow)]
+    fingerprints: Cow<'a, [u8]>,
+    /// By branch, each leaf's base and delta.
+    #[serde(borrow)]
+    branches: Vec<Vec<[List<'a>; 2]>>,
+}
+
+impl Memberships<'_> {
+    /// Describes a tree, but for the leaves that were made in bulk.
+    pub fn of(tree: &Tree, records: &Records) -> Self {
+        let mut sorted = Vec::from_iter(records.fingerprints());
+        sorted.sort_unstable();
+        let mut positions = vec![NOBODY; records.end() as usize];
+        (0..).zip(&sorted).for_each(|(position, &(_, row))| positions[row as usize] = position);
+        let describe = |list: PostingList<'_>| {
+            let [primaries, spilled] = [true, false].map(|is_primary| {
+                let copies = list.entries().filter(|entry| entry.is_primary == is_primary);
+                let copies = copies.filter_map(|entry| positions.get(entry.row as usize));
+                copies.flat_map(|position| position.to_le_bytes()).collect()
+            });
+            List { primaries, spilled }
+        };
+        let leaves = |branch: &Arc<Branch>| {
+            let assigned = branch.leaves.iter().filter(|leaf| leaf.centroid.shape.radius < 0.0);
+            assigned.map(|leaf| leaf.lists(tree.width()).map(describe)).collect()
+        };
+        Memberships {
+            fingerprints: sorted.iter().flat_map(|(print, _)| print.to_le_bytes()).collect(),
+            branches: tree.branches.iter().map(leaves).collect(),
+        }
+    }
+
+    /// How many records it knows of.
+    pub fn count(&self) -> usize {
+        self.fingerprints.len() / size_of::<u64>()
+    }
+
+    /// Replaces the leaves of `tree` by those that it describes, and returns the live rows that
+    /// these lack. If it is too stale or proves wrong, the tree keeps its leaves.
+    pub fn follow(
+        &self,
+        tree: &mut Tree,
+        records: &Records,
+        store: &mut BlobStore,
+    ) -> Result<Option<Vec<Row>>> {
+        let count = records.count();
+        let is_enough = |held: usize| count.saturating_sub(held) * LACKING_ONE_IN < count;
+        let mut rows = Rows::find(&self.fingerprints, records);
+        if !is_enough(rows.by_position.iter().filter(|&&row| row != NOBODY).count()) {
+            return Ok(None);
+        }
+        let totals = Totals { next: tree.totals.next, ..Totals::default() };
+        let mut new = Tree { branches: Arc::default(), totals, has_gaps: false, ..tree.clone() };
+        let (mut deltas, mut farthest) = (BTreeMap::new(), Vec::new());
+        for members in &self.branches {
+            let members = members.iter().filter_map(|lists| rows.take(lists, new.width()));
+            let members = Vec::from_iter(members);
+            let made: Vec<_> = members.par_iter().map(|one| one.leaf(&new, records)).collect();
+            let mut leaves = Vec::new();
+            for ((leaf, row), Members { delta, .. }) in made.into_iter().zip(members) {
+                let leaf = leaf.store(&mut new, store)?;
+                farthest.push((leaf.number, row));
+                deltas.extend((!delta.is_empty()).then_some((leaf.number, delta)));
+                leaves.push(leaf);
+            }
+            new.add_branch(&leaves, store)?;
+        }
+        let positions = (0..new.branches.len() as u32).flat_map(|branch| new.positions(branch));
+        let arrivals = positions.filter_map(|at| Some((at, deltas.remove(&new.leaf(at).number)?)));
+        new.merge(&Vec::from_iter(arrivals), records, store)?;
+
+        let is_right = is_enough(new.totals.primaries) && are_near(&new, &farthest, records);
+        match is_right {
+            true => *tree = new,
+            false => tree.totals.next = new.totals.next,
+        }
+        tree.drop_unused_blobs(store);
+        let is_lacking = |&row: &Row| records.is_live(row) && !rows.is_placed[row as usize];
+        Ok(is_right.then(|| (0..records.end()).filter(is_lacking).collect()))
+    }
+}
+
+/// The follower's rows.
+struct Rows {
+    /// The live row that has each fingerprint, or [`NOBODY`]. No row has two.
+    by_position: Vec<Row>,
+    /// Whether each row's primary copy has been given to a leaf.
+    is_placed: Vec<bool>,
+}
+
+impl Rows {
+    fn find(fingerprints: &[u8], records: &Records) -> Rows {
+        let fingerprints = fingerprints.as_chunks().0;
+        let mut by_position = vec![NOBODY; fingerprints.len()];
+        for (wanted, row) in records.fingerprints() {
+            let found = fingerprints.binary_search_by_key(&wanted, |&it| u64::from_le_bytes(it));
+            found.into_iter().for_each(|position| by_position[position] = row);
+        }
+        Rows { by_position, is_placed: vec![false; records.end() as usize] }
+    }
+
+    fn among(&self, positions: &[u8]) -> Vec<Row> {
+        let row = |&at: &[u8; 4]| self.by_position.get(u32::from_le_bytes(at) as usize).copied();
+        positions.as_chunks().0.iter().filter_map(row).filter(|&row| row != NOBODY).collect()
+    }
+
+    /// A leaf's members, unless it is too large or has no primary copy to be centred on.
+    fn take(&mut self, [base, delta]: &[List<'_>; 2], width: usize) -> Option<Members> {
+        (base.len() + delta.len() <= piece_len(width)).then_some(())?;
+        let primaries = self.place(base);
+        primaries.first()?;
+        let entries = |primaries: Vec<Row>, spilled: Vec<Row>| {
+            let of = |is_primary| move |row| Entry { row, is_primary };
+            Vec::from_iter(
+                primaries.into_iter().map(of(true)).chain(spilled.into_iter().map(of(false))),
+            )
+        };
+        let delta = entries(self.place(delta), self.among(&delta.spilled));
+        let entries = entries(primaries, self.among(&base.spilled));
+        // Each member that is missing would shift all the later blocks.
+        let order = if entries.len() == base.len() { Order::AsGiven } else { Order::Arranged };
+        Some(Members { base: entries, order, delta })
+    }
+
+    /// Those of a list's primary copies that no other has had.
+    fn place(&mut self, list: &List<'_>) -> Vec<Row> {
+        let mut rows = self.among(&list.primaries);
+        rows.retain(|&row| !replace(&mut self.is_placed[row as usize], true));
+        rows
+    }
+}
+
+/// What goes into one leaf.
+struct Members {
+    /// It starts with a primary copy.
+    base: Vec<Entry>,
+    order: Order,
+    delta: Vec<Entry>,
+}
+
+impl Members {
+    /// The leaf with its base alone, and its farthest member.
+    fn leaf(&self, tree: &Tree, records: &Records) -> (NewLeaf, Row) {
+        let batch = Batch::decode(&self.base, records);
+        let mut leaf = batch.leaf(&tree.space, &Vec::from_iter(0..self.base.len()), self.order);
+        leaf.centroid.shape.radius = Shape::NO_RADIUS;
+        let mut middle = vec![0.0; tree.width()];
+        leaf.centroid.decode(&mut middle);
+        let primaries = self.base.iter().zip(batch.points.iter()).filter(|it| it.0.is_primary);
+        let distance = |point| dense::squared_distance(Isa::best(), point, &middle).to_bits();
+        let farthest = primaries.max_by_key(|(_, point)| distance(point));
+        (leaf, farthest.expect("it has a primary copy").0.row)
+    }
+}
+
+/// Whether searches for the `farthest` members of leaves, given by number, would look there.
+fn are_near(tree: &Tree, farthest: &[(u32, Row)], records: &Records) -> bool {
+    let fails = |router: &mut Router, &(number, row): &(u32, Row)| {
+        let point = Points::of_rows(records, &[row]);
+        let nearest = router.nearest(&tree.branches, point.get(0), NEAREST_LEAVES);
+        usize::from(nearest.iter().all(|probe| tree.leaf(probe.position).number != number))
+    };
+    let checked = farthest.par_iter().step_by(CHECKED_ONE_IN);
+    let failures: usize = checked.map_init(Router::default, fails).sum();
+    failures * FAILING_ONE_IN * CHECKED_ONE_IN <= farthest.len()
+}

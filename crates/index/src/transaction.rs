@@ -27,13 +27,31 @@ pub struct Transaction<'a> {
     load: Load,
     last: &'a mut Snapshot,
     has_failed: bool,
+    /// What its inserts and new anchors count as.
+    adding: Purpose,
 }
 
 impl<'a> Transaction<'a> {
     pub(crate) fn new(store: &'a mut BlobStore, last: &'a mut Snapshot) -> Transaction<'a> {
         let (draft, search_index) = (Draft::new(last.records.clone()), last.search_index.clone());
-        let (searchable_end, load) = (last.records.end(), Load::default());
-        Transaction { store, draft, search_index, searchable_end, load, last, has_failed: false }
+        let searchable_end = last.records.end();
+        let (load, adding) = (Load::default(), Purpose::Growing);
+        Transaction {
+            store,
+            draft,
+            search_index,
+            searchable_end,
+            load,
+            last,
+            has_failed: false,
+            adding,
+        }
+    }
+
+    /// Lets later inserts use the reserve on a full disk, for a removal that can't be committed
+    /// without them. They leave what compaction needs.
+    pub fn allow_reserve(&mut self) {
+        self.adding = Purpose::Shrinking;
     }
 
     /// Runs a step that leaves the draft half changed if the disk fails.
@@ -46,7 +64,7 @@ impl<'a> Transaction<'a> {
 
     /// Adds or replaces an anchor.
     pub fn add_anchor(&mut self, id: AnchorId, anchor: &[u8]) -> Result<()> {
-        self.store.set_purpose(Purpose::Growing);
+        self.store.set_purpose(self.adding);
         self.attempt(|this| this.draft.set_anchor(id, Some(anchor), this.store))
     }
 
@@ -60,7 +78,7 @@ impl<'a> Transaction<'a> {
     pub fn insert(&mut self, cell: Cell, record: Record<'_>) -> Result<()> {
         check_text(record.id, record.payload)?;
         self.anchors().check(record.code).map_err(|error| invalid(record.id, error))?;
-        self.store.set_purpose(Purpose::Growing);
+        self.store.set_purpose(self.adding);
         self.attempt(|this| this.draft.insert(cell, record, this.store))
     }
 

@@ -59,6 +59,7 @@ pub struct Part {
     pub(crate) from: Option<u64>,
     pub(crate) content: Content,
     pub(crate) leaf_hint: Option<Bytes>,
+    pub(crate) may_use_reserve: bool,
     is_last: bool,
     receipts: Vec<Receipt>,
 }
@@ -81,6 +82,11 @@ impl Part {
     /// Whether installing it finishes the step.
     pub fn is_last(&self) -> bool {
         self.is_last
+    }
+
+    /// Lets its inserts use the index's reserve on a full disk, as its removals do.
+    pub fn allow_reserve(&mut self) {
+        self.may_use_reserve = true;
     }
 
     /// Whether installing it takes any record or capture out of the search.
@@ -164,9 +170,17 @@ impl Download {
             Progress::Planned(batches) => batches.hand_out(),
             Progress::Begun { .. } => pack.map_or(Content::Nothing, Content::Pack),
         };
-        let (step, staging, leaf_hint) =
-            (self.step.clone(), self.staging.clone(), source.leaf_hint());
-        Ok(Part { step, staging, from: self.from, content, leaf_hint, is_last, receipts })
+        let (step, staging) = (self.step.clone(), self.staging.clone());
+        Ok(Part {
+            step,
+            staging,
+            from: self.from,
+            content,
+            leaf_hint: source.leaf_hint(),
+            may_use_reserve: false,
+            is_last,
+            receipts,
+        })
     }
 
     /// Fetches the records of the next part, and says whether it is the last.

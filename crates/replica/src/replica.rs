@@ -172,6 +172,9 @@ impl Replica {
             (None, None) => Load::First,
             (None, Some(_)) => Load::FirstWithHint,
         });
+        if part.may_use_reserve {
+            change.allow_reserve();
+        }
         match &part.content {
             Content::Nothing | Content::Upkeep(_) => {}
             Content::Pack(bytes) => {

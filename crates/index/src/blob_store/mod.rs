@@ -125,7 +125,8 @@ pub(crate) enum Purpose {
     /// Removal, repair or compaction: all of it.
     #[default]
     Essential,
-    /// Rewriting blobs smaller: all but what compaction then needs to free the old ones.
+    /// Rewriting blobs smaller, or adding what a removal waits behind: all but what compaction then
+    /// needs to free the old ones.
     Shrinking,
     /// Adding data: none.
     Growing,

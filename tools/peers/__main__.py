@@ -6,16 +6,14 @@ sets come from `python -m tools.embeddings`, as DATA/text, DATA/text-e5 and DATA
 
 import argparse
 import json
-import multiprocessing
 import os
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from . import report
 from .cache import folder_of
 from .datasets import SIZES, Dataset
 from .engines import peers
-from .measure import Bench, compare
+from .measure import Bench, compare, in_new_process
 from .tablet import Cellsync
 
 
@@ -47,11 +45,11 @@ def main() -> None:
 
     ours, rivals = Cellsync(args.binary.resolve()), [known[key] for key in args.peers]
     for dataset in datasets:
+        ours.prepare(dataset, args.threads)
         if not args.reuse_tablet:
             folder_of(ours, dataset).with_suffix(".built").unlink(missing_ok=True)
         bench, kinds = Bench(dataset, args.core, args.threads), args.kinds or dataset.kinds()
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
-            result = fresh.submit(compare, ours, rivals, bench, kinds).result()
+        result = in_new_process(compare, ours, rivals, bench, kinds)
         (dataset.folder / "result.json").write_text(json.dumps(result))
         print(report.markdown(dataset.name, result), flush=True)
 

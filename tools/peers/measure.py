@@ -5,19 +5,21 @@ import math
 import multiprocessing
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from importlib import import_module
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from .cache import build_seconds, folder_of, log
 from .datasets import HELD_OUT, Dataset, Floats, K, recall
 from .engines import Engine, Peer, Setting
+
+Result = TypeVar("Result")
 
 TARGET_RECALL = 0.97
 MOST_EFFORT = 4096
@@ -43,6 +45,11 @@ def pinned(core: int) -> Iterator[None]:
         yield
     finally:
         os.sched_setaffinity(0, before)
+
+
+def in_new_process(work: Callable[..., Result], *arguments: object) -> Result:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
+        return fresh.submit(work, *arguments).result()
 
 
 def time_queries(engine: Engine, setting: Setting, queries: Floats) -> tuple[Floats, Any]:
@@ -138,15 +145,16 @@ def footprint(engine: Engine, dataset: Dataset) -> dict[str, float]:
 
 def costs_of(engine: Engine, bench: Bench) -> dict[str, float]:
     """What the engine takes to build, store and open. It is built if it isn't cached."""
-    built = build_seconds(engine, bench.dataset, bench.threads)
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
-        return {"build_s": built, **fresh.submit(footprint, engine, bench.dataset).result()}
+    # Building has a process of its own too, so that none of its threads lives on.
+    built = in_new_process(build_seconds, engine, bench.dataset, bench.threads)
+    return {"build_s": built, **in_new_process(footprint, engine, bench.dataset)}
 
 
 def time_kind(ours: Engine, rivals: list[Peer], bench: Bench, kind: str) -> list[dict[str, Any]]:
     """Our timings, then each peer's at `TARGET_RECALL` and at our own recall."""
     queries, right = bench.dataset.queries(kind), bench.dataset.right_answers(kind)
-    our_recall = recall(time_queries(ours, DEFAULTS, queries)[1], right)
+    with pinned(bench.core):
+        our_recall = recall(time_queries(ours, DEFAULTS, queries)[1], right)
     runs: list[tuple[Engine, Setting, dict[str, Any]]] = [
         (ours, DEFAULTS, {"goal": "ours", "target": our_recall, "setting": "defaults"})
     ]
@@ -178,8 +186,10 @@ def time_kind(ours: Engine, rivals: list[Peer], bench: Bench, kind: str) -> list
 
 def compare(ours: Engine, rivals: list[Peer], bench: Bench, kinds: list[str]) -> dict[str, Any]:
     """Every engine's costs, and its timings on each kind of query."""
-    costs = {}
-    for engine in [ours, *rivals]:
-        costs[engine.name] = costs_of(engine, bench)
-        engine.open(folder_of(engine, bench.dataset))
+    costs = {engine.name: costs_of(engine, bench) for engine in [ours, *rivals]}
+    # cellsync starts helpers for the cores that it finds, so it must never find more than one.
+    with pinned(bench.core):
+        ours.open(folder_of(ours, bench.dataset))
+    for peer in rivals:
+        peer.open(folder_of(peer, bench.dataset))
     return {"costs": costs, "kinds": {kind: time_kind(ours, rivals, bench, kind) for kind in kinds}}

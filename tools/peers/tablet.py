@@ -1,4 +1,4 @@
-"""cellsync as a user gets it: imported into a real cloud, synced to a tablet, on its defaults."""
+"""cellsync as a user gets it: imported into a real cloud, seeded on a tablet, on its defaults."""
 
 import os
 import secrets
@@ -11,8 +11,11 @@ from typing import Any
 
 import numpy as np
 
-from .datasets import Floats, K, Rows
+from .cache import log
+from .datasets import Dataset, Floats, K, Rows
 from .engines import Engine, Setting
+
+BUNDLE, TOKEN = "cellsync.bundle", "cellsync.token"
 
 
 class Cellsync(Engine):
@@ -22,10 +25,12 @@ class Cellsync(Engine):
     def __init__(self, binary: Path) -> None:
         self.binary = binary
 
-    def build(self, base: Floats, folder: Path, threads: int) -> None:
-        """Import, first download over loopback, and the tablet's maintenance until it is idle."""
-        import cellsync
-
+    def prepare(self, dataset: Dataset, threads: int) -> None:
+        """Import the set into a real cloud, once, and keep the bundle that seeds its tablets."""
+        bundle, token = (dataset.folder / name for name in (BUNDLE, TOKEN))
+        if bundle.exists():
+            return
+        log(f"{dataset.name}: importing it into a cloud")
         env = os.environ | {
             "CELLSYNC_ADMIN_KEY": secrets.token_hex(),
             "RAYON_NUM_THREADS": str(threads),
@@ -34,32 +39,33 @@ class Cellsync(Engine):
         def run(*arguments: str | Path) -> str:
             return subprocess.check_output([self.binary, *arguments], env=env, text=True).strip()
 
+        dataset.folder.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory() as scratch:
             vectors = Path(scratch, "base.npy")
-            np.save(vectors, base)
+            np.save(vectors, dataset.base())
             command = [str(self.binary), "cluster", "--dir", scratch, "--nodes", "1"]
             with subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True) as cloud:
                 try:
                     assert cloud.stdout is not None
-                    url = env["CELLSYNC_URL"] = cloud.stdout.readline().strip()
+                    env["CELLSYNC_URL"] = cloud.stdout.readline().strip()
                     run("import", "--region", "bench", vectors)
-                    vectors.unlink()
-                    token = run("enroll", "tablet", "--region", "bench")
-                    with cellsync.Device.open(
-                        folder, cloud=url, token=token, auto_sync=False
-                    ) as device:
-                        device.sync(timeout_s=3600)
-                        while device.status().busy:
-                            time.sleep(0.05)
+                    token.write_text(run("enroll", "tablet", "--region", "bench"))
+                    run("bundle", "--region", "bench", bundle)
                 finally:
                     cloud.terminate()
-        (folder / "token").write_text(token)
 
-    def open(self, folder: Path) -> None:
+    def build(self, base: Floats, folder: Path, threads: int) -> None:
+        """Seed a tablet from the bundle, and wait until its upkeep has finished."""
+        self.open(folder, seed=folder.with_name(BUNDLE))
+        with self.device:
+            while self.device.status().busy:
+                time.sleep(0.05)
+
+    def open(self, folder: Path, seed: Path | None = None) -> None:
         import cellsync
 
-        token = (folder / "token").read_text()
-        self.device = cellsync.Device.open(folder, token=token, auto_sync=False)
+        token = folder.with_name(TOKEN).read_text()
+        self.device = cellsync.Device.open(folder, token=token, seed=seed, auto_sync=False)
 
     def searcher(self, setting: Setting) -> Callable[[Floats], Any]:
         search = self.device.search

@@ -19,25 +19,25 @@ use tokio::runtime::{Builder, Runtime};
 /// How long requests under way get to finish at a shutdown.
 const GRACE: Duration = Duration::from_secs(3);
 /// Any more connections than this share threads.
-const MAX_LANES: usize = 16;
+const MAX_THREADS: usize = 16;
 
-/// Serves plain HTTP until `shutdown` resolves and the requests under way have had their grace.
+/// Serves plain HTTP until `shutdown` resolves and the requests under way have ended or timed out.
 pub async fn serve(
     mut listener: TcpListener,
     router: Router,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let (mut lanes, graceful) = (Lanes(vec![lane()?]), GracefulShutdown::new());
+    let (mut runtimes, graceful) = (Runtimes(vec![new_runtime()?]), GracefulShutdown::new());
     let mut shutdown = pin!(shutdown);
     loop {
         let stream = tokio::select! {
-            // This `accept` waits out errors, such as a want of file descriptors.
+            // This `accept` waits out errors, such as a lack of file descriptors.
             (stream, _) = Listener::accept(&mut listener) => stream.into_std(),
             () = &mut shutdown => break,
         };
         let (router, watcher) = (router.clone(), graceful.watcher());
-        lanes.emptiest().spawn(async move {
-            if let Err(error) = converse(stream, router, watcher).await {
+        runtimes.least_busy().spawn(async move {
+            if let Err(error) = serve_connection(stream, router, watcher).await {
                 tracing::debug!(%error, "a connection failed");
             }
         });
@@ -47,7 +47,7 @@ pub async fn serve(
     Ok(())
 }
 
-async fn converse(
+async fn serve_connection(
     stream: io::Result<std::net::TcpStream>,
     router: Router,
     watcher: Watcher,
@@ -60,23 +60,23 @@ async fn converse(
 }
 
 /// Runtimes of one thread each, started as they are needed. There is always one.
-struct Lanes(Vec<Runtime>);
+struct Runtimes(Vec<Runtime>);
 
-fn lane() -> io::Result<Runtime> {
+fn new_runtime() -> io::Result<Runtime> {
     Builder::new_multi_thread().worker_threads(1).thread_name("cellsync-http").enable_all().build()
 }
 
-impl Lanes {
-    fn emptiest(&mut self) -> &Runtime {
-        let connections = |lane: &&Runtime| lane.metrics().num_alive_tasks();
-        if self.0.len() < MAX_LANES && self.0.iter().all(|lane| connections(&lane) > 0) {
-            self.0.extend(lane().ok());
+impl Runtimes {
+    fn least_busy(&mut self) -> &Runtime {
+        let connections = |runtime: &&Runtime| runtime.metrics().num_alive_tasks();
+        if self.0.len() < MAX_THREADS && self.0.iter().all(|runtime| connections(&runtime) > 0) {
+            self.0.extend(new_runtime().ok());
         }
-        self.0.iter().min_by_key(connections).expect("there is always a lane")
+        self.0.iter().min_by_key(connections).expect("there is always one")
     }
 }
 
-impl Drop for Lanes {
+impl Drop for Runtimes {
     fn drop(&mut self) {
         self.0.drain(..).for_each(Runtime::shutdown_background);
     }

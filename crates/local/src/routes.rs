@@ -23,14 +23,15 @@ use tokio::sync::Semaphore;
 
 use cellsync_server::{
     ApiError, HitView, Json, Key, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Payload, SearchRequest, Vector,
-    check_count, discard, parse, parse_optional, read_body, refuse_query, search_response,
+    check_count, check_query, discard, parse, parse_optional, read_body, search_response,
     with_json_errors,
 };
 
-/// Adds and deletes under way share this many bytes of bodies. Any more wait their turn, unread.
+/// The most bytes that the bodies of all adds and deletes under way may take. Others wait, unread.
 const WRITE_BYTES: u32 = MAX_BODY_BYTES as u32;
-/// Each also takes a thread, so it is charged this much at least.
+/// The least that a write counts for, which limits the number of threads that writes take.
 const LEAST_WRITE_BYTES: u32 = WRITE_BYTES / 64;
+/// What a write with no `Content-Length` counts for.
 const UNDECLARED_WRITE_BYTES: u32 = WRITE_BYTES / 4;
 const MAX_SYNC_BYTES: usize = 1 << 10;
 const DEFAULT_SYNC_TIMEOUT_S: f64 = 60.0;
@@ -59,7 +60,8 @@ pub fn device_router(device: Arc<Device>, key: Key) -> Router {
     with_json_errors(routes).with_state(Arc::new(Local { device, key, writes }))
 }
 
-/// A request that carried the key, and no query. As an extractor it costs a search less than middleware would.
+/// A request that carried the key, and no query parameter. It is an extractor because middleware
+/// would add more to a search's time.
 struct Allowed(Arc<Local>, Request);
 
 impl FromRequest<Arc<Local>> for Allowed {
@@ -67,7 +69,7 @@ impl FromRequest<Arc<Local>> for Allowed {
 
     async fn from_request(request: Request, local: &Arc<Local>) -> Result<Self, ApiError> {
         if let Err(error) =
-            local.key.check(request.headers()).and_then(|()| refuse_query(request.uri()))
+            local.key.check(request.headers()).and_then(|()| check_query(request.uri(), ""))
         {
             discard(request.into_body()).await;
             return Err(error);

@@ -3,12 +3,11 @@
 use axum::extract::FromRequestParts;
 use axum::http::Uri;
 use axum::http::request::Parts;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::ApiError;
 
-/// A request's query parameters, with JSON errors. Give `T` serde's `deny_unknown_fields`.
+/// A request's query parameters, with JSON errors.
 #[derive(Clone, Debug)]
 pub struct Query<T>(pub T);
 
@@ -20,12 +19,13 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// Refuses any query parameter, for a route that has none.
-pub fn refuse_query(uri: &Uri) -> Result<(), ApiError> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct NoParameters {}
-
-    axum::extract::Query::<NoParameters>::try_from_uri(uri)?;
-    Ok(())
+/// Refuses any query parameter but those in `known`, whose names are joined by `&`.
+pub fn check_query(uri: &Uri, known: &str) -> Result<(), ApiError> {
+    let given = axum::extract::Query::<Vec<(String, String)>>::try_from_uri(uri)?.0;
+    let is_known = |name: &str| known.split_terminator('&').any(|known| known == name);
+    let Some((unknown, _)) = given.iter().find(|(name, _)| !is_known(name)) else { return Ok(()) };
+    let takes = if known.is_empty() { "none".into() } else { known.replace('&', ", ") };
+    Err(ApiError::invalid(format!(
+        "unknown query parameter `{unknown:.64}`: this call takes {takes}"
+    )))
 }

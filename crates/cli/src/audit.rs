@@ -25,13 +25,19 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let (cloud, mut after) = (self.cloud.client()?, self.after);
+        let mut is_empty = true;
         loop {
             let mut page = ask(cloud.audit(after.as_deref())).await?;
             if page.entries.is_empty() {
+                // A deleted region has entries too, so an unknown name can't be refused.
+                if let Some(region) = self.region.filter(|_| is_empty) {
+                    note(format_args!("no entry names the region {region}"));
+                }
                 note(format_args!("next cursor: {}", page.next));
                 return Ok(());
             }
             page.entries.retain(|entry| self.region.is_none() || entry.region == self.region);
+            is_empty &= page.entries.is_empty();
             if self.json {
                 page.entries.iter().try_for_each(|entry| print(serde_json::to_string(entry)?))?;
             } else if !page.entries.is_empty() {

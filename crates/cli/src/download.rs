@@ -24,10 +24,10 @@ pub struct Bundle {
 
 impl Bundle {
     pub async fn run(self) -> Result<()> {
-        let mut draft = Draft::beside(&self.out)?;
-        interruptible(async { Ok(self.cloud.client()?.bundle(&self.region, &mut draft).await?) })
+        let mut file = PendingFile::beside(&self.out)?;
+        interruptible(async { Ok(self.cloud.client()?.bundle(&self.region, &mut file).await?) })
             .await?;
-        draft.finish(&self.out)
+        file.finish(&self.out)
     }
 }
 
@@ -52,21 +52,20 @@ impl Export {
             return crate::device::export(dir, &self.out).await;
         }
         let region = self.region.expect("one of the two sources is required");
-        let mut draft = Draft::beside(&self.out)?;
-        interruptible(async { Ok(self.cloud.client()?.export(&region, &mut draft).await?) })
-            .await?;
-        draft.finish(&self.out)
+        let mut file = PendingFile::beside(&self.out)?;
+        interruptible(async { Ok(self.cloud.client()?.export(&region, &mut file).await?) }).await?;
+        file.finish(&self.out)
     }
 }
 
 /// A file that is removed unless it is finished.
-struct Draft {
+struct PendingFile {
     file: BufWriter<NamedTempFile>,
     progress: Progress,
 }
 
-impl Draft {
-    fn beside(out: &Path) -> Result<Draft> {
+impl PendingFile {
+    fn beside(out: &Path) -> Result<PendingFile> {
         let create = || {
             // The rename at the end would replace a device or a pipe, not write to it.
             ensure!(out.is_file() || !out.exists(), "it is not a regular file");
@@ -74,7 +73,7 @@ impl Draft {
         };
         let file = create().with_context(|| format!("cannot write {}", out.display()))?;
         let progress = Progress::counting("downloading", "bytes", None);
-        Ok(Draft { file: BufWriter::with_capacity(1 << 20, file), progress })
+        Ok(PendingFile { file: BufWriter::with_capacity(1 << 20, file), progress })
     }
 
     fn finish(self, out: &Path) -> Result<()> {
@@ -93,7 +92,7 @@ fn folder_of(file: &Path) -> io::Result<PathBuf> {
     Ok(std::path::absolute(file)?.with_file_name(""))
 }
 
-impl Write for Draft {
+impl Write for PendingFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write(bytes).inspect(|&written| self.progress.advance(written as u64))
     }

@@ -143,35 +143,35 @@ impl Args {
             let mut point = vec![0.0; space.width()];
             space.project(&row.vector, &mut point).map(|()| point)
         };
-        let mut judges = Vec::new();
+        let mut searches = Vec::new();
         for (query, hits) in queries.iter().zip(answers) {
             let ids = hits.iter().map(|hit| hit.id.as_str()).collect();
-            judges.push(Judge { query: point(query)?, ids, nearest: Vec::new() });
+            searches.push(ExactSearch { query: point(query)?, ids, nearest: Vec::new() });
         }
         let mut input = input.rows()?.peekable();
         while input.peek().is_some() {
             let block = input.by_ref().take(BLOCK_ROWS).collect::<Result<Vec<_>>>()?;
             let points = block.par_iter().map(point).collect::<Result<Vec<_>, _>>()?;
-            judges.par_iter_mut().for_each(|judge| {
+            searches.par_iter_mut().for_each(|search| {
                 for (row, point) in block.iter().zip(&points) {
-                    judge.offer(&row.id, space.distance(&judge.query, point), self.k.into());
+                    search.offer(&row.id, space.distance(&search.query, point), self.k.into());
                 }
             });
             progress.advance(block.len() as u64);
         }
-        let truths = judges.iter().flat_map(|judge| &judge.nearest);
+        let truths = searches.iter().flat_map(|search| &search.nearest);
         Ok(truths.clone().filter(|(_, found)| *found).count() as f64 / truths.count() as f64)
     }
 }
 
 /// Keeps one query's true nearest rows, and whether the tablet found each.
-struct Judge<'a> {
+struct ExactSearch<'a> {
     query: Vec<f32>,
     ids: Vec<&'a str>,
     nearest: Vec<(f32, bool)>,
 }
 
-impl Judge<'_> {
+impl ExactSearch<'_> {
     fn offer(&mut self, id: &str, distance: f32, k: usize) {
         const TIE: f32 = 1e-6;
         let slack = TIE * distance.abs();
@@ -212,7 +212,7 @@ impl Report {
             ],
             [
                 "search".into(),
-                format!("p50 {:.0} us, p99 {:.0} us, on one core here", self.p50_us, self.p99_us),
+                format!("p50 {:.0} us, p99 {:.0} us, on this machine", self.p50_us, self.p99_us),
             ],
             ["disk".into(), size(self.disk_bytes)],
             [

@@ -8,7 +8,7 @@ use cellsync_cloud::api::{self, Changes};
 
 use crate::connect::{Connection, ask};
 use crate::console::{note, print, print_json, waiting};
-use crate::process::read_file;
+use crate::input::JsonValues;
 
 const FEED_PAGE: usize = 1000;
 
@@ -97,11 +97,8 @@ pub struct Patch {
 
 impl Patch {
     pub async fn run(self) -> Result<()> {
-        let text = read_file(&self.file)?;
-        let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
-        let patch: Vec<api::Patch> = serde_json::Deserializer::from_slice(text)
-            .into_iter()
-            .collect::<Result<_, _>>()
+        let patch: Vec<api::Patch> = JsonValues::open(&self.file)
+            .and_then(|file| file.read()?.collect())
             .with_context(|| format!("cannot read {}", self.file.display()))?;
         anyhow::ensure!(!patch.is_empty(), "{} has no patches", self.file.display());
         let (count, changes) = (patch.len(), Changes { patch, ..Changes::default() });

@@ -61,7 +61,9 @@ impl Verify {
 }
 
 fn is_store(place: &str) -> bool {
-    place.contains("://") || Path::new(place).join("control").is_dir()
+    // A backup that was interrupted early has only its marker.
+    let has = |name| Path::new(place).join(name).exists();
+    place.contains("://") || has("control") || has("unfinished-backup")
 }
 
 #[derive(clap::Args)]

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::io::{BufWriter, Read, Write};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_server::{Vector, parse};
-use serde::de::{self, IgnoredAny, SeqAccess, Visitor};
+use serde::de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
@@ -49,9 +50,31 @@ impl Source for Jsonl {
     }
 }
 
+/// A file with one JSON value on each line and no vectors, such as payloads or patches.
+pub struct JsonValues(Text);
+
+impl JsonValues {
+    pub fn open(path: &Path) -> Result<JsonValues> {
+        Ok(JsonValues(as_lines(Text::open(path)?, b"{")?))
+    }
+
+    pub fn read<T: DeserializeOwned + 'static>(&self) -> Result<Stream<'static, T>> {
+        Ok(Box::new(self.0.lines()?.map(|line| {
+            let (origin, line) = line?;
+            let value =
+                serde_json::from_str(&line).or_else(|_| serde_json::from_str(&with_nulls(&line)));
+            value.map_err(|error| {
+                let advice =
+                    if error.is_data() { "" } else { ": each line must be one JSON value" };
+                within_line(error).context(format!("{origin}{advice}"))
+            })
+        })))
+    }
+}
+
 /// The text itself, unless it is one list of rows that start with one of `openers`. Then it is a
 /// temporary copy with each on a line.
-pub fn as_lines(text: Text, openers: &[u8]) -> Result<Text> {
+fn as_lines(text: Text, openers: &[u8]) -> Result<Text> {
     struct Copier(BufWriter<File>);
 
     impl<'de> Visitor<'de> for Copier {
@@ -103,7 +126,7 @@ fn parse_line(line: &str, fields: &Fields) -> Result<Parsed> {
 }
 
 /// Python writes a missing number as `NaN`, which is not JSON. It becomes null, as in Parquet.
-pub fn with_nulls(line: &str) -> String {
+fn with_nulls(line: &str) -> String {
     let mut line = line.to_owned();
     for _ in 0..MOST_NON_FINITE {
         let Err(error) = serde_json::from_str::<IgnoredAny>(&line) else { break };

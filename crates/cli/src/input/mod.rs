@@ -30,6 +30,7 @@ use serde_json::value::RawValue;
 use fields::{Fields, Object};
 use format::Format;
 use ids::Ids;
+pub use jsonl::JsonValues;
 use text::Text;
 
 /// How to read a file of vectors.
@@ -137,7 +138,7 @@ pub struct Input {
     source: Box<dyn Source>,
     fields: Fields,
     ids: Option<Ids>,
-    payloads: Option<Text>,
+    payloads: Option<JsonValues>,
     first_id: u64,
 }
 
@@ -147,10 +148,8 @@ impl Input {
         let fields = fields.clone().with_implied_ids(ids.is_none() && first_id.is_none());
         let beside = |path: &Path| format!("cannot read {}", path.display());
         let ids = ids.as_deref().map(|path| Ids::open(path).with_context(|| beside(path)));
-        let payloads = payloads.as_deref().map(|path| {
-            let text = Text::open(path).with_context(|| beside(path))?;
-            jsonl::as_lines(text, b"{").with_context(|| beside(path))
-        });
+        let payloads =
+            payloads.as_deref().map(|path| JsonValues::open(path).with_context(|| beside(path)));
         Ok(Input {
             source: format::open(path, *format, &fields)?,
             fields,
@@ -171,7 +170,7 @@ impl Input {
             input: self,
             entries: self.source.entries(&self.fields)?,
             ids: self.ids.as_ref().map(Ids::read).transpose()?,
-            payloads: self.payloads.as_ref().map(read_payloads).transpose()?,
+            payloads: self.payloads.as_ref().map(JsonValues::read).transpose()?,
             unseen_fields: self.fields.named_for_payload().cloned().collect(),
             is_numbered: None,
             number: 0,
@@ -180,23 +179,12 @@ impl Input {
     }
 }
 
-fn read_payloads(text: &Text) -> Result<Stream<'_, String>> {
-    Ok(Box::new(text.lines()?.map(|line| {
-        let (origin, line) = line?;
-        let payload = serde_json::from_str::<Payload>(&line)
-            .or_else(|_| serde_json::from_str(&jsonl::with_nulls(&line)))
-            .map_err(text::within_line);
-        let advice = || format!("{origin}: each line must be one JSON value");
-        Ok(payload.with_context(advice)?.0)
-    })))
-}
-
 /// One pass over an [`Input`].
 struct Reading<'a> {
     input: &'a Input,
     entries: Stream<'a, Entry>,
     ids: Option<Stream<'a, String>>,
-    payloads: Option<Stream<'a, String>>,
+    payloads: Option<Stream<'a, Payload>>,
     /// Those of `--payload-fields` that no row has had yet.
     unseen_fields: BTreeSet<String>,
     /// Whether the first row had no id. Either all have one or none.
@@ -227,7 +215,7 @@ impl Reading<'_> {
         if let Some(payloads) = &mut self.payloads {
             ensure!(payload.is_empty(), "it has a payload of its own, so --payloads can't apply");
             let next = payloads.next().context("--payloads has too few lines")?;
-            payload = next.context("--payloads")?;
+            payload = next.context("--payloads")?.0;
         }
         if *self.is_numbered.get_or_insert(id.is_none()) != id.is_none() {
             bail!("some rows have an id and others don't");
@@ -245,15 +233,19 @@ impl Reading<'_> {
             ensure!(rows == count, "it is damaged: it should have {count} rows, but has {rows}");
         }
         ensure!(rows > 0, "it has no rows");
-        for (option, rest) in [("--ids", &mut self.ids), ("--payloads", &mut self.payloads)] {
-            if rest.as_mut().and_then(Iterator::next).transpose().context(option)?.is_some() {
-                bail!("{option} has more lines than the {rows} vectors");
-            }
-        }
+        check_ended("--ids", &mut self.ids, rows)?;
+        check_ended("--payloads", &mut self.payloads, rows)?;
         // A mistyped name must not leave every payload short of a field.
         match self.unseen_fields.first() {
             Some(name) => bail!("no row has the field {name:?}, which --payload-fields names"),
             None => Ok(()),
         }
     }
+}
+
+/// Checks that the file which `option` names, if any, has nothing after its first `rows` lines.
+fn check_ended<T>(option: &'static str, rest: &mut Option<Stream<'_, T>>, rows: u64) -> Result<()> {
+    let next = rest.as_mut().and_then(Iterator::next).transpose().context(option)?;
+    ensure!(next.is_none(), "{option} has more lines than the {rows} vectors");
+    Ok(())
 }

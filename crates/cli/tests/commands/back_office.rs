@@ -37,8 +37,12 @@ fn captures_are_promoted_patched_and_rolled_back_and_the_audit_says_by_whom() {
         "{\"id\": \"t/photo\", \"payload\": 1}\n{\"id\": \"absent\", \"payload\": 2}",
     );
     site.refuses("patch --region north bad.jsonl", &["absent"]);
-    site.write("good.jsonl", r#"{"id": "t/photo", "payload": {"kind": "fault"}}"#);
-    as_job("patch --region north good.jsonl");
+    site.write("short.jsonl", "\n{\"id\": \"t/photo\"}");
+    site.refuses("patch --region north short.jsonl", &["line 2", "payload"]);
+    // As PowerShell saves it: a JSON list, in UTF-16.
+    let patches = "\u{feff}[{\"id\": \"t/photo\",\r\n\"payload\": {\"kind\": \"fault\"}}]";
+    site.write("good.json", Vec::from_iter(patches.encode_utf16().flat_map(u16::to_le_bytes)));
+    as_job("patch --region north good.json");
     tablet.sync();
     assert_eq!(tablet.nearest(&photo)["payload"], json!({"kind": "fault"}));
     as_job(&format!("rollback --region north {}", promoted["version"]));
@@ -48,6 +52,8 @@ fn captures_are_promoted_patched_and_rolled_back_and_the_audit_says_by_whom() {
     let entries = json_lines(&site.run("audit --json --region north"));
     let by_job = entries.iter().filter(|entry| entry["key"] == "job").map(|entry| &entry["action"]);
     assert_eq!(Vec::from_iter(by_job), ["promote", "ack", "change", "rollback"]);
+    let misspelt = site.command("audit --region North").output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&misspelt).contains("no entry names the region North"));
 }
 
 #[test]
@@ -65,4 +71,12 @@ fn a_wiped_tablet_keeps_only_its_unconfirmed_captures_and_they_can_be_exported()
     site.run("export --device t rescued.jsonl");
     site.run("region north --delete");
     assert!(site.run("import --region north rescued.jsonl").contains("north has 1 "));
+}
+
+#[test]
+fn verify_names_a_backup_that_was_interrupted_before_its_first_copy() {
+    let site = Site::offline();
+    std::fs::create_dir(site.path("copy")).unwrap();
+    site.write("copy/unfinished-backup", "");
+    site.refuses("verify copy", &["backup", "interrupted"]);
 }

@@ -1,12 +1,9 @@
 """A small client of the cloud's admin API."""
 
 import base64
-import json
 import os
-import ssl
 import tempfile
 import time
-import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from datetime import datetime
@@ -15,26 +12,12 @@ from typing import IO, Any, Literal, NamedTuple
 from urllib.parse import quote, urlencode
 
 import numpy as np
-import urllib3
 from numpy.typing import ArrayLike, NDArray
 
 from ._convert import as_column, as_matrix, as_vector, to_json
-from .errors import CloudError, ConflictError, ForbiddenError, InvalidError, NotFoundError
+from ._http import Connection, save_stream
+from .errors import CloudError, InvalidError
 
-_ERRORS = {
-    400: InvalidError,
-    401: ForbiddenError,
-    403: ForbiddenError,
-    404: NotFoundError,
-    409: ConflictError,
-    413: InvalidError,
-}
-_TRANSIENT = (429, 502, 503, 504)
-_ATTEMPTS = 8
-_RUNNING = 202
-# A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
-_CHECKED_END = "cellsync-checked-end"
-_END_MARK = b"cellsync-end"
 _VERSION = "cellsync-version"
 _FRUITLESS_RESUMES = 4
 
@@ -100,24 +83,12 @@ class Cloud:
         ca = ca or os.environ.get("CELLSYNC_CA")
         if not url or not key:
             raise InvalidError("give url and key, or set CELLSYNC_URL and CELLSYNC_ADMIN_KEY")
-        self._urls = [one.strip().rstrip("/") for one in url.split(",")]
-        self._turn = 0
-        for one in self._urls:
-            # urllib3 would take a bare host for plain HTTP, and show the key to the network.
-            if not one.startswith(("https://", "http://")):
-                raise InvalidError(f"the URL {one!r} must start with https:// or http://")
-        self._headers = {"Authorization": f"Bearer {key.strip()}", "Prefer": "respond-async"}
-        self._http = urllib3.PoolManager(
-            maxsize=8,
-            retries=False,
-            timeout=urllib3.Timeout(connect=5, read=timeout_s),
-            ssl_context=ssl.create_default_context(cafile=ca) if ca else None,
-        )
+        self._http = Connection(url, key, ca, timeout_s)
 
     @property
     def url(self) -> str:
         """The URL that the next request goes to."""
-        return self._urls[self._turn % len(self._urls)]
+        return self._http.url
 
     def set_collection(
         self,
@@ -128,11 +99,11 @@ class Cloud:
         dtype: Literal["f32", "f16"] = "f32",
     ) -> None:
         """Fix the collection's settings, before the first write or enrolment."""
-        self._call("PUT", "collection", dim=dim, metric=metric, model=model, dtype=dtype)
+        self._http.call("PUT", "collection", dim=dim, metric=metric, model=model, dtype=dtype)
 
     def set_default_captures(self, captures: Literal["share", "hold"]) -> None:
         """Set what regions that are made from now on do with captures."""
-        self._call("PUT", "collection", captures=captures)
+        self._http.call("PUT", "collection", captures=captures)
 
     def set_region(
         self,
@@ -142,15 +113,17 @@ class Cloud:
         keep_captures: int | None = None,
     ) -> None:
         """Create a region, or change the settings that are given."""
-        self._call("PUT", _path("regions", region), captures=captures, keep_captures=keep_captures)
+        self._http.call(
+            "PUT", _path("regions", region), captures=captures, keep_captures=keep_captures
+        )
 
     def region(self, region: str) -> dict[str, Any]:
         """Its `version`, `epoch` and `count`, with every write confirmed so far."""
-        return self._call("GET", _path("regions", region))
+        return self._http.call("GET", _path("regions", region))
 
     def delete_region(self, region: str) -> None:
         """Delete a region that has no tablets, and no held captures that are not acknowledged."""
-        self._call("DELETE", _path("regions", region))
+        self._http.call("DELETE", _path("regions", region))
 
     def upsert(
         self,
@@ -183,14 +156,14 @@ class Cloud:
     def rollback(self, region: str, version: int) -> int:
         """Make a new version with the records of one of the last seven days, and return it."""
         path = _path("regions", region, "rollback")
-        return int(self._call("POST", path, version=version)["version"])
+        return int(self._http.call("POST", path, version=version)["version"])
 
     def delete(self, region: str, ids: str | Iterable[str]) -> int:
         """Delete up to 10,000 ids. Return the first version that lacks them."""
         return self._change(region, to_json({"delete": _strings(ids)}, "ids"))
 
     def record(self, region: str, id: str) -> Original:
-        record = self._call("GET", _path("regions", region, "records", id))
+        record = self._http.call("GET", _path("regions", region, "records", id))
         return Original(record["id"], np.array(record["vector"], np.float32), record["payload"])
 
     def search(
@@ -198,7 +171,7 @@ class Cloud:
     ) -> dict[str, Any]:
         """The answer of the HTTP API: `hits`, `versions`, `complete` and `took_us`."""
         path = _path("regions", region, "search")
-        return self._call("POST", path, vector=as_vector(query).tolist(), k=k, filter=filter)
+        return self._http.call("POST", path, vector=as_vector(query).tolist(), k=k, filter=filter)
 
     def captures(self, region: str, after: str | None = None, limit: int = 1000) -> Iterator[Page]:
         """Every confirmed add once and in order, a page at a time, until the present.
@@ -208,7 +181,7 @@ class Cloud:
         while True:
             cursor = {} if after is None else {"after": after}
             query = urlencode({"limit": limit, "encoding": "base64"} | cursor)
-            page = self._call("GET", f"{_path('regions', region, 'captures')}?{query}")
+            page = self._http.call("GET", f"{_path('regions', region, 'captures')}?{query}")
             if not page["captures"]:
                 return
             after = str(page["next"])
@@ -216,74 +189,74 @@ class Cloud:
 
     def promote(self, region: str, ids: str | Iterable[str]) -> Promoted:
         """Make records of up to 10,000 held captures, except those that were deleted meanwhile."""
-        answer = self._call("POST", _path("regions", region, "promote"), ids=_strings(ids))
+        answer = self._http.call("POST", _path("regions", region, "promote"), ids=_strings(ids))
         return Promoted(answer["version"], answer["promoted"], answer["skipped"])
 
     def ack(self, region: str, cursor: str) -> None:
         """Let the captures before a page's `next` expire, once they have passed their retention."""
-        self._call("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
+        self._http.call("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
 
     def export(self, region: str, file: str | os.PathLike[str]) -> None:
         """Write every record of a region as JSON Lines. The file is whole, or is not made."""
         with _whole_file(file) as out:
-            if not _save(self._open(_path("regions", region, "export")), out):
+            if not save_stream(self._http.stream(_path("regions", region, "export")), out):
                 raise CloudError("the export broke off")
 
     def bundle(self, region: str, file: str | os.PathLike[str]) -> None:
         """Write a file that seeds a tablet. A download that is cut goes on from there."""
         path = _path("regions", region, "bundle")
         with _whole_file(file) as out:
-            response, fruitless = self._open(path), 0
+            response, fruitless = self._http.stream(path), 0
             version = response.headers.get(_VERSION)
             while response.headers.get(_VERSION) == version:
                 before = out.tell()
-                if _save(response, out):
+                if save_stream(response, out):
                     return
                 fruitless = 0 if out.tell() > before else fruitless + 1
                 if version is None or fruitless > _FRUITLESS_RESUMES:
                     break
                 time.sleep(2**fruitless // 2)
-                response = self._open(f"{path}?version={version}&offset={out.tell()}")
+                response = self._http.stream(f"{path}?version={version}&offset={out.tell()}")
             response.close()
             raise CloudError("the bundle broke off")
 
     def enroll(self, name: str, regions: str | Iterable[str], *, replace: bool = False) -> str:
         """Return a device's token. It writes to its first region."""
         device = {"name": name, "regions": _strings(regions), "replace": replace}
-        return str(self._call("POST", "devices", devices=[device])["tokens"][0])
+        return str(self._http.call("POST", "devices", devices=[device])["tokens"][0])
 
     def reassign(self, name: str, regions: str | Iterable[str]) -> None:
-        self._call("PUT", _path("devices", name), regions=_strings(regions))
+        self._http.call("PUT", _path("devices", name), regions=_strings(regions))
 
     def revoke(self, name: str, *, wipe: bool = False) -> None:
         """End a device's token. With `wipe`, it also erases all but its unconfirmed captures."""
         if wipe:
             self.device(name)  # A 0.1.0 node fails this, where it would ignore `wipe`.
-        answer = self._call("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
+        answer = self._http.call("DELETE", _path("devices", name) + ("?wipe=true" if wipe else ""))
         if wipe and not answer.get("wipe"):
             raise CloudError("a node that runs 0.1.0 only revoked it: upgrade that, and wipe again")
 
     def device(self, name: str) -> dict[str, Any]:
         """One device's line of the status."""
-        return self._call("GET", _path("devices", name))
+        return self._http.call("GET", _path("devices", name))
 
     def create_key(self, name: str | None = None, *, read_only: bool = False) -> str:
         """Return a new key, which can't be shown again. The audit shows its `name`."""
         named = {} if name is None else {"name": name}
         role = "read_only" if read_only else "admin"
-        return str(self._call("POST", "keys", role=role, **named)["key"])
+        return str(self._http.call("POST", "keys", role=role, **named)["key"])
 
     def list_keys(self) -> list[dict[str, Any]]:
         """The keys that work, each with its `id`, `name` and `role`."""
-        return list(self._call("GET", "keys")["keys"])
+        return list(self._http.call("GET", "keys")["keys"])
 
     def revoke_key(self, id_or_name: str) -> None:
-        self._call("DELETE", _path("keys", id_or_name))
+        self._http.call("DELETE", _path("keys", id_or_name))
 
     def audit(self, after: str | None = None) -> Iterator[AuditPage]:
         """Each admin write once, a page at a time, until the present."""
         while True:
-            page = self._call("GET", f"audit?limit=10000&{urlencode({'after': after or ''})}")
+            page = self._http.call("GET", f"audit?limit=10000&{urlencode({'after': after or ''})}")
             if not page["entries"]:
                 return
             after = str(page["next"])
@@ -292,65 +265,16 @@ class Cloud:
 
     def retrain(self) -> dict[str, Any]:
         """Train a new epoch. `outcome` says whether every region has published it, or why not."""
-        return self._call("POST", "retrain")
+        return self._http.call("POST", "retrain")
 
     def status(self) -> dict[str, Any]:
         """Nodes, regions, epochs and devices."""
-        return self._call("GET", "status")
+        return self._http.call("GET", "status")
 
     def _change(self, region: str, body: bytes) -> int:
-        return int(self._ask("POST", _path("regions", region, "changes"), body)["version"])
-
-    def _call(self, method: str, path: str, /, **fields: object) -> dict[str, Any]:
-        return self._ask(method, path, to_json(fields, "the request") if fields else None)
-
-    def _ask(self, method: str, path: str, body: bytes | None) -> dict[str, Any]:
-        return self._decode(self._send(method, path, body))
-
-    def _open(self, path: str) -> urllib3.BaseHTTPResponse:
-        response = self._send("GET", path, None, stream=True)
-        if response.status != 200:
-            self._decode(response)
-        return response
-
-    def _decode(self, response: urllib3.BaseHTTPResponse) -> dict[str, Any]:
-        try:
-            answer: dict[str, Any] = response.json()
-            if response.status < 300:
-                return answer
-            message = answer["error"]["message"]
-        except (json.JSONDecodeError, UnicodeDecodeError, KeyError, TypeError) as error:
-            cause = f"what answered at {self.url} is not a cellsync node (HTTP {response.status})"
-            if response.status == 413:
-                cause = "a proxy in front of the cloud limits the size of a request's body"
-                raise InvalidError(cause) from error
-            raise CloudError(cause) from error
-        raise _ERRORS.get(response.status, CloudError)(message)
-
-    def _send(
-        self, method: str, path: str, body: bytes | None, *, stream: bool = False
-    ) -> urllib3.BaseHTTPResponse:
-        # Every attempt has the same idempotency key, so any request is safe to send again.
-        headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex, _CHECKED_END: "1"}
-        pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
-        while True:
-            url, turn = f"{self.url}/v1/{path}", self._turn
-            try:
-                response = self._http.request(
-                    method, url, body, headers=headers, redirect=False, preload_content=not stream
-                )
-                if response.status == _RUNNING:
-                    continue
-                if response.status not in _TRANSIENT or not pauses:
-                    return response
-                response.drain_conn()
-                asked = urllib3.Retry().get_retry_after(response) or 0
-            except urllib3.exceptions.HTTPError as error:
-                if not pauses:
-                    raise CloudError(f"cannot reach the cloud: {error}") from error
-                asked = 0
-            self._turn = turn + 1
-            time.sleep(max(pauses.pop(0), asked))
+        return int(
+            self._http.call_with("POST", _path("regions", region, "changes"), body)["version"]
+        )
 
 
 def _path(*segments: str) -> str:
@@ -372,22 +296,6 @@ def _capture(fields: Mapping[str, Any]) -> Capture:
 def _time(text: str) -> datetime:
     # Python 3.10 doesn't read the Z.
     return datetime.fromisoformat(text.replace("Z", "+00:00"))
-
-
-def _save(response: urllib3.BaseHTTPResponse, out: IO[bytes]) -> bool:
-    """Write a streamed body without its end, and say whether it was whole."""
-    is_checked = _CHECKED_END in response.headers
-    end_bytes = len(_END_MARK) + 8 if is_checked else 0
-    start, tail = out.tell(), b""
-    try:
-        for chunk in response.stream():
-            tail += chunk
-            body_bytes = max(0, len(tail) - end_bytes)
-            out.write(tail[:body_bytes])
-            tail = tail[body_bytes:]
-    except urllib3.exceptions.HTTPError:
-        return False
-    return not is_checked or tail == _END_MARK + (out.tell() - start).to_bytes(8, "little")
 
 
 @contextmanager

@@ -1,0 +1,121 @@
+"""How a request reaches a cloud: its nodes in turn, retries, errors and checked streams."""
+
+import json
+import os
+import ssl
+import time
+import uuid
+from typing import IO, Any
+
+import urllib3
+
+from ._convert import to_json
+from .errors import CloudError, ConflictError, ForbiddenError, InvalidError, NotFoundError
+
+_ERRORS = {
+    400: InvalidError,
+    401: ForbiddenError,
+    403: ForbiddenError,
+    404: NotFoundError,
+    409: ConflictError,
+    413: InvalidError,
+}
+_TRANSIENT = (429, 502, 503, 504)
+_ATTEMPTS = 8
+_RUNNING = 202
+# A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
+_CHECKED_END = "cellsync-checked-end"
+_END_MARK = b"cellsync-end"
+
+
+class Connection:
+    """Sends requests to the nodes that `url` names, with commas between."""
+
+    def __init__(
+        self, url: str, key: str, ca: str | os.PathLike[str] | None, timeout_s: float
+    ) -> None:
+        self._urls = [one.strip().rstrip("/") for one in url.split(",")]
+        self._turn = 0
+        for one in self._urls:
+            # urllib3 would take a bare host for plain HTTP, and show the key to the network.
+            if not one.startswith(("https://", "http://")):
+                raise InvalidError(f"the URL {one!r} must start with https:// or http://")
+        self._headers = {"Authorization": f"Bearer {key.strip()}", "Prefer": "respond-async"}
+        self._http = urllib3.PoolManager(
+            maxsize=8,
+            retries=False,
+            timeout=urllib3.Timeout(connect=5, read=timeout_s),
+            ssl_context=ssl.create_default_context(cafile=ca) if ca else None,
+        )
+
+    @property
+    def url(self) -> str:
+        """The URL that the next request goes to."""
+        return self._urls[self._turn % len(self._urls)]
+
+    def call(self, method: str, path: str, /, **fields: object) -> dict[str, Any]:
+        return self.call_with(method, path, to_json(fields, "the request") if fields else None)
+
+    def call_with(self, method: str, path: str, body: bytes | None) -> dict[str, Any]:
+        return self._decode(self._send(method, path, body))
+
+    def stream(self, path: str) -> urllib3.BaseHTTPResponse:
+        response = self._send("GET", path, None, stream=True)
+        if response.status != 200:
+            self._decode(response)
+        return response
+
+    def _decode(self, response: urllib3.BaseHTTPResponse) -> dict[str, Any]:
+        try:
+            answer: dict[str, Any] = response.json()
+            if response.status < 300:
+                return answer
+            message = answer["error"]["message"]
+        except (json.JSONDecodeError, UnicodeDecodeError, KeyError, TypeError) as error:
+            cause = f"what answered at {self.url} is not a cellsync node (HTTP {response.status})"
+            if response.status == 413:
+                cause = "a proxy in front of the cloud limits the size of a request's body"
+                raise InvalidError(cause) from error
+            raise CloudError(cause) from error
+        raise _ERRORS.get(response.status, CloudError)(message)
+
+    def _send(
+        self, method: str, path: str, body: bytes | None, *, stream: bool = False
+    ) -> urllib3.BaseHTTPResponse:
+        # Every attempt has the same idempotency key, so any request is safe to send again.
+        headers = self._headers | {"Idempotency-Key": uuid.uuid4().hex, _CHECKED_END: "1"}
+        pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
+        while True:
+            url, turn = f"{self.url}/v1/{path}", self._turn
+            try:
+                response = self._http.request(
+                    method, url, body, headers=headers, redirect=False, preload_content=not stream
+                )
+                if response.status == _RUNNING:
+                    continue
+                if response.status not in _TRANSIENT or not pauses:
+                    return response
+                response.drain_conn()
+                asked = urllib3.Retry().get_retry_after(response) or 0
+            except urllib3.exceptions.HTTPError as error:
+                if not pauses:
+                    raise CloudError(f"cannot reach the cloud: {error}") from error
+                asked = 0
+            self._turn = turn + 1
+            time.sleep(max(pauses.pop(0), asked))
+
+
+def save_stream(response: urllib3.BaseHTTPResponse, out: IO[bytes]) -> bool:
+    """Write a streamed body without its end, and say whether it was whole."""
+    is_checked = _CHECKED_END in response.headers
+    end_bytes = len(_END_MARK) + 8 if is_checked else 0
+    start, tail = out.tell(), b""
+    try:
+        for chunk in response.stream():
+            tail += chunk
+            body_bytes = max(0, len(tail) - end_bytes)
+            out.write(tail[:body_bytes])
+            tail = tail[body_bytes:]
+    except urllib3.exceptions.HTTPError:
+        return False
+    return not is_checked or tail == _END_MARK + (out.tell() - start).to_bytes(8, "little")

@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 
 from .program import Program, build, build_for_arm
-from .timeline import BESIDE_A_SYNC, ONE_CORE, Cost, Replay
+from .timeline import BESIDE_A_SYNC, FOUR_CORES, ONE_CORE, Cost, Replay
 from .trace import build_plugin, record
 
 
@@ -31,6 +31,7 @@ class Query:
 class Model:
     query: Query
     one_core_ns: float
+    four_cores_ns: float
     costs: dict[str, Cost]
 
     @property
@@ -50,8 +51,8 @@ def model(program: Program, plugin: Path, arguments: list[str], query: Query) ->
     replay = Replay(
         program, record(program, plugin, arguments + only, min(os.sched_getaffinity(0)))
     )
-    one_core_ns = sum(cost.ns for cost in replay.costs(ONE_CORE).values())
-    return Model(query, one_core_ns, dict(replay.costs(BESIDE_A_SYNC)))
+    one, four = (sum(it.ns for it in replay.costs(n).values()) for n in (ONE_CORE, FOUR_CORES))
+    return Model(query, one, four, replay.costs(BESIDE_A_SYNC))
 
 
 def cells(cost: Cost) -> str:
@@ -62,10 +63,12 @@ def cells(cost: Cost) -> str:
 
 def report(models: list[Model], functions: int) -> None:
     costs = "Beside a sync, ms | Computing | Waiting | Unshared | Million instructions | MB fetched"
-    print(f"| Kind | Recall | p99 query | One core, ms | {costs} |\n| ---{' | ---:' * 9} |")
+    print(f"| Kind | Recall | p99 query | One core, ms | Four idle cores, ms | {costs} |")
+    print(f"| ---{' | ---:' * 10} |")
     for it in models:
         query = f"{it.query.kind} | {it.query.recall:.3f} | {it.query.number}"
-        print(f"| {query} | {it.one_core_ns / 1e6:.2f} | {cells(it.total)} |")
+        others = f"{it.one_core_ns / 1e6:.2f} | {it.four_cores_ns / 1e6:.2f}"
+        print(f"| {query} | {others} | {cells(it.total)} |")
     slowest = max(models, key=lambda it: it.total.ns)
     print(f"\n| Function, for {slowest.query.kind} | {costs} |\n| ---{' | ---:' * 6} |")
     for name, cost in sorted(slowest.costs.items(), key=lambda it: -it[1].ns)[:functions]:

@@ -1,7 +1,8 @@
 """Replays a trace against the models of the core and of memory, and says where the time went."""
 
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from .memory import LINE_BYTES, Memory
 from .pipeline import cycles_of
@@ -16,11 +17,14 @@ WAKE_NS = 200_000
 HANDOVER_NS = 3_000
 """What it costs to hand them a set of jobs, and to hear that they have ended."""
 
-# Once the search has called the first, all that it does inside the second is shared evenly.
-CALLS_HELPERS = Function("index/search/workers", "call_helpers")
-SHARES_WORK = Function("index/search/workers", "run")
+# Once the search has called the first, each call of the second shares its calls of the third.
+WAKES_HELPERS, RUNS_JOBS, RUNS_ONE_JOB = (
+    Function("index/search/workers", name) for name in ("wake_helpers", "run", "run_job")
+)
 # These are thin wrappers of instructions, so their time counts as their callers'.
 WRAPPERS = ("kernels/simd", "kernels/cache")
+
+Place = tuple[str, str]
 
 
 @dataclass(frozen=True)
@@ -32,6 +36,7 @@ class Cores:
 
 
 ONE_CORE = Cores(1, CORE_BYTES_PER_NS)
+FOUR_CORES = Cores(4, ALL_BYTES_PER_NS)
 BESIDE_A_SYNC = Cores(3, ALL_BYTES_PER_NS * 3 / 4)
 """The sync has one core of the four, and a quarter of the bandwidth."""
 
@@ -50,87 +55,126 @@ class Cost:
         return self.computing_ns + self.waiting_ns
 
 
-@dataclass
+class Context(NamedTuple):
+    """Where a stretch runs."""
+
+    caller: str
+    """The innermost function of the index among those that have called it."""
+    batch: int
+    """The number of its set of shared jobs, or 0 if it is in no shared job."""
+    job: int
+
+
 class Replay:
-    """A trace, with the cycles of each stretch and the origin of each instruction."""
+    """A trace, with the cycles and the context of each stretch."""
 
-    program: Program
-    trace: Trace
-    places: dict[int, tuple[str, str]] = field(init=False)
-
-    def __post_init__(self) -> None:
-        self.cycles = cycles_of(self.program, self.trace.stretches)
-        stretches = set(self.trace.stretches)
-        origins = self.program.origins({at for it in stretches for at in it.addresses()})
+    def __init__(self, program: Program, trace: Trace) -> None:
+        self.trace, self.cycles = trace, cycles_of(program, trace.stretches)
+        origins = program.origins({at for it in set(trace.stretches) for at in it.addresses()})
         self.places = {at: place_of(functions) for at, functions in origins.items()}
-        self.mixes = {it: Counter(map(self.places.__getitem__, it.addresses())) for it in stretches}
-        self.waking = {
-            it for it in stretches if any(CALLS_HELPERS in origins[at] for at in it.addresses())
-        }
-        self.sharing = {it for it in stretches if origins[it.first][-1] == SHARES_WORK}
+        outermost = {functions[-1] for functions in origins.values()}
+        if missing := {RUNS_JOBS, RUNS_ONE_JOB} - outermost:
+            raise SystemExit(f"the search must call these, and not inline them: {missing}")
+        waking = {at for at, functions in origins.items() if WAKES_HELPERS in functions}
+
+        self.contexts: list[Context] = []
+        self.job_counts = [0]
+        """How many jobs each batch has."""
+        returns, contexts = [0], [Context("search", 0, 0)]
+        is_helped, is_entry = False, False
+        for stretch, following in zip(trace.stretches, [*trace.stretches[1:], None], strict=True):
+            is_helped = is_helped or not waking.isdisjoint(stretch.addresses())
+            if is_entry and is_helped and not contexts[-1].batch:
+                if origins[stretch.first][-1] == RUNS_JOBS:
+                    self.job_counts.append(0)
+                elif origins[stretch.first][-1] == RUNS_ONE_JOB:
+                    batch, job = len(self.job_counts) - 1, self.job_counts[-1]
+                    contexts[-1] = contexts[-1]._replace(batch=batch, job=job)
+                    self.job_counts[-1] += 1
+            self.contexts.append(contexts[-1])
+            is_entry = program.instructions[stretch.last].startswith(("bl\t", "blr\t"))
+            if is_entry:
+                caller = self.places[stretch.last][0] or contexts[-1].caller
+                returns.append(stretch.last + 4)
+                contexts.append(contexts[-1]._replace(caller=caller))
+            elif following and following.first == returns[-1]:
+                del returns[-1], contexts[-1]
 
     def costs(self, cores: Cores) -> dict[str, Cost]:
-        """The wall time by function. Shared work is timed on one core, and then divided."""
-        trace, memory, now = self.trace, Memory(), 0.0
-        costs: defaultdict[str, Cost] = defaultdict(Cost)
-        ended: Counter[tuple[Stretch, str, int]] = Counter()
-        cycles: Counter[tuple[Stretch, str, int]] = Counter()
-        calls = [(0, "search")]
-        seen_code: set[int] = set()
-        is_helped, shared_depth, sharers, number = False, 0, 1, 0
-        memory.line_ns = LINE_BYTES / CORE_BYTES_PER_NS
+        """The wall time by function. Jobs are timed in turn, and then dealt to the cores."""
+        spent = self._in_turn(cores)
+        jobs_ns = [[0.0] * count for count in self.job_counts]
+        for (_, context), cost in spent.items():
+            if context.batch:
+                jobs_ns[context.batch][context.job] += cost.ns
+        scales = [last_end(jobs, cores.count) / sum(jobs) if jobs else 1.0 for jobs in jobs_ns]
 
-        def wait(kind: int, at: int, address: int) -> float:
-            cost, before = costs[name_of(self.places[at], calls[-1][1])], memory.fetched_bytes
+        costs: defaultdict[str, Cost] = defaultdict(Cost)
+        for (place, context), cost in spent.items():
+            total, scale = costs[name_of(place, context.caller)], scales[context.batch]
+            total.instructions += cost.instructions
+            total.fetched_bytes += cost.fetched_bytes
+            total.computing_ns += scale * cost.computing_ns
+            total.waiting_ns += scale * cost.waiting_ns
+            total.serial_ns += cost.ns * (self.job_counts[context.batch] < 2)
+        if cores.count > 1 and any(self.job_counts):
+            ns = WAKE_NS + HANDOVER_NS * sum(count > 1 for count in self.job_counts)
+            costs["waking the helpers"] = Cost(waiting_ns=ns, serial_ns=ns)
+        return dict(costs)
+
+    def _in_turn(self, cores: Cores) -> dict[tuple[Place, Context], Cost]:
+        """Run everything on one core, each job with the bandwidth that it would have."""
+        trace, memory, now = self.trace, Memory(), 0.0
+        spent: defaultdict[tuple[Place, Context], Cost] = defaultdict(Cost)
+        times: Counter[tuple[Stretch, Context]] = Counter()
+        cycles: Counter[tuple[Stretch, Context]] = Counter()
+        code_lines: set[int] = set()
+
+        def access(kind: int, at: int, address: int, context: Context) -> float:
+            cost, before = spent[self.places[at], context], memory.fetched_bytes
+            jobs_left = self.job_counts[context.batch] - context.job // cores.count * cores.count
+            busy = max(1, min(cores.count, jobs_left))
+            memory.line_ns = LINE_BYTES / min(CORE_BYTES_PER_NS, cores.bytes_per_ns / busy)
             until = memory.load(now, address) if kind == LOAD else memory.prefetch(now, address)
             cost.fetched_bytes += memory.fetched_bytes - before
-            cost.waiting_ns += (until - now) / sharers
-            cost.serial_ns += (until - now) * (sharers == 1)
+            cost.waiting_ns += until - now
             return until
 
+        number = 0
         for kind, at, address in zip(trace.kinds, trace.instructions, trace.addresses, strict=True):
+            context = self.contexts[number]
             if kind != JUMP:
-                now = wait(kind, at, address)
+                now = access(kind, at, address, context)
                 continue
-            stretch, took = trace.stretches[number], self.cycles[number]
+            key = trace.stretches[number], context
+            if key not in times:
+                for instruction in key[0].addresses():
+                    if instruction // LINE_BYTES not in code_lines:
+                        code_lines.add(instruction // LINE_BYTES)
+                        now = access(LOAD, instruction, instruction, context)
+            times[key] += 1
+            cycles[key] += self.cycles[number]
+            now += self.cycles[number] / CYCLES_PER_NS
             number += 1
-            key = stretch, calls[-1][1], sharers
-            if key not in ended:
-                for instruction in stretch.addresses():
-                    if instruction // LINE_BYTES not in seen_code:
-                        seen_code.add(instruction // LINE_BYTES)
-                        now = wait(LOAD, instruction, instruction)
-            ended[key] += 1
-            cycles[key] += took
-            now += took / CYCLES_PER_NS
 
-            if stretch in self.waking and cores.count > 1 and not is_helped:
-                is_helped = True
-                costs["waking the helpers"] = Cost(waiting_ns=WAKE_NS, serial_ns=WAKE_NS)
-            if stretch in self.sharing and is_helped and sharers == 1:
-                shared_depth, sharers = len(calls), cores.count
-                memory.line_ns = LINE_BYTES / min(CORE_BYTES_PER_NS, cores.bytes_per_ns / sharers)
-                costs["handing over jobs"].waiting_ns += HANDOVER_NS
-                costs["handing over jobs"].serial_ns += HANDOVER_NS
-            if address == calls[-1][0]:
-                calls.pop()
-                if len(calls) < shared_depth:
-                    shared_depth, sharers = 0, 1
-                    memory.line_ns = LINE_BYTES / CORE_BYTES_PER_NS
-            elif self.program.instructions[at].startswith(("bl\t", "blr\t")):
-                calls.append((at + 4, self.places[at][0] or calls[-1][1]))
-
-        for (stretch, caller, among), times in ended.items():
-            each_ns = cycles[stretch, caller, among] / CYCLES_PER_NS / len(stretch.addresses())
-            for place, count in self.mixes[stretch].items():
-                cost = costs[name_of(place, caller)]
-                cost.instructions += times * count
-                cost.computing_ns += each_ns * count / among
-                cost.serial_ns += each_ns * count * (among == 1)
-        return costs
+        for (stretch, context), count in times.items():
+            each_ns = cycles[stretch, context] / CYCLES_PER_NS / len(stretch.addresses())
+            for instruction in stretch.addresses():
+                cost = spent[self.places[instruction], context]
+                cost.instructions += count
+                cost.computing_ns += each_ns
+        return spent
 
 
-def place_of(functions: list[Function]) -> tuple[str, str]:
+def last_end(jobs_ns: list[float], cores: int) -> float:
+    """When the last job ends, if each starts on the first core that is free."""
+    ends = [0.0] * cores
+    for ns in jobs_ns:
+        ends[ends.index(min(ends))] += ns
+    return max(ends)
+
+
+def place_of(functions: list[Function]) -> Place:
     """The innermost function of the index, if there is one, and the kernel or library within it."""
 
     def innermost(among: list[Function]) -> str:
@@ -145,6 +189,6 @@ def place_of(functions: list[Function]) -> tuple[str, str]:
     return innermost(index), innermost(within) if ours else functions[-1].name
 
 
-def name_of(place: tuple[str, str], caller: str) -> str:
+def name_of(place: Place, caller: str) -> str:
     owner, callee = place
     return f"{owner or caller} > {callee}" if callee else owner

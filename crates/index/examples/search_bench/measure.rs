@@ -59,7 +59,7 @@ impl<'a> Run<'a> {
         Ok(Outcome { recall, times, pages, work: answers.iter().map(|found| found.work).collect() })
     }
 
-    /// `tools/model_arm.py` looks for this function in a trace.
+    /// `tools/model_arm` looks for this function in a trace.
     #[inline(never)]
     fn timed_query(&self, space: &Space, vector: &[f32], point: &mut [f32]) -> Result<Found<'a>> {
         space.project(vector, point)?;

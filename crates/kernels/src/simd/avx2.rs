@@ -52,6 +52,7 @@ macro_rules! each {
 impl Simd for Avx2 {
     type Floats = Floats;
     type Ints = Ints;
+    type PairSums = Ints;
 
     const SUMS: usize = 4;
 

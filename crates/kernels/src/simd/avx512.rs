@@ -31,6 +31,7 @@ const BYTE_OF_EACH_PLANE: [u8; 64] = {
 impl Simd for Avx512 {
     type Floats = __m512;
     type Ints = __m512i;
+    type PairSums = __m512i;
 
     const SUMS: usize = 8;
     const BIAS: u8 = 128;

@@ -26,6 +26,8 @@ pub(crate) trait Simd: Copy {
     type Floats: Pod;
     /// Sixteen 32-bit integers, or their 32 halves or 64 bytes.
     type Ints: Pod;
+    /// The running sums of [`Simd::dot2`], in the form that is quickest to add to.
+    type PairSums: Pod;
 
     /// How many running sums fit in registers, with room for their operands.
     const SUMS: usize;
@@ -50,7 +52,12 @@ pub(crate) trait Simd: Copy {
     /// both are from -127 to 127.
     fn dot4(self, sums: Self::Ints, biased: Self::Ints, b: Self::Ints) -> Self::Ints;
     /// Adds to each lane the products of its two signed halves in `a` and in `b`.
-    fn dot2(self, sums: Self::Ints, a: Self::Ints, b: Self::Ints) -> Self::Ints;
+    fn dot2(self, sums: Self::PairSums, a: Self::Ints, b: Self::Ints) -> Self::PairSums;
+    /// The sum of each lane.
+    #[inline(always)]
+    fn lane_sums(self, sums: Self::PairSums) -> Self::Ints {
+        cast(sums)
+    }
     /// The rounded products of halves that count `2^-15`. None may be -1.
     fn mul_fractions(self, a: Self::Ints, b: Self::Ints) -> Self::Ints;
     /// `(a << shift & keep) ^ flip`, for each lane.

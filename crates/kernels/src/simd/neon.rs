@@ -25,6 +25,8 @@ impl Neon<true> {
 
 type Floats = [float32x4_t; 4];
 type Ints = [int32x4_t; 4];
+/// Each half has its own sum, since NEON can't add up a pair of products in one instruction.
+type PairSums = [[int32x4_t; 2]; 4];
 
 /// Evaluates `$body` for all four registers.
 macro_rules! each {
@@ -68,6 +70,7 @@ fn sdot(mut sums: int32x4_t, a: int8x16_t, b: int8x16_t) -> int32x4_t {
 impl<const DOT: bool> Simd for Neon<DOT> {
     type Floats = Floats;
     type Ints = Ints;
+    type PairSums = PairSums;
 
     const SUMS: usize = 4;
 
@@ -111,12 +114,15 @@ impl<const DOT: bool> Simd for Neon<DOT> {
             each!(i => veorq_s32(vandq_s32(vshlq_s32(a[i], shift), keep), flip))
         }
 
-        fn dot2(sums: Ints, a: Ints, b: Ints) -> Ints {
+        fn dot2(sums: PairSums, a: Ints, b: Ints) -> PairSums {
             each!(i => {
-                let (a, b) = (cast(a[i]), cast(b[i]));
-                let low = vmull_s16(vget_low_s16(a), vget_low_s16(b));
-                vaddq_s32(sums[i], vpaddq_s32(low, vmull_high_s16(a, b)))
+                let ([low, high], a, b) = (sums[i], cast(a[i]), cast(b[i]));
+                [vmlal_s16(low, vget_low_s16(a), vget_low_s16(b)), vmlal_high_s16(high, a, b)]
             })
+        }
+
+        fn lane_sums(sums: PairSums) -> Ints {
+            each!(i => vpaddq_s32(sums[i][0], sums[i][1]))
         }
 
         fn dot4(sums: Ints, a: Ints, b: Ints) -> Ints {

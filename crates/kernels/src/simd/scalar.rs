@@ -15,6 +15,7 @@ type Ints = [i32; LANES];
 impl Simd for Scalar {
     type Floats = Floats;
     type Ints = Ints;
+    type PairSums = Ints;
 
     const SUMS: usize = 2;
 

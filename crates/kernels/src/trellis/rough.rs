@@ -80,7 +80,7 @@ fn dot<S: Simd>(s: S, coded: &Coded, point: &[Halves]) -> f32 {
     // A level's number goes to the top of a half. Flipping these bits centres it, and makes it `t`.
     let shift = (RoundedPoint::MAX_BITS - coded.bits) as u32;
     let flip = 0x8000_8000 | 0x0080_0080 << shift;
-    let (mut linear, mut steep) = (S::Ints::zeroed(), S::Ints::zeroed());
+    let (mut linear, mut steep) = (S::PairSums::zeroed(), S::PairSums::zeroed());
     let (mut planes, mut previous_path) = (coded.planes, 0);
     for halves in point {
         let (block, rest) = planes.split_at(coded.bits);
@@ -95,6 +95,6 @@ fn dot<S: Simd>(s: S, coded: &Coded, point: &[Halves]) -> f32 {
         }
         (planes, previous_path) = (rest, path);
     }
-    let linear = s.mul(s.to_floats(linear), s.splat(CURVE[0]));
-    s.sum(s.mul_add(s.to_floats(steep), s.splat(CURVE[1]), linear))
+    let linear = s.mul(s.to_floats(s.lane_sums(linear)), s.splat(CURVE[0]));
+    s.sum(s.mul_add(s.to_floats(s.lane_sums(steep)), s.splat(CURVE[1]), linear))
 }

@@ -28,6 +28,8 @@ pub(crate) struct JobLimits {
     pub scans: Semaphore,
     /// Filling a search replica.
     pub replica_fills: Semaphore,
+    /// Waiting for a search replica's leaves, and describing them.
+    pub leaf_hints: Semaphore,
 }
 
 impl Default for JobLimits {
@@ -43,6 +45,7 @@ impl Default for JobLimits {
             searches: Semaphore::new(8),
             scans: Semaphore::new(2),
             replica_fills: Semaphore::new(1),
+            leaf_hints: Semaphore::new(1),
         }
     }
 }

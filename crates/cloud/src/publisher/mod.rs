@@ -19,6 +19,7 @@ mod draft;
 mod epochs;
 mod import;
 mod jump;
+mod leaf_hint;
 mod merged_packs;
 mod metadata;
 mod publish;

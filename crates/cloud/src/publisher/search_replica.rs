@@ -55,6 +55,18 @@ impl SearchReplica {
             |ready: &(u64, cellsync_index::Snapshot)| ready.0 >= version && !ready.1.is_damaged();
         self.state.lock().ready.clone().filter(usable)
     }
+
+    /// Its records once it has reached `version` and made its leaves, unless its task gives up.
+    pub async fn settled_at(&self, version: u64) -> Option<cellsync_index::Snapshot> {
+        loop {
+            let (changed, has_task) = (self.changed.notified(), self.state.lock().has_task);
+            let records = self.at(version).map(|(_, records)| records);
+            if !has_task || records.as_ref().is_some_and(cellsync_index::Snapshot::is_settled) {
+                return records;
+            }
+            changed.await;
+        }
+    }
 }
 
 impl Publication {
@@ -224,6 +236,11 @@ impl Source for Publication {
             Err(Error::Gone(_)) => Err(cellsync_replica::Error::Gone),
             Err(error) => Err(cellsync_replica::Error::Source(error.into())),
         }
+    }
+
+    /// Until a replica has a version, searches scan the store.
+    fn is_urgent(&self) -> bool {
+        true
     }
 }
 

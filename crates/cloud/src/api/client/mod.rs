@@ -27,8 +27,8 @@ const RETRIES: usize = 7;
 /// How long a node may take over a request before the next is tried.
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Requests that work through whole regions, and take as long as they take.
-const UNHURRIED: [&str; 7] =
-    ["import", "bundle", "export", "search", "retrain", "restore", "verify"];
+const UNHURRIED: [&str; 8] =
+    ["import", "bundle", "leaves", "export", "search", "retrain", "restore", "verify"];
 
 /// Talks to any node of a cloud, and is cheap to clone.
 ///

@@ -1,7 +1,7 @@
 //! One node's memory of immutable things, within one budget for all regions.
 
 use std::any::{Any, TypeId};
-use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use cellsync_protocol::Digest;
@@ -17,7 +17,17 @@ const USUAL_ENTRY_BYTES: usize = 16 << 10;
 /// The share that is kept for what has been used twice. Most values are new and soon superseded.
 const HOT_SHARE: f64 = 0.5;
 
-type Name = (TypeId, Digest);
+#[derive(Clone, PartialEq, Eq)]
+struct Name(TypeId, Digest);
+
+/// Hashes decide what is evicted, and a type's id differs from build to build. Without it, a
+/// simulation repeats in any build.
+impl Hash for Name {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.1.hash(hasher);
+    }
+}
+
 /// A value, and the memory that it takes.
 type Weighed = (Arc<dyn Any + Send + Sync>, usize);
 
@@ -80,7 +90,7 @@ impl Cache {
 }
 
 fn name_of<T: Any>(name: &impl Serialize) -> Name {
-    (TypeId::of::<T>(), Digest::of_value(name))
+    Name(TypeId::of::<T>(), Digest::of_value(name))
 }
 
 fn weighed<T: Any + Send + Sync>(value: T, bytes: usize) -> Weighed {

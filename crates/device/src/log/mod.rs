@@ -20,7 +20,7 @@ pub use append::Appender;
 pub use scan::{Contents, Known};
 
 use crate::Result;
-use crate::files::{self, if_found};
+use crate::files::if_found;
 use crate::sealed::{self, ALIGN};
 
 const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored as they lie in memory");
@@ -82,7 +82,7 @@ struct Entry<'a> {
 }
 
 /// Where a write lies in its segment.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[repr(Rust, packed(2))]
 pub struct Place {
     /// The offset, in units of [`ALIGN`].
@@ -214,11 +214,10 @@ impl Log {
     ) -> Result<()> {
         let file = self.disk.open(&self.path(segment, SEGMENT))?;
         let size = file.size()?;
-        files::write(
-            &*self.disk,
-            &self.path(segment, SUMMARY),
-            &sealed::seal(&Summary { size, streams, lines }),
-        )?;
+        let path = self.path(segment, SUMMARY);
+        // An earlier one may have a bad sector, which can't be overwritten in part.
+        if_found(self.disk.remove_file(&path))?;
+        self.disk.create(&path)?.write_at(0, &sealed::seal(&Summary { size, streams, lines }))?;
         file.advise(0..size, Advice::Passed);
         Ok(())
     }

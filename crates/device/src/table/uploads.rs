@@ -73,9 +73,11 @@ impl WriteTable {
 
     /// The last confirmed write that could be sent again.
     pub fn last_confirmed(&self) -> Option<&Slot> {
-        self.slots[..self.position_after(self.ledger.confirmed)]
-            .iter()
-            .rfind(|s| self.is_sendable(s))
+        self.last_sendable(self.ledger.confirmed)
+    }
+
+    fn last_sendable(&self, upto: u64) -> Option<&Slot> {
+        self.slots[..self.position_after(upto)].iter().rfind(|slot| self.is_sendable(slot))
     }
 
     /// The number of the last confirmed write, and the name that the next upload must follow.
@@ -99,10 +101,18 @@ impl WriteTable {
         let mut logged = asked.iter().zip(marks).filter(|(_, mark)| **mark > 0);
         let newest =
             logged.next_back().and_then(|(id, &mark)| Some(self.number_in(find(id)?, mark)));
-        let Some(confirmed) = newest.or_else(|| Some(self.streams[find(asked.first()?)?].base))
+        let Some(mut confirmed) = newest.or_else(|| Some(self.streams[find(asked.first()?)?].base))
         else {
             return asked.is_empty();
         };
+        // After a restore, another copy of this folder may have sent only the writes that it still
+        // had. The next upload follows the last write that is kept here, so that one must be logged.
+        while let Some(last) = self.last_sendable(confirmed).and_then(|slot| self.name(slot))
+            && let Some((_, &mark)) = asked.iter().zip(marks).find(|(id, _)| **id == last.stream)
+            && let Some(stream) = find(&last.stream).filter(|_| mark < last.seq)
+        {
+            confirmed = self.number_in(stream, mark);
+        }
         // A receipt that came while the request was out is newer than its reply.
         if confirmed > self.ledger.confirmed
             || (confirmed < self.ledger.confirmed && confirmed_then == self.ledger.confirmed)
@@ -117,5 +127,31 @@ impl WriteTable {
             }
         }
         newest.is_some() || self.last_confirmed().is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_codec::Key;
+
+    use super::*;
+    use crate::log::{Line, Place, Stream};
+
+    #[test]
+    fn uploads_go_back_to_a_kept_write_that_another_copy_has_stepped_over() {
+        let ids = [1, 2, 3].map(|byte| StreamId([byte; 12]));
+        let mut table = WriteTable::default();
+        // One write of each stream. The second can't be sent from this copy.
+        for (base, id) in (0..).zip(ids) {
+            let (key, place) = (Key(base), Place::default());
+            table
+                .push(Stream { id, base }, Line { number: base + 1, key, place, is_delete: false });
+        }
+        table.edit_ledger().skipped.insert(2, Skip::Damaged);
+
+        table.take_marks(&ids, &[0, 7, 0], 0);
+        assert_eq!(table.confirmed(), (0, None));
+        table.take_marks(&ids, &[1, 7, 0], 0);
+        assert_eq!(table.confirmed(), (2, Some(Position { stream: ids[0], seq: 1 })));
     }
 }

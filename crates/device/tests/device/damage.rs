@@ -229,6 +229,23 @@ fn an_unreadable_sector_in_any_file_stops_no_open_add_or_delete_and_no_loss_goes
 }
 
 #[test]
+fn a_summary_with_a_bad_sector_is_replaced_by_a_shorter_one() {
+    let (disk, options) = (MemoryDisk::new(1), plain(tiny()));
+    let engine = open(&disk, &options).unwrap();
+    (0..80).for_each(|number| drop(add(&engine, [number]).unwrap()));
+    finish_upkeep(&engine).unwrap();
+    delete(&engine, (0..80).step_by(4)).unwrap();
+    finish_upkeep(&engine).unwrap();
+    drop(engine);
+    for (path, _) in files(&disk, ".sum") {
+        disk.break_sector(&path, 0).unwrap();
+    }
+    let engine = open(&disk, &options).unwrap();
+    finish_upkeep(&engine).unwrap();
+    assert_eq!(found(&engine), set((0..80).filter(|number| number % 4 > 0)));
+}
+
+#[test]
 fn a_lost_index_of_many_captures_is_rebuilt_by_lives_that_are_each_cut_short() {
     let (disk, options) = (MemoryDisk::new(1), enrolled(tiny()));
     add(&open(&disk, &options).unwrap(), 0..1000).unwrap();

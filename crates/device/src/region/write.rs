@@ -11,7 +11,7 @@ use parking_lot::MutexGuard;
 
 use super::Region;
 use crate::log::{Appender, Change, Line};
-use crate::table::WriteState;
+use crate::table::{Ledger, WriteState};
 use crate::view::Unindexed;
 use crate::{Error, Result};
 
@@ -175,8 +175,8 @@ impl Region {
     pub fn holding(&self, add: &Write<'_>) -> Result<Holding> {
         let Some(content) = add.content else { return Ok(Holding::Nothing) };
         let state = self.state();
-        let (confirmed, may_lack_originals) =
-            (state.table.ledger().confirmed, state.table.may_lack_originals());
+        let Ledger { confirmed, covered, .. } = *state.table.ledger();
+        let may_lack_originals = state.table.may_lack_originals();
         let (slot, has_replica) = (state.table.newest(add.hash).copied(), state.records.is_some());
         drop(state);
         let only_code_is_left = match slot {
@@ -192,7 +192,8 @@ impl Region {
                     None => slot.number <= confirmed && !self.context.is_plain,
                 }
             }
-            Some(_) => false,
+            // In a region that is joined again, its record comes before the receipt that says so.
+            Some(slot) => slot.state == WriteState::Evicted && slot.number > covered && has_replica,
             None => may_lack_originals && has_replica,
         };
         if only_code_is_left {

@@ -214,3 +214,25 @@ async fn a_revoked_tablet_keeps_searching_and_a_new_token_sends_its_captures() {
     tablet.restart(|_, options| options.token = Some(token)).sync().await;
     assert_eq!(site.feed("r").await, [100, 101, 102]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_is_known_by_its_record_in_a_region_that_is_joined_again() {
+    let site = Site::new("share").await;
+    site.insert("s", 500..520).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.add([100]);
+    // It leaves before any receipt has said that the capture is shared.
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    tablet.sync().await;
+
+    let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
+    let token = site.token("t", &["r"]).await;
+    let tablet = tablet.restart(|_, options| options.token = Some(token));
+    tablet.engine.seed(&bundle).await.unwrap();
+    assert!(tablet.found().contains(&100));
+    tablet.add([100]);
+    assert_eq!(tablet.try_add("100", 200).unwrap_err().kind(), ErrorKind::Conflict);
+    tablet.sync().await;
+    assert_eq!(site.feed("r").await, [100]);
+}

@@ -182,8 +182,11 @@ impl Region {
         host.disk.remove_dir_all(&dir)?;
         host.disk.sync_dir(&folder.indexes(&self.name))?;
         *index = Index::open(host.disk.clone(), &dir, space.clone())?;
-        self.state().compare_index(index.snapshot());
-        self.flush(&mut index)
+        let mut state = self.state();
+        state.compare_index(index.snapshot());
+        let has_backlog = state.has_backlog();
+        drop(state);
+        if has_backlog { self.flush(&mut index) } else { Ok(()) }
     }
 
     /// Puts the newest captures that the index lacks in the memtable. The caller holds the index.
@@ -303,9 +306,12 @@ impl Region {
         let is_last = left_out.is_none() && missing == captures.missing.len();
         let old_note = Note::at(table, captures.flushed);
         let note = Note::at(table, left_out.map_or(table.last(), |number| number - 1));
+        let can_wait = !numbers.is_empty() && !state.has_backlog();
         drop(state);
 
-        let outcome = self.commit(index, &stale, &numbers, &note);
+        // Captures that the memtable serves mustn't take the space that the reserve gave up for a delete.
+        let admitted = if can_wait { self.context.reserve.admit(0) } else { Ok(()) };
+        let outcome = admitted.and_then(|()| self.commit(index, &stale, &numbers, &note));
         // Removing needs no room, and is what frees some.
         let has_removed = outcome.is_ok()
             || (!stale.is_empty() && self.commit(index, &stale, &[], &old_note).is_ok());

@@ -54,8 +54,8 @@ impl Region {
         Ok(lender.release_for(pack_bytes + LEAST_STAGING_BYTES)?)
     }
 
-    /// Gives the whole reserve to a step that deserves it, and turns down any other.
-    fn spend_reserve_on(&self, step: &Step, part: &Part) -> crate::Result<()> {
+    /// Gives the reserves to a step that deserves it, and turns down any other.
+    fn spend_reserve_on(&self, step: &Step, part: &mut Part) -> crate::Result<()> {
         let head = self.state().admission.head;
         let held = self.cursor()?.manifest.map_or(0, |manifest| manifest.count);
         if step.target.count > held && step.target.version >= head && !part.removes_records() {
@@ -64,6 +64,7 @@ impl Region {
             self.abandon();
             return Err(Error::DiskFull);
         }
+        part.allow_reserve();
         self.context.reserve.release_for(u64::MAX)
     }
 }
@@ -143,10 +144,10 @@ impl cellsync_sync::Region for Region {
     fn install(
         &self,
         step: &Step,
-        part: Part,
+        mut part: Part,
     ) -> Result<cellsync_replica::Result<bool>, LocalError> {
         let (uses_reserve, is_last) = (self.state().admission.uses_reserve, part.is_last());
-        let admitted = if uses_reserve { self.spend_reserve_on(step, &part) } else { Ok(()) };
+        let admitted = if uses_reserve { self.spend_reserve_on(step, &mut part) } else { Ok(()) };
         let outcome = admitted.and_then(|()| Region::install(self, step, part, true));
         self.state().admission.uses_reserve &= !is_last && matches!(outcome, Ok(Ok(())));
         Ok(outcome?.map(|()| is_last))

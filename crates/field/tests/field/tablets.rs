@@ -253,6 +253,37 @@ async fn deletes_from_the_cloud_reach_a_tablet_whose_disk_is_full() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delete_behind_an_insert_may_borrow_from_the_replicas_reserve() {
+    let site = Site::with_dim("hold", 256).await;
+    site.insert("r", 50..400).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    (0..5).for_each(|_| tablet.finish_upkeep());
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    site.insert("r", 400..420).await;
+    let version = site.delete(&["r0"]).await;
+    assert_eq!(tablet.sync().await.versions["r"], version);
+    assert_eq!(tablet.found(), set(1..420));
+}
+
+#[tokio::test(start_paused = true)]
+async fn upkeep_leaves_the_reserve_to_deletes_while_the_memtable_serves_the_captures() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await.restart(|_, options| options.tuning.reserve_bytes = 16 << 10);
+    tablet.add(100..103);
+    tablet.sync().await;
+    (0..5).for_each(|_| tablet.finish_upkeep());
+    let reserve_bytes = || tablet.disk.open(Path::new("/tablet/reserve")).unwrap().size().unwrap();
+    let before = reserve_bytes();
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    site.delete(&["t/100"]).await;
+    tablet.sync().await;
+    (0..10).for_each(|_| _ = tablet.engine.maintain());
+    assert_eq!(tablet.found(), set((0..50).chain(101..103)));
+    assert!(reserve_bytes() > before * 3 / 4, "{} of {before} are left", reserve_bytes());
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletes_go_on_while_another_app_takes_every_byte_that_comes_free() {
     for (dim, has_default_tuning) in [(8, false), (256, false), (256, true)] {
         let site = Site::with_dim("hold", dim).await;

@@ -15,6 +15,19 @@ impl Cloud {
         ticket: Ticket,
         to: u64,
     ) -> Result<u64> {
+        let expired = || Error::Unavailable(format!("version {to} expired meanwhile"));
+        self.try_roll_back(control, region, ticket, to).await?.ok_or_else(expired)
+    }
+
+    /// The same, with no version if `to` expired once the rollback was logged. It may then have been
+    /// skipped.
+    pub(super) async fn try_roll_back(
+        &self,
+        control: &Control,
+        region: &str,
+        ticket: Ticket,
+        to: u64,
+    ) -> Result<Option<u64>> {
         let served = self.served(control, region)?;
         let (publication, history) = (&served.publication, &served.replay);
         let _turn = publication.turn_for_whole_region().await?;
@@ -32,9 +45,6 @@ impl Cloud {
         let version = served.log().write(Write::Rollback { ticket, to }).await?;
         // The log holds only the version's number, so a rollback is confirmed by its publication.
         served.publish(version).await?;
-        if !publication.keeps(to, history).await? {
-            return Err(Error::Unavailable(format!("version {to} expired meanwhile")));
-        }
-        Ok(version)
+        Ok(publication.keeps(to, history).await?.then_some(version))
     }
 }

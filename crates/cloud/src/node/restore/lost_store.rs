@@ -72,9 +72,17 @@ impl Cloud {
         let control = self.edit(Some(author), |own| Ok(own.adopt(theirs, &edited))).await?;
         for (region, plan, replay) in plans {
             carried.deletes += plan.deletes.len() as u64;
-            carried.rollbacks += u64::from(plan.rollback.is_some());
             carried.deleted_regions += u64::from(plan.region_deleted.is_some());
-            self.follow_plan(&control, region, plan, &replay, author, &mut faults).await?;
+            let since_slot = self.region(region).head().await?.slot;
+            let ticket = Ticket { request: plan.history, since_slot, author };
+            if let Some(to) = plan.rollback {
+                let expired = || Error::Gone(format!("version {to} expired meanwhile"));
+                let version = self.try_roll_back(&control, region, ticket, to).await;
+                let version = version.and_then(|version| version.ok_or_else(expired));
+                let version = faults.check(&format!("the rollbacks of {region}"), version)?;
+                carried.rollbacks += u64::from(version.is_some());
+            }
+            self.follow_plan(&control, region, plan, &replay, ticket, &mut faults).await?;
         }
         Ok(Carried { faults: faults.found, ..carried })
     }
@@ -129,21 +137,18 @@ impl Cloud {
         Ok(plan)
     }
 
+    /// Makes the writes of `plan` that come after its rollback.
     async fn follow_plan(
         &self,
         control: &Control,
         region: &str,
         mut plan: Plan,
         lost: &Replay,
-        author: Author,
+        ticket: Ticket,
         faults: &mut Faults,
     ) -> Result<()> {
         let log = self.region(region);
-        let ticket = Ticket { request: plan.history, since_slot: log.head().await?.slot, author };
         let planned = Vec::from_iter(plan.deletes.keys().cloned());
-        if let Some(to) = plan.rollback {
-            self.roll_back(control, region, ticket, to).await?;
-        }
         if let Some(settings) = plan.settings {
             log.write(Write::Settings(settings)).await?;
         }
@@ -154,12 +159,16 @@ impl Cloud {
         let owners = planned.iter().filter_map(|id| Some(split_capture_id(id)?.0.to_owned()));
         let mut resent =
             Resent::new(own, owners.collect(), plan.common_slot.unwrap_or(ticket.since_slot));
-        for (slot, devices) in std::mem::take(&mut plan.uploads) {
-            let runs = lost.runs_of(&devices, slot).await;
-            for run in faults.check(&format!("the uploads to {region}"), runs)?.unwrap_or_default()
+        let what = format!("the uploads to {region}");
+        'uploads: for (slot, devices) in std::mem::take(&mut plan.uploads) {
+            for run in faults.check(&what, lost.runs_of(&devices, slot).await)?.unwrap_or_default()
             {
                 self.delete_region_if_due(&log, &mut plan, run.version, ticket).await?;
-                self.upload_again(control, &log, &mut plan, &mut resent, run, ticket).await?;
+                let logged = self.upload_again(control, &log, &mut plan, &mut resent, run, ticket);
+                // Running nodes have collected what tablets sent again, which no replay may overwrite.
+                if faults.check(&what, logged.await)?.is_none() {
+                    break 'uploads;
+                }
             }
         }
         self.delete_region_if_due(&log, &mut plan, u64::MAX, ticket).await?;

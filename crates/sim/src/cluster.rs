@@ -1,6 +1,5 @@
 //! The cloud's machines, and their faults.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,9 +18,9 @@ use crate::env::network::PeerLink;
 use crate::env::process::Process;
 use crate::env::store::{FaultyStore, Outage};
 use crate::faults::Fault;
-use crate::model::Tag;
+use crate::model::Backup;
 use crate::payload::Payload;
-use crate::world::{ADMIN_KEY, World};
+use crate::world::{ADMIN_KEY, REGIONS, World};
 
 const NEVER: Duration = Duration::from_secs(3650 * 24 * 3600);
 
@@ -29,8 +28,8 @@ pub(crate) struct Cluster {
     world: Arc<World>,
     objects: Arc<InMemory>,
     machines: Vec<Machine>,
-    /// With the writes that it has replaced.
-    backup: Option<(InMemory, BTreeSet<Tag>)>,
+    /// With what is known of each region in it.
+    backup: Option<(InMemory, [Backup; REGIONS.len()])>,
     tuning: Tuning,
 }
 
@@ -93,7 +92,8 @@ impl Cluster {
         while !world.have_faults_ended() {
             sim.sleep_ms(0..3000).await;
             if self.backup.is_none() && sim.plans(Fault::CloudRestored, 0.05) {
-                self.backup = Some((self.objects.fork(), world.replaced()));
+                let regions = REGIONS.map(|region| world.model(region).backup());
+                self.backup = Some((self.objects.fork(), regions));
             }
             let mut partitions = world.network.partitions.lock().clone();
             if sim.plans(Fault::NodeCutOff, 0.1) {
@@ -175,12 +175,12 @@ impl Cluster {
     }
 
     /// Stops the nodes and puts the store back to its backup. Returns the store that is lost, and
-    /// the writes that the backup has replaced.
-    pub fn go_back(&mut self) -> (Arc<InMemory>, BTreeSet<Tag>) {
-        let (backup, replaced) = self.backup.take().expect("there is a backup");
+    /// what is known of each region in the backup.
+    pub fn go_back(&mut self) -> (Arc<InMemory>, [Backup; REGIONS.len()]) {
+        let (backup, regions) = self.backup.take().expect("there is a backup");
         self.world.sim.record(Fault::CloudRestored);
         self.stop();
-        (std::mem::replace(&mut self.objects, Arc::new(backup)), replaced)
+        (std::mem::replace(&mut self.objects, Arc::new(backup)), regions)
     }
 
     /// Any node that is running.

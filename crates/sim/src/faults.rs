@@ -90,8 +90,5 @@ faults! {
     LostStoreCarriedOver: "a restore carries over the revocations and deletes of the lost store",
 }
 
-/// The kinds that some seeds are known to fail under. They are played only when asked for.
-pub const KNOWN_FAILURES: &[Fault] = &[Fault::LostStoreCarriedOver];
-
 /// How often each fault struck.
 pub type Tally = BTreeMap<Fault, u64>;

@@ -21,7 +21,7 @@ use std::sync::Once;
 use std::time::Duration;
 
 use anyhow::anyhow;
-pub use faults::{Fault, KNOWN_FAILURES, Tally};
+pub use faults::{Fault, Tally};
 
 /// In virtual time. A run that takes longer is stuck.
 const TIME_LIMIT: Duration = Duration::from_secs(1800);

@@ -5,7 +5,7 @@
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use cellsync_sim::{Fault, KNOWN_FAILURES, Tally, simulate};
+use cellsync_sim::{Fault, Tally, simulate};
 use clap::Parser;
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
@@ -31,17 +31,11 @@ struct Args {
     /// Leave these kinds of fault out, to see whether a failure needs them
     #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
     without: Vec<Fault>,
-    /// Also play the kinds of fault that some seeds are known to fail under
-    #[arg(long)]
-    known_failures: bool,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let mut args = Args::parse();
+    let args = Args::parse();
     let expects_every_fault = args.count >= SEEDS_FOR_EVERY_FAULT && args.without.is_empty();
-    if !args.known_failures {
-        args.without.extend(KNOWN_FAILURES);
-    }
     if args.count == 1 {
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
         let trace = tracing_subscriber::fmt().with_env_filter(filter);
@@ -77,8 +71,7 @@ fn main() -> anyhow::Result<ExitCode> {
         println!("{:>10}  {}", tally.get(fault).unwrap_or(&0), fault.meaning());
     }
     println!("seeds: {} passed, {failed} failed", played - failed);
-    let is_missing = |fault: &&Fault| !tally.contains_key(fault) && !args.without.contains(fault);
-    let missing: Vec<_> = Fault::ALL.iter().filter(is_missing).collect();
+    let missing: Vec<_> = Fault::ALL.iter().filter(|fault| !tally.contains_key(fault)).collect();
     anyhow::ensure!(!expects_every_fault || missing.is_empty(), "never injected: {missing:?}");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

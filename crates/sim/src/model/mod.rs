@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 pub(crate) use outcome::Saved;
 use outcome::{NEVER, Outcome};
+pub(crate) use undo::Backup;
 
 /// Names one upsert or add. It is in the record's payload, and seeds its vector.
 pub(crate) type Tag = u64;

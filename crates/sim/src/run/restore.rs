@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::{Error, SyncOptions};
-use cellsync_cloud::api::Restore;
+use cellsync_cloud::api::{Carried, Restore};
 use futures::future::try_join_all;
 use object_store::memory::InMemory;
 use serde_json::{Value, json};
 
 use crate::admin::Reply;
 use crate::faults::Fault;
-use crate::model::{Mode, Tag};
+use crate::model::{Backup, Mode, Tag};
 use crate::run::{Run, SPARE};
 use crate::tablet::{SYNC_TIME, Tablet};
 use crate::world::REGIONS;
@@ -24,29 +24,40 @@ use crate::world::REGIONS;
 struct Fork {
     /// Tablets had had all their writes confirmed by then.
     time: Duration,
-    /// The writes that the backup has replaced.
+    /// The writes that the backup has replaced, less those that a rollback which was carried over
+    /// has brought back.
     ended: BTreeSet<Tag>,
-    /// In each region, the ids that the lost history deleted, if the restore has carried that over.
+    /// In each region, the ids that the lost history removed, as far as that was carried over.
     deleted: BTreeMap<&'static str, BTreeSet<String>>,
     /// The highest version that any tablet has seen.
     issued: u64,
 }
 
+impl Fork {
+    fn check_deletes(&self, region: &str, shown: &BTreeMap<String, Tag>) -> Result<()> {
+        let mut deleted = self.deleted.get(region).into_iter().flatten();
+        let revived = deleted.find(|id| shown.contains_key(*id));
+        ensure!(revived.is_none(), "{revived:?} is back, though its delete was carried over");
+        Ok(())
+    }
+}
+
 impl Run {
     pub async fn restore(&mut self) -> Result<()> {
         self.admin.revoke(SPARE, false).await.required()?;
-        let deleted = REGIONS.map(|region| (region, self.world.model(region).deleted()));
-        let (time, (lost, ended)) = (self.world.sim.elapsed(), self.cluster.go_back());
-        let mut fork =
-            Fork { time, ended, deleted: deleted.into(), issued: self.meet_old_store().await? };
+        let (time, (lost, backups)) = (self.world.sim.elapsed(), self.cluster.go_back());
+        let issued = self.meet_old_store().await?;
         // The operator repeats the assignments that were lost, so captures for them are taken.
         for tablet in self.tablets.iter().filter(|tablet| tablet.is_reassigned) {
             for regions in [&REGIONS[..1], &REGIONS[1..], &tablet.regions] {
                 self.admin.assign(&tablet.name, regions).await.required()?;
             }
         }
-        if !self.run_restore_command(lost).await? {
-            fork.deleted.clear();
+        let carried = self.run_restore_command(lost).await?;
+        let mut fork = Fork { time, ended: BTreeSet::new(), deleted: BTreeMap::new(), issued };
+        match carried {
+            Some(carried) => self.note_carried(&mut fork, &backups, carried)?,
+            None => fork.ended.extend(backups.into_iter().flat_map(|backup| backup.replaced)),
         }
         if self.world.sim.has_injected(Fault::RegionDeleted) {
             // The backup is older than the deletion, and making the region anew isn't carried over.
@@ -73,8 +84,8 @@ impl Run {
         self.check_restored(&fork).await
     }
 
-    /// Returns whether it has carried over every delete of the `lost` store.
-    async fn run_restore_command(&self, lost: Arc<InMemory>) -> Result<bool> {
+    /// Returns what it has carried over from the `lost` store, unless the operator did without that.
+    async fn run_restore_command(&self, lost: Arc<InMemory>) -> Result<Option<Carried>> {
         let (admin, sim) = (&self.admin, &self.world.sim);
         let reply = admin.call::<Value>("POST", "restore", json!({})).await;
         ensure!(
@@ -86,7 +97,7 @@ impl Run {
                 .call::<Value>("POST", "restore", json!({"accept_loss": true}))
                 .await
                 .required()?;
-            return Ok(false);
+            return Ok(None);
         }
         sim.record(Fault::LostStoreCarriedOver);
         let node = self.cluster.node().context("no node is running")?;
@@ -94,15 +105,39 @@ impl Run {
             node.restore_after(lost.clone(), Restore { accept_loss, ..Restore::default() })
         };
         // What lies beyond a retention can't be carried over, and the operator must accept that.
-        let may_refuse = self.world.short_retention
-            || REGIONS.iter().any(|region| self.world.model(region).has_rollbacks());
         let restored = match restore(false).await {
-            Err(cellsync_cloud::Error::Conflict(_)) if may_refuse => restore(true).await,
-            restored => restored,
-        }?;
+            Err(cellsync_cloud::Error::Conflict(why)) if why.contains("can't all be carried") => {
+                let restored = restore(true).await?;
+                let is_whole = restored.carried.iter().all(|carried| carried.faults.is_empty());
+                ensure!(!is_whole, "a restore was refused for nothing: {why}");
+                restored
+            }
+            restored => restored?,
+        };
         sim.trace(format_args!("{restored:?}"));
         ensure!(!admin.is_token_accepted(&self.spare_token).await?, "a revoked token works again");
-        Ok(restored.carried.is_some_and(|carried| carried.faults.is_empty()))
+        restored.carried.context("a restore doesn't say what it has carried over").map(Some)
+    }
+
+    /// Holds each region to all of the lost history's removals, except those that the restore says
+    /// it couldn't carry over. With a long retention, those can only be a lost rollback's.
+    fn note_carried(&self, fork: &mut Fork, backups: &[Backup], carried: Carried) -> Result<()> {
+        let mut faults = carried.faults;
+        for (region, backup) in REGIONS.into_iter().zip(backups) {
+            let model = self.world.model(region);
+            let rollbacks = format!("the rollbacks of {region} ");
+            let is_rollbacks = |fault: &mut String| {
+                fault.starts_with(&rollbacks) && model.has_rollbacks_after(backup)
+            };
+            let lacks_rollback = faults.extract_if(.., is_rollbacks).count() > 0;
+            fork.ended.extend(model.still_replaced(backup));
+            if !faults.iter().any(|fault| fault.contains(&format!(" {region} can't"))) {
+                let removed = model.removed_by_rollbacks().filter(|_| !lacks_rollback);
+                fork.deleted.insert(region, model.deleted().into_iter().chain(removed).collect());
+            }
+        }
+        ensure!(faults.is_empty() || self.world.short_retention, "a restore lost {faults:?}");
+        Ok(())
     }
 
     /// Before the operator acts, a tablet may be refused or told of a fork, but keeps what it has.
@@ -144,6 +179,7 @@ impl Run {
         let (mut feeds, mut owed) = (BTreeMap::new(), BTreeMap::new());
         for region in REGIONS {
             owed.insert(region, self.world.model(region).standing_writes());
+            fork.check_deletes(region, &self.admin.search(region).await?.required()?.1)?;
             let was_deleted =
                 region == REGIONS[1] && self.world.sim.has_injected(Fault::RegionDeleted);
             if !self.world.short_retention && !was_deleted {
@@ -165,12 +201,7 @@ impl Run {
             for region in &tablet.regions {
                 ensure!(status.versions[*region] > fork.issued, "a restore reused a version");
                 let (_, cloud) = self.admin.search(region).await?.required()?;
-                let mut deleted = fork.deleted.get(region).into_iter().flatten();
-                let revived = deleted.find(|id| contents[region].contains_key(*id));
-                ensure!(
-                    revived.is_none(),
-                    "{revived:?} is back, though its delete was carried over"
-                );
+                fork.check_deletes(region, &contents[region])?;
                 // A shared capture that nothing had replaced is a record again, once it is in the feed.
                 let mut standing = owed[region].iter().filter_map(|(id, tag)| Some((id, (*tag)?)));
                 let is_missing = |&(id, tag): &(&String, Tag)| {

@@ -122,9 +122,10 @@ impl Run {
                 tablet.stop();
             }
         }
-        if self.world.model(region).mode == Mode::Holds
-            && !self.world.model(region).missing_from_feed().is_empty()
-        {
+        // Damage to a tablet's log may have destroyed a capture before its upload.
+        let has_arrived = |id: &String| !self.tablets.iter().any(|t| t.is_near_log_damage(id));
+        let has_unread = self.world.model(region).missing_from_feed().keys().any(has_arrived);
+        if has_unread && self.world.model(region).mode == Mode::Holds {
             ensure!(
                 !admin.delete_region(region).await?,
                 "it went with captures that nobody had read"

@@ -63,9 +63,7 @@ impl Tablet {
             && !self.may_have_index_damage
             && status.count != found.hits.len() as u64;
         ensure!(!is_short, "a search found {} of {} records", found.hits.len(), status.count);
-        if !self.may_have_damaged_mapping {
-            self.world.check_scores(&query, &found.hits)?;
-        }
+        self.world.check_scores(&query, &found.hits)?;
         let tags = |&region: &&'static str| Ok((region, tags_of(&found.hits, region)?));
         Ok((REGIONS.iter().map(tags).collect::<Result<_>>()?, status))
     }

@@ -181,7 +181,6 @@ impl Tablet {
         }
         self.world.sim.record(fault);
         self.may_have_index_damage = true;
-        self.may_have_damaged_mapping = self.running.is_some();
         Ok(())
     }
 }

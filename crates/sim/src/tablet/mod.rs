@@ -44,8 +44,6 @@ pub(crate) struct Tablet {
     pub acknowledged: BTreeMap<String, u64>,
     /// An index may have damage that no check has reached yet, so a search may miss a record.
     pub may_have_index_damage: bool,
-    /// That came after the index was opened and its anchors were checked, so scores may be off too.
-    may_have_damaged_mapping: bool,
     log_damage: Option<LogDamage>,
     pub token: String,
     /// When, in each region, the cloud confirmed that it had revoked `token`.
@@ -106,7 +104,6 @@ impl Tablet {
             is_reassigned: false,
             acknowledged: BTreeMap::new(),
             may_have_index_damage: false,
-            may_have_damaged_mapping: false,
             log_damage: None,
             token,
             revoked_at: None,
@@ -230,7 +227,7 @@ impl Tablet {
     pub fn stop(&mut self) {
         // The disk goes first, so that nothing is saved on the way out.
         self.disk.restart();
-        (self.armed, self.may_have_damaged_mapping) = (None, false);
+        self.armed = None;
         self.observer.note_departures();
         self.observer.engine.lock().take();
         if let Some((_, process)) = self.running.take() {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use cellsync::{Engine, ErrorKind};
 use cellsync_host::Disk;
 use tokio::time::sleep;
 
@@ -87,21 +88,32 @@ impl Tablet {
             }
             if world.sim.chance(0.3) {
                 // It may refuse this download, which must not hold up the next.
-                self.observer.largest_step.store(0, Relaxed);
                 admin.import(region, 1).await?;
                 drop(self.sync(&engine, SYNC_TIME).await?);
-                if self.observer.largest_step.load(Relaxed) > LARGEST_STEP_ON_A_FULL_DISK {
-                    // It gave other records new codes. Versions arrive whole, so no delete can pass it.
-                    break;
-                }
             }
             if admin.delete_one_of(region, &self.check_view(&engine)?[region]).await? {
                 world.sim.record(fault);
-                self.catch_up().await?;
+                self.sync_on_a_full_disk(&engine).await?;
             }
         }
         self.disk.set_capacity(None);
-        Ok(())
+        self.catch_up().await.map(drop)
+    }
+
+    /// Only a step that is too large for the reserve may be refused, as one that gives many records
+    /// new codes is. Then the tablet says so, and its own deletes still work.
+    async fn sync_on_a_full_disk(&mut self, engine: &Engine) -> Result<()> {
+        self.observer.largest_step.store(0, Relaxed);
+        if let Err(error) = self.sync(engine, SYNC_TIME).await? {
+            let bytes = self.observer.largest_step.load(Relaxed);
+            let is_excused =
+                error.kind() == ErrorKind::DiskFull && bytes > LARGEST_STEP_ON_A_FULL_DISK;
+            ensure!(is_excused, "{} fails to take a step of {bytes} bytes: {error}", self.name);
+            let shown = engine.status().last_error.unwrap_or_default();
+            ensure!(shown.contains("disk is full"), "its status says {shown:?}");
+            self.delete(engine)?;
+        }
+        self.check_view(engine).map(drop)
     }
 
     /// The tablet is re-imaged, and its app makes the same keys again.

@@ -231,7 +231,7 @@ impl Tablet {
             while !engine.scrub(4096)? {}
         }
         self.finish_upkeep(engine)?;
-        (self.may_have_index_damage, self.may_have_damaged_mapping) = (false, false);
+        self.may_have_index_damage = false;
         Ok(())
     }
 

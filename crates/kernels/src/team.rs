@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 use std::thread::{self, Thread};
 
-/// How often a waiting thread looks again before it sleeps, and how often it pauses between two looks
-/// that let other threads run: some 200 µs' worth in all. A search's jobs follow each other sooner.
+/// How often a waiting thread looks again before it sleeps: some 200 µs' worth. A search's jobs follow
+/// each other sooner. A helper now and then lets any thread run that shares its core.
 const LOOKS: u32 = 8000;
 const LOOKS_PER_YIELD: u32 = 400;
 
@@ -71,7 +71,8 @@ impl Team {
 impl Shared {
     fn set(&self, job: Option<Job>) {
         // A helper ends its share within microseconds, which is sooner than this thread would wake.
-        let spun = spin(|| self.job.try_write().ok());
+        // It doesn't yield, because background work on this core would then keep it for milliseconds.
+        let spun = spin(u32::MAX, || self.job.try_write().ok());
         *spun.unwrap_or_else(|| self.job.write().unwrap_or_else(PoisonError::into_inner)) = job;
     }
 }
@@ -84,10 +85,10 @@ impl Drop for Posted<'_> {
     }
 }
 
-/// Tries [`LOOKS`] times, and now and then lets any thread run that shares this core.
-fn spin<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+/// Tries [`LOOKS`] times.
+fn spin<T>(looks_per_yield: u32, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
     (1..=LOOKS).find_map(|look| {
-        if look % LOOKS_PER_YIELD == 0 {
+        if look % looks_per_yield == 0 {
             thread::yield_now()
         } else {
             std::hint::spin_loop()
@@ -99,9 +100,9 @@ fn spin<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
 fn help(shared: &Shared, number: usize, others: &[Thread]) {
     let mut seen = 0;
     loop {
-        let Some(posted) =
-            spin(|| Some(shared.posted.load(Ordering::Acquire)).filter(|&now| now != seen))
-        else {
+        let Some(posted) = spin(LOOKS_PER_YIELD, || {
+            Some(shared.posted.load(Ordering::Acquire)).filter(|&now| now != seen)
+        }) else {
             thread::park();
             others.iter().for_each(Thread::unpark);
             continue;

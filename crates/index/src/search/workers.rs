@@ -42,7 +42,7 @@ impl Workers {
     }
 
     /// Runs `work` on each of `jobs`, with its position. A thread takes the same positions every time,
-    /// and then any that others have yet to. `tools/model_arm.py` looks for this function in a trace.
+    /// and then any that others have yet to. `tools/model_arm` looks for this function in a trace.
     #[inline(never)]
     pub fn run<Job: Send>(&mut self, jobs: &mut [Job], work: impl Fn(usize, &mut Job) + Sync) {
         let Some(team) = self.team.as_mut().filter(|_| jobs.len() > 1) else {

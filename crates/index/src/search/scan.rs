@@ -23,6 +23,9 @@ const RANKED_EACH: f32 = 3.5;
 const LEAST_GROWTH: f32 = 1.15;
 const MOST_GROWTH: f32 = 8.0;
 
+/// Past this many codes a round only doubles a scan, since its budget shrinks as the limit falls.
+const LONG_ROUND: f32 = 65_536.0;
+
 /// Once a scan has chosen a code for one row in this many, its limit will fall little further.
 const FIRM_ONE_IN: f32 = 20.0;
 
@@ -184,7 +187,7 @@ impl<'a> Scan<'a> {
             return false;
         }
         self.scope.margin = margin(self.scope.part.rows, self.chosen);
-        let next = (MOST_GROWTH * chosen).max(FLOOR);
+        let next = (MOST_GROWTH * chosen).clamp(FLOOR, LONG_ROUND.max(2.0 * chosen));
         // A short last round would cost more than it saved.
         let target = if budget < 1.5 * next { budget } else { next };
         if budget.min(self.scope.part.rows as f32) >= SHARED_BUDGET {

@@ -46,7 +46,7 @@ impl Workers {
     #[inline(never)]
     pub fn run<Job: Send>(&mut self, jobs: &mut [Job], work: impl Fn(usize, &mut Job) + Sync) {
         let Some(team) = self.team.as_mut().filter(|_| jobs.len() > 1) else {
-            return jobs.iter_mut().enumerate().for_each(|(at, job)| work(at, job));
+            return jobs.iter_mut().enumerate().for_each(|(at, job)| run_job(&work, at, job));
         };
         let (done, threads) = (AtomicUsize::new(0), team.threads());
         let jobs = Vec::from_iter(jobs.iter_mut().map(|job| Mutex::new(Some(job))));
@@ -54,11 +54,17 @@ impl Workers {
             let own = (thread..jobs.len()).step_by(threads);
             for at in own.chain((0..jobs.len()).rev()) {
                 if let Some(job) = jobs[at].try_lock().and_then(|mut job| job.take()) {
-                    work(at, job);
+                    run_job(&work, at, job);
                     done.fetch_add(1, Ordering::Relaxed);
                 }
             }
         });
         assert_eq!(done.into_inner(), jobs.len(), "a helper panicked");
     }
+}
+
+/// `tools/model_arm` tells one job from the next by this function.
+#[inline(never)]
+fn run_job<Job>(work: &impl Fn(usize, &mut Job), at: usize, job: &mut Job) {
+    work(at, job);
 }

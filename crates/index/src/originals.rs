@@ -114,8 +114,8 @@ impl Transaction<'_> {
         }
         groups.par_iter_mut().with_max_len(1).for_each(|group| group.encode(anchors, first_free));
 
-        // The refined records come last, since they have no homes yet.
-        let (mut next_free, mut homes, mut refined) = (first_free, Vec::new(), Vec::new());
+        // The refined records come last, since they have no assignments yet.
+        let (mut next_free, mut assignments, mut refined) = (first_free, Vec::new(), Vec::new());
         for Group { texts, encoded, positions, .. } in &mut groups {
             encoded.renumber(next_free);
             next_free += encoded.anchors.len() as AnchorId;
@@ -126,13 +126,13 @@ impl Transaction<'_> {
             for ((id, payload), code) in records.by_ref().take(positions.len()) {
                 self.insert(0, Record { id, payload, code })?;
             }
-            homes.extend(positions.iter().filter_map(|&at| Some(around.get(at)?.0)));
+            assignments.extend(positions.iter().filter_map(|&at| Some(around.get(at)?.0)));
             refined.extend(records);
         }
         for ((id, payload), code) in refined {
             self.insert(0, Record { id, payload, code })?;
         }
-        if homes.is_empty() { Ok(()) } else { self.place(&homes) }
+        if assignments.is_empty() { Ok(()) } else { self.place(&assignments) }
     }
 }
 

@@ -44,7 +44,7 @@ enum Task {
     IndexFields,
     Convert,
     Purge,
-    TendLeaves,
+    MaintainLeaves,
 }
 
 impl Index {
@@ -67,7 +67,7 @@ impl Index {
             purge_cursor: 0,
             room_needed: BTreeMap::new(),
         };
-        index.act_on(&Findings::of_damage(damaged))?;
+        index.apply_findings(&Findings::of_damage(damaged))?;
         Ok(index)
     }
 
@@ -105,14 +105,14 @@ impl Index {
             // Until then, each filtered search reads every record.
             (Task::IndexFields, records.lacks_field_index()),
             (Task::Convert, records.needs_conversion()),
-            (Task::TendLeaves, self.maintenance.has_work(search_index, records)),
+            (Task::MaintainLeaves, self.maintenance.has_work(search_index, records)),
             (Task::Purge, records.needs_purge()),
             (Task::Compact, garbage == Garbage::Due),
         ];
         tasks.into_iter().filter(|&(_, is_due)| is_due).map(|(task, _)| task)
     }
 
-    /// One short step of upkeep: dropping damage, warming, tending leaves or reclaiming disk.
+    /// One short step of upkeep: dropping damage, warming, maintaining the leaves or reclaiming disk.
     /// Apart from damage, it changes no record.
     pub fn maintain(&mut self) -> Result<()> {
         let mut outcome = Ok(());
@@ -122,7 +122,7 @@ impl Index {
                 outcome = Err(io::Error::from(ErrorKind::StorageFull).into());
                 continue;
             }
-            outcome = self.carry_out(task);
+            outcome = self.run_task(task);
             // A task that the disk has no room for must not block one that would make room.
             if !outcome.as_ref().is_err_and(Error::is_disk_full) {
                 break;
@@ -132,7 +132,7 @@ impl Index {
         outcome
     }
 
-    fn carry_out(&mut self, task: Task) -> Result<()> {
+    fn run_task(&mut self, task: Task) -> Result<()> {
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, search_index, .. } = &mut change;
         match task {
@@ -147,12 +147,12 @@ impl Index {
             }
             Task::Compact => {
                 let findings = store.compact(&draft.records.dead_bytes())?;
-                change.act_on(&findings)?;
+                change.apply_findings(&findings)?;
             }
             Task::SaveFromHeap => {
                 store.set_purpose(Purpose::Growing);
                 let findings = store.save_from_heap()?;
-                change.act_on(&findings)?;
+                change.apply_findings(&findings)?;
             }
             Task::IndexFields => {
                 store.set_purpose(Purpose::Growing);
@@ -166,7 +166,7 @@ impl Index {
                 store.set_purpose(Purpose::Shrinking);
                 draft.purge(&mut self.purge_cursor, store)?;
             }
-            Task::TendLeaves => {
+            Task::MaintainLeaves => {
                 store.set_purpose(Purpose::Growing);
                 // A job that fails, or whose commit does, starts again.
                 let mut maintenance = std::mem::take(&mut self.maintenance);
@@ -179,19 +179,19 @@ impl Index {
         change.commit_upkeep()
     }
 
-    /// Checks about `bytes` more of the stored blobs, and drops or mends the damaged ones.
+    /// Checks about `bytes` more of the stored blobs, and drops or repairs the damaged ones.
     /// Returns true at the end of each full pass. A pass goes on where it was after a restart.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
         let (findings, is_done) = self.store.scrub(bytes)?;
-        self.act_on(&findings)?;
+        self.apply_findings(&findings)?;
         // If this fails, the next open only checks some blobs again.
         let _ = self.store.save_scrub_cursor();
         Ok(is_done)
     }
 
-    fn act_on(&mut self, findings: &Findings) -> Result<()> {
+    fn apply_findings(&mut self, findings: &Findings) -> Result<()> {
         let mut change = Transaction::new(&mut self.store, &mut self.last);
-        change.act_on(findings)?;
+        change.apply_findings(findings)?;
         change.commit_upkeep()
     }
 
@@ -205,7 +205,7 @@ impl Index {
 
 impl Transaction<'_> {
     /// Passes the blob store's findings to the owners of the blobs.
-    fn act_on(&mut self, findings: &Findings) -> Result<()> {
+    fn apply_findings(&mut self, findings: &Findings) -> Result<()> {
         let Transaction { store, draft, search_index, .. } = self;
         for &id in &findings.moved {
             if !id.is_of_leaves() {
@@ -221,7 +221,7 @@ impl Transaction<'_> {
             draft.repair(store)?;
         }
         if !of_leaves.is_empty() {
-            search_index.mend(&of_leaves, &draft.records, store)?;
+            search_index.repair(&of_leaves, &draft.records, store)?;
         }
         Ok(())
     }

@@ -2,11 +2,11 @@
 //!
 //! Nothing here is synced. What a power loss spoils fails its checksum and is fetched again.
 
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cellsync_host::files::{if_found, open_or_create};
 use cellsync_host::{Disk, File};
 use cellsync_protocol::{Digest, HEADER_BYTES, Resource, WireError, sealed_len, unseal};
 
@@ -44,10 +44,7 @@ impl Staging {
     ) -> Result<Bytes> {
         let path = self.path(resource);
         loop {
-            let file = match self.disk.open(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(&path)?,
-                file => file?,
-            };
+            let file = open_or_create(&*self.disk, &path)?;
             let resumed = file.size()? > 0;
             match complete(&*file, source, resource, name).await {
                 Err(error) if spoils_file(&error) => {
@@ -65,10 +62,8 @@ impl Staging {
 
     /// Frees the space of one download, if it was staged.
     pub fn remove(&self, resource: &Resource) -> Result<()> {
-        match self.disk.remove_file(&self.path(resource)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            outcome => Ok(outcome?),
-        }
+        if_found(self.disk.remove_file(&self.path(resource)))?;
+        Ok(())
     }
 
     fn path(&self, resource: &Resource) -> PathBuf {
@@ -84,7 +79,7 @@ impl Staging {
     }
 }
 
-/// Whether a staged file is of no more use after `error`. One with an unreadable sector isn't.
+/// Whether a staged file must be thrown away after `error`, as one with an unreadable sector must.
 fn spoils_file(error: &Error) -> bool {
     match error {
         Error::Wire(_) | Error::Gone => true,

@@ -17,7 +17,7 @@ use super::segment_files::SegmentFiles;
 /// as of codes, and ten times as many codes as texts.
 const SEARCHED: [Stream; 6] = {
     use Stream::*;
-    [Brief, Anchors, Leaves, Records, Texts, Filters]
+    [ShortLived, Anchors, Leaves, Records, Texts, Filters]
 };
 /// How many of those streams every search reads much of.
 const HOT_STREAMS: usize = 4;
@@ -117,7 +117,7 @@ pub(super) struct Cache {
     sizes: Option<BTreeMap<u32, u64>>,
     /// What the writer has read and written since then.
     passed_bytes: u64,
-    /// What it had read and written by then, since the last touch.
+    /// What the writer read and wrote between the last touch and the last review.
     untouched_bytes: u64,
     /// [`paged_bytes`] at the last touch.
     paged_bytes: u64,
@@ -171,7 +171,7 @@ impl Cache {
     }
 
     /// Notes that the writer has read or written `bytes`, and says whether a review is due.
-    pub fn pass(&mut self, bytes: u64) -> bool {
+    pub fn note_passing(&mut self, bytes: u64) -> bool {
         self.passed_bytes += bytes;
         self.passed_bytes >= if self.plan.is_tight { REVIEW_EVERY_BYTES } else { AMPLE_BYTES / 2 }
     }

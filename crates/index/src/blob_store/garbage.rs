@@ -36,7 +36,7 @@ fn live_per_garbage(stream: Stream) -> u64 {
         Stream::Records => 32,
         Stream::Leaves | Stream::Anchors => 16,
         Stream::Tables | Stream::Filters | Stream::Texts => 8,
-        Stream::Brief => 2,
+        Stream::ShortLived => 2,
     }
 }
 

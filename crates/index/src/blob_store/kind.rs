@@ -36,7 +36,7 @@ pub(super) enum Stream {
     Filters,
     Leaves,
     /// Small blobs that the next commits replace.
-    Brief,
+    ShortLived,
     /// Anchors, and whatever else is long-lived and is read whole at open.
     Anchors,
     /// Ids and payloads. A search reads those of its hits.
@@ -46,7 +46,7 @@ pub(super) enum Stream {
 impl Stream {
     pub const ALL: [Stream; 7] = {
         use Stream::*;
-        [Records, Tables, Filters, Leaves, Brief, Anchors, Texts]
+        [Records, Tables, Filters, Leaves, ShortLived, Anchors, Texts]
     };
 
     pub fn of(kind: u8) -> Stream {
@@ -57,7 +57,7 @@ impl Stream {
             KEYS..=DEAD_IN_PAGES => Stream::Tables,
             SHARD..FIRST_OF_LEAVES => Stream::Filters,
             FIRST_OF_LEAVES..64 => Stream::Leaves,
-            _ => Stream::Brief,
+            _ => Stream::ShortLived,
         }
     }
 

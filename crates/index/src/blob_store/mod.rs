@@ -38,10 +38,10 @@ pub(crate) use upkeep::Findings;
 
 /// The version of everything in an index's folder. Format 1 is read too, and upkeep converts it.
 const FORMAT: u32 = 2;
-/// No blob takes more of a checkpoint.
+/// The most bytes that one blob's entry takes in a checkpoint.
 const JOURNAL_BYTES_PER_BLOB: u64 = 32;
 /// Small commits write small blobs, and the next ones replace them. In one file, they take one sync.
-const BRIEF_BYTES: usize = 16 << 10;
+const SHORT_LIVED_BYTES: usize = 16 << 10;
 const SMALL_COMMIT_BYTES: usize = 128 << 10;
 /// A blob this long is worth a request to read ahead, before it is read whole.
 const FETCH_BYTES: usize = 8 << 10;
@@ -193,13 +193,13 @@ impl BlobStore {
         store.purpose = Purpose::Opening;
         if !matches!(store.condition_at_open, Condition::Absent | Condition::Sound) {
             let outcome = store.checkpoint(&store.label.clone());
-            store.bear(outcome)?;
+            store.tolerate(outcome)?;
         } else if store.journal.has_old_format() {
             // An older build must refuse the folder before it holds a file that it doesn't know.
             let outcome = store.log(&store.label.clone());
-            store.bear(outcome)?;
+            store.tolerate(outcome)?;
         }
-        store.tidy();
+        store.reclaim_space();
         store.load_scrub_cursor();
         store.review_cache(false);
         Ok(store)
@@ -272,15 +272,15 @@ impl BlobStore {
 
     /// [`BlobStore::put`], with the checksum.
     pub fn put_blob(&mut self, id: BlobId, bytes: &[u8]) -> Result<Blob> {
-        let is_small = bytes.len() < BRIEF_BYTES && self.written_bytes < SMALL_COMMIT_BYTES;
+        let is_small = bytes.len() < SHORT_LIVED_BYTES && self.written_bytes < SMALL_COMMIT_BYTES;
         // A spare is of no use in the same file as its original.
-        let is_brief = is_small && !id.is_of_leaves() && id.kind != kind::SPARE_DICTIONARY;
-        let stream = if is_brief { Stream::Brief } else { Stream::of(id.kind) };
+        let is_short_lived = is_small && !id.is_of_leaves() && id.kind != kind::SPARE_DICTIONARY;
+        let stream = if is_short_lived { Stream::ShortLived } else { Stream::of(id.kind) };
         self.store(id, stream, bytes, xxh3_64(bytes))
     }
 
     fn store(&mut self, id: BlobId, stream: Stream, bytes: &[u8], checksum: u64) -> Result<Blob> {
-        self.pass(bytes.len());
+        self.note_passing(bytes.len());
         self.written_bytes += bytes.len();
         let floor = match self.purpose {
             Purpose::Growing => None,
@@ -290,7 +290,7 @@ impl BlobStore {
         };
         let room = floor.map_or(Ok(()), |floor| self.reserve.make_room(bytes.len() as u64, floor));
         let location = match room.and_then(|()| self.segments.append(stream, bytes, checksum)) {
-            Err(error) if self.can_bear(&error) => self.segments.keep_on_heap(bytes, checksum),
+            Err(error) if self.is_tolerated(&error) => self.segments.keep_on_heap(bytes, checksum),
             outcome => outcome?,
         };
         let bytes = self.segments.map(&location)?;
@@ -318,12 +318,12 @@ impl BlobStore {
     }
 
     fn set_location(&mut self, id: BlobId, location: Option<Location>) -> Option<Location> {
-        location.inspect(|location| self.segments.count_in(location));
+        location.inspect(|location| self.segments.add_live(location));
         let old = match location {
             Some(location) => self.locations.insert(id, location),
             None => self.locations.remove(&id),
         };
-        old.inspect(|old| self.segments.count_out(old))
+        old.inspect(|old| self.segments.remove_live(old))
     }
 
     /// Declares what the change under way is for.
@@ -342,23 +342,23 @@ impl BlobStore {
             self.reserve.hold(self.reserve_target())?;
         }
         let outcome = self.log(&label);
-        self.bear(outcome)?;
+        self.tolerate(outcome)?;
         self.label = label;
         for old in std::mem::take(&mut self.replaced).values().flatten() {
             self.segments.forget(old);
         }
-        self.tidy();
+        self.reclaim_space();
         self.review_cache(false);
         Ok(())
     }
 
     /// Opening must succeed on a full disk. What it changes can be worked out again after a crash.
-    fn can_bear(&self, error: &io::Error) -> bool {
+    fn is_tolerated(&self, error: &io::Error) -> bool {
         self.purpose == Purpose::Opening && is_lack_of_room(error)
     }
 
-    fn bear(&self, outcome: io::Result<()>) -> io::Result<()> {
-        outcome.or_else(|error| if self.can_bear(&error) { Ok(()) } else { Err(error) })
+    fn tolerate(&self, outcome: io::Result<()>) -> io::Result<()> {
+        outcome.or_else(|error| if self.is_tolerated(&error) { Ok(()) } else { Err(error) })
     }
 
     fn log(&mut self, label: &Label) -> io::Result<()> {
@@ -391,18 +391,18 @@ impl BlobStore {
             self.set_location(id, old);
         }
         if has_written {
-            self.tidy();
+            self.reclaim_space();
         }
         (self.purpose, self.written_bytes) = (Purpose::default(), 0);
     }
 
-    fn tidy(&mut self) {
+    fn reclaim_space(&mut self) {
         // Otherwise the disk may name another commit than the last, and it would need its files.
         if self.journal.is_certain() {
             self.segments.remove_unused();
         }
         if !self.locations.is_empty() {
-            // What is missing is taken later, and until then nothing can grow.
+            // If the disk lacks room, a later commit tries again. Until then the index can't grow.
             let _ = self.reserve.refill(self.reserve_target());
         }
     }

@@ -99,7 +99,7 @@ impl SegmentFiles {
             if !segments.has(location) {
                 segments.seal(location.segment);
             }
-            segments.count_in(location);
+            segments.add_live(location);
         }
         for number in segments.current.into_iter().flatten() {
             let limit = segments.limit_bytes(segments.all[&number].stream);
@@ -120,14 +120,14 @@ impl SegmentFiles {
         location.len == 0 || location.range().end <= size || self.is_on_heap(location)
     }
 
-    pub fn count_in(&mut self, location: &Location) {
+    pub fn add_live(&mut self, location: &Location) {
         if let Some(segment) = self.all.get_mut(&location.segment) {
             segment.live_bytes += location.padded_len();
             self.largest_blob = self.largest_blob.max(location.padded_len());
         }
     }
 
-    pub fn count_out(&mut self, location: &Location) {
+    pub fn remove_live(&mut self, location: &Location) {
         if let Some(segment) = self.all.get_mut(&location.segment) {
             segment.live_bytes -= location.padded_len();
         }

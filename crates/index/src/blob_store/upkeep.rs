@@ -118,9 +118,9 @@ impl BlobStore {
         self.cache.is_starved()
     }
 
-    /// Notes that about `bytes` were read that searches don't need.
-    pub fn pass(&mut self, bytes: usize) {
-        if self.cache.pass(bytes as u64) {
+    /// Notes that about `bytes` which searches don't need have passed through the page cache.
+    pub fn note_passing(&mut self, bytes: usize) {
+        if self.cache.note_passing(bytes as u64) {
             self.review_cache(false);
         }
     }

@@ -176,7 +176,7 @@ impl Draft {
             if position.is_multiple_of(KEYS_PER_FETCH) {
                 let ahead = keys[position..].iter().take(KEYS_PER_FETCH);
                 let pieces = ahead.flat_map(|key| self.records.keys.bytes_around(key.0));
-                store.pass(fetch_all(pieces, FETCH_GAP_BYTES));
+                store.note_passing(fetch_all(pieces, FETCH_GAP_BYTES));
             }
             let saved = self.records.keys.find(key)?;
             let new = self.new_keys.range(Entry { key, digest: 0, row: 0 }..);
@@ -216,7 +216,7 @@ impl Draft {
     ) -> Result<()> {
         self.flush(store)?;
         if self.records.cells.by_stripe().contains(&None)
-            || !self.records.keys.is_intact(|bytes| store.pass(bytes))
+            || !self.records.keys.is_intact(|bytes| store.note_passing(bytes))
         {
             self.repair(store)?;
         }
@@ -226,7 +226,7 @@ impl Draft {
         let mut moved: Vec<Vec<Cell>> = stripes.iter().map(|cells| cells.to_vec()).collect();
         let mut sums = Vec::new();
         for entry in before.keys.iter_from(0) {
-            store.pass(size_of::<Entry>());
+            store.note_passing(size_of::<Entry>());
             let entry = entry.ok_or_else(damaged_since_check)?;
             if !before.is_live(entry.row) {
                 continue;

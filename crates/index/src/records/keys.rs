@@ -251,7 +251,7 @@ impl Keys {
         // Merging a damaged run would hide the damage.
         while let Some(run) = self.runs[..position].last()
             && run.len() <= (2 * total).max(SHORT_RUN_ENTRIES)
-            && run.is_intact(|bytes| store.pass(bytes))
+            && run.is_intact(|bytes| store.note_passing(bytes))
         {
             total += run.len();
             position -= 1;

@@ -19,7 +19,7 @@ impl Draft {
         self.flush(store)?;
         self.records.is_damaged = Arc::default();
         self.drop_damaged_anchors(store);
-        let are_keys_lost = !self.records.keys.is_intact(|bytes| store.pass(bytes));
+        let are_keys_lost = !self.records.keys.is_intact(|bytes| store.note_passing(bytes));
         if are_keys_lost {
             self.records.keys.clear(store);
         }
@@ -30,7 +30,7 @@ impl Draft {
             let rows = stripe_rows(stripe, before.end());
             // Checking the stripe first also loads it in a few large reads.
             let is_intact = self.is_stripe_intact(stripe, store);
-            store.pass(before.pages.blobs(stripe).map(|(_, len)| len).sum());
+            store.note_passing(before.pages.blobs(stripe).map(|(_, len)| len).sum());
             let cells = before.cells.of_stripe(stripe).unwrap_or_default();
             for row in before.live_among(rows.clone()) {
                 let usable = before
@@ -55,7 +55,7 @@ impl Draft {
             let takes_space = |&row: &u32| !records.is_live(row) && records.code(row).is_some();
             dead_in_pages.push(rows.filter(takes_space).count() as u16);
         }
-        self.records.pages.mend_dictionaries(store)?;
+        self.records.pages.repair_dictionaries(store)?;
         self.records.index_damaged_shards(store)?;
         self.records.live.reset(self.records.live.to_vec());
         self.records.sums.reset(sums);

@@ -31,7 +31,7 @@ impl Records {
         self.end() as usize - self.count
     }
 
-    fn should_sweep_anchors(&self) -> bool {
+    fn should_drop_unused_anchors(&self) -> bool {
         let allowed = self.count / DEAD_RATIO + SLACK_RECORDS;
         self.anchors_swept_at.is_some_and(|then| self.dead_rows() > then + allowed)
     }
@@ -57,7 +57,9 @@ impl Records {
 
     /// Whether [`Draft::purge`] has anything to do.
     pub fn needs_purge(&self) -> bool {
-        self.should_purge_keys() || self.should_sweep_anchors() || self.stale_shard().is_some()
+        self.should_purge_keys()
+            || self.should_drop_unused_anchors()
+            || self.stale_shard().is_some()
     }
 }
 
@@ -73,7 +75,7 @@ impl Draft {
         } else if let Some(rows) = self.records.stale_shard() {
             self.records.index(rows, store)
         } else {
-            self.sweep_anchors(store)
+            self.drop_unused_anchors(store)
         }
     }
 
@@ -99,14 +101,14 @@ impl Draft {
     }
 
     fn check_and_repack(&mut self, stripe: u32, store: &mut BlobStore) -> Result<()> {
-        store.pass(self.records.pages.blobs(stripe).map(|(_, len)| len).sum());
+        store.note_passing(self.records.pages.blobs(stripe).map(|(_, len)| len).sum());
         if !self.is_stripe_intact(stripe, store) {
             self.repair(store)?;
         }
         self.repack(stripe, store)
     }
 
-    fn sweep_anchors(&mut self, store: &mut BlobStore) -> Result<()> {
+    fn drop_unused_anchors(&mut self, store: &mut BlobStore) -> Result<()> {
         let before = self.records.clone();
         let codes = before.live_among(0..before.end()).filter_map(|row| before.code(row));
         let mut needed = BTreeSet::new();

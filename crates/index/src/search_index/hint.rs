@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{CALIBRATION, LEAVES, SearchIndex, Wear, churn};
+use super::{CALIBRATION, Drift, LEAVES, SearchIndex, churn};
 use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::leaves::Memberships;
@@ -30,7 +30,7 @@ impl SearchIndex {
     pub fn hint(&self, records: &Records) -> Option<Vec<u8>> {
         let calibrated = self.calibrated(records).filter(|_| self.is_settled(records))?;
         let hint = Hint {
-            changed: churn(records).saturating_sub(self.wear.rebuilt_at),
+            changed: churn(records).saturating_sub(self.drift.rebuilt_at),
             memberships: Memberships::of(&self.tree, records),
             formats: [LEAVES.format, CALIBRATION.format],
             calibrated: postcard::to_stdvec(&calibrated).expect("plain data"),
@@ -48,7 +48,7 @@ impl SearchIndex {
         if let Some(lacking) = hint.memberships.follow(&mut self.tree, records, store)? {
             self.tree.insert_singly(&lacking, records, store)?;
             let changed = hint.changed.saturating_add(lacking.len() as u64);
-            self.wear = Wear { rebuilt_at: churn(records).saturating_sub(changed), loose: 0 };
+            self.drift = Drift { rebuilt_at: churn(records).saturating_sub(changed), loose: 0 };
             self.generation += 1;
             self.calibration = None;
             store.remove(CALIBRATION.id);

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::{LOOSE_ONE_IN, SearchIndex, Wear, churn};
+use super::{Drift, LOOSE_ONE_IN, SearchIndex, churn};
 use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::leaves::Rebuild;
@@ -45,13 +45,13 @@ impl SearchIndex {
     /// Whether it needs neither a rebuild nor a calibration.
     pub fn is_settled(&self, records: &Records) -> bool {
         let is_calibrated = self.calibrated(records).is_some()
-            && self.calibration.is_some_and(|last| last.rebuilt_at == self.wear.rebuilt_at);
+            && self.calibration.is_some_and(|last| last.rebuilt_at == self.drift.rebuilt_at);
         records.count() < SMALL_ROWS || (is_calibrated && !self.needs_rebuild(records))
     }
 
     pub(super) fn needs_rebuild(&self, records: &Records) -> bool {
-        let changed = churn(records).saturating_sub(self.wear.rebuilt_at) as usize;
-        let worn = (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * self.wear.loose);
+        let changed = churn(records).saturating_sub(self.drift.rebuilt_at) as usize;
+        let worn = (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * self.drift.loose);
         records.count() >= SMALL_ROWS && worn > records.count()
     }
 }
@@ -121,7 +121,7 @@ impl Maintenance {
                 match rebuild.step(&mut index.tree, records, store)? {
                     ControlFlow::Continue(rest) => return Ok(Some(Job::Rebuild(rest, began_at))),
                     ControlFlow::Break(loose) => {
-                        index.wear = Wear { rebuilt_at: began_at, loose };
+                        index.drift = Drift { rebuilt_at: began_at, loose };
                     }
                 }
             }

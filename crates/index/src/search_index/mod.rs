@@ -24,7 +24,7 @@ struct Saved {
     format: u32,
 }
 
-/// The tree's totals and [`Wear`]. Its version is also that of the tree's own blobs.
+/// The tree's totals and [`Drift`]. Its version is also that of the tree's own blobs.
 const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 8 };
 const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 1 };
 
@@ -40,7 +40,7 @@ const PROVISIONAL_CEILING: f32 = 100.0;
 
 /// What has happened to the leaves since they were last rebuilt.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Wear {
+struct Drift {
     /// The [`churn`] at that time.
     rebuilt_at: u64,
     /// Rows added in bulk. They have no spilled copies, and a nearer leaf may exist.
@@ -60,7 +60,7 @@ struct Calibration {
 #[derive(Clone, Debug)]
 pub(crate) struct SearchIndex {
     tree: Tree,
-    wear: Wear,
+    drift: Drift,
     calibration: Option<Calibration>,
     /// Counts the changes that leave a job of [`Maintenance`] out of date.
     generation: u64,
@@ -68,7 +68,7 @@ pub(crate) struct SearchIndex {
     pub is_provisional: bool,
 }
 
-/// How many rows have ever been added, plus how many have died. It tells the time in an index.
+/// How many rows have ever been added, plus how many have died. It only grows, so it serves as the index's clock.
 fn churn(records: &Records) -> u64 {
     2 * u64::from(records.end()) - records.count() as u64
 }
@@ -76,14 +76,14 @@ fn churn(records: &Records) -> u64 {
 impl SearchIndex {
     /// Maps what was saved, reading little. What is unusable is made again from `records`.
     pub fn load(space: &Space, records: &Records, store: &mut BlobStore) -> Result<SearchIndex> {
-        let (tree, wear, calibration) = match LEAVES.read::<(Totals, Wear)>(store) {
-            Some((totals, wear)) => {
-                (Tree::read(space, totals, store), wear, CALIBRATION.read(store))
+        let (tree, drift, calibration) = match LEAVES.read::<(Totals, Drift)>(store) {
+            Some((totals, drift)) => {
+                (Tree::read(space, totals, store), drift, CALIBRATION.read(store))
             }
-            None => (Tree::clear(space, store), Wear::default(), None),
+            None => (Tree::clear(space, store), Drift::default(), None),
         };
         let mut index =
-            SearchIndex { tree, wear, calibration, generation: 0, is_provisional: false };
+            SearchIndex { tree, drift, calibration, generation: 0, is_provisional: false };
         index.tree.has_gaps |= index.tree.totals.primaries < records.count();
         if index.tree.has_gaps {
             index.finish(records, store)?;
@@ -103,8 +103,9 @@ impl SearchIndex {
         if rows.is_empty() && !self.tree.has_gaps {
             return Ok(());
         }
-        self.wear.loose += self.tree.load(&rows, load, records, store)?;
-        self.finish_adding(rows.len(), records, store)
+        self.drift.loose += self.tree.load(&rows, load, records, store)?;
+        self.note_added(rows.len(), records);
+        self.finish(records, store)
     }
 
     /// Each point's leaves and about its `k` nearest rows, or nothing if there are no leaves.
@@ -122,29 +123,26 @@ impl SearchIndex {
         store: &mut BlobStore,
     ) -> Result<()> {
         self.tree.insert_at(rows, assignments, records, store)?;
+        self.note_added(rows.len(), records);
         // Gaps wait for the insert that follows, or its rows would be taken for lost and put in twice.
-        let has_gaps = std::mem::take(&mut self.tree.has_gaps);
-        self.finish_adding(rows.len(), records, store)?;
-        self.tree.has_gaps = has_gaps;
-        Ok(())
+        self.save_totals(store)
     }
 
-    fn finish_adding(
-        &mut self,
-        added: usize,
-        records: &Records,
-        store: &mut BlobStore,
-    ) -> Result<()> {
+    /// A large addition leaves any job of [`Maintenance`] out of date.
+    fn note_added(&mut self, added: usize, records: &Records) {
         self.generation += u64::from(added * LOOSE_ONE_IN >= records.count());
-        self.finish(records, store)
     }
 
     /// Ends every change: no gap may reach a snapshot.
     fn finish(&mut self, records: &Records, store: &mut BlobStore) -> Result<()> {
         if self.tree.has_gaps {
-            self.wear.loose += self.tree.fill_gaps(records, store)?;
+            self.drift.loose += self.tree.fill_gaps(records, store)?;
         }
-        LEAVES.write(&(self.tree.totals, self.wear), store)
+        self.save_totals(store)
+    }
+
+    fn save_totals(&self, store: &mut BlobStore) -> Result<()> {
+        LEAVES.write(&(self.tree.totals, self.drift), store)
     }
 
     /// Compaction has moved one of its blobs.
@@ -153,7 +151,7 @@ impl SearchIndex {
     }
 
     /// Makes up for blobs that failed their checksums.
-    pub fn mend(
+    pub fn repair(
         &mut self,
         damaged: &[BlobId],
         records: &Records,
@@ -169,7 +167,7 @@ impl SearchIndex {
     fn calibrated(&self, records: &Records) -> Option<Calibrated> {
         let Calibration { result, end, loose, .. } = self.calibration?;
         let added = records.end().saturating_sub(end) as usize;
-        let loosened = self.wear.loose.saturating_sub(loose);
+        let loosened = self.drift.loose.saturating_sub(loose);
         ((ADDED_ONE_IN * added).max(LOOSE_ONE_IN * loosened) <= records.count()).then_some(result)
     }
 
@@ -180,7 +178,7 @@ impl SearchIndex {
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let (Wear { rebuilt_at, loose }, end) = (self.wear, records.end());
+        let (Drift { rebuilt_at, loose }, end) = (self.drift, records.end());
         CALIBRATION
             .write(self.calibration.insert(Calibration { result, rebuilt_at, end, loose }), store)
     }

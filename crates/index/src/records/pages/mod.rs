@@ -190,7 +190,7 @@ impl Pages {
     }
 
     /// Leaves no damaged or unused dictionary in the blob store.
-    pub fn mend_dictionaries(&mut self, store: &mut BlobStore) -> Result<()> {
+    pub fn repair_dictionaries(&mut self, store: &mut BlobStore) -> Result<()> {
         self.drop_unused_dictionaries(store);
         self.dictionaries.mend(store)
     }

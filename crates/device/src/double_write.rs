@@ -63,12 +63,12 @@ impl DoubleWriteFile {
     }
 
     /// Whether all copies hold the same value. If not, it may not be durable.
-    pub fn agree(&self) -> bool {
+    pub fn copies_agree(&self) -> bool {
         self.agree
     }
 
     /// Has all copies written again at the next chance, in case one has rotted.
-    pub fn distrust(&mut self) {
+    pub fn schedule_rewrite(&mut self) {
         self.agree = false;
     }
 
@@ -80,7 +80,7 @@ impl DoubleWriteFile {
     }
 
     /// Makes durable whatever the files hold now. It takes no new space.
-    pub fn secure(&self) -> Result<()> {
+    pub fn make_durable(&self) -> Result<()> {
         for path in &self.paths {
             if let Some(file) = files::if_found(self.disk.open(path))? {
                 file.sync()?;

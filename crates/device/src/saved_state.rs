@@ -50,7 +50,7 @@ pub struct ScrubCursor {
 #[derive(Debug)]
 pub struct StateFile {
     current: Mutex<SavedState>,
-    /// With what it holds.
+    /// The file, and the state that was last saved in it.
     file: Mutex<(DoubleWriteFile, Option<SavedState>)>,
 }
 

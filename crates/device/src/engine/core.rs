@@ -36,7 +36,7 @@ pub struct Core {
 impl Core {
     /// Saves what a crash may lose harmlessly.
     pub fn flush(&self) -> crate::Result<()> {
-        self.regions.load().all.iter().try_for_each(|region| region.wind_up())?;
+        self.regions.load().all.iter().try_for_each(|region| region.prepare_to_close())?;
         self.saved.save(&self.context.reserve)
     }
 }

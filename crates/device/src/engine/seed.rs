@@ -9,6 +9,8 @@ use crate::region::Region;
 use crate::saved_state::Access;
 use crate::{Error, Result, Watcher};
 
+/// Installs a bundle.
+///
 /// A region whose writes may have reached the cloud needs receipts that a bundle lacks: it is seeded
 /// only if it has no version yet, and claims one only after its next sync.
 pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Result<()> {
@@ -35,16 +37,16 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
     }
     if needs_receipts(core, region, bundle)? {
         return if held.is_none() {
-            mend_and_install(core, region, bundle, watcher).await
+            install_or_repair(core, region, bundle, watcher).await
         } else {
             Ok(())
         };
     }
-    let outcome = match region.vouch_for(version) {
-        Ok(()) => mend_and_install(core, region, bundle, watcher).await,
+    let outcome = match region.set_seeded_version(version) {
+        Ok(()) => install_or_repair(core, region, bundle, watcher).await,
         failure => failure,
     };
-    outcome.inspect_err(|_| _ = region.vouch_for(seeded))
+    outcome.inspect_err(|_| _ = region.set_seeded_version(seeded))
 }
 
 /// Whether any of the region's local writes may have reached the cloud. A disk from a backup may
@@ -61,7 +63,7 @@ fn needs_receipts(core: &Core, region: &Region, bundle: &Bundle) -> Result<bool>
     Ok(has_writes && (has_uploaded || bundle.has_id(is_written)?))
 }
 
-async fn mend_and_install(
+async fn install_or_repair(
     core: &Core,
     region: &Region,
     bundle: &Bundle,

@@ -41,7 +41,7 @@ pub fn maintain(core: &Core) -> Result<bool> {
     if !context.reserve.is_short() {
         core.saved.save_if_due()?;
         let (file, identity) = &mut *identity.lock();
-        if !file.agree() {
+        if !file.copies_agree() {
             file.save(identity)?;
         }
     }

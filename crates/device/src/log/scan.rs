@@ -38,7 +38,7 @@ pub struct Known<'a> {
 }
 
 /// An intact entry, less its content.
-struct Seen {
+struct ScannedEntry {
     line: Line,
     call_end: u64,
     stream: Stream,
@@ -93,7 +93,7 @@ impl Log {
     }
 
     /// Makes what [`Log::load`] found durable, and returns the file to go on appending to.
-    pub fn secure(&self, contents: &Contents) -> Result<Option<(Arc<dyn File>, u64)>> {
+    pub fn make_durable(&self, contents: &Contents) -> Result<Option<(Arc<dyn File>, u64)>> {
         for name in self.disk.list(&self.dir)?.iter().filter(|name| name.ends_with(DRAFT)) {
             self.disk.remove_file(&self.dir.join(name))?;
         }
@@ -134,7 +134,7 @@ impl Log {
             if let Some((entry, len)) = sealed::unseal::<Entry>(&bytes[offset..], offset as u64)? {
                 durable = durable.max(entry.durable);
                 let line = self.line(&entry, Place::new(offset as u64, len));
-                seen.push(Seen { line, call_end: entry.call_end, stream: entry.stream });
+                seen.push(ScannedEntry { line, call_end: entry.call_end, stream: entry.stream });
                 offset += len;
                 continue;
             }
@@ -170,7 +170,7 @@ impl Log {
                 gap.len()
             ));
         }
-        if let Some(&Seen { line, call_end, .. }) = seen[..kept].last()
+        if let Some(&ScannedEntry { line, call_end, .. }) = seen[..kept].last()
             && (durable + 1..call_end).contains(&line.number)
             && !ends_in_damage
         {
@@ -182,7 +182,7 @@ impl Log {
 
         let unproven = &seen[seen.partition_point(|seen| seen.line.number <= durable)..];
         // What was read around a bad sector came from the disk, and can't be written again.
-        if let (Some(first), Some(Seen { line, .. })) = (unproven.first(), unproven.last())
+        if let (Some(first), Some(ScannedEntry { line, .. })) = (unproven.first(), unproven.last())
             && !file.has_bad_sectors()
         {
             contents.unproven = first.line.place.offset()..line.place.end();

@@ -8,14 +8,14 @@ use cellsync_replica::{Download, Part, Replica};
 use cellsync_sync::Cursor;
 
 use super::open::remove_replica;
-use super::{Records, Region, State};
-use crate::table::{Hiding, Staged, WriteTable};
+use super::{Region, ReplicaState, State};
+use crate::table::{HiddenKeys, Staged, WriteTable};
 use crate::{Error, Result};
 
 /// The most steps of upkeep that a poll waits for while damage is dropped.
 const MAX_REPAIR_STEPS: usize = 16;
 
-impl Records {
+impl ReplicaState {
     /// Hides whichever of these keys the replica has.
     pub(super) fn hide(&mut self, device: &str, keys: impl Iterator<Item = Key>) {
         if !self.view.snapshot.may_have_ids_of(device) {
@@ -37,9 +37,9 @@ impl Records {
     }
 
     /// What is hidden, for the next open.
-    pub(super) fn hiding(&self) -> Option<Hiding> {
+    pub(super) fn hidden_keys(&self) -> Option<HiddenKeys> {
         let manifest = self.view.manifest.as_ref().filter(|_| self.view.complete)?;
-        Some(Hiding { content: manifest.content, keys: self.hidden.iter().copied().collect() })
+        Some(HiddenKeys { content: manifest.content, keys: self.hidden.iter().copied().collect() })
     }
 }
 
@@ -161,8 +161,8 @@ impl Region {
         Ok(outcome)
     }
 
-    /// Says which bundle's version needs no receipts, before it is installed.
-    pub fn vouch_for(&self, seeded: Option<u64>) -> Result<()> {
+    /// Notes, before a bundle is installed, that its version can be claimed without receipts.
+    pub fn set_seeded_version(&self, seeded: Option<u64>) -> Result<()> {
         let mut state = self.state();
         state.table.edit_ledger().seeded = seeded;
         self.publish(&mut state);
@@ -194,7 +194,7 @@ impl Region {
             state.table.edit_ledger().has_left = false;
         }
         let (ledger, manifest) = (state.table.ledger(), replica.view().manifest);
-        let (since, keys) = match (&ledger.hiding, manifest) {
+        let (since, keys) = match (&ledger.hidden_keys, manifest) {
             (Some(hiding), Some(manifest)) if hiding.content == manifest.content => {
                 (ledger.written(), hiding.keys.clone())
             }
@@ -231,7 +231,7 @@ impl Region {
         keys.extend(state.table.after(last).iter().map(|slot| slot.key));
         let manifest = view.manifest.as_ref().or(replica.pending().map(|step| &step.target));
         let version = manifest.map_or(0, |manifest| manifest.version);
-        let mut records = Records {
+        let mut records = ReplicaState {
             whole: view.snapshot.clone(),
             view,
             version,
@@ -244,7 +244,7 @@ impl Region {
         self.publish(state);
     }
 
-    pub(super) fn tend_replica(&self) -> Result<()> {
+    pub(super) fn maintain_replica(&self) -> Result<()> {
         let Some(mut replica) = self.replica.try_lock() else { return Ok(()) };
         let busy = replica.as_mut().filter(|replica| replica.is_busy());
         self.state().records.iter_mut().for_each(|records| records.is_busy = busy.is_some());

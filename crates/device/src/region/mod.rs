@@ -41,7 +41,7 @@ pub struct Region {
     log: Log,
     replica: Mutex<Option<Replica>>,
     /// Held through each step of the log's upkeep.
-    chores: Mutex<trim::Chores>,
+    upkeep: Mutex<trim::LogUpkeep>,
     /// The index of captures.
     index: Mutex<Index>,
     /// The end of the log.
@@ -67,7 +67,7 @@ pub struct State {
     /// The serials of segments that are waiting for compaction.
     to_compact: VecDeque<u32>,
     captures: Captures,
-    records: Option<Records>,
+    records: Option<ReplicaState>,
 }
 
 /// How the live captures are searched.
@@ -90,10 +90,10 @@ struct Captures {
 
 /// How the replica is searched.
 #[derive(Debug)]
-struct Records {
-    /// Its snapshot is without `hidden`.
+struct ReplicaState {
+    /// What searches see: the replica without `hidden`.
     view: cellsync_replica::View,
-    /// With them.
+    /// The replica's snapshot, with `hidden` too.
     whole: Snapshot,
     /// The replica's keys that a local write overrides.
     hidden: BTreeSet<Key>,
@@ -133,8 +133,8 @@ impl Region {
         let view = records.as_ref().map(|records| &records.view);
         let Ledger { receipts_through: through, seeded, .. } = *table.ledger();
         let manifest = view.and_then(|view| view.manifest.as_ref());
-        // With too few receipts, captures that the version has deleted are still searched. With too
-        // many, captures that it lacks have retired.
+        // A version is claimed only with exactly its receipts. With too few, captures that it has
+        // deleted are still searched. With too many, captures that it lacks have retired.
         let manifest = manifest.filter(|m| m.version == through.max(seeded.unwrap_or(0)));
         let is_whole = view.is_none_or(|view| view.complete && manifest.is_some());
         // A replica that has gone back on its own holds records whose deletes were acknowledged.
@@ -163,10 +163,11 @@ impl Region {
     pub fn save_ledger(&self) -> Result<()> {
         let mut file = self.ledger.lock();
         let mut state = self.state();
-        if file.agree() && !state.table.is_unsaved() {
+        if file.copies_agree() && !state.table.is_unsaved() {
             return Ok(());
         }
-        state.table.edit_ledger().hiding = state.records.as_ref().and_then(Records::hiding);
+        state.table.edit_ledger().hidden_keys =
+            state.records.as_ref().and_then(ReplicaState::hidden_keys);
         let ledger = state.table.ledger_to_save();
         drop(state);
         self.context.reserve.insist_borrowing(&self.replica_reserve(), || file.save(&ledger))
@@ -238,7 +239,7 @@ impl Region {
         self.flush_is_due(&state)
             || state.captures.is_busy
             || state.records.as_ref().is_some_and(|records| records.is_busy)
-            || self.log_has_chores(&state)
+            || self.log_needs_upkeep(&state)
     }
 
     /// One short step of each kind of upkeep. One kind's failure doesn't stop the others.
@@ -248,7 +249,7 @@ impl Region {
         // On a full disk the index's own upkeep goes first, since it makes the room for a flush.
         let is_making_room = matches!(has_tidied, Ok(true)) && self.context.reserve.is_short();
         let flushed = if is_making_room { Ok(()) } else { self.tend_captures() };
-        match [has_tidied.map(drop), flushed, self.tend_log(), self.tend_replica()]
+        match [has_tidied.map(drop), flushed, self.maintain_log(), self.maintain_replica()]
             .into_iter()
             .collect()
         {

@@ -9,7 +9,7 @@ use cellsync_protocol::{Manifest, StreamId};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex};
 
-use super::{Captures, READ_WRITES, Region, State, flush, trim::Chores, write::Writes};
+use super::{Captures, READ_WRITES, Region, State, flush, trim::LogUpkeep, write::Writes};
 use crate::Result;
 use crate::context::{Context, Folder, REPLICA};
 use crate::double_write::DoubleWriteFile;
@@ -57,7 +57,7 @@ fn index_names(host: &Host, folder: &Folder, region: &str) -> Result<Vec<String>
 
 /// Makes the names on the way to a new log durable. The app may have made the device's folder, and
 /// a kill may have come between making any other and syncing it.
-fn secure_folders(host: &Host, folder: &Folder) -> Result<()> {
+fn sync_parent_folders(host: &Host, folder: &Folder) -> Result<()> {
     host.disk.sync_dir(&folder.logs())?;
     host.disk.sync_dir(&folder.0)?;
     // This one isn't the device's, and a sandbox may hide it.
@@ -141,7 +141,7 @@ fn recover_receipts(table: &mut WriteTable, held: Option<Manifest>) {
             table.edit_ledger().staged = None;
         }
         if !table.apply_staged().is_empty() {
-            table.edit_ledger().hiding = None;
+            table.edit_ledger().hidden_keys = None;
         }
     }
     if let Some(version) = version.filter(|&version| version > table.ledger().receipts_through)
@@ -160,11 +160,12 @@ impl Region {
         host.disk.create_dir_all(&log.dir)?;
         let (mut table, contents, file) = load(&log, false)?;
         // Whichever open first saved a write or the ledger has done this.
-        if contents.segments.is_empty() && !file.agree() {
-            secure_folders(host, folder)?;
+        if contents.segments.is_empty() && !file.copies_agree() {
+            sync_parent_folders(host, folder)?;
         }
         let stream = Stream { id: StreamId(host.random()), base: table.last() };
-        let appender = Appender::new(stream, context.reserve.insist(|| log.secure(&contents))?);
+        let appender =
+            Appender::new(stream, context.reserve.insist(|| log.make_durable(&contents))?);
         contents.damage.into_iter().for_each(|damage| table.report_damage(damage));
 
         if table.ledger().has_left {
@@ -205,7 +206,7 @@ impl Region {
             files: Default::default(),
             writes: Mutex::new(Writes::new(appender)),
             synced: Condvar::new(),
-            chores: Mutex::new(Chores::new()),
+            upkeep: Mutex::new(LogUpkeep::new()),
             ledger: Mutex::new(file),
             index: Mutex::new(index),
             replica: Mutex::new(replica),

@@ -12,16 +12,16 @@ use crate::table::Slot;
 
 /// What the log's upkeep remembers between steps.
 #[derive(Debug)]
-pub(super) struct Chores {
+pub(super) struct LogUpkeep {
     ticked: Instant,
     /// While the disk is short: the last write and the last confirmed one, as of the last search
     /// for something to free.
     pressure: Option<(u64, u64)>,
 }
 
-impl Chores {
-    pub fn new() -> Chores {
-        Chores { ticked: Instant::now(), pressure: None }
+impl LogUpkeep {
+    pub fn new() -> LogUpkeep {
+        LogUpkeep { ticked: Instant::now(), pressure: None }
     }
 }
 
@@ -37,8 +37,8 @@ impl State {
     }
 
     /// The serials of the segments that compaction would halve, or shrink at all if `is_short`.
-    fn wasteful_segments(&self, is_short: bool) -> VecDeque<u32> {
-        let is_wasteful = |&(position, segment): &(usize, &Segment)| {
+    fn segments_to_compact(&self, is_short: bool) -> VecDeque<u32> {
+        let is_worth_compacting = |&(position, segment): &(usize, &Segment)| {
             let slots = self.table.within(self.span(position));
             let kept: u64 = slots.iter().map(|slot| slot.place.bytes()).sum();
             let is_closed = position + 1 < self.segments.len();
@@ -47,7 +47,7 @@ impl State {
         self.segments
             .iter()
             .enumerate()
-            .filter(is_wasteful)
+            .filter(is_worth_compacting)
             .map(|(_, segment)| segment.serial)
             .collect()
     }
@@ -65,13 +65,13 @@ impl Region {
             .is_some_and(|newest| newest.size >= self.context.tuning.segment_bytes.max(1))
     }
 
-    pub(super) fn log_has_chores(&self, state: &State) -> bool {
+    pub(super) fn log_needs_upkeep(&self, state: &State) -> bool {
         self.newest_is_full(state) || state.unsummarized().is_some() || !state.to_compact.is_empty()
     }
 
-    pub(super) fn tend_log(&self) -> Result<()> {
-        let mut chores = self.chores.lock();
-        self.expire(&mut chores);
+    pub(super) fn maintain_log(&self) -> Result<()> {
+        let mut upkeep = self.upkeep.lock();
+        self.expire(&mut upkeep);
         // The ledger must say that writes are forgotten before the log stops holding them.
         self.save_ledger()?;
         let serial = self.state().to_compact.pop_front();
@@ -84,8 +84,8 @@ impl Region {
     }
 
     /// Leaves the files so that the next open is quick and knows all that this one did.
-    pub fn wind_up(&self) -> Result<()> {
-        let _chores = self.chores.lock();
+    pub fn prepare_to_close(&self) -> Result<()> {
+        let _upkeep = self.upkeep.lock();
         self.state().table.limit_lag(0);
         self.save_ledger()?;
         self.summarize()
@@ -93,7 +93,7 @@ impl Region {
 
     /// Takes every confirmed capture off the disk. The region must have been left, so none is live.
     pub fn erase_confirmed(&self) -> Result<()> {
-        let _chores = self.chores.lock();
+        let _upkeep = self.upkeep.lock();
         let mut state = self.state();
         state.table.expire_confirmed();
         state.table.forget(true);
@@ -102,16 +102,16 @@ impl Region {
         // The index goes first, which makes room to copy the log's other writes.
         self.rebuild_index()?;
         // An add that is under way keeps the newest segment from being compacted at the first try.
-        let next = || self.state().wasteful_segments(true).pop_front();
+        let next = || self.state().segments_to_compact(true).pop_front();
         while let Some(serial) = next() {
             self.context.reserve.insist(|| self.compact(serial))?;
         }
         Ok(self.log.disk.sync_dir(&self.log.dir)?)
     }
 
-    fn expire(&self, chores: &mut Chores) {
+    fn expire(&self, upkeep: &mut LogUpkeep) {
         let context = &self.context;
-        let running = std::mem::replace(&mut chores.ticked, Instant::now()).elapsed();
+        let running = std::mem::replace(&mut upkeep.ticked, Instant::now()).elapsed();
         let (calendar_ms, is_short) = (context.host.clock.unix_ms(), context.reserve.is_short());
         let state = &mut *self.state();
         let has_aged = state.table.tick(calendar_ms, running, context.tuning.retention);
@@ -125,10 +125,10 @@ impl Region {
             (state.log_bytes() / 8).max(context.tuning.segment_bytes / 2)
         };
         let pressure = is_short.then(|| (state.table.last(), state.table.ledger().confirmed));
-        let is_pressed = std::mem::replace(&mut chores.pressure, pressure) != pressure;
-        if has_aged || is_pressed || state.table.loose_bytes() > worthwhile {
+        let is_pressed = std::mem::replace(&mut upkeep.pressure, pressure) != pressure;
+        if has_aged || is_pressed || state.table.garbage_bytes() > worthwhile {
             state.table.forget(is_short);
-            state.to_compact = state.wasteful_segments(is_short);
+            state.to_compact = state.segments_to_compact(is_short);
         }
     }
 
@@ -183,7 +183,7 @@ impl Region {
     /// Checks about `bytes` more of the log, from the write after `checked`, which it moves on.
     /// Returns true at the end of a pass.
     pub fn scrub_log(&self, checked: &mut u64, bytes: u64) -> Result<bool> {
-        let _chores = self.chores.lock();
+        let _upkeep = self.upkeep.lock();
         let state = self.state();
         let slots = state.table.after(*checked);
         let count =
@@ -194,7 +194,7 @@ impl Region {
         self.read(&numbers)?;
         *checked = numbers.last().copied().filter(|_| !is_done).unwrap_or(0);
         if is_done {
-            self.ledger.lock().distrust();
+            self.ledger.lock().schedule_rewrite();
         }
         Ok(is_done)
     }

@@ -16,7 +16,7 @@ const DAMAGE_LISTED: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A clock of the table's own, and when writes were confirmed by it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Ages {
+pub(super) struct RetentionClock {
     pub now_ms: u64,
     /// The latest date ever seen. Only time beyond it counts, so a clock that swings counts once.
     calendar_ms: u64,
@@ -26,7 +26,7 @@ pub(super) struct Ages {
     expired: u64,
 }
 
-impl Ages {
+impl RetentionClock {
     pub fn unconfirm_after(&mut self, confirmed: u64) {
         self.expired = self.expired.min(confirmed);
         self.stamps.iter_mut().for_each(|(number, _)| *number = confirmed.min(*number));
@@ -71,8 +71,8 @@ impl WriteTable {
     }
 
     /// Bytes of the log that [`WriteTable::forget`] might free.
-    pub fn loose_bytes(&self) -> u64 {
-        self.loose_bytes
+    pub fn garbage_bytes(&self) -> u64 {
+        self.garbage_bytes
     }
 
     /// Drops the writes that have expired and are no longer searched. With `short_of_space`, a
@@ -90,7 +90,7 @@ impl WriteTable {
             _ => slot.number <= ledger.ages.expired,
         };
         let spent: Vec<bool> = self.slots.iter().map(is_spent).collect();
-        self.loose_bytes = 0;
+        self.garbage_bytes = 0;
         if !spent.contains(&true) {
             return;
         }

@@ -7,7 +7,7 @@ use cellsync_codec::Key;
 use cellsync_protocol::{Digest, Held, Receipt};
 use serde::{Deserialize, Serialize};
 
-use super::expiry::Ages;
+use super::expiry::RetentionClock;
 use super::{WriteState, WriteTable};
 
 /// The most descriptions of damage that are kept.
@@ -18,7 +18,7 @@ const MAX_DAMAGE_REPORTS: usize = 16;
 pub struct Ledger {
     /// Whether any write has been sent from this folder.
     pub offered: bool,
-    /// The version of a bundle that came before that, and so can have ended no capture.
+    /// The version of a bundle that was installed before any write was sent. It needs no receipts.
     pub seeded: Option<u64>,
     /// The cloud has logged the writes up to this one, except those skipped.
     pub confirmed: u64,
@@ -35,18 +35,18 @@ pub struct Ledger {
     pub lacks_shared: bool,
     /// Whether the device has stopped searching the region, whatever is left of its replica.
     pub has_left: bool,
-    /// As of [`Ledger::written`].
-    pub hiding: Option<Hiding>,
+    /// The records that the writes up to [`Ledger::written`] hide, so that an open needn't look.
+    pub hidden_keys: Option<HiddenKeys>,
     /// Descriptions of damage, each with the age at which it was found.
     pub damage: Vec<(u64, String)>,
     /// Runs of equal states from write 1 on. `None` is for writes that are no longer kept.
     states: Vec<(u64, Option<WriteState>)>,
-    pub(super) ages: Ages,
+    pub(super) ages: RetentionClock,
 }
 
 /// The records that local writes hide in one version of the region.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hiding {
+pub struct HiddenKeys {
     /// The version's content digest.
     pub content: Digest,
     pub keys: Vec<Key>,

@@ -15,7 +15,7 @@ use cellsync_codec::{CellSum, Key};
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-pub use ledger::{Hiding, Ledger, Skip, Staged};
+pub use ledger::{HiddenKeys, Ledger, Skip, Staged};
 
 use crate::log::{Contents, Line, Place, Stream};
 
@@ -29,7 +29,7 @@ pub enum WriteState {
     /// A held add that is no longer among the newest, or whose region the device has left.
     Evicted,
     /// An add whose id was then deleted or overwritten in the cloud.
-    Touched,
+    EndedByCloud,
     /// An add whose id this device then deleted.
     Deleted,
     /// A delete.
@@ -86,7 +86,7 @@ pub struct WriteTable {
     /// The keys of captures that have stopped being live, until [`WriteTable::take_ended`].
     ended: Vec<Key>,
     /// Bytes of the log that may have become free since [`WriteTable::forget`].
-    loose_bytes: u64,
+    garbage_bytes: u64,
     ledger_changed: bool,
     states_changed: bool,
 }
@@ -111,9 +111,9 @@ impl WriteTable {
         table.slots.shrink_to_fit();
         table.index_keys();
         table.ended.clear();
-        let is_loose = |slot: &&Slot| slot.state != WriteState::Live;
-        table.loose_bytes =
-            table.slots.iter().filter(is_loose).map(|slot| slot.place.bytes()).sum();
+        let is_garbage = |slot: &&Slot| slot.state != WriteState::Live;
+        table.garbage_bytes =
+            table.slots.iter().filter(is_garbage).map(|slot| slot.place.bytes()).sum();
         (table, missing)
     }
 
@@ -162,7 +162,7 @@ impl WriteTable {
         } else if state == WriteState::Live {
             self.live.add(slot.key.0);
         }
-        self.loose_bytes += slot.place.bytes();
+        self.garbage_bytes += slot.place.bytes();
         slot.state = state;
         self.states_changed = true;
         self.ledger_changed |= state != WriteState::Deleted;

@@ -18,7 +18,7 @@ impl WriteTable {
         if staged.restart {
             (self.ledger.covered, self.ledger.receipts_through) = (0, 0);
             revived.extend((0..self.slots.len()).filter(|&position| {
-                matches!(self.slots[position].state, WriteState::Shared | WriteState::Touched)
+                matches!(self.slots[position].state, WriteState::Shared | WriteState::EndedByCloud)
             }));
             revived.iter().for_each(|&position| self.set_state(position, WriteState::Live));
         }
@@ -30,7 +30,7 @@ impl WriteTable {
                     let slot = &self.slots[position];
                     let is_add = slot.state != WriteState::Delete;
                     if is_add && slot.number <= self.ledger.covered && !self.is_refused(slot) {
-                        self.set_state(position, WriteState::Touched);
+                        self.set_state(position, WriteState::EndedByCloud);
                     }
                 }
             }

@@ -19,7 +19,7 @@ pub(crate) struct Device {
     pub secret: Option<Digest>,
     pub regions: Vec<String>,
     /// Every region that was ever its first. Captures made for one may still be waiting.
-    homes: Vec<String>,
+    write_regions: Vec<String>,
     /// The request that issued its token, which may be sent again if its answer is lost.
     issued_by: Digest,
 }
@@ -42,7 +42,7 @@ impl Device {
     }
 
     pub fn writes(&self, region: &str) -> bool {
-        self.homes.iter().any(|name| name == region)
+        self.write_regions.iter().any(|name| name == region)
     }
 
     fn assign(&mut self, regions: &[String]) -> Result<()> {
@@ -56,7 +56,7 @@ impl Device {
             }
         }
         if !self.writes(&regions[0]) {
-            self.homes.push(regions[0].clone());
+            self.write_regions.push(regions[0].clone());
         }
         self.regions = regions.to_vec();
         Ok(())

@@ -38,7 +38,7 @@ pub(crate) async fn back_up(
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
     let control = Log::<Control>::new(from.clone(), "control".into());
-    let control = &patiently(|| control.refresh()).await?.state;
+    let control = &with_retries(|| control.refresh()).await?.state;
     let copier = Copier { from: &from.store, to: &to.store, progress };
     copier.begin(control.collection().map(|collection| collection.id)).await?;
 
@@ -58,7 +58,7 @@ pub(crate) async fn back_up(
     copier.folder("uploads").await?;
     copier.group(&["epochs".into()], &["tls".into()]).await?;
     copier.group(&["control".into()], &[]).await?;
-    patiently(async || to.store.delete(&UNFINISHED.into()).await).await
+    with_retries(async || to.store.delete(&UNFINISHED.into()).await).await
 }
 
 /// Refuses a copy that [`back_up`] has not finished.
@@ -73,7 +73,7 @@ pub(crate) async fn check_not_unfinished(store: &Store) -> Result<()> {
 }
 
 /// Repeats a call of the store, with growing pauses, while that may help.
-pub(crate) async fn patiently<T, F>(call: impl Fn() -> F) -> Result<T>
+pub(crate) async fn with_retries<T, F>(call: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
@@ -109,11 +109,11 @@ impl Copier<'_> {
     /// Marks an empty store as unfinished, or checks that it is an unfinished copy of this collection.
     async fn begin(&self, collection_id: Option<u64>) -> Result<()> {
         let (mark, root) = (Path::from(UNFINISHED), Path::default());
-        match patiently(|| self.to.get_value::<Option<u64>>(&mark)).await? {
+        match with_retries(|| self.to.get_value::<Option<u64>>(&mark)).await? {
             Some(id) if id == collection_id => Ok(()),
             Some(_) => Err(other_history()),
-            None if patiently(|| self.to.is_empty(&root)).await? => {
-                patiently(|| self.to.put_value(&mark, &collection_id)).await
+            None if with_retries(|| self.to.is_empty(&root)).await? => {
+                with_retries(|| self.to.put_value(&mark, &collection_id)).await
             }
             None => Err(Error::Conflict("a backup needs an empty folder or prefix".into())),
         }
@@ -142,18 +142,18 @@ impl Copier<'_> {
         let folder = format!("{log}/slots");
         let copied = names(self.to, &folder).await?;
         let floor = Floor::new(self.from.clone(), &log.into());
-        let floor = patiently(|| floor.read()).await?;
+        let floor = with_retries(|| floor.read()).await?;
         let folder = Path::from(folder);
         // The store may have been put back to a backup since the copy was interrupted.
         if let Some(last) = copied.last().filter(|&last| *last >= numbered(&folder, floor)) {
-            let copy = patiently(|| self.to.get(last)).await?;
-            if patiently(|| self.from.get(last)).await?.is_some_and(|slot| Some(slot) != copy) {
+            let copy = with_retries(|| self.to.get(last)).await?;
+            if with_retries(|| self.from.get(last)).await?.is_some_and(|slot| Some(slot) != copy) {
                 return Err(other_history());
             }
         }
         let has_checkpoints = self.folder(&format!("{log}/checkpoints")).await?;
         // A listing may miss a slot that was created while it ran, and yet show the next.
-        let last = patiently(|| self.from.list_numbers(&folder)).await?.pop().unwrap_or(0);
+        let last = with_retries(|| self.from.list_numbers(&folder)).await?.pop().unwrap_or(0);
         let slots = (floor..=last).map(|number| numbered(&folder, number));
         let has_slots = self.objects(slots.filter(|slot| !copied.contains(slot)).collect()).await?;
         self.folder(&format!("{log}/stripes")).await?;
@@ -182,8 +182,8 @@ impl Copier<'_> {
     }
 
     async fn object(&self, path: Path) -> Result<bool> {
-        let Some(bytes) = patiently(|| self.from.get(&path)).await? else { return Ok(false) };
-        patiently(|| self.to.put(&path, bytes.clone())).await?;
+        let Some(bytes) = with_retries(|| self.from.get(&path)).await? else { return Ok(false) };
+        with_retries(|| self.to.put(&path, bytes.clone())).await?;
         (self.progress)(bytes.len() as u64);
         Ok(true)
     }
@@ -191,7 +191,11 @@ impl Copier<'_> {
 
 async fn names(store: &Store, folder: &str) -> Result<BTreeSet<Path>> {
     let folder = Path::from(folder);
-    Ok(patiently(|| store.list(&folder)).await?.into_iter().map(|object| object.location).collect())
+    Ok(with_retries(|| store.list(&folder))
+        .await?
+        .into_iter()
+        .map(|object| object.location)
+        .collect())
 }
 
 fn other_history() -> Error {
@@ -265,7 +269,7 @@ mod tests {
                 let error = object_store::Error::Generic { store: "S3", source: answer.into() };
                 if tokio::time::Instant::now() < end { Err(error.into()) } else { Ok(()) }
             };
-            assert_eq!(patiently(call).await.is_ok(), outlasts);
+            assert_eq!(with_retries(call).await.is_ok(), outlasts);
         }
     }
 }

@@ -29,7 +29,7 @@ use crate::api::{Restore, Restored};
 use crate::context::Context;
 use crate::store::probe;
 use crate::{Error, Peers, Result, Tuning};
-pub(crate) use backup::{back_up, check_not_unfinished, patiently};
+pub(crate) use backup::{back_up, check_not_unfinished, with_retries};
 pub(crate) use cloud::Cloud;
 pub(crate) use jobs::Command;
 pub(crate) use served::Served;

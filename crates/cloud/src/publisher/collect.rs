@@ -30,7 +30,7 @@ impl Publication {
         }
         let has_waiting_parts = self.sweep_blobs(&oldest).await?;
         self.sweep_packs().await?;
-        self.tidy(&oldest, has_waiting_parts).await?;
+        self.expire_packs_and_parts(&oldest, has_waiting_parts).await?;
         self.erase(&oldest).await
     }
 
@@ -68,24 +68,24 @@ impl Publication {
         for run in Vec::from_iter(oldest.every_tree().into_values().flat_map(|tree| tree.runs())) {
             run.blobs(&self.blobs, &mut needed).await?;
         }
-        let (mut doomed, mut indexes, mut has_waiting_parts) = (Vec::new(), Vec::new(), false);
+        let (mut unneeded, mut indexes, mut has_waiting_parts) = (Vec::new(), Vec::new(), false);
         for blob in self.blobs.list().await?.into_iter().filter(|blob| !needed.contains(blob)) {
             match blob {
                 BlobId::Snapshot { number, .. } if number > oldest.number => {}
-                BlobId::Snapshot { .. } => doomed.push(self.blobs.path(blob)),
+                BlobId::Snapshot { .. } => unneeded.push(self.blobs.path(blob)),
                 BlobId::Part(part) if Parts::staged_at(part) >= oldest.parts_from => {
                     has_waiting_parts = true
                 }
                 BlobId::Part(part) => {
                     indexes.push(self.parts.path(part));
-                    doomed.push(self.blobs.path(blob));
+                    unneeded.push(self.blobs.path(blob));
                 }
             }
         }
         // A part's index is found only by way of its blob, so it goes first.
         let store = &self.shared.context.store;
         store.delete_all(indexes).await?;
-        store.delete_all(doomed).await?;
+        store.delete_all(unneeded).await?;
         Ok(has_waiting_parts)
     }
 
@@ -117,7 +117,11 @@ impl Publication {
 
     /// Commits a snapshot without old packs and parts, if there are any. A later
     /// collection deletes their blobs.
-    async fn tidy(&self, oldest: &Snapshot, has_waiting_parts: bool) -> Result<()> {
+    async fn expire_packs_and_parts(
+        &self,
+        oldest: &Snapshot,
+        has_waiting_parts: bool,
+    ) -> Result<()> {
         let shared = &self.shared;
         let _alone = self.drafting.lock().await;
         let parent = self.refresh().await?;

@@ -7,7 +7,7 @@ use cellsync_host::Host;
 use super::stores;
 use crate::api::{Restore, Restored, Verified};
 use crate::context::Context;
-use crate::node::{Cloud, back_up, check_not_unfinished, patiently};
+use crate::node::{Cloud, back_up, check_not_unfinished, with_retries};
 use crate::{Error, Result, Tuning};
 
 /// Where a store is, as in [`Config`](super::Config).
@@ -61,9 +61,9 @@ impl StoreAt<'_> {
         }
         let store = stores::open(self.location, self.instance_credentials)?;
         let context = Context::new("command", Host::real(), store, Tuning::default());
-        patiently(|| check_not_unfinished(&context.store)).await?;
+        with_retries(|| check_not_unfinished(&context.store)).await?;
         let control = "control".into();
-        match patiently(|| context.store.is_empty(&control)).await? {
+        match with_retries(|| context.store.is_empty(&control)).await? {
             true => Err(absent()),
             false => Ok(context),
         }

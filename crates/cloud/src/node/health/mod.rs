@@ -57,7 +57,7 @@ pub(crate) struct TokenUses {
 
 /// All that one node, or the whole cloud, has heard from devices.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Heard {
+pub(crate) struct DeviceReports {
     /// By device and region.
     pub reports: BTreeMap<(String, String), Report>,
     /// By device.
@@ -76,8 +76,8 @@ impl TokenUses {
     }
 }
 
-impl Heard {
-    fn merge(mut self, other: Heard) -> Heard {
+impl DeviceReports {
+    fn merge(mut self, other: DeviceReports) -> DeviceReports {
         for (key, report) in other.reports {
             if self.reports.get(&key).is_none_or(|known| known.unix_ms <= report.unix_ms) {
                 self.reports.insert(key, report);
@@ -91,7 +91,7 @@ impl Heard {
     }
 
     /// Whether `all`, which this is part of, has something later in place of each of its items.
-    fn is_superseded_in(&self, all: &Heard) -> bool {
+    fn is_superseded_in(&self, all: &DeviceReports) -> bool {
         let is_older = |own: Option<TokenUse>, newest| own.is_none() || own < newest;
         self.reports.iter().all(|(key, report)| report.unix_ms < all.reports[key].unix_ms)
             && self.tokens.iter().all(|(device, own)| {
@@ -108,7 +108,7 @@ impl Heard {
 pub(crate) struct HealthRecords {
     context: Arc<Context>,
     path: Path,
-    unsaved: Mutex<Heard>,
+    unsaved: Mutex<DeviceReports>,
     /// By device.
     sessions: Mutex<BTreeMap<String, Sessions>>,
 }
@@ -152,7 +152,7 @@ impl HealthRecords {
         }
         let all = self.load(&self.path).await?.merge(saved.clone());
         self.context.store.put_value(&self.path, &all).await?;
-        let Heard { reports, tokens } = &mut *self.unsaved.lock();
+        let DeviceReports { reports, tokens } = &mut *self.unsaved.lock();
         reports.retain(|key, now| saved.reports.get(key).is_none_or(|r| r.unix_ms != now.unix_ms));
         tokens.retain(|device, now| saved.tokens.get(device) != Some(now));
         Ok(())
@@ -164,18 +164,21 @@ impl HealthRecords {
     }
 
     /// The newest that any node has heard of each device. `others` is what they had not saved.
-    pub async fn gather(&self, others: Vec<Bytes>) -> Result<Heard> {
+    pub async fn gather(&self, others: Vec<Bytes>) -> Result<DeviceReports> {
         let unsaved = self.unsaved.lock().clone();
         let others = others.iter().filter_map(|bytes| stored::open(&self.path, bytes).ok());
         let saved = self.saved().await?.into_iter().map(|(_, heard)| heard);
         let all = saved.chain(others.map(|(heard, _)| heard)).chain([unsaved]);
-        Ok(all.reduce(Heard::merge).unwrap_or_default())
+        Ok(all.reduce(DeviceReports::merge).unwrap_or_default())
     }
 
     /// Removes the objects of nodes that have nothing newer to say than the others.
     pub async fn collect(&self) -> Result<()> {
         let saved = self.saved().await?;
-        let all = saved.iter().map(|(_, heard)| heard.clone()).fold(Heard::default(), Heard::merge);
+        let all = saved
+            .iter()
+            .map(|(_, heard)| heard.clone())
+            .fold(DeviceReports::default(), DeviceReports::merge);
         for (path, heard) in saved {
             if heard.is_superseded_in(&all) {
                 self.context.store.delete(&path).await?;
@@ -198,16 +201,16 @@ impl HealthRecords {
         };
     }
 
-    async fn saved(&self) -> Result<Vec<(Path, Heard)>> {
+    async fn saved(&self) -> Result<Vec<(Path, DeviceReports)>> {
         let load = |path| async move { self.load(&path).await.map(|heard| (path, heard)) };
         let listed = self.context.store.list(&Path::from(FOLDER)).await?;
         try_join_all(listed.into_iter().map(|object| load(object.location))).await
     }
 
-    async fn load(&self, path: &Path) -> Result<Heard> {
+    async fn load(&self, path: &Path) -> Result<DeviceReports> {
         match self.context.store.get_value(path).await {
             // The next polls replace it.
-            Err(Error::Damaged(_)) => Ok(Heard::default()),
+            Err(Error::Damaged(_)) => Ok(DeviceReports::default()),
             outcome => outcome.map(Option::unwrap_or_default),
         }
     }

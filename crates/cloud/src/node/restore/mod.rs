@@ -83,7 +83,8 @@ impl Cloud {
         for region in BTreeSet::from_iter(control.regions.iter().chain(assigned)) {
             versions.insert(region.clone(), self.region(region).head().await?.state.version);
         }
-        let reported = self.heard().await?.reports.into_values().filter_map(|report| report.holds);
+        let reported =
+            self.device_reports().await?.reports.into_values().filter_map(|report| report.holds);
         let held = reported.filter(|&version| version < IMPLAUSIBLE).max().unwrap_or(0);
         let logged = versions.values().max().unwrap_or(&0) + VERSION_MARGIN;
         let by_time = self.context.host.clock.unix_ms().saturating_mul(VERSIONS_PER_MS);

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::amount;
+use super::download_size;
 use crate::api::{Condition, DeviceStatus};
 use crate::control::{Control, Device};
-use crate::node::health::{Heard, Report, TokenUses};
+use crate::node::health::{DeviceReports, Report, TokenUses};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// Tablets are often offline for three days.
@@ -26,7 +26,7 @@ pub(super) struct Progress {
 /// All that a device's status follows from.
 pub(super) struct Evidence<'a> {
     pub control: &'a Control,
-    pub heard: &'a Heard,
+    pub heard: &'a DeviceReports,
     /// By region. One that has had no write may be absent.
     pub progress: &'a BTreeMap<String, Progress>,
     pub now_ms: u64,
@@ -124,7 +124,7 @@ impl Evidence<'_> {
         } else if silent_ms > SILENT_AFTER_MS {
             (Condition::Silent, format!("no poll for {} days", silent_ms / DAY_MS))
         } else if let Some(lag) = polls.iter().find_map(|&poll| self.lag(poll)) {
-            (Condition::Behind, format!("{lag}: {} to download", amount(backlog_bytes)))
+            (Condition::Behind, format!("{lag}: {} to download", download_size(backlog_bytes)))
         } else if health.pending > 0 {
             (Condition::Behind, format!("{} writes to upload", health.pending))
         } else {

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Cloud;
-use super::health::{Heard, Report, UNSAVED_PATH};
+use super::health::{DeviceReports, Report, UNSAVED_PATH};
 use crate::Result;
 use crate::api::{DeviceStatus, NodeStatus, RegionStatus, Status};
 use crate::control::Control;
@@ -30,7 +30,7 @@ impl Cloud {
     pub async fn status(&self, control: &Control) -> Result<Status> {
         let (heard, (), epoch) = tokio::try_join!(
             biased;
-            self.heard(),
+            self.device_reports(),
             self.cluster.look(0),
             self.newest_epoch(control),
         )?;
@@ -57,12 +57,12 @@ impl Cloud {
         let nodes = self.node_status(&regions);
         let down = nodes.iter().filter(|node| !node.up);
         let down = down.map(|node| format!("The node {} is down.", node.url));
-        let lagging = progress
-            .iter()
-            .filter_map(|(name, progress)| lagging(name, readers_of(name), progress, now_ms));
+        let lagging = progress.iter().filter_map(|(name, progress)| {
+            backlog_warning(name, readers_of(name), progress, now_ms)
+        });
         let warnings = down
-            .chain(shared_tokens(&devices))
-            .chain(regions.iter().filter_map(outruns))
+            .chain(shared_token_warning(&devices))
+            .chain(regions.iter().filter_map(change_rate_warning))
             .chain(lagging)
             .collect();
         Ok(Status { collection: control.settings(), epoch, nodes, regions, devices, warnings })
@@ -70,7 +70,7 @@ impl Cloud {
 
     /// One device's line of the status. It reads only that device's regions.
     pub async fn device_status(&self, control: &Control, name: &str) -> Result<DeviceStatus> {
-        let (device, heard) = (control.device(name)?, &self.heard().await?);
+        let (device, heard) = (control.device(name)?, &self.device_reports().await?);
         let regions = device.regions.iter().map(|region| async move {
             let report = heard.reports.get(&(name.into(), region.clone()));
             self.region_status(control, region.clone(), &[report]).await
@@ -81,16 +81,16 @@ impl Cloud {
     }
 
     /// The newest that any node has heard from each device.
-    pub(super) async fn heard(&self) -> Result<Heard> {
+    pub(super) async fn device_reports(&self) -> Result<DeviceReports> {
         self.health.gather(self.cluster.ask_all(UNSAVED_PATH).await).await
     }
 
     fn node_status(&self, regions: &[RegionStatus]) -> Vec<NodeStatus> {
         let writers: Vec<_> = regions.iter().map(|r| self.cluster.writer_url(&r.name)).collect();
-        let status = self.cluster.members().into_iter().map(|(card, up)| NodeStatus {
-            regions: writers.iter().filter(|url| **url == card.url).count(),
-            url: card.url,
-            build: card.build,
+        let status = self.cluster.members().into_iter().map(|(info, up)| NodeStatus {
+            regions: writers.iter().filter(|url| **url == info.url).count(),
+            url: info.url,
+            build: info.build,
             up,
         });
         status.collect()
@@ -148,7 +148,7 @@ fn by_region(
 }
 
 /// The warning for tokens that more than one tablet uses.
-fn shared_tokens(devices: &[DeviceStatus]) -> Option<String> {
+fn shared_token_warning(devices: &[DeviceStatus]) -> Option<String> {
     let names: Vec<&str> =
         devices.iter().filter(|device| device.shared_token).map(|d| d.name.as_str()).collect();
     let more = match names.len().saturating_sub(NAMED_DEVICES) {
@@ -165,7 +165,7 @@ fn shared_tokens(devices: &[DeviceStatus]) -> Option<String> {
 }
 
 /// The warning for a region that changes nearly as fast as its tablets can download.
-fn outruns(region: &RegionStatus) -> Option<String> {
+fn change_rate_warning(region: &RegionStatus) -> Option<String> {
     let percent = 100 * region.download_bytes_per_s / LINK_BYTES_PER_S;
     (percent >= WARNING_PERCENT).then(|| {
         format!(
@@ -177,7 +177,7 @@ fn outruns(region: &RegionStatus) -> Option<String> {
 }
 
 /// The warning for a region with tablets that are online, and yet far behind.
-fn lagging(
+fn backlog_warning(
     region: &str,
     readers: &[Option<&Report>],
     progress: &Progress,
@@ -189,12 +189,12 @@ fn lagging(
         format!(
             "Tablets of the region {region} have up to {} to download. Deletes reach them only \
              after that.",
-            amount(worst)
+            download_size(worst)
         )
     })
 }
 
-fn amount(bytes: u64) -> String {
+fn download_size(bytes: u64) -> String {
     match bytes {
         ..100_000 => format!("{} kB", bytes.div_ceil(1000)),
         _ => {

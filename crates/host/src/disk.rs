@@ -114,6 +114,9 @@ pub trait File: Debug + Send + Sync {
     }
     /// Tells the page cache what will happen to a range. It may be ignored.
     fn advise(&self, range: Range<u64>, advice: Advice);
+    /// Says whether reads through its mappings count as uses, which keeps them in the page cache. A
+    /// fault then reads up to some megabytes around itself, and not one page. At first they don't.
+    fn watch_reads(&self, _are_watched: bool) {}
     /// Says whether a range is all in memory, and if so counts it as just used. Reads through a
     /// mapping don't count.
     fn touch(&self, _range: Range<u64>) -> bool {

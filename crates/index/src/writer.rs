@@ -82,6 +82,12 @@ impl Index {
         Transaction::new(&mut self.store, &mut self.last)
     }
 
+    /// Says whether it is still getting its first records. Meanwhile the process's other indexes
+    /// have first call on the memory.
+    pub fn set_loading(&self, is_loading: bool) {
+        self.store.set_loading(is_loading);
+    }
+
     /// Whether searches are slow for want of upkeep that memory has room to do quickly.
     pub fn awaits_leaves(&self) -> bool {
         !self.last.is_settled() && !self.store.is_starved()
@@ -102,6 +108,8 @@ impl Index {
             (Task::ReviewCache, store.are_searches_paging()),
             (Task::Compact, garbage == Garbage::Pressing),
             (Task::SaveFromHeap, store.has_blobs_on_heap()),
+            // A rough stop rule takes a moment, and until then each search scans everything.
+            (Task::MaintainLeaves, search_index.lacks_only_a_rule(records)),
             // Until then, each filtered search reads every record.
             (Task::IndexFields, records.lacks_field_index()),
             (Task::Convert, records.needs_conversion()),

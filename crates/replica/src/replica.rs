@@ -81,6 +81,7 @@ impl Replica {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Replica> {
         let index = Index::open(disk.clone(), &dir.join(INDEX_DIR), space)?;
         let note = Note::decode(index.snapshot().note())?;
+        index.set_loading(note.manifest.is_none());
         Ok(Replica { disk, dir: dir.to_owned(), index, note })
     }
 
@@ -199,6 +200,7 @@ impl Replica {
             change.follow_hint(hint)?;
         }
         change.commit(&note.encode())?;
+        self.index.set_loading(note.manifest.is_none());
         self.note = note;
         Ok(())
     }

@@ -206,6 +206,13 @@ impl File for RealFile {
         }
     }
 
+    fn watch_reads(&self, are_watched: bool) {
+        let advice = if are_watched { libc::MADV_NORMAL } else { libc::MADV_RANDOM };
+        for mapping in self.view.lock().all.iter().filter_map(Weak::upgrade) {
+            let _ = advise_memory((*mapping).as_ref(), advice);
+        }
+    }
+
     fn touch(&self, range: Range<u64>) -> bool {
         let offset = range.start;
         self.map(range).is_ok_and(|bytes| system::touch(&self.path, offset, &bytes))

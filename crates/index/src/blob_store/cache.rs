@@ -5,11 +5,15 @@
 //! So the writer plans what fits and loads it. The streams that fit whole are *kept*: it touches
 //! them before other data can fill the memory that they leave, and loads again whatever of them
 //! has gone. The rest is loaded once, and then gives way to whatever searches read.
+//!
+//! Leaves that are kept lose that advice. Searches that page their codes in can turn the whole cache
+//! over between two touches, and then only the kernel is quick enough to keep the leaves.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_host::{Advice, HUGE_PAGE_BYTES, paged_bytes};
 
+use super::claims::Claim;
 use super::kind::Stream;
 use super::segment_files::SegmentFiles;
 
@@ -19,8 +23,15 @@ const SEARCHED: [Stream; 6] = {
     use Stream::*;
     [ShortLived, Anchors, Leaves, Records, Texts, Filters]
 };
-/// How many of those streams every search reads much of.
-const HOT_STREAMS: usize = 4;
+/// Positions in that list: of the leaves, and of the first stream that a search reads little of.
+const LEAVES_RANK: usize = 2;
+const FIRST_COLD_RANK: usize = 4;
+/// The rank of leaves that no search can reach yet, which come after all else.
+const UNREACHED_RANK: usize = SEARCHED.len();
+
+/// Bytes by rank.
+pub(super) type RankBytes = [u64; UNREACHED_RANK + 1];
+
 /// Memory left out of the plan, for the program and for all that passes through.
 const SLACK_BYTES: u64 = 24 << 20;
 /// How much may pass through the cache between two reviews, when memory is tight.
@@ -46,7 +57,7 @@ impl Extent {
     }
 
     fn is_hot(&self) -> bool {
-        self.rank < HOT_STREAMS
+        self.rank < FIRST_COLD_RANK
     }
 
     fn is_whole(&self) -> bool {
@@ -68,32 +79,40 @@ impl Extent {
 struct Plan {
     /// The most valuable first.
     extents: Vec<Extent>,
+    /// The rest.
+    left_out: Vec<Extent>,
     /// How many of the first are kept.
     kept: usize,
     /// The memory that those leave for all else, if it has a limit that matters.
     spare_bytes: Option<u64>,
     is_tight: bool,
+    /// Whether the memory would hold under half of the leaves and codes, with no other index there.
+    is_starved: bool,
 }
 
 impl Plan {
-    /// Takes as many of the `searched` extents as fit in a page cache of `limit` bytes.
-    fn new(mut searched: Vec<Extent>, limit: Option<u64>) -> Plan {
+    /// Takes as many of the `searched` extents as fit in a page cache of `limit` bytes, of which
+    /// other indexes take so many `ahead` of each rank.
+    fn new(mut searched: Vec<Extent>, limit: Option<u64>, ahead: RankBytes) -> Plan {
         let bytes = |extents: &[Extent]| extents.iter().map(Extent::len).sum::<u64>();
         let room = limit.map_or(u64::MAX, |limit| limit.saturating_sub(SLACK_BYTES));
-        let is_tight = room < bytes(&searched) + AMPLE_BYTES;
-        // When most of it can't stay, searches would soon evict whatever was loaded for them.
+        let is_tight = room < ahead[UNREACHED_RANK] + bytes(&searched) + AMPLE_BYTES;
         let hot = bytes(&searched[..searched.partition_point(Extent::is_hot)]);
-        let (mut planned, most) = (0, if room < hot / 2 { 0 } else { room });
+        // When not even the leaves can stay, searches would soon evict whatever was loaded for them.
+        let leaves = bytes(&searched[..searched.partition_point(|it| it.rank <= LEAVES_RANK)]);
+        let (mut planned, most) = (0, if room < leaves { 0 } else { room });
         let fits = |extent: &&Extent| {
             planned += extent.len();
-            planned <= most
+            planned + ahead[extent.rank] <= most
         };
         let fitting = searched.iter().take_while(fits).count();
-        let whole_ranks = searched.get(fitting).map_or(SEARCHED.len(), |left_out| left_out.rank);
+        let whole_ranks = searched.get(fitting).map_or(usize::MAX, |left_out| left_out.rank);
         let kept = searched.partition_point(|extent| extent.rank < whole_ranks);
-        searched.truncate(fitting);
-        let spare_bytes = limit.map(|limit| limit - bytes(&searched[..kept]));
-        Plan { extents: searched, kept, spare_bytes, is_tight }
+        let others = searched[..kept].last().map_or(0, |last| ahead[last.rank]);
+        let spare_bytes = limit.map(|limit| limit - others - bytes(&searched[..kept]));
+        let left_out = searched.split_off(fitting);
+        let is_starved = room < hot / 2;
+        Plan { extents: searched, left_out, kept, spare_bytes, is_tight, is_starved }
     }
 
     /// Whether so many bytes, passing through the cache, could soon push out what is kept.
@@ -121,6 +140,13 @@ pub(super) struct Cache {
     untouched_bytes: u64,
     /// [`paged_bytes`] at the last touch.
     paged_bytes: u64,
+    /// What the last review evicted.
+    evicted: Vec<Extent>,
+    /// The files whose reads the kernel has been told to notice.
+    watched: BTreeSet<u32>,
+    /// The files of leaves from this number on hold ones that no search can reach yet.
+    pub first_unreached: Option<u32>,
+    pub claim: Claim,
 }
 
 impl Cache {
@@ -131,19 +157,24 @@ impl Cache {
         cache_bytes: impl FnOnce() -> u64,
         are_searches_paging: bool,
     ) {
-        let searched = searched_extents(segments);
+        let searched = searched_extents(segments, self.first_unreached);
         let is_large = searched.iter().map(Extent::len).sum::<u64>() >= HUGE_PAGE_BYTES;
         let limit = is_large.then(cache_bytes).filter(|&bytes| bytes < u64::MAX);
-        let old = std::mem::replace(&mut self.plan, Plan::new(searched, limit));
+        let mut wanted = RankBytes::default();
+        searched.iter().for_each(|extent| wanted[extent.rank] += extent.len());
+        let ahead = limit.map(|_| self.claim.renew(wanted)).unwrap_or_default();
+        let old = std::mem::replace(&mut self.plan, Plan::new(searched, limit, ahead));
         self.plan.is_tight |= are_searches_paging;
 
         let mut cold = BTreeSet::new();
         let was_warm =
             |extent| old.extents.binary_search(extent).is_ok() && !self.cold.contains(extent);
+        let first_new = |extent: &Extent| {
+            let old_size = self.sizes.as_ref()?.get(&extent.segment).copied().unwrap_or(0);
+            (old_size < extent.end).then_some(old_size)
+        };
         for extent in self.plan.extents.iter().filter(|extent| !was_warm(extent)) {
-            let old_size =
-                self.sizes.as_ref().map(|sizes| *sizes.get(&extent.segment).unwrap_or(&0));
-            let first_new = old_size.filter(|&size| size < extent.end);
+            let first_new = first_new(extent);
             first_new
                 .inspect(|&from| extent.advise(segments, from.max(extent.start), Advice::Warm));
             if first_new.is_none() || extent.is_whole() {
@@ -151,8 +182,14 @@ impl Cache {
             }
         }
         // Left to itself, the kernel would as soon evict codes as the payloads that no longer fit.
-        let is_left_out = |extent: &&Extent| self.plan.extents.last() < Some(*extent);
-        for extent in old.extents.iter().filter(is_left_out).filter(|extent| !extent.is_hot()) {
+        // Pages that aren't on the disk yet stay, so the next review evicts each extent once more.
+        let mut evicted = Vec::new();
+        for extent in self.plan.left_out.iter().filter(|extent| !extent.is_hot()) {
+            evicted.extend(first_new(extent).map(|_| *extent));
+            evicted.extend(old.extents.binary_search(extent).ok().map(|_| *extent));
+        }
+        let earlier = std::mem::replace(&mut self.evicted, evicted);
+        for extent in earlier.iter().chain(&self.evicted) {
             extent.advise(segments, extent.start, Advice::Cold);
         }
         if self.plan.is_tight {
@@ -168,6 +205,20 @@ impl Cache {
         }
         self.sizes = Some(SEARCHED.into_iter().flat_map(|stream| segments.of(stream)).collect());
         self.cold = cold;
+        self.watch_leaves(segments);
+    }
+
+    /// Has the kernel notice reads of the leaves, if memory is tight and they are kept. A fault
+    /// in such a file reads far around itself, so that begins only once they have been loaded.
+    fn watch_leaves(&mut self, segments: &SegmentFiles) {
+        let leaves = self.plan.kept().filter(|extent| extent.rank == LEAVES_RANK);
+        let mut wanted = BTreeSet::from_iter(leaves.map(|extent| extent.segment));
+        wanted.retain(|_| self.plan.is_tight);
+        self.cold.iter().for_each(|extent| _ = wanted.remove(&extent.segment));
+        for number in wanted.symmetric_difference(&self.watched) {
+            segments.file(*number).inspect(|file| file.watch_reads(wanted.contains(number)));
+        }
+        self.watched = wanted;
     }
 
     /// Notes that the writer has read or written `bytes`, and says whether a review is due.
@@ -182,7 +233,7 @@ impl Cache {
     }
 
     pub fn is_starved(&self) -> bool {
-        self.plan.spare_bytes.is_some() && self.plan.extents.is_empty()
+        self.plan.is_starved
     }
 
     pub fn is_cold(&self) -> bool {
@@ -194,6 +245,9 @@ impl Cache {
         let Some(extent) = self.cold.pop_first() else { return };
         let advice = if extent.is_whole() { Advice::Hot } else { Advice::Warm };
         extent.advise(segments, extent.start, advice);
+        if extent.rank == LEAVES_RANK {
+            self.watch_leaves(segments);
+        }
         if self.cold.is_empty() && self.plan.is_tight {
             self.plan.kept().for_each(|extent| _ = extent.touch(segments));
         }
@@ -201,15 +255,18 @@ impl Cache {
 }
 
 /// What searches read, the most valuable first.
-fn searched_extents(segments: &SegmentFiles) -> Vec<Extent> {
+fn searched_extents(segments: &SegmentFiles, first_unreached: Option<u32>) -> Vec<Extent> {
     let mut extents = Vec::new();
     for (rank, stream) in SEARCHED.into_iter().enumerate() {
         for (segment, size) in segments.of(stream) {
+            let is_unreached = first_unreached.is_some_and(|first| segment >= first);
+            let rank = if rank == LEAVES_RANK && is_unreached { UNREACHED_RANK } else { rank };
             let starts = (0..size).step_by(HUGE_PAGE_BYTES as usize);
             let end = |start| size.min(start + HUGE_PAGE_BYTES);
             extents.extend(starts.map(|start| Extent { rank, segment, start, end: end(start) }));
         }
     }
+    extents.sort_unstable();
     extents
 }
 
@@ -221,21 +278,30 @@ mod tests {
 
     /// How many MiB are planned and kept, of 8 brief, 2 of anchors, 220 of leaves, 600 of codes,
     /// 150 of texts and 100 of filters.
-    fn planned_and_kept(limit_mib: u64) -> (usize, usize) {
+    fn planned_and_kept(limit_mib: u64, ahead_mib: RankBytes) -> (usize, usize) {
         let ranks = [8, 2, 220, 600, 150, 100].into_iter().enumerate();
         let extents = ranks.flat_map(|(rank, count)| {
             (0..count).map(move |segment| Extent { rank, segment, start: 0, end: MIB })
         });
-        let plan = Plan::new(extents.collect(), Some(limit_mib * MIB + SLACK_BYTES));
+        let (limit, ahead) = (limit_mib * MIB + SLACK_BYTES, ahead_mib.map(|mib| mib * MIB));
+        let plan = Plan::new(extents.collect(), Some(limit), ahead);
         (plan.extents.len(), plan.kept)
     }
 
     #[test]
     fn whole_streams_are_kept_by_rank_and_nothing_is_loaded_when_little_fits() {
-        assert_eq!(planned_and_kept(2000), (1080, 1080));
-        assert_eq!(planned_and_kept(1000), (1000, 980));
-        assert_eq!(planned_and_kept(900), (900, 830));
-        assert_eq!(planned_and_kept(450), (450, 230));
-        assert_eq!(planned_and_kept(400), (0, 0));
+        let alone = |limit_mib| planned_and_kept(limit_mib, RankBytes::default());
+        assert_eq!(alone(2000), (1080, 1080));
+        assert_eq!(alone(1000), (1000, 980));
+        assert_eq!(alone(900), (900, 830));
+        assert_eq!(alone(450), (450, 230));
+        assert_eq!(alone(200), (0, 0));
+    }
+
+    #[test]
+    fn what_other_indexes_need_more_comes_first() {
+        assert_eq!(planned_and_kept(900, [0, 0, 0, 30, 100, 100, 100]), (830, 830));
+        assert_eq!(planned_and_kept(900, [0, 0, 30, 100, 100, 100, 100]), (800, 230));
+        assert_eq!(planned_and_kept(900, [1080; _]), (0, 0));
     }
 }

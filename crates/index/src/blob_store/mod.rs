@@ -4,6 +4,7 @@
 //! files, then the journal, and only then deletes files. `docs/index-format.md` has the rest.
 
 mod cache;
+mod claims;
 mod folder;
 mod garbage;
 mod journal;

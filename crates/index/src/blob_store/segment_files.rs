@@ -293,6 +293,12 @@ impl SegmentFiles {
         self.current = self.current.map(|current| current.filter(|&current| current != number));
     }
 
+    /// Ends a stream's current file, and gives a number that only its later ones have or exceed.
+    pub fn start_afresh(&mut self, stream: Stream) -> u32 {
+        self.current[stream as usize] = None;
+        self.next_number
+    }
+
     fn sync_segment(&mut self, number: u32) -> io::Result<()> {
         let segment = self.all.get_mut(&number).expect("the caller has it from this map");
         if std::mem::replace(&mut segment.is_synced, true) {

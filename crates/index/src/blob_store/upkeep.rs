@@ -118,6 +118,21 @@ impl BlobStore {
         self.cache.is_starved()
     }
 
+    /// Says whether the leaves that are written from now on are for a tree that isn't searched yet.
+    /// Until they no longer are, they get only the memory that nothing else wants.
+    pub fn set_leaves_unreached(&mut self, are_unreached: bool) {
+        if are_unreached != self.cache.first_unreached.is_some() {
+            let first = are_unreached.then(|| self.segments.start_afresh(Stream::Leaves));
+            self.cache.first_unreached = first;
+            self.review_cache(false);
+        }
+    }
+
+    /// Says whether the index is still getting its first records, and so gives way to the others.
+    pub fn set_loading(&self, is_loading: bool) {
+        self.cache.claim.set_loading(is_loading);
+    }
+
     /// Notes that about `bytes` which searches don't need have passed through the page cache.
     pub fn note_passing(&mut self, bytes: usize) {
         if self.cache.note_passing(bytes as u64) {

@@ -136,7 +136,7 @@ pub(super) fn misplacement_test(
         query.set(point, Metric::L2);
         let [before, now] = [old, new].map(|centroid| query.distance(centroid));
         now > SLIP * before && {
-            let nearest = router.nearest(branches, point, NEAREST_LEAVES);
+            let nearest = router.nearest_widely(branches, point, NEAREST_LEAVES);
             nearest.get(NEAREST_LEAVES - 1).is_some_and(|last| now > SLIP * last.distance)
         }
     }

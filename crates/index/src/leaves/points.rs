@@ -45,14 +45,16 @@ impl Points {
             rows.iter().for_each(|&row| records.prefetch_place(row));
             let codes =
                 Vec::from_iter(rows.iter().map(|&row| records.code(row).unwrap_or_default()));
-            for (at, point) in points.chunks_mut(width).enumerate() {
-                codes.get(at + CODES_AHEAD).inspect(|later| prefetch(later));
-                let is_sound = records.anchors().decode(codes[at], point).is_ok()
-                    && dense::dot(Isa::best(), point, point) < MOST_SQUARE;
-                if !is_sound {
-                    point.fill(0.0);
+            records.read_codes(&codes, || {
+                for (at, point) in points.chunks_mut(width).enumerate() {
+                    codes.get(at + CODES_AHEAD).inspect(|later| prefetch(later));
+                    let is_sound = records.anchors().decode(codes[at], point).is_ok()
+                        && dense::dot(Isa::best(), point, point) < MOST_SQUARE;
+                    if !is_sound {
+                        point.fill(0.0);
+                    }
                 }
-            }
+            });
         };
         let pieces =
             values.par_chunks_mut(THREAD_POINTS * width).zip(rows.par_chunks(THREAD_POINTS));

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use cellsync_codec::kmeans;
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, Least, Panel, Rounded};
 
@@ -12,7 +13,7 @@ use super::assign::{Assignment, SPILL_CANDIDATES};
 use super::branch::Branch;
 use super::centroid::Centroid;
 use super::points::Points;
-use super::route::{LeafPosition, Router};
+use super::route::{BranchChoice, LeafPosition, Router};
 use crate::records::{Records, Row};
 
 /// A routed leaf is much nearer if its squared distance is under this share of the best one's so far.
@@ -39,6 +40,29 @@ const KNOWN_LEAVES: usize = 8;
 /// How many rows of a cluster are routed in full at least, and again for each that gains much by it.
 const ROUTED_ROWS: usize = 3;
 
+/// The branches that rows are assigned among.
+pub(super) struct Targets<'a> {
+    branches: &'a [Arc<Branch>],
+    /// Their centroids, measured from their `middle`.
+    panel: Panel,
+    middle: Vec<f32>,
+}
+
+impl<'a> Targets<'a> {
+    pub fn new(branches: &'a [Arc<Branch>], width: usize) -> Targets<'a> {
+        let mut centroids = vec![0.0; branches.len() * width];
+        let points = centroids.chunks_mut(width).zip(branches);
+        points.for_each(|(point, branch)| branch.centroid.decode(point));
+        let middle = kmeans::mean(centroids.chunks(width));
+        Targets { branches, panel: Panel::new(Isa::best(), &centroids, &middle), middle }
+    }
+
+    /// A row for each of `points`, with about its squared distance to each branch.
+    fn distances(&self, points: &[f32]) -> Vec<f32> {
+        self.panel.distances(Isa::best(), &Rounded::new(Isa::best(), points, &self.middle))
+    }
+}
+
 /// The rows that shared a leaf.
 #[derive(Debug)]
 pub(super) struct Cluster {
@@ -47,56 +71,56 @@ pub(super) struct Cluster {
 }
 
 impl Cluster {
-    /// The leaves of each live row among `branches`.
+    /// The leaves of each live row among `targets`.
     pub fn reassign(
         &self,
-        branches: &[Arc<Branch>],
+        targets: &Targets<'_>,
         effort: Effort,
         records: &Records,
     ) -> Vec<(Row, Assignment)> {
         let rows = Vec::from_iter(self.rows.iter().copied().filter(|&row| records.is_live(row)));
         let points = Points::of_rows(records, &rows);
-        rows.into_iter().zip(assign_around(&self.centroid, &points, branches, effort)).collect()
+        rows.into_iter().zip(assign_around(&self.centroid, &points, targets, effort)).collect()
     }
 }
 
 fn assign_around(
     centroid: &Centroid,
     points: &Points,
-    branches: &[Arc<Branch>],
+    targets: &Targets<'_>,
     effort: Effort,
 ) -> Vec<Assignment> {
-    let (mut middle, mut router) = (vec![0.0; points.width], Router::default());
+    let (branches, mut middle, mut router) =
+        (targets.branches, vec![0.0; points.width], Router::default());
     centroid.decode(&mut middle);
     let count = if effort == Effort::Rough { NEIGHBOURS } else { KNOWN_LEAVES };
-    let near =
-        Vec::from_iter(router.nearest(branches, &middle, count).iter().map(|probe| probe.position));
+    let around = router.nearest_widely(branches, &middle, count);
+    let near = Vec::from_iter(around.iter().map(|probe| probe.position));
     let mut assignments = match effort {
         Effort::Rough if !near.is_empty() => nearest_among(&near, &middle, points, branches),
         _ => {
             let mut known = Vec::from_iter(near.iter().map(|leaf| leaf.branch));
             known.sort_unstable();
             known.dedup();
-            let assign = |point| {
+            let mut distances = targets.distances(&points.values);
+            let assign = |(point, distances)| {
+                let choice = BranchChoice { distances, nearest: SEARCHED_BRANCHES, known: &known };
                 Assignment::among(
                     branches,
-                    router.nearest_quickly(
-                        branches,
-                        (SEARCHED_BRANCHES, &known),
-                        point,
-                        SPILL_CANDIDATES,
-                    ),
+                    router.nearest_in(branches, choice, point, SPILL_CANDIDATES),
                 )
             };
-            points.iter().map(assign).collect()
+            points.iter().zip(distances.chunks_mut(targets.panel.row_len())).map(assign).collect()
         }
     };
 
     let mut worst = Vec::from_iter(0..assignments.len());
     worst.sort_by_key(|&at| assignments[at].distance.to_bits());
-    let mut allowance = ROUTED_ROWS;
+    let (mut allowance, count) =
+        (ROUTED_ROWS, if effort == Effort::Final { SPILL_CANDIDATES } else { 1 });
     while let Some(at) = worst.pop_if(|_| allowance > 0) {
-        let routed = router.assign(branches, points.get(at), effort == Effort::Final);
+        let routed =
+            Assignment::among(branches, router.nearest_widely(branches, points.get(at), count));
         let share = routed.distance / assignments[at].distance;
         allowance = allowance - 1 + if share < MUCH_NEARER { ROUTED_ROWS } else { 0 };
         if share < 1.0 {
@@ -158,7 +182,12 @@ mod tests {
             leaves(2 * CROWD, |number| if number < CROWD { 1.0 } else { 10.0 });
         let asked = [0, 0, 0, 0, 0, 0, 0, 0, CROWD, CROWD + 1, 2 * CROWD - 1];
         let points = Points::of_centroids(64, asked.iter().map(|&number| &leaves[number as usize]));
-        let found = assign_around(&leaves[0].centroid, &points, &branches, Effort::Rough);
+        let found = assign_around(
+            &leaves[0].centroid,
+            &points,
+            &Targets::new(&branches, 64),
+            Effort::Rough,
+        );
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.primary.of(&branches).number)), asked);
     }
 }

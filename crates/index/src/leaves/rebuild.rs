@@ -17,7 +17,7 @@ use super::centroid::{Shape, aligned};
 use super::new_leaf::{Batch, FEWEST_ROWS, NewLeaf, parts_for};
 use super::points::piece_len;
 use super::posting_list::Entry;
-use super::reassign::{Cluster, Effort};
+use super::reassign::{Cluster, Effort, Targets};
 use super::route::LeafPosition;
 use super::tree::{self, Totals, Tree};
 use crate::Result;
@@ -93,6 +93,11 @@ impl Rebuild {
         Rebuild { end, rounds_left, branches, clusters, members, next, leaves, unplaced }
     }
 
+    /// Whether its next step writes leaves, which no search reaches until the swap.
+    pub fn is_making_leaves(&self) -> bool {
+        self.rounds_left == 0 && self.clusters.is_empty() && !self.members.is_empty()
+    }
+
     /// Takes one step, and returns what is left to do, or at last how many rows are loose.
     pub fn step(
         mut self,
@@ -123,8 +128,9 @@ impl Rebuild {
     fn reassign(&mut self, records: &Records) {
         let clusters = self.clusters.split_off(self.clusters.len().saturating_sub(STEP_CLUSTERS));
         let effort = if self.rounds_left == 0 { Effort::Final } else { Effort::Rough };
+        let targets = Targets::new(&self.branches, records.anchors().space().width());
         let assignments =
-            clusters.par_iter().flat_map_iter(|one| one.reassign(&self.branches, effort, records));
+            clusters.par_iter().flat_map_iter(|one| one.reassign(&targets, effort, records));
         for (row, assigned) in assignments.collect::<Vec<_>>() {
             for (copy, position) in assigned.leaves().enumerate() {
                 self.enlist(row, copy, position);

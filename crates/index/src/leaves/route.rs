@@ -16,6 +16,9 @@ use super::query::{CodeTerms, LocalTable, PreparedQuery};
 /// How many centroids are being fetched while one is measured.
 const CENTROIDS_AHEAD: usize = 8;
 
+/// How many branches [`Router::nearest_widely`] looks through: all, up to about 2.3M rows.
+const WIDE_BRANCHES: usize = 96;
+
 /// A leaf's position, until the branches next change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LeafPosition {
@@ -130,6 +133,14 @@ impl LeafLanes {
     }
 }
 
+/// So many `nearest` branches, and those that are `known` to be near.
+pub(super) struct BranchChoice<'a> {
+    /// From the point to each branch, padded to whole blocks with infinity.
+    pub distances: &'a mut [f32],
+    pub nearest: usize,
+    pub known: &'a [u32],
+}
+
 /// Routes one record after another. Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(super) struct Router {
@@ -150,20 +161,36 @@ impl Router {
         self.nearest_in_chosen(branches, count)
     }
 
-    /// The same among the `searched` branches that are nearest, and those that are `known` to be near.
-    pub fn nearest_quickly(
+    /// The same, but in a vast index among the nearest branches only. A rebuild routes some rows of
+    /// every leaf, and so would otherwise take time by the square of the rows.
+    pub fn nearest_widely(
         &mut self,
         branches: &[Arc<Branch>],
-        (searched, known): (usize, &[u32]),
+        point: &[f32],
+        count: usize,
+    ) -> &[Probe] {
+        if branches.len() <= WIDE_BRANCHES {
+            return self.nearest(branches, point, count);
+        }
+        self.query.set(point, Metric::L2);
+        let mut distances =
+            Vec::from_iter(branches.iter().map(|it| self.query.distance(&it.centroid)));
+        distances.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
+        let choice = BranchChoice { distances: &mut distances, nearest: WIDE_BRANCHES, known: &[] };
+        self.nearest_in(branches, choice, point, count)
+    }
+
+    /// [`Router::nearest`] among a `choice` of the branches.
+    pub fn nearest_in(
+        &mut self,
+        branches: &[Arc<Branch>],
+        BranchChoice { distances, nearest, known }: BranchChoice<'_>,
         point: &[f32],
         count: usize,
     ) -> &[Probe] {
         self.query.set(point, Metric::L2);
-        self.estimates.clear();
-        self.estimates.extend(branches.iter().map(|branch| self.query.distance(&branch.centroid)));
-        known.iter().for_each(|&branch| self.estimates[branch as usize] = f32::INFINITY);
-        self.estimates.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
-        signs::smallest(Isa::best(), &self.estimates, searched, &mut self.chosen);
+        known.iter().for_each(|&branch| distances[branch as usize] = f32::INFINITY);
+        signs::smallest(Isa::best(), distances, nearest, &mut self.chosen);
         self.chosen.extend(known);
         self.nearest_in_chosen(branches, count)
     }

@@ -9,6 +9,8 @@ use cellsync_kernels::prefetch;
 use super::{FETCH_GAP_BYTES, Records, Row, StoredRecord};
 
 const VISITED_AT_ONCE: usize = 256;
+/// Fewer codes than this are decoded in less time than it takes to count the reads.
+const WATCHED_CODES: usize = 16;
 
 impl Records {
     /// Where a row's code lies, found without touching the disk. The bytes are not checked.
@@ -21,6 +23,23 @@ impl Records {
     #[inline]
     pub fn prefetch_place(&self, row: Row) {
         self.pages.prefetch_offsets(row);
+    }
+
+    /// Runs upkeep's `work` on some `codes`. If they are likely to be on the disk, it first asks for
+    /// them all.
+    pub fn read_codes(&self, codes: &[&[u8]], work: impl FnOnce()) {
+        thread_local!(static PAGING: RefCell<Paging> = RefCell::default());
+        if codes.len() < WATCHED_CODES {
+            return work();
+        }
+        PAGING.with_borrow_mut(|paging| {
+            paging.watch(codes.len(), |is_paging| {
+                if is_paging {
+                    fetch_all(codes.iter().copied(), FETCH_GAP_BYTES / 4);
+                }
+                work();
+            });
+        });
     }
 
     /// A whole record, if it matches its digest and its anchors are intact. Otherwise its score may

@@ -21,6 +21,10 @@ const K: usize = 10;
 const TRIALS: usize = 1280;
 const STEP_TRIALS: usize = 16;
 
+/// A rough rule comes from this many trials. Their ceiling is good to about a third, so it is raised.
+const ROUGH_TRIALS: usize = 256;
+const ROUGH_MARGIN: f32 = 1.5;
+
 /// The share of their top ten that residual trials may miss at the ceiling, and that stored rows may.
 /// The hardest typed queries miss about as much as residuals do, and the codes lose more besides.
 const RESIDUAL_LOSS: f32 = 0.022;
@@ -85,7 +89,10 @@ impl Trials {
             };
             TrialQuery { row, point, is_residual }
         };
-        Trials { queries: rows.into_iter().enumerate().map(query).collect(), trials: Vec::new() }
+        let mut queries = Vec::from_iter(rows.into_iter().enumerate().map(query));
+        // The first few trials must be from all over the index too.
+        queries.sort_by_key(|query| query.row.wrapping_mul(0x9E37_79B9));
+        Trials { queries, trials: Vec::new() }
     }
 
     /// Runs a few trials, and gives the rule after the last.
@@ -98,6 +105,14 @@ impl Trials {
         // A trial's scratch grows far past a search's, so no thread keeps it.
         self.trials.par_extend(queries.par_iter().map_init(Searcher::default, run));
         None
+    }
+
+    /// A cautious rule with no early stops, once enough trials have run for one.
+    pub fn rough(&self, rows: usize) -> Option<Calibrated> {
+        let Calibrated { rule, recall } =
+            (self.trials.len() >= ROUGH_TRIALS).then(|| self.choose(rows))?;
+        let rule = StopRule { ceiling: ROUGH_MARGIN * rule.ceiling, ..StopRule::EXHAUSTIVE };
+        Some(Calibrated { rule, recall })
     }
 
     fn choose(&self, rows: usize) -> Calibrated {

@@ -57,7 +57,7 @@ impl SearchIndex {
                 && hint.memberships.count() <= records.count() + records.count() / 16;
             let calibrated = postcard::from_bytes::<Calibrated>(&hint.calibrated);
             if let Some(calibrated) = calibrated.ok().filter(|_| is_alike) {
-                self.save_calibration(calibrated, records, store)?;
+                self.save_calibration(calibrated, self.drift.rebuilt_at, records, store)?;
             }
         }
         self.finish(records, store)

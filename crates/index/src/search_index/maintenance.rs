@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::{Drift, LOOSE_ONE_IN, SearchIndex, churn};
+use super::{Drift, LARGE_ROWS, LOOSE_ONE_IN, ROUGH, SearchIndex, churn};
 use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::leaves::Rebuild;
@@ -49,6 +49,13 @@ impl SearchIndex {
         records.count() < SMALL_ROWS || (is_calibrated && !self.needs_rebuild(records))
     }
 
+    /// Whether searches of a large index scan all of it, and a calibration alone would end that.
+    pub fn lacks_only_a_rule(&self, records: &Records) -> bool {
+        records.count() > LARGE_ROWS
+            && self.calibrated(records).is_none()
+            && !self.needs_rebuild(records)
+    }
+
     pub(super) fn needs_rebuild(&self, records: &Records) -> bool {
         let changed = churn(records).saturating_sub(self.drift.rebuilt_at) as usize;
         let worn = (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * self.drift.loose);
@@ -63,13 +70,10 @@ impl Maintenance {
     }
 
     fn need(&self, index: &SearchIndex, records: &Records) -> Option<Need> {
-        let (now, count) = (churn(records), records.count());
-        if self.purged_at != Some(now) && index.tree.needs_purge(records) {
-            Some(Need::Purge)
-        } else if count < SMALL_ROWS {
-            None
-        } else if index.needs_rebuild(records) {
+        if index.needs_rebuild(records) {
             Some(Need::Rebuild)
+        } else if self.purged_at != Some(churn(records)) && index.tree.needs_purge(records) {
+            Some(Need::Purge)
         } else {
             (!index.is_settled(records)).then_some(Need::Calibration)
         }
@@ -93,7 +97,12 @@ impl Maintenance {
             (None, None) => return Ok(()),
         };
         let before = index.tree.totals;
-        self.job = self.advance(job, index, records, store)?.map(|job| (job, index.generation));
+        let rest = self.advance(job, index, records, store);
+        // Their last step is followed by their warming, and only then by the swap.
+        store.set_leaves_unreached(
+            matches!(&rest, Ok(Some(Job::Rebuild(it, _))) if it.is_making_leaves()),
+        );
+        self.job = rest?.map(|job| (job, index.generation));
         if self.job.is_some() && index.tree.totals == before && !index.tree.has_gaps {
             return Ok(());
         }
@@ -127,9 +136,14 @@ impl Maintenance {
             }
             Job::Calibrate(mut trials) => {
                 let Some(result) = trials.step(index.part(records)) else {
+                    if index.lacks_only_a_rule(records)
+                        && let Some(rough) = trials.rough(records.count())
+                    {
+                        index.save_calibration(rough, ROUGH, records, store)?;
+                    }
                     return Ok(Some(Job::Calibrate(trials)));
                 };
-                index.save_calibration(result, records, store)?;
+                index.save_calibration(result, index.drift.rebuilt_at, records, store)?;
             }
         }
         Ok(None)

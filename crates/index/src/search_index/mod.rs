@@ -33,9 +33,11 @@ const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 1
 const ADDED_ONE_IN: usize = 4;
 const LOOSE_ONE_IN: usize = 16;
 
-/// A provisional search of more rows than this has a ceiling, of so many times their square root.
-/// That takes about as long as a hard query does once the leaves are rebuilt.
-const PROVISIONAL_ROWS: usize = 250_000;
+/// A scan of more rows than this takes longer than a hard query of a full tablet.
+const LARGE_ROWS: usize = 250_000;
+
+/// A provisional search's ceiling, over the square root of the rows. That takes about as long as a
+/// hard query does once the leaves are rebuilt.
 const PROVISIONAL_CEILING: f32 = 100.0;
 
 /// What has happened to the leaves since they were last rebuilt.
@@ -47,10 +49,14 @@ struct Drift {
     loose: usize,
 }
 
+/// Marks a calibration that is yet to be finished.
+const ROUGH: u64 = u64::MAX;
+
 /// A calibration, and the index as it then was.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Calibration {
     result: Calibrated,
+    /// [`Drift::rebuilt_at`], or [`ROUGH`].
     rebuilt_at: u64,
     end: Row,
     loose: usize,
@@ -175,10 +181,11 @@ impl SearchIndex {
     fn save_calibration(
         &mut self,
         result: Calibrated,
+        rebuilt_at: u64,
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let (Drift { rebuilt_at, loose }, end) = (self.drift, records.end());
+        let (loose, end) = (self.drift.loose, records.end());
         CALIBRATION
             .write(self.calibration.insert(Calibration { result, rebuilt_at, end, loose }), store)
     }
@@ -191,13 +198,10 @@ impl SearchIndex {
     /// What a search needs.
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
         let rows = self.tree.totals.primaries;
-        let rule = match self.calibrated(records) {
-            Some(calibrated) => calibrated.rule,
-            None if self.is_provisional && rows > PROVISIONAL_ROWS => StopRule {
-                ceiling: PROVISIONAL_CEILING * (rows as f32).sqrt(),
-                ..StopRule::EXHAUSTIVE
-            },
-            None => StopRule::EXHAUSTIVE,
+        let rule = if self.is_provisional && rows > LARGE_ROWS && !self.is_settled(records) {
+            StopRule { ceiling: PROVISIONAL_CEILING * (rows as f32).sqrt(), ..StopRule::EXHAUSTIVE }
+        } else {
+            self.calibrated(records).map_or(StopRule::EXHAUSTIVE, |it| it.rule)
         };
         Part {
             records,

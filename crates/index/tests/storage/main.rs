@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod filters;
 mod histories;
+mod loading;
 mod model;
 mod originals;
 mod space;

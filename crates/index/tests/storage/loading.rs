@@ -1,0 +1,81 @@
+//! Searches of a large index between its first load and the end of its upkeep.
+
+use std::ops::Range;
+
+use cellsync_codec::{Metric, Record, Space, encode_group};
+use cellsync_host::MemoryDisk;
+use cellsync_index::{Index, Load, Query, Snapshot, search};
+use rand::RngExt;
+
+use crate::model::{DIR, rng, settle};
+
+const DIM: usize = 64;
+const CELLS: u16 = 1024;
+const CELL_ROWS: usize = 256;
+const ROWS: u32 = CELLS as u32 * CELL_ROWS as u32;
+
+fn space() -> Space {
+    Space::new(DIM, Metric::L2, 1).unwrap()
+}
+
+/// Points around one centre for each cell.
+fn points(cell: u16, numbers: Range<usize>) -> Vec<f32> {
+    let (random, space) = (&mut rng(cell.into()), space());
+    let centre = [(); DIM].map(|()| random.random::<f32>());
+    let mut point = |_| {
+        let mut point = vec![0.0; space.width()];
+        space.project(&centre.map(|at| at + 0.4 * random.random::<f32>()), &mut point).unwrap();
+        point
+    };
+    Vec::from_iter((0..numbers.end).map(&mut point))[numbers].concat()
+}
+
+fn loaded() -> Index {
+    let mut index = Index::open(MemoryDisk::new(1), DIR.as_ref(), space()).unwrap();
+    let mut change = index.begin();
+    change.set_load(Load::First);
+    for cell in 0..CELLS {
+        let first_free = u32::from(cell) * CELL_ROWS as u32;
+        let encoded = encode_group(change.anchors(), first_free, &[], &points(cell, 0..CELL_ROWS));
+        encoded.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
+        for (number, code) in (first_free..).zip(&encoded.codes) {
+            change.insert(cell, Record { id: &number.to_string(), payload: "", code }).unwrap();
+        }
+    }
+    change.commit(&[]).unwrap();
+    index
+}
+
+/// The ids that some new points find, and the most codes that any of those searches scans.
+fn ask(snapshot: &Snapshot) -> (Vec<String>, u32) {
+    let (mut ids, mut most) = (Vec::new(), 0);
+    for cell in (0..CELLS).step_by(16) {
+        let point = &points(cell, CELL_ROWS..CELL_ROWS + 1);
+        let found = search(&[snapshot], Query { point, k: 10, filter: None });
+        most = most.max(found.work.scanned);
+        ids.extend(found.hits.into_iter().map(|hit| hit.record.id));
+    }
+    (ids, most)
+}
+
+#[test]
+fn provisional_searches_and_a_rough_rule_spare_the_scan_of_everything() {
+    let mut index = loaded();
+    let (truth, scanned) = ask(&index.snapshot());
+    assert!(scanned >= ROWS);
+    let assert_quick_and_right = |snapshot: Snapshot| {
+        let (ids, scanned) = ask(&snapshot);
+        let right = ids.iter().filter(|id| truth.contains(id)).count();
+        assert!(scanned < ROWS / 2 && right * 100 >= truth.len() * 97, "{scanned}, {right}");
+    };
+    assert_quick_and_right(index.snapshot().provisional());
+
+    while index.snapshot().estimated_recall().is_none() {
+        index.maintain().unwrap();
+    }
+    assert!(!index.snapshot().is_settled());
+    assert_quick_and_right(index.snapshot());
+    settle(&mut index).unwrap();
+    assert!(index.snapshot().is_settled());
+    assert_quick_and_right(index.snapshot());
+}

@@ -51,7 +51,7 @@ impl DiskReserve {
     }
 
     /// Runs `work`, and again with the reserve's space if the disk is full.
-    pub fn insist<T>(&self, mut work: impl FnMut() -> Result<T>) -> Result<T> {
+    pub fn retry_if_full<T>(&self, mut work: impl FnMut() -> Result<T>) -> Result<T> {
         match work() {
             Err(Error::DiskFull) => {
                 let _spending = self.spending.read_recursive();
@@ -62,15 +62,15 @@ impl DiskReserve {
         }
     }
 
-    /// Like [`DiskReserve::insist`], for work that a delete needs. If the reserve is spent, it borrows
+    /// Like [`DiskReserve::retry_if_full`], for work that a delete needs. If the reserve is spent, it borrows
     /// from an index's, a little at a time, since compaction needs the rest.
-    pub fn insist_borrowing<T>(
+    pub fn retry_borrowing<T>(
         &self,
         lender: &ReserveHandle,
         mut work: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         let _spending = self.spending.read_recursive();
-        let (mut outcome, mut loan) = (self.insist(&mut work), LEAST_LOAN_BYTES);
+        let (mut outcome, mut loan) = (self.retry_if_full(&mut work), LEAST_LOAN_BYTES);
         let mut has_more = lender.size() > 0;
         while has_more && matches!(outcome, Err(Error::DiskFull)) {
             has_more = loan < lender.size();

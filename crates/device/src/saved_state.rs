@@ -72,7 +72,7 @@ impl StateFile {
     pub fn save(&self, reserve: &DiskReserve) -> Result<()> {
         self.save_unless(
             |saved, current| saved == current,
-            |file, state| reserve.insist(|| file.save(state)),
+            |file, state| reserve.retry_if_full(|| file.save(state)),
         )
     }
 

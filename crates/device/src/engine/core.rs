@@ -66,7 +66,7 @@ impl Tablet for Core {
         let (file, identity) = &mut *identity.lock();
         let mut assigned = identity.clone();
         assigned.regions = names.to_vec();
-        context.reserve.insist(|| file.save(&assigned))?;
+        context.reserve.retry_if_full(|| file.save(&assigned))?;
         *identity = assigned;
         let mut all = regions.load().all.clone();
         let joined = names.iter().try_for_each(|name| {

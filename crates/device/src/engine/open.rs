@@ -63,7 +63,7 @@ pub fn open(
     let (space, identity) = resolve(stored.clone())?;
     let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
     if stored.as_ref() != Some(&identity) || !file.copies_agree() {
-        match reserve.insist(|| file.save(&identity)) {
+        match reserve.retry_if_full(|| file.save(&identity)) {
             // A second copy or a new token's regions can wait for room, and searches can't.
             // But the copy that was read may be all that a failed open left, and never synced.
             Err(Error::DiskFull) if stored.is_some() => file.make_durable()?,

@@ -77,6 +77,6 @@ pub fn scrub(core: &Core, bytes: u64) -> Result<bool> {
     saved.lock().scrub = ScrubCursor::default();
     let (file, identity) = &mut *identity.lock();
     identity.scrubbed_ms = context.host.clock.unix_ms();
-    context.reserve.insist(|| file.save(identity))?;
+    context.reserve.retry_if_full(|| file.save(identity))?;
     Ok(true)
 }

@@ -7,7 +7,7 @@ use cellsync_codec::Key;
 use cellsync_protocol::{capture_id, check_id, check_payload, split_capture_id};
 
 use super::Core;
-use crate::region::{Content, Holding, Region, Write};
+use crate::region::{Content, KeyMatch, Region, Write};
 use crate::table::WriteState;
 use crate::{Capture, Error, Result};
 
@@ -54,16 +54,16 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
     'adds: for add in distinct(core, batch)? {
         // A retry may come after the device has been given another region.
         for region in others {
-            match region.holding(&add)? {
-                Holding::Nothing => {}
-                Holding::Same => continue 'adds,
-                Holding::Other => return Err(add.conflict(&context.device)),
+            match region.match_key(&add)? {
+                KeyMatch::Nothing => {}
+                KeyMatch::Same => continue 'adds,
+                KeyMatch::Other => return Err(add.conflict(&context.device)),
             }
         }
         fresh.push(add);
     }
     first.write(&fresh)?;
-    first.settle_adds()?;
+    first.make_adds_searchable()?;
     Ok(ids)
 }
 
@@ -102,7 +102,7 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     for (region, deletes) in plan {
         core.context
             .reserve
-            .insist_borrowing(&region.replica_reserve(), || region.write(&deletes))?;
+            .retry_borrowing(&region.replica_reserve(), || region.write(&deletes))?;
     }
     Ok(())
 }

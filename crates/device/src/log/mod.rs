@@ -84,15 +84,15 @@ struct Entry<'a> {
 /// Where a write lies in its segment.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[repr(Rust, packed(2))]
-pub struct Place {
+pub struct Location {
     /// The offset, in units of [`ALIGN`].
     word: u32,
     len: u16,
 }
 
-impl Place {
-    fn new(offset: u64, len: usize) -> Place {
-        Place { word: (offset / ALIGN as u64) as u32, len: len as u16 }
+impl Location {
+    fn new(offset: u64, len: usize) -> Location {
+        Location { word: (offset / ALIGN as u64) as u32, len: len as u16 }
     }
 
     fn offset(self) -> u64 {
@@ -113,7 +113,7 @@ impl Place {
 pub struct Line {
     pub number: u64,
     pub key: Key,
-    pub place: Place,
+    pub location: Location,
     pub is_delete: bool,
 }
 
@@ -147,7 +147,7 @@ pub struct Log {
 
 const SEGMENT: &str = "log";
 const SUMMARY: &str = "sum";
-const DRAFT: &str = "tmp";
+const TEMPORARY: &str = "tmp";
 /// Writes reach the disk in pieces of this size, however large a call is.
 const WRITE_BYTES: usize = 1 << 20;
 
@@ -161,15 +161,15 @@ impl Log {
         Key::of(&capture_id(&self.device, key))
     }
 
-    fn line(&self, entry: &Entry<'_>, place: Place) -> Line {
+    fn line(&self, entry: &Entry<'_>, location: Location) -> Line {
         let (key, is_delete) = (self.key_of(entry.change.key), entry.change.is_delete());
-        Line { number: entry.number, key, place, is_delete }
+        Line { number: entry.number, key, location, is_delete }
     }
 
     /// Reads some writes of one segment. A damaged one comes back as `None`.
-    pub fn read(&self, segment: &Segment, places: &[Place]) -> Result<Vec<Option<Original>>> {
+    pub fn read(&self, segment: &Segment, locations: &[Location]) -> Result<Vec<Option<Original>>> {
         let mut originals = Vec::new();
-        self.visit(segment, places, |entry| {
+        self.visit(segment, locations, |entry| {
             originals.push(entry.map(|Entry { change, .. }| Original {
                 is_delete: change.is_delete(),
                 key: change.key.to_owned(),
@@ -184,22 +184,22 @@ impl Log {
     fn visit(
         &self,
         segment: &Segment,
-        places: &[Place],
+        locations: &[Location],
         mut visit: impl FnMut(Option<Entry<'_>>) -> io::Result<()>,
     ) -> Result<()> {
         let file = if_found(self.disk.open(&self.path(segment, SEGMENT)))?;
         let size = file.as_ref().map_or(Ok(0), |file| file.size())?;
         let mut bytes = Vec::new();
-        for place in places {
+        for location in locations {
             bytes.clear();
-            if let Some(file) = file.as_ref().filter(|_| place.end() <= size) {
-                bytes.resize(place.len.into(), 0);
-                file.salvage_at(place.offset(), &mut bytes)?;
+            if let Some(file) = file.as_ref().filter(|_| location.end() <= size) {
+                bytes.resize(location.len.into(), 0);
+                file.salvage_at(location.offset(), &mut bytes)?;
             }
-            visit(sealed::unseal(&bytes, place.offset())?.map(|(entry, _)| entry))?;
+            visit(sealed::unseal(&bytes, location.offset())?.map(|(entry, _)| entry))?;
         }
         // The page cache is for the indexes. Only the newest segment is likely to be read again.
-        if let Some((file, last)) = file.zip(places.last()).filter(|_| segment.has_summary) {
+        if let Some((file, last)) = file.zip(locations.last()).filter(|_| segment.has_summary) {
             file.advise(0..last.end(), Advice::Passed);
         }
         Ok(())
@@ -222,15 +222,19 @@ impl Log {
         Ok(())
     }
 
-    /// Copies some writes of a closed segment to a draft, and returns their places there. A damaged
-    /// one gets a place that reads as damaged.
-    pub fn draft(&self, segment: &Segment, places: &[Place]) -> Result<Vec<Place>> {
-        let path = self.path(segment, DRAFT);
+    /// Copies some writes of a closed segment to a temporary file, and returns their locations there. A damaged
+    /// one gets a location that reads as damaged.
+    pub fn write_compacted(
+        &self,
+        segment: &Segment,
+        locations: &[Location],
+    ) -> Result<Vec<Location>> {
+        let path = self.path(segment, TEMPORARY);
         if_found(self.disk.remove_file(&path))?;
         let mut writer = Writer::new(self.disk.create(&path)?, 0);
         let mut moved = Vec::new();
-        let copied = self.visit(segment, places, |entry| {
-            moved.push(entry.map_or(Ok(Place::new(0, 0)), |entry| writer.push(&entry))?);
+        let copied = self.visit(segment, locations, |entry| {
+            moved.push(entry.map_or(Ok(Location::new(0, 0)), |entry| writer.push(&entry))?);
             Ok(())
         });
         let outcome = copied.and_then(|()| Ok(writer.flush().and_then(|()| writer.file.sync())?));
@@ -240,10 +244,10 @@ impl Log {
         outcome.map(|()| moved)
     }
 
-    /// Puts a segment's draft in its place. After a crash either is right.
-    pub fn adopt_draft(&self, segment: &Segment) -> Result<()> {
+    /// Renames that file over its segment. After a crash either is right.
+    pub fn install_compacted(&self, segment: &Segment) -> Result<()> {
         if_found(self.disk.remove_file(&self.path(segment, SUMMARY)))?;
-        Ok(self.disk.rename(&self.path(segment, DRAFT), &self.path(segment, SEGMENT))?)
+        Ok(self.disk.rename(&self.path(segment, TEMPORARY), &self.path(segment, SEGMENT))?)
     }
 
     /// Removes a closed segment.
@@ -268,7 +272,7 @@ impl Writer {
         Writer { file, offset, buffer: Vec::new() }
     }
 
-    fn push(&mut self, entry: &Entry<'_>) -> io::Result<Place> {
+    fn push(&mut self, entry: &Entry<'_>) -> io::Result<Location> {
         if self.buffer.len() >= WRITE_BYTES {
             self.flush()?;
         }
@@ -276,7 +280,7 @@ impl Writer {
         // Salted with its offset, an entry can't be mistaken for one inside another's vector.
         let offset = self.offset + start as u64;
         sealed::seal_onto(entry, offset, &mut self.buffer);
-        Ok(Place::new(offset, self.buffer.len() - start))
+        Ok(Location::new(offset, self.buffer.len() - start))
     }
 
     fn flush(&mut self) -> io::Result<()> {

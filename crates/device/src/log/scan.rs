@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cellsync_host::{File, fetch};
 
-use super::{DRAFT, Entry, Line, Log, Place, SEGMENT, SUMMARY, Segment, Stream, Summary};
+use super::{Entry, Line, Location, Log, SEGMENT, SUMMARY, Segment, Stream, Summary, TEMPORARY};
 use crate::sealed::{self, ALIGN};
 use crate::{Result, files};
 
@@ -94,7 +94,7 @@ impl Log {
 
     /// Makes what [`Log::load`] found durable, and returns the file to go on appending to.
     pub fn make_durable(&self, contents: &Contents) -> Result<Option<(Arc<dyn File>, u64)>> {
-        for name in self.disk.list(&self.dir)?.iter().filter(|name| name.ends_with(DRAFT)) {
+        for name in self.disk.list(&self.dir)?.iter().filter(|name| name.ends_with(TEMPORARY)) {
             self.disk.remove_file(&self.dir.join(name))?;
         }
         let Some(newest) = contents.segments.last() else { return Ok(None) };
@@ -133,7 +133,7 @@ impl Log {
         while offset < bytes.len() {
             if let Some((entry, len)) = sealed::unseal::<Entry>(&bytes[offset..], offset as u64)? {
                 durable = durable.max(entry.durable);
-                let line = self.line(&entry, Place::new(offset as u64, len));
+                let line = self.line(&entry, Location::new(offset as u64, len));
                 seen.push(ScannedEntry { line, call_end: entry.call_end, stream: entry.stream });
                 offset += len;
                 continue;
@@ -185,7 +185,7 @@ impl Log {
         if let (Some(first), Some(ScannedEntry { line, .. })) = (unproven.first(), unproven.last())
             && !file.has_bad_sectors()
         {
-            contents.unproven = first.line.place.offset()..line.place.end();
+            contents.unproven = first.line.location.offset()..line.location.end();
         }
         let mut streams: Vec<_> = seen.iter().map(|seen| seen.stream).collect();
         streams.dedup();

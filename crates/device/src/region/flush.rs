@@ -55,7 +55,7 @@ impl Note {
 pub fn open_index(context: &Context, region: &str, table: &WriteTable) -> Result<(Index, u64)> {
     let (disk, dir) = (&context.host.disk, context.folder.captures_index(region));
     let open = || Ok(Index::open(disk.clone(), &dir, context.space.clone())?);
-    let index = context.reserve.insist(|| context.compute(open))?;
+    let index = context.reserve.retry_if_full(|| context.compute(open))?;
     let note = Note::of(&index.snapshot())?;
     let stream = Note::at(table, note.flushed).stream;
     if note.flushed <= table.last() && (stream.is_none() || stream == note.stream) {
@@ -213,7 +213,7 @@ impl Region {
     }
 
     /// Returns once every durable add is searchable, and the memtable is within its limit.
-    pub fn settle_adds(&self) -> Result<()> {
+    pub fn make_adds_searchable(&self) -> Result<()> {
         let limit = self.context.tuning.max_tail_records;
         let is_due = |state: &State| state.captures.memtable.len() > limit || state.has_backlog();
         if !is_due(&self.state()) {
@@ -236,7 +236,7 @@ impl Region {
         })
     }
 
-    pub(super) fn tend_captures(&self) -> Result<()> {
+    pub(super) fn flush_if_due(&self) -> Result<()> {
         let Some(mut index) = self.index.try_lock() else { return Ok(()) };
         let is_short = self.context.reserve.is_short();
         let state = self.state();
@@ -246,7 +246,7 @@ impl Region {
     }
 
     /// Takes a step of the index's own upkeep, and says whether there was one.
-    pub(super) fn tend_index(&self) -> Result<bool> {
+    pub(super) fn maintain_index(&self) -> Result<bool> {
         let Some(mut index) = self.index.try_lock() else { return Ok(false) };
         let is_busy = index.is_busy();
         self.state().captures.is_busy = is_busy;
@@ -266,7 +266,8 @@ impl Region {
         index: &mut Index,
         change: impl Fn(&mut Index) -> cellsync_index::Result<T> + Sync,
     ) -> Result<T> {
-        let outcome = self.context.reserve.insist(|| Ok(self.context.compute(|| change(index))?));
+        let outcome =
+            self.context.reserve.retry_if_full(|| Ok(self.context.compute(|| change(index))?));
         let state = &mut *self.state();
         state.show_index(index);
         self.publish(state);

@@ -156,7 +156,7 @@ impl Region {
         if retires && (from.is_none() || step.restored) {
             // Here the replica's manifest alone can't tell whether the install happened.
             self.save_ledger()?;
-            self.settle_adds()?;
+            self.make_adds_searchable()?;
         }
         Ok(outcome)
     }
@@ -268,7 +268,7 @@ impl Region {
         change: impl Fn(&mut Replica) -> cellsync_replica::Result<T> + Sync,
     ) -> Result<T> {
         let outcome =
-            self.context.reserve.insist(|| Ok(self.context.compute(|| change(replica))?));
+            self.context.reserve.retry_if_full(|| Ok(self.context.compute(|| change(replica))?));
         let (mut view, is_busy) = (replica.view(), replica.is_busy());
         let state = &mut *self.state();
         if let Some(records) = &mut state.records {

@@ -22,7 +22,7 @@ use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 pub use open::{read_captures, verify};
-pub use write::{Content, Holding, Write};
+pub use write::{Content, KeyMatch, Write};
 
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
@@ -170,7 +170,7 @@ impl Region {
             state.records.as_ref().and_then(ReplicaState::hidden_keys);
         let ledger = state.table.ledger_to_save();
         drop(state);
-        self.context.reserve.insist_borrowing(&self.replica_reserve(), || file.save(&ledger))
+        self.context.reserve.retry_borrowing(&self.replica_reserve(), || file.save(&ledger))
     }
 
     /// For work that a full disk must not stop. Upkeep tries again.
@@ -186,22 +186,24 @@ impl Region {
     pub fn read(&self, numbers: &[u64]) -> Result<Vec<Option<Original>>> {
         let _files = self.files.read();
         let state = self.state();
-        let locate = |&number| Some((*state.segment_of(number)?, state.table.slot(number)?.place));
-        let places: Vec<_> = numbers.iter().map(locate).collect();
+        let locate =
+            |&number| Some((*state.segment_of(number)?, state.table.slot(number)?.location));
+        let locations: Vec<_> = numbers.iter().map(locate).collect();
         drop(state);
 
         let mut originals = Vec::with_capacity(numbers.len());
-        for run in places.chunk_by(|a, b| a.map(|a| a.0) == b.map(|b| b.0)) {
+        for run in locations.chunk_by(|a, b| a.map(|a| a.0) == b.map(|b| b.0)) {
             match run[0] {
                 Some((segment, _)) => {
-                    let places: Vec<_> = run.iter().flatten().map(|(_, place)| *place).collect();
-                    originals.extend(self.log.read(&segment, &places)?);
+                    let locations: Vec<_> =
+                        run.iter().flatten().map(|(_, location)| *location).collect();
+                    originals.extend(self.log.read(&segment, &locations)?);
                 }
                 None => originals.extend(run.iter().map(|_| None)),
             }
         }
-        for ((&number, place), original) in numbers.iter().zip(&places).zip(&originals) {
-            if place.is_some() && original.is_none() {
+        for ((&number, location), original) in numbers.iter().zip(&locations).zip(&originals) {
+            if location.is_some() && original.is_none() {
                 self.note_damaged(number);
             }
         }
@@ -245,11 +247,11 @@ impl Region {
     /// One short step of each kind of upkeep. One kind's failure doesn't stop the others.
     pub fn maintain(&self) -> Result<()> {
         let log_bytes = self.state().log_bytes();
-        let has_tidied = self.tend_index();
+        let has_maintained = self.maintain_index();
         // On a full disk the index's own upkeep goes first, since it makes the room for a flush.
-        let is_making_room = matches!(has_tidied, Ok(true)) && self.context.reserve.is_short();
-        let flushed = if is_making_room { Ok(()) } else { self.tend_captures() };
-        match [has_tidied.map(drop), flushed, self.maintain_log(), self.maintain_replica()]
+        let is_making_room = matches!(has_maintained, Ok(true)) && self.context.reserve.is_short();
+        let flushed = if is_making_room { Ok(()) } else { self.flush_if_due() };
+        match [has_maintained.map(drop), flushed, self.maintain_log(), self.maintain_replica()]
             .into_iter()
             .collect()
         {

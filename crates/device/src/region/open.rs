@@ -113,13 +113,13 @@ pub fn read_captures(
             _ if only_pending => table.is_pending(slot),
             state => matches!(state, WriteState::Live | WriteState::Shared | WriteState::Evicted),
         };
-        let places: Vec<_> = table
+        let locations: Vec<_> = table
             .within(segment.first..end)
             .iter()
             .filter(is_wanted)
-            .map(|slot| slot.place)
+            .map(|slot| slot.location)
             .collect();
-        for chunk in places.chunks(READ_WRITES) {
+        for chunk in locations.chunks(READ_WRITES) {
             for original in log.read(segment, chunk)? {
                 match original {
                     Some(original) => visit(original)?,
@@ -165,7 +165,7 @@ impl Region {
         }
         let stream = Stream { id: StreamId(host.random()), base: table.last() };
         let appender =
-            Appender::new(stream, context.reserve.insist(|| log.make_durable(&contents))?);
+            Appender::new(stream, context.reserve.retry_if_full(|| log.make_durable(&contents))?);
         contents.damage.into_iter().for_each(|damage| table.report_damage(damage));
 
         if table.ledger().has_left {
@@ -175,7 +175,7 @@ impl Region {
         let open_replica =
             || Ok(Replica::open(host.disk.clone(), &folder.replica(name), space.clone())?);
         let replica = (has_replica || (is_assigned && !context.is_plain))
-            .then(|| context.reserve.insist(|| context.compute(open_replica)))
+            .then(|| context.reserve.retry_if_full(|| context.compute(open_replica)))
             .transpose()?;
         recover_receipts(&mut table, replica.as_ref().and_then(|replica| replica.view().manifest));
 

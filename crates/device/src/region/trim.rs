@@ -40,7 +40,7 @@ impl State {
     fn segments_to_compact(&self, is_short: bool) -> VecDeque<u32> {
         let is_worth_compacting = |&(position, segment): &(usize, &Segment)| {
             let slots = self.table.within(self.span(position));
-            let kept: u64 = slots.iter().map(|slot| slot.place.bytes()).sum();
+            let kept: u64 = slots.iter().map(|slot| slot.location.bytes()).sum();
             let is_closed = position + 1 < self.segments.len();
             (is_short && kept < segment.size) || (is_closed && kept <= segment.size / 2)
         };
@@ -78,7 +78,7 @@ impl Region {
         if let Some(serial) = serial {
             // Compacting an index may make the room that this lacks.
             let retry = |_: &_| self.state().to_compact.push_back(serial);
-            self.context.reserve.insist(|| self.compact(serial)).inspect_err(retry)?;
+            self.context.reserve.retry_if_full(|| self.compact(serial)).inspect_err(retry)?;
         }
         self.summarize()
     }
@@ -104,7 +104,7 @@ impl Region {
         // An add that is under way keeps the newest segment from being compacted at the first try.
         let next = || self.state().segments_to_compact(true).pop_front();
         while let Some(serial) = next() {
-            self.context.reserve.insist(|| self.compact(serial))?;
+            self.context.reserve.retry_if_full(|| self.compact(serial))?;
         }
         Ok(self.log.disk.sync_dir(&self.log.dir)?)
     }
@@ -162,21 +162,21 @@ impl Region {
             return Ok(());
         };
         let (segment, span) = (state.segments[position], state.span(position));
-        let places: Vec<_> =
-            state.table.within(span.clone()).iter().map(|slot| slot.place).collect();
+        let locations: Vec<_> =
+            state.table.within(span.clone()).iter().map(|slot| slot.location).collect();
         drop(state);
-        if places.is_empty() {
+        if locations.is_empty() {
             self.log.remove(&segment)?;
             self.state().segments.remove(position);
             return Ok(());
         }
-        let places = self.log.draft(&segment, &places)?;
+        let locations = self.log.write_compacted(&segment, &locations)?;
         let _files = self.files.write();
         self.state().segments[position].has_summary = false;
-        self.log.adopt_draft(&segment)?;
+        self.log.install_compacted(&segment)?;
         let mut state = self.state();
-        state.table.relocate(span, &places);
-        state.segments[position].size = places.iter().map(|place| place.bytes()).sum();
+        state.table.relocate(span, &locations);
+        state.segments[position].size = locations.iter().map(|location| location.bytes()).sum();
         Ok(())
     }
 
@@ -186,8 +186,9 @@ impl Region {
         let _upkeep = self.upkeep.lock();
         let state = self.state();
         let slots = state.table.after(*checked);
-        let count =
-            slots.first().map_or(0, |first| (bytes / first.place.bytes().max(1024)) as usize + 1);
+        let count = slots
+            .first()
+            .map_or(0, |first| (bytes / first.location.bytes().max(1024)) as usize + 1);
         let numbers: Vec<_> = slots.iter().take(count).map(|slot| slot.number).collect();
         let is_done = count >= slots.len();
         drop(state);

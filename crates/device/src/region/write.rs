@@ -67,7 +67,7 @@ impl<'a> Write<'a> {
 
 /// What the device holds under an add's key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holding {
+pub enum KeyMatch {
     Nothing,
     Same,
     Other,
@@ -103,7 +103,7 @@ impl Writes {
 
 impl Region {
     /// Makes writes with distinct keys durable: all of them, or none. Many adds at once are
-    /// searchable only after [`Region::settle_adds`].
+    /// searchable only after [`Region::make_adds_searchable`].
     pub fn write(&self, batch: &[Write<'_>]) -> Result<()> {
         let tuning = &self.context.tuning;
         let mut writes = self.writes.lock();
@@ -156,9 +156,9 @@ impl Region {
             let is_needed = if write.content.is_none() {
                 !self.context.is_plain || self.has_capture(write.hash)
             } else {
-                match self.holding(write)? {
-                    Holding::Other => return Err(write.conflict(&self.context.device)),
-                    holding => holding == Holding::Nothing,
+                match self.match_key(write)? {
+                    KeyMatch::Other => return Err(write.conflict(&self.context.device)),
+                    found => found == KeyMatch::Nothing,
                 }
             };
             needed.extend(is_needed.then_some(*write));
@@ -172,8 +172,8 @@ impl Region {
     }
 
     /// Compares an add with the capture that has its key.
-    pub fn holding(&self, add: &Write<'_>) -> Result<Holding> {
-        let Some(content) = add.content else { return Ok(Holding::Nothing) };
+    pub fn match_key(&self, add: &Write<'_>) -> Result<KeyMatch> {
+        let Some(content) = add.content else { return Ok(KeyMatch::Nothing) };
         let state = self.state();
         let Ledger { confirmed, covered, .. } = *state.table.ledger();
         let may_lack_originals = state.table.may_lack_originals();
@@ -186,9 +186,9 @@ impl Region {
                         if content
                             == (Content { payload: &held.payload, vector: &held.vector }) =>
                     {
-                        return Ok(Holding::Same);
+                        return Ok(KeyMatch::Same);
                     }
-                    Some(_) => return Ok(Holding::Other),
+                    Some(_) => return Ok(KeyMatch::Other),
                     None => slot.number <= confirmed && !self.context.is_plain,
                 }
             }
@@ -196,21 +196,17 @@ impl Region {
             Some(slot) => slot.state == WriteState::Evicted && slot.number > covered && has_replica,
             None => may_lack_originals && has_replica,
         };
-        if only_code_is_left {
-            self.holding_by_code(add.key, content)
-        } else {
-            Ok(Holding::Nothing)
-        }
+        if only_code_is_left { self.match_by_code(add.key, content) } else { Ok(KeyMatch::Nothing) }
     }
 
-    fn holding_by_code(&self, key: &str, add: Content<'_>) -> Result<Holding> {
+    fn match_by_code(&self, key: &str, add: Content<'_>) -> Result<KeyMatch> {
         let (device, view) = (&self.context.device, self.context.view.load());
         let snapshots = view.region(&self.name).into_iter().flat_map(|region| region.snapshots());
         let id = capture_id(device, key);
         let mut snapshots = snapshots.filter(|snapshot| snapshot.may_have_ids_of(device));
         let Some((record, anchors)) = snapshots.find_map(|s| Some((s.get(&id)?, s.anchors())))
         else {
-            return Ok(Holding::Nothing);
+            return Ok(KeyMatch::Nothing);
         };
         let Original { point, .. } = self.project(key, add.payload, add.vector)?;
         let mut held = vec![0.0; point.len()];
@@ -218,7 +214,7 @@ impl Region {
             add.has_payload(&record.payload) && anchors.decode(record.code, &mut held).is_ok();
         let error: f32 = held.iter().zip(&point).map(|(a, b)| (a - b) * (a - b)).sum();
         let is_near = error <= CODE_TOLERANCE * point.iter().map(|x| x * x).sum::<f32>();
-        Ok(if is_alike && is_near { Holding::Same } else { Holding::Other })
+        Ok(if is_alike && is_near { KeyMatch::Same } else { KeyMatch::Other })
     }
 
     pub(super) fn project(&self, key: &str, payload: &str, vector: &[f32]) -> Result<Original> {
@@ -246,14 +242,14 @@ impl Region {
         }
         unsynced_keys.shrink_to(self.context.tuning.max_tail_records);
         if outcome.is_ok() {
-            self.take_in(appender, &mut calls);
+            self.publish_calls(appender, &mut calls);
         }
         calls.iter().for_each(|call| _ = call.outcome.set(outcome.clone()));
         self.synced.notify_all();
     }
 
     /// Shows calls that have become durable to searches and uploads.
-    fn take_in(&self, appender: &Appender, calls: &mut [Call]) {
+    fn publish_calls(&self, appender: &Appender, calls: &mut [Call]) {
         let state = &mut *self.state();
         for Call { lines, originals, .. } in calls {
             lines.iter().for_each(|&line| state.table.push(appender.stream(), line));
@@ -264,7 +260,7 @@ impl Region {
                 records.hide(&self.context.device, lines.iter().map(|line| line.key));
             }
             if let (Some(segment), Some(line)) = (state.segments.last_mut(), lines.last()) {
-                segment.size = line.place.end();
+                segment.size = line.location.end();
             }
         }
         if state

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use ledger::{HiddenKeys, Ledger, Skip, Staged};
 
-use crate::log::{Contents, Line, Place, Stream};
+use crate::log::{Contents, Line, Location, Stream};
 
 /// Where a write stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub enum WriteState {
 pub struct Slot {
     pub number: u64,
     pub key: Key,
-    pub place: Place,
+    pub location: Location,
     pub state: WriteState,
 }
 
@@ -51,17 +51,17 @@ impl Slot {
     }
 
     pub fn line(&self) -> Line {
-        let Slot { number, key, place, state } = *self;
-        Line { number, key, place, is_delete: state == WriteState::Delete }
+        let Slot { number, key, location, state } = *self;
+        Line { number, key, location, is_delete: state == WriteState::Delete }
     }
 }
 
 impl From<Line> for Slot {
-    fn from(Line { number, key, place, is_delete }: Line) -> Slot {
+    fn from(Line { number, key, location, is_delete }: Line) -> Slot {
         Slot {
             number,
             key,
-            place,
+            location,
             state: if is_delete { WriteState::Delete } else { WriteState::Live },
         }
     }
@@ -113,7 +113,7 @@ impl WriteTable {
         table.ended.clear();
         let is_garbage = |slot: &&Slot| slot.state != WriteState::Live;
         table.garbage_bytes =
-            table.slots.iter().filter(is_garbage).map(|slot| slot.place.bytes()).sum();
+            table.slots.iter().filter(is_garbage).map(|slot| slot.location.bytes()).sum();
         (table, missing)
     }
 
@@ -162,7 +162,7 @@ impl WriteTable {
         } else if state == WriteState::Live {
             self.live.add(slot.key.0);
         }
-        self.garbage_bytes += slot.place.bytes();
+        self.garbage_bytes += slot.location.bytes();
         slot.state = state;
         self.states_changed = true;
         self.ledger_changed |= state != WriteState::Deleted;
@@ -294,8 +294,11 @@ impl WriteTable {
     }
 
     /// Records where compaction has put the writes with these numbers.
-    pub fn relocate(&mut self, numbers: Range<u64>, places: &[Place]) {
+    pub fn relocate(&mut self, numbers: Range<u64>, locations: &[Location]) {
         let positions = self.positions(numbers);
-        self.slots[positions].iter_mut().zip(places).for_each(|(slot, &place)| slot.place = place);
+        self.slots[positions]
+            .iter_mut()
+            .zip(locations)
+            .for_each(|(slot, &location)| slot.location = location);
     }
 }

@@ -135,7 +135,7 @@ mod tests {
     use cellsync_codec::Key;
 
     use super::*;
-    use crate::log::{Line, Place, Stream};
+    use crate::log::{Line, Location, Stream};
 
     #[test]
     fn uploads_go_back_to_a_kept_write_that_another_copy_has_stepped_over() {
@@ -143,9 +143,11 @@ mod tests {
         let mut table = WriteTable::default();
         // One write of each stream. The second can't be sent from this copy.
         for (base, id) in (0..).zip(ids) {
-            let (key, place) = (Key(base), Place::default());
-            table
-                .push(Stream { id, base }, Line { number: base + 1, key, place, is_delete: false });
+            let (key, location) = (Key(base), Location::default());
+            table.push(
+                Stream { id, base },
+                Line { number: base + 1, key, location, is_delete: false },
+            );
         }
         table.edit_ledger().skipped.insert(2, Skip::Damaged);
 

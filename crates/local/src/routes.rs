@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::extract::rejection::PathRejection;
-use axum::extract::{FromRequest, FromRequestParts, Path, Request};
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -22,8 +21,8 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use cellsync_server::{
-    ApiError, HitView, Json, Key, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Payload, SearchRequest, Vector,
-    check_count, check_query, discard, parse, parse_optional, read_body, search_response,
+    ApiError, HitView, Json, Key, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, SearchRequest,
+    Vector, check_count, check_query, discard, parse, parse_optional, read_body, search_response,
     with_json_errors,
 };
 
@@ -220,9 +219,7 @@ async fn status(Allowed(local, _): Allowed) -> Answer<Status> {
 }
 
 async fn record(Allowed(local, request): Allowed) -> Answer<Record> {
-    let path: Result<Path<String>, PathRejection> =
-        Path::from_request_parts(&mut request.into_parts().0, &()).await;
-    let Path(id) = path?;
+    let Path(id) = Path::<String>::from_request_parts(&mut request.into_parts().0, &()).await?;
     off_thread(&local, move |device| {
         device
             .get(&id)

@@ -7,14 +7,14 @@ mod body;
 mod error;
 mod json;
 mod key;
-mod query;
 mod search;
+mod uri;
 mod values;
 
 pub use body::{MAX_BODY_BYTES, MAX_RECORDS, check_count, discard, read_body};
 pub use error::{ApiError, ErrorBody, ErrorDetail, with_json_errors};
 pub use json::{Json, parse, parse_optional};
 pub use key::{Key, KeyError, bearer};
-pub use query::{Query, check_query};
 pub use search::{DEFAULT_K, HitView, MAX_SEARCH_BYTES, SearchRequest, search_response};
+pub use uri::{Path, Query, check_query};
 pub use values::{Payload, Vector};

@@ -2,12 +2,11 @@
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, Request, State};
+use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use cellsync_protocol::Digest;
-use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, parse, read_body};
+use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Path, parse, read_body};
 
 use super::auth::Access;
 use super::regions::existing;
@@ -33,9 +32,9 @@ pub(super) async fn staged(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    path: Result<Path<(String, String)>, PathRejection>,
+    Path((_, part)): Path<(String, String)>,
 ) -> Answer<Json<Staged>> {
-    let digest = part_digest(&path?.1)?;
+    let digest = part_digest(&part)?;
     let part = cloud.served(access.control(), &region)?.staged(digest).await?;
     let part = part.ok_or_else(|| ApiError::not_found("no part with that digest is staged"))?;
     Ok(Json(Staged { part: part.to_string() }))

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, Request, State};
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use cellsync_protocol::{Digest, Token, routes};
-use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, bearer, check_count, parse, read_body};
+use cellsync_server::{
+    ApiError, Json, MAX_BODY_BYTES, Path, Query, bearer, check_count, parse, read_body,
+};
 use serde::Deserialize;
 
 use super::auth::{Access, Need};
@@ -67,10 +68,10 @@ pub(super) async fn enroll(
 pub(super) async fn reassign(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    path: Result<Path<String>, PathRejection>,
+    Path(device): Path<String>,
     Json(assignment): Json<Assignment>,
 ) -> Answer<Json<Assignment>> {
-    let (Path(device), regions) = (path?, &assignment.regions);
+    let regions = &assignment.regions;
     let reassign = |control: &Control| control.reassign(&device, regions);
     reassign(access.control())?;
     check_destinations(&cloud, access.control(), vec![(&device, regions)]).await?;
@@ -106,10 +107,9 @@ pub(super) struct Revocation {
 pub(super) async fn revoke(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    path: Result<Path<String>, PathRejection>,
-    query: Result<Query<Revocation>, QueryRejection>,
+    Path(device): Path<String>,
+    Query(Revocation { wipe }): Query<Revocation>,
 ) -> Answer<Json<Revoked>> {
-    let (Path(device), Query(Revocation { wipe })) = (path?, query?);
     let author = access.author(if wipe { Action::Wipe } else { Action::Revoke });
     let control = cloud.edit(Some(author), |control| control.revoke(&device, wipe)).await?;
     tracing::info!(device, wipe, "revoked");
@@ -119,10 +119,10 @@ pub(super) async fn revoke(
 pub(super) async fn status(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    path: Result<Path<String>, PathRejection>,
+    Path(device): Path<String>,
 ) -> Answer<Json<DeviceStatus>> {
     let _turn = cloud.context.jobs.pages.acquire().await;
-    Ok(Json(cloud.device_status(access.control(), &path?).await?))
+    Ok(Json(cloud.device_status(access.control(), &device).await?))
 }
 
 /// Runs around each poll. It notes whose token was accepted or refused, and replaces the refusal

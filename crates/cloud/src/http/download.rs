@@ -1,8 +1,7 @@
 //! A device's downloads: packs and records, which proxies may cache, and all else that a step names.
 
 use axum::Extension;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, Request, State};
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum_extra::TypedHeader;
@@ -11,7 +10,7 @@ use axum_extra::headers::{
 };
 use bytes::Bytes;
 use cellsync_protocol::{Digest, Resource, open, routes};
-use cellsync_server::{ApiError, read_body};
+use cellsync_server::{ApiError, Path, Query, read_body};
 use serde::Deserialize;
 
 use super::auth::Access;
@@ -29,12 +28,12 @@ pub(super) async fn fetch(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    query: Result<Query<Offset>, QueryRejection>,
+    Query(Offset { offset }): Query<Offset>,
     request: Request,
 ) -> Answer<Response> {
     let (mut parts, body) = request.into_parts();
     let body = read_body(body, MAX_SYNC_BYTES).await?;
-    let (offset, resource) = (query?.offset, open(&body).map_err(ApiError::invalid)?);
+    let resource = open(&body).map_err(ApiError::invalid)?;
     check_reads(&access, &region)?;
     // The whole of it, which devices at other offsets can share.
     parts.uri = routes::fetch(&region, 0).parse().expect("a region's name is safe in a path");
@@ -51,7 +50,7 @@ pub(super) async fn fetch(
 pub(super) async fn pack(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    path: Result<Path<(String, String)>, PathRejection>,
+    path: Path<(String, String)>,
     asked: HeaderMap,
 ) -> Answer<Response> {
     let (region, digest) = named(&access, path)?;
@@ -62,7 +61,7 @@ pub(super) async fn pack(
 pub(super) async fn records(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    path: Result<Path<(String, String)>, PathRejection>,
+    path: Path<(String, String)>,
     asked: HeaderMap,
 ) -> Answer<Response> {
     let (region, name) = named(&access, path)?;
@@ -81,9 +80,8 @@ pub(super) async fn records(
 /// The region and the digest in a path that the device may read.
 fn named(
     access: &Access,
-    path: Result<Path<(String, String)>, PathRejection>,
+    Path((region, digest)): Path<(String, String)>,
 ) -> Answer<(String, Digest)> {
-    let Path((region, digest)) = path?;
     let digest = digest.parse().map_err(|_| ApiError::invalid("that is no download's name"))?;
     check_reads(access, &region)?;
     Ok((region, digest))

@@ -2,11 +2,10 @@
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::HeaderMap;
 use cellsync_protocol::Digest;
-use cellsync_server::{Json, MAX_BODY_BYTES, bearer, parse, read_body};
+use cellsync_server::{Json, MAX_BODY_BYTES, Path, bearer, parse, read_body};
 use serde_json::{Value, json};
 
 use super::auth::{Access, key_hash};
@@ -73,10 +72,10 @@ pub(super) async fn create(
 pub(super) async fn revoke(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    path: Result<Path<String>, PathRejection>,
+    Path(id_or_name): Path<String>,
     headers: HeaderMap,
 ) -> Answer<Json<Value>> {
-    let (Path(id_or_name), own) = (path?, key_hash(&headers)?);
+    let own = key_hash(&headers)?;
     let revoke = |control: &Control| {
         // Two keys that revoked each other at once would leave none.
         if control.role(own, cloud.startup_key).is_none() {

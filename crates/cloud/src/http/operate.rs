@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use axum::Extension;
 use axum::body::{Body, Bytes};
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use cellsync_server::{Json, MAX_BODY_BYTES, parse, read_body};
+use cellsync_server::{Json, MAX_BODY_BYTES, Query, parse, read_body};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -87,9 +86,8 @@ pub(super) struct Page {
 
 pub(super) async fn audit(
     State(cloud): Shared,
-    page: Result<Query<Page>, QueryRejection>,
+    Query(Page { after, limit }): Query<Page>,
 ) -> Answer<Json<Audit>> {
-    let Query(Page { after, limit }) = page?;
     let after = after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
     Ok(Json(cloud.audit_page(after.unwrap_or_default(), page_size(limit)?).await?))
 }
@@ -116,10 +114,10 @@ pub(super) struct Ping {
 pub(super) async fn ping(
     State(cloud): Shared,
     headers: HeaderMap,
-    ping: Result<Query<Ping>, QueryRejection>,
+    Query(ping): Query<Ping>,
 ) -> Answer<StatusCode> {
     check_peer(&headers)?;
-    Ok(cloud.cluster.answer_ping(ping?.new, &headers))
+    Ok(cloud.cluster.answer_ping(ping.new, &headers))
 }
 
 /// Another node is putting the status together.

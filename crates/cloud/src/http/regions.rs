@@ -5,15 +5,14 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, Query, State};
+use axum::extract::State;
 use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
 use cellsync_codec::Space;
 use cellsync_protocol::Manifest;
 use cellsync_server::{
-    ApiError, HitView, Json, MAX_BODY_BYTES, Payload, SearchRequest, Vector, check_count, parse,
-    read_body, search_response,
+    ApiError, HitView, Json, MAX_BODY_BYTES, Path, Payload, Query, SearchRequest, Vector,
+    check_count, parse, read_body, search_response,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -171,9 +170,8 @@ pub(super) async fn change(
 pub(super) async fn record(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    path: Result<Path<(String, String)>, PathRejection>,
+    Path((region, id)): Path<(String, String)>,
 ) -> Answer<Json<Record>> {
-    let Path((region, id)) = path?;
     let absent = || ApiError::not_found(format!("{region} has no record {id:?}"));
     let (served, _) = caught_up(&cloud, access.control(), &region).await?.1.ok_or_else(absent)?;
     Ok(Json(served.publication.record(&id).await?.ok_or_else(absent)?.into()))

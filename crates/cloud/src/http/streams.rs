@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cellsync_replica::Bundle;
-use cellsync_server::ApiError;
+use cellsync_server::{ApiError, Query};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
@@ -82,10 +81,9 @@ pub(super) async fn bundle(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    resume: std::result::Result<Query<Resume>, QueryRejection>,
+    Query(Resume { version, mut offset }): Query<Resume>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    let Query(Resume { version, mut offset }) = resume?;
     let empty = || ApiError::conflict("the collection has no records yet");
     let served = existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
     let newest = caught_up(&served, &region).await?.manifest;

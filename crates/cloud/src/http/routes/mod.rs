@@ -12,8 +12,6 @@ use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::MethodRouter;
-use cellsync_server::ApiError;
-use url::form_urlencoded;
 
 use super::auth::{self, Need};
 use super::jobs::{self, Jobs};
@@ -43,16 +41,11 @@ pub(super) fn all(cloud: &Arc<Cloud>) -> Router<Arc<Cloud>> {
     })
 }
 
-/// Refuses any query parameter but those `known`, as a misspelt one would change nothing in silence.
 async fn check_query(State(known): State<&str>, request: Request, next: Next) -> Response {
-    let query = form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
-    let mut names = query.map(|(name, _)| name.into_owned());
-    let Some(unknown) = names.find(|name| !known.split('&').any(|known| known == name)) else {
-        return next.run(request).await;
-    };
-    let takes = if known.is_empty() { "none".into() } else { known.replace('&', ", ") };
-    let message = format!("unknown query parameter `{unknown:.64}`: this call takes {takes}");
-    refuse(request, ApiError::invalid(message)).await
+    match cellsync_server::check_query(request.uri(), known) {
+        Ok(()) => next.run(request).await,
+        Err(error) => refuse(request, error).await,
+    }
 }
 
 /// Wraps a handler in the steps that come before it.

@@ -1,4 +1,4 @@
-//! Query parameters. One that a route doesn't know is refused, as it may be a misspelt safeguard.
+//! The parameters in a request's path and query, with errors in JSON.
 
 use axum::extract::FromRequestParts;
 use axum::http::Uri;
@@ -7,7 +7,19 @@ use serde::de::DeserializeOwned;
 
 use crate::ApiError;
 
-/// A request's query parameters, with JSON errors.
+/// The parameters in a request's path.
+#[derive(Clone, Debug)]
+pub struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        Ok(Path(axum::extract::Path::from_request_parts(parts, state).await?.0))
+    }
+}
+
+/// A request's query parameters.
 #[derive(Clone, Debug)]
 pub struct Query<T>(pub T);
 
@@ -19,7 +31,8 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// Refuses any query parameter but those in `known`, whose names are joined by `&`.
+/// Refuses any query parameter but those in `known`, whose names are joined by `&`. A misspelt
+/// one would otherwise be ignored in silence.
 pub fn check_query(uri: &Uri, known: &str) -> Result<(), ApiError> {
     let given = axum::extract::Query::<Vec<(String, String)>>::try_from_uri(uri)?.0;
     let is_known = |name: &str| known.split_terminator('&').any(|known| known == name);

@@ -8,7 +8,7 @@ use cellsync_protocol::Digest;
 use reqwest::{Method, Response, StatusCode};
 use tokio::time::{sleep, timeout};
 
-use super::{PATIENCE, Result, decode, region_path};
+use super::{Result, TIMEOUT, decode, region_path};
 use crate::api::*;
 
 /// How often in a row a bundle is resumed without getting any further. The first pause is a
@@ -117,9 +117,7 @@ async fn save(
     let is_checked = response.headers().contains_key(CHECKED_END_HEADER);
     let end_bytes = if is_checked { STREAM_END_BYTES } else { 0 };
     let (start, mut tail) = (*written, Vec::new());
-    while let Some(chunk) =
-        timeout(PATIENCE, response.chunk()).await.or(Err(ClientError::Cut))??
-    {
+    while let Some(chunk) = timeout(TIMEOUT, response.chunk()).await.or(Err(ClientError::Cut))?? {
         tail.extend_from_slice(&chunk);
         let body_bytes = tail.len().saturating_sub(end_bytes);
         out.write_all(tail.drain(..body_bytes).as_slice())?;

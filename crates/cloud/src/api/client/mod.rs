@@ -25,9 +25,9 @@ use crate::serve::http_client;
 
 const RETRIES: usize = 7;
 /// How long a node may take over a request before the next is tried.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// Requests that work through whole regions, and take as long as they take.
-const UNHURRIED: [&str; 8] =
+const WITHOUT_TIMEOUT: [&str; 8] =
     ["import", "bundle", "leaves", "export", "search", "retrain", "restore", "verify"];
 
 /// Talks to any node of a cloud, and is cheap to clone.
@@ -130,8 +130,8 @@ impl Client {
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
             let request = request.header(CHECKED_END_HEADER, "1");
             let route = path.split('?').next().unwrap_or(path);
-            let unhurried = UNHURRIED.iter().any(|name| route.ends_with(name));
-            if unhurried { request } else { request.timeout(PATIENCE) }.body(body.clone()).send()
+            let is_unlimited = WITHOUT_TIMEOUT.iter().any(|name| route.ends_with(name));
+            if is_unlimited { request } else { request.timeout(TIMEOUT) }.body(body.clone()).send()
         };
         let attempt = || async {
             loop {

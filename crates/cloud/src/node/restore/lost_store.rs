@@ -7,8 +7,8 @@ use cellsync_protocol::{Digest, split_capture_id};
 use cellsync_server::MAX_RECORDS;
 use object_store::path::Path;
 
+use super::lost_history::{LostHistory, Plan};
 use super::resent::Resent;
-use super::sequel::{Plan, Sequel};
 use crate::api::{CaptureMode, Carried, Changes};
 use crate::audit::Author;
 use crate::control::{Control, Edit};
@@ -30,7 +30,9 @@ impl Faults {
         };
         let fault = format!("{what} can't all be carried over: {error}");
         if !self.are_accepted {
-            return Err(Error::Conflict(format!("{fault}. With --accept-loss, the rest is")));
+            return Err(Error::Conflict(format!(
+                "{fault}. Give --accept-loss to carry over the rest"
+            )));
         }
         self.found.push(fault);
         Ok(None)
@@ -116,10 +118,10 @@ impl Cloud {
         lost: &Replay,
         faults: &mut Faults,
     ) -> Result<Plan> {
-        let (log, mut sequel) = (self.region(region), Sequel::default());
-        faults.check(&format!("the deletes in {region}"), sequel.read(&log, lost).await)?;
+        let (log, mut lost_history) = (self.region(region), LostHistory::default());
+        faults.check(&format!("the deletes in {region}"), lost_history.read(&log, lost).await)?;
         let has_nodes = !self.context.store.is_empty(&"nodes".into()).await?;
-        let mut plan = sequel.plan(has_nodes);
+        let mut plan = lost_history.plan(has_nodes);
         if !control.regions.contains(region) || control.collection().is_none() {
             // It has no records but those that tablets send again.
             (plan.region_deleted, plan.rollback) = (None, None);

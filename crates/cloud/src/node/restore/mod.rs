@@ -3,9 +3,9 @@
 //! A backup knows nothing of what was revoked or deleted after it. Those are carried over from the
 //! lost store, or else the operator has to accept that they are undone.
 
+mod lost_history;
 mod lost_store;
 mod resent;
-mod sequel;
 
 use std::collections::{BTreeMap, BTreeSet};
 

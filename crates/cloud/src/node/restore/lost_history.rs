@@ -11,7 +11,7 @@ use crate::{Error, Result};
 
 /// The part of a lost region's log that the backup lacks.
 #[derive(Default)]
-pub(super) struct Sequel {
+pub(super) struct LostHistory {
     /// The digest of the lost log's head.
     history: Digest,
     /// The last slot that both histories have, if that is known.
@@ -41,7 +41,7 @@ enum Event {
     RegionDeleted,
 }
 
-/// The writes that repeat a [`Sequel`].
+/// The writes that repeat a [`LostHistory`].
 #[derive(Debug, Default)]
 pub(super) struct Plan {
     /// It goes into each write's request id, so that a second restore doesn't do it all again.
@@ -60,7 +60,7 @@ pub(super) struct Plan {
     pub uploads: BTreeMap<u64, BTreeSet<String>>,
 }
 
-impl Sequel {
+impl LostHistory {
     /// Reads what `lost` has and `own` lacks. After an error it keeps as much as could be read.
     pub async fn read(&mut self, own: &Region, lost: &Replay) -> Result<()> {
         let log = lost.region.log();
@@ -120,7 +120,7 @@ impl Sequel {
     /// Leaves out the removals that a later rollback undid. If the restored store `has_nodes`, tablets
     /// may be sending their writes again at this very moment.
     pub fn plan(mut self, has_nodes: bool) -> Plan {
-        let Sequel { history, common_slot, settings, .. } = self;
+        let LostHistory { history, common_slot, settings, .. } = self;
         let mut plan = Plan { history, common_slot, settings, ..Plan::default() };
         let owner = |id: &str| split_capture_id(id).map(|(device, _)| device.to_owned());
         for (version, event) in self.events.into_iter().rev() {
@@ -171,7 +171,7 @@ mod tests {
             (8, delete("undone")),
             (9, Event::Rollback { to: 6 }),
         ];
-        let plan = Sequel { events, common_version: 4, ..Sequel::default() }.plan(false);
+        let plan = LostHistory { events, common_version: 4, ..LostHistory::default() }.plan(false);
         assert_eq!(Vec::from_iter(plan.deletes.keys()), ["kept", "undone, and then redone"]);
         assert_eq!(plan.rollback, None);
     }

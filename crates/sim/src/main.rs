@@ -2,8 +2,11 @@
 
 #![allow(clippy::disallowed_methods, reason = "each thread plays its own seeds")]
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread::ScopedJoinHandle;
+use std::time::{Duration, Instant};
 
 use cellsync_sim::{Fault, Tally, simulate};
 use clap::Parser;
@@ -12,6 +15,8 @@ use tracing_subscriber::EnvFilter;
 
 /// Fewer may miss a rare fault by chance.
 const SEEDS_FOR_EVERY_FAULT: u64 = 500;
+/// A seed that takes longer is named. A loop in which no virtual time passes would never fail it.
+const SLOW_SEED: Duration = Duration::from_secs(60);
 
 /// Runs real cellsync tablets and nodes through seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -48,11 +53,14 @@ fn main() -> anyhow::Result<ExitCode> {
         };
         begun.fetch_update(Relaxed, Relaxed, has_room).ok().map(|number| args.seed + number)
     };
+    let playing = Mutex::new(BTreeMap::new());
     let play = || {
         // A pool of this thread alone keeps each seed's arithmetic on its own core.
         let _pool = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
         while let Some(seed) = next() {
+            playing.lock().insert(seed, Instant::now());
             let report = simulate(seed, &args.without);
+            playing.lock().remove(&seed);
             for (fault, count) in report.tally {
                 *tally.lock().entry(fault).or_default() += count;
             }
@@ -64,7 +72,15 @@ fn main() -> anyhow::Result<ExitCode> {
     };
     let jobs =
         args.jobs.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
-    std::thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(play))));
+    std::thread::scope(|scope| {
+        let players: Vec<_> = (0..jobs).map(|_| scope.spawn(play)).collect();
+        while !players.iter().all(ScopedJoinHandle::is_finished) {
+            std::thread::sleep(Duration::from_millis(20));
+            for (seed, _) in playing.lock().extract_if(.., |_, since| since.elapsed() > SLOW_SEED) {
+                println!("seed {seed} is still playing after {SLOW_SEED:?}");
+            }
+        }
+    });
 
     let (played, failed, tally) = (begun.into_inner(), failed.into_inner(), tally.into_inner());
     for fault in Fault::ALL.iter().filter(|_| played > 1) {

@@ -1,6 +1,7 @@
 //! Records' payloads, and random filters on them. Each payload follows from its tag.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result, ensure};
 use cellsync::Hit;
@@ -43,10 +44,22 @@ impl Payload {
     }
 }
 
+thread_local! {
+    /// The payloads that have been checked. Every search shows them again.
+    static CHECKED: RefCell<HashMap<String, Tag>> = RefCell::default();
+}
+
+/// The tag of a payload, which must be the very text that was sent.
 pub(crate) fn tag_in(payload: Option<&str>) -> Result<Tag> {
-    let parsed = payload.and_then(|text| serde_json::from_str::<Payload>(text).ok());
-    let tag = parsed.map(|parsed| parsed.tag).filter(|&tag| payload == Some(&Payload::text(tag)));
-    tag.with_context(|| format!("{payload:?} was never sent"))
+    let text = payload.context("a record has lost its payload")?;
+    if let Some(tag) = CHECKED.with_borrow(|checked| checked.get(text).copied()) {
+        return Ok(tag);
+    }
+    let tag = serde_json::from_str(text).ok().map(|Payload { tag }| tag);
+    let tag = tag.filter(|&tag| text == Payload::text(tag));
+    let tag = tag.with_context(|| format!("{text} was never sent"))?;
+    CHECKED.with_borrow_mut(|checked| checked.insert(text.into(), tag));
+    Ok(tag)
 }
 
 /// One region's hits by id, each of which must come once.

@@ -1,12 +1,16 @@
 """Times each call that a user waits for, through the CLI, Python and HTTP, on a real cloud.
 
-It needs `cellsync` on the PATH and the Python package. It prints a table of p50 / p99.
+It needs `cellsync` on the PATH and the Python package. It prints a table of p50 / p99. Given a
+tablet's folder instead of vectors, it times the tablet's calls alone, on copies. The Rust rows are
+the times that searches report; the device crate's `tablet` example times adds from Rust.
 """
 
 import argparse
+import itertools
 import json
 import os
 import secrets
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -30,6 +34,7 @@ KEY = secrets.token_hex()
 HIT_COUNTS = (1, 10, 100, 1000)
 BATCHES = {1: 300, 1000: 10}
 """How many adds of each size are timed."""
+CLI_RUNS = 30
 
 
 def report(call: str, door: str, microseconds: Iterable[float]) -> None:
@@ -103,17 +108,22 @@ def batches(queries: Floats) -> Iterator[tuple[int, list[Floats]]]:
 
 
 def through_python(device: cellsync.Device, queries: Floats) -> None:
+    for query in queries:  # The first read of each page costs a fault.
+        device.search(query)
     for k in HIT_COUNTS:
         call = f"search, k = {k}"
         answers = timed(call, "Python", partial(device.search, k=k), queries)
         report(call, "Rust", (found.took_us for found in answers))
     for size, adds in batches(queries):
         ids = timed(f"add {size}", "Python", device.add, adds)
+        timed(f"search after {size * len(adds):,} adds", "Python", device.search, queries)
         timed(f"delete {size}", "Python", device.delete, ids)
 
 
 def through_http(url: str, queries: Floats) -> None:
     send = Connection(url).send
+    for query in queries.tolist():
+        send(post("/v1/search", vector=query))
     for k in HIT_COUNTS:
         searches = [post("/v1/search", vector=query, k=k) for query in queries.tolist()]
         answers = timed(f"search, k = {k}", "HTTP", send, searches)
@@ -126,38 +136,70 @@ def through_http(url: str, queries: Floats) -> None:
         )
 
 
+def through_cli(queries: Floats, scratch: Path) -> None:
+    """The CLI has no search, and adds only to the cloud."""
+    first_ids = itertools.count(10**9, max(BATCHES))
+    for size, adds in batches(queries):
+        files = [scratch / f"{number}.npy" for number in range(min(len(adds), CLI_RUNS))]
+        for file, rows in zip(files, adds, strict=False):
+            np.save(file, rows)
+        commands = [("--region=north", f"--first-id={next(first_ids)}", file) for file in files]
+        timed(f"import {size}", "CLI", lambda command: run("import", *command), commands)
+
+
+def download(base: Path, queries: Floats, folder: Path) -> None:
+    """Import `base` into a new cloud, and sync a tablet in `folder` with it."""
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        server("cluster", "--dir", scratch, "--nodes", "1") as url,
+    ):
+        os.environ["CELLSYNC_URL"] = url
+        with stage("import", "CLI"):
+            run("import", "--region", "north", base)
+        token = os.environ["CELLSYNC_TOKEN"] = run("enroll", "tablet", "--region", "north")
+        with cellsync.Device.open(folder, cloud=url, token=token, auto_sync=False) as device:
+            with stage("first download", "Python"):
+                device.sync(None)
+            with stage("upkeep after it", "Python"):
+                while device.status().busy:
+                    time.sleep(0.01)
+            timed("sync with nothing to do", "Python", device.sync, [60.0] * 100)
+        through_cli(queries, Path(scratch))
+        with stage("retrain", "CLI"):
+            run("retrain")
+
+
+@contextmanager
+def copy_of(tablet: Path) -> Iterator[Path]:
+    """Each interface starts from the same index, with none of another's adds."""
+    with tempfile.TemporaryDirectory() as scratch:
+        copy = shutil.copytree(tablet, Path(scratch, "tablet"))
+        os.sync()
+        yield copy
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("base", type=Path, help="a .npy file to import")
+    parser.add_argument("base", type=Path, help="a .npy file to import, or a tablet's folder")
     parser.add_argument("queries", type=Path, help="a .npy file of float32")
     args = parser.parse_args()
     queries = np.load(args.queries)
     os.environ.update(CELLSYNC_ADMIN_KEY=KEY, CELLSYNC_LOCAL_KEY=KEY)
     print("| Call | Through | p50 / p99 |\n| --- | --- | --- |")
     with tempfile.TemporaryDirectory() as scratch:
-        folder, copy = Path(scratch, "tablet"), Path(scratch, "copy")
-        with server("cluster", "--dir", scratch, "--nodes", "1") as url:
-            os.environ["CELLSYNC_URL"] = url
-            with stage("import", "CLI"):
-                run("import", "--region", "north", args.base)
-            token = os.environ["CELLSYNC_TOKEN"] = run("enroll", "tablet", "--region", "north")
-            with cellsync.Device.open(folder, cloud=url, token=token, auto_sync=False) as device:
-                with stage("first download", "Python"):
-                    device.sync(None)
-                with stage("upkeep after it", "Python"):
-                    while device.status().busy:
-                        time.sleep(0.01)
-                timed("sync with nothing to do", "Python", device.sync, [60.0] * 100)
-            with stage("retrain", "CLI"):
-                run("retrain")
-        subprocess.run(["cp", "-R", folder, copy], check=True)
-        os.sync()
-        with stage("open to first answer", "Python"):
-            device = cellsync.Device.open(copy, auto_sync=False)
-            device.search(queries[0])
-        with device:
-            through_python(device, queries)
-        with server("device", "--dir", folder, "--listen", "127.0.0.1:0", "--manual-sync") as url:
+        tablet = args.base if args.base.is_dir() else Path(scratch, "tablet")
+        if not args.base.is_dir():
+            download(args.base, queries, tablet)
+        with copy_of(tablet) as folder:
+            with stage("open to first answer", "Python"):
+                device = cellsync.Device.open(folder, auto_sync=False)
+                device.search(queries[0])
+            with device:
+                through_python(device, queries)
+        with (
+            copy_of(tablet) as folder,
+            server("device", "--dir", folder, "--listen", "127.0.0.1:0", "--manual-sync") as url,
+        ):
             through_http(url, queries)
 
 

@@ -42,7 +42,9 @@ impl State {
             let slots = self.table.within(self.span(position));
             let kept: u64 = slots.iter().map(|slot| slot.location.bytes()).sum();
             let is_closed = position + 1 < self.segments.len();
-            (is_short && kept < segment.size) || (is_closed && kept <= segment.size / 2)
+            // Damaged writes take no bytes, so a segment of those alone can't get any smaller.
+            let would_shrink = kept < segment.size || (is_closed && slots.is_empty());
+            would_shrink && (is_short || (is_closed && kept <= segment.size / 2))
         };
         self.segments
             .iter()

@@ -108,6 +108,24 @@ async fn unconfirmed_captures_are_searched_wherever_a_wipe_stops() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wipe_ends_though_all_that_a_segment_keeps_is_damaged() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([7_000_100]);
+    tablet.sync().await;
+    tablet.add([7_000_200]);
+    let mut files = tablet.disk.files().into_iter();
+    let (log, size) = files.find(|(path, _)| path.extension() == Some("log".as_ref())).unwrap();
+    tablet.disk.flip_bit(&log, 8 * (size - 20)).unwrap();
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    // This would end a loop that never does.
+    tablet.disk.inject(10_000, Fault::Kill);
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert!(tablet.engine.status().wiped && !has_bytes(&tablet, "70001"));
+    assert_eq!(tablet.disk.counters().faults, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_does_not_stop_a_wipe() {
     let site = Site::new("hold").await;
     let tablet = in_use(&site).await;

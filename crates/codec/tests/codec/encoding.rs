@@ -1,7 +1,7 @@
 //! Codes keep recall on data of any shape, at a bounded size.
 
 use cellsync_codec::{
-    Anchors, Budget, MAX_MAGNITUDE, Metric, Reading, encode_group, encode_group_within,
+    Anchors, Budget, MAX_MAGNITUDE, Metric, RecallSample, encode_group, encode_group_within,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -251,9 +251,10 @@ fn readings_show_the_loss_that_held_out_queries_suffer() {
         let codes = Vec::from_iter(region.codes.iter().map(Vec::as_slice));
         let own = region.points[..100].concat();
         let groups = region.points.chunks(500).zip(codes.chunks(500));
-        let readings = groups
-            .map(|(points, codes)| Reading::take(&region.anchors, &own, &points.concat(), codes));
-        let read = f64::from(readings.fold(Reading::default(), Reading::merge).loss());
+        let samples = groups.map(|(points, codes)| {
+            RecallSample::take(&region.anchors, &own, &points.concat(), codes)
+        });
+        let read = f64::from(samples.fold(RecallSample::default(), RecallSample::merge).loss());
         let suffered = 1.0 - region.recall(&queries);
         assert!(expected.contains(&read) && expected.contains(&suffered), "{read} {suffered}");
     }

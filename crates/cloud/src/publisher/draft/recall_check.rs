@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cellsync_codec::Reading;
+use cellsync_codec::RecallSample;
 
 use super::Draft;
 use super::ground_truth::GroundTruth;
@@ -83,8 +83,13 @@ impl Draft<'_> {
                 coded.iter().map(|(_, coded)| decode(coded)).collect::<Result<_>>()?;
             coded.sort_by_key(|coded| coded.serial);
             let codes: Vec<&[u8]> = coded.iter().map(|coded| coded.record.code).collect();
-            Ok(Reading::take(&anchors, &queries, &points_of(anchors.space(), &originals)?, &codes)
-                .loss())
+            Ok(RecallSample::take(
+                &anchors,
+                &queries,
+                &points_of(anchors.space(), &originals)?,
+                &codes,
+            )
+            .loss())
         };
         shared.offload(read).await
     }

@@ -13,17 +13,22 @@ struct Neighbour {
     estimate: f32,
 }
 
-/// What some queries found in some records. Readings of a region's groups add up to the region's.
+/// What some queries found in some records. Samples of a region's groups add up to the region's.
 #[derive(Clone, Debug, Default)]
-pub struct Reading {
+pub struct RecallSample {
     /// For each query, by rising exact distance.
     neighbours: Vec<Vec<Neighbour>>,
 }
 
-impl Reading {
+impl RecallSample {
     /// Runs `queries` over the original `points` and their `codes`. A hundred of the region's own
     /// points make good queries, at about 2 microseconds a record: each skips itself.
-    pub fn take(anchors: &Anchors, queries: &[f32], points: &[f32], codes: &[&[u8]]) -> Reading {
+    pub fn take(
+        anchors: &Anchors,
+        queries: &[f32],
+        points: &[f32],
+        codes: &[&[u8]],
+    ) -> RecallSample {
         let (space, mut scorer) = (anchors.space(), Scorer::default());
         let neighbours = queries.chunks(space.width()).map(|query| {
             let others =
@@ -41,12 +46,12 @@ impl Reading {
             };
             nearest.into_iter().map(neighbour).collect()
         });
-        Reading::default().merge(Reading { neighbours: neighbours.collect() })
+        RecallSample::default().merge(RecallSample { neighbours: neighbours.collect() })
     }
 
-    /// Adds a reading of other records by the same queries.
+    /// Adds a sample of other records by the same queries.
     #[must_use]
-    pub fn merge(mut self, other: Reading) -> Reading {
+    pub fn merge(mut self, other: RecallSample) -> RecallSample {
         self.neighbours.resize(self.neighbours.len().max(other.neighbours.len()), Vec::new());
         for (ours, theirs) in self.neighbours.iter_mut().zip(other.neighbours) {
             ours.extend(theirs);

@@ -198,3 +198,51 @@ node may already have added an epoch to that. The model now notes what is replac
 
 A tablet with any writes could claim no bundle's version, and the first excuse would go. But a new tablet that had
 captured before its bundle came would then be incomplete for as long as it was offline, which is the common case.
+
+## The seeds that were left after the new faults
+
+Eleven of about 45,000 seeds failed, and a restore with `--lost-store` was played only when asked for. Eight of the
+eleven replayed at e2b94b9, and so did 1158. About 25,000 more seeds on that commit found the rest of this table.
+Every fault of the product has a staged test.
+
+| Seeds | What showed | Cause | Fixed in |
+| --- | --- | --- | --- |
+| 203094 | Two captures were not sent again after a restore | On a full disk a tablet dropped the original of any capture that the cloud had ended. Promoting or patching one ends it too. | e045b55 |
+| 5133, 200485, 204261, 312434 | After a wipe, a search lacked unconfirmed captures | The index of captures was emptied first and filled afterwards, as guessed. They now wait in the memtable. | 457b41c |
+| 213115, 215057, 312301 | A delete was refused on a full disk | Its step also had an insert, so its commit had to leave the replica's reserve whole, though the device had counted that reserve as room. | f924e8d, 97e2ffd |
+| 2237 | The same | The reserve was given up for a download, and upkeep spent it on a first index of captures. | 97e2ffd |
+| 14490 | `promote` answered 410 | A node was paused while a collection took the slots that it was reading. That is now a 503, also for the feed and for a region's deletion. | 44b68e8 |
+| none | A deleted capture was promoted | Found by reading that code: slots that were collected between the look-up and the commit were skipped, with any delete in them. | 44b68e8 |
+| 7851 | A delete was slow to reach a held poll | A node started while it was cut off from one at rest, took it for dead, and never pinged it again. Each then believed itself the only writer. | a3a1f22 |
+| 413605 | After a restore and an old disk, uploads never moved | The newer disk had sent only what it still had. The old one named a write in that gap as the one to follow. | 4cb658a |
+| 421438 | Upkeep failed once | A summary with a bad sector was overwritten by a shorter one. | 4cb658a |
+| 420437 | A retried add was in the feed twice | The tablet had left the region before the capture's receipt came, and on its return saw the record before the receipt. | bea8f0c |
+| 407948, 411918, 412152, 422782 | A restore ended with a bare error | A collection took a slot or a version from under it, and `--accept-loss` couldn't pass that. | 0c8cd02 |
+| 1158, and 1 in 3,000 | A record was back after a restore | The check was wrong: a lost rollback had brought it back, and the restore repeats that. | 72dfdcd |
+| 409868 | A region went with an unread capture | The check was wrong: damage had destroyed the capture before its upload. | 72dfdcd |
+
+Someone who hadn't written them read both widened checks, and accepted them. Two excuses went instead of being kept: for searches
+during a wipe, and for scores under damage to an open index.
+
+**The rarest was the most common.** 203094 looked like a loss that needs a restore, a full disk *and* an old disk. The old
+disk only made it visible. The check owed a capture to the restored feed only if it was the last write to its id, and a
+promotion is a later write. Once it owed every capture that only the back office had followed, 21 of 497 seeds failed, and
+after the fix none of 1,000 did. The other choice was to drop an ended capture only if the replica lacks its id. That frees
+the log sooner when the back office deletes captures, but it costs a look-up for each, and can't be trusted while the
+replica is damaged or has been left.
+
+**Seeds didn't replay across builds.** 203094, 5133 and 204261 passed at the commit whose docs listed them. I first blamed
+later commits. But two builds of one commit, with different features, parted ways too, while each repeated itself. The
+node's cache hashed a `TypeId`, and its library remembers evicted entries by a few bits of their hashes. Salting that hash changed
+the trace of each of six seeds. Since b240ae3, a dev build and a release build give the same traces. The causes of those three
+seeds come from their saved traces.
+
+**There was no leak.** The process had been killed at 32 GB, which was read as 2 MB a seed. But heaptrack found 8 KB unfreed after 40
+seeds, and one process held 96 MB near the end of 8,000. Then one run of 499 seeds took 28 GB. One seed was in an endless loop in a wipe: a
+segment whose kept writes were all damaged compacts to no bytes, and so always seemed worth compacting. A real tablet would have
+written for ever and never finished its wipe. The simulated disk kept each round's unsynced file. It is fixed in 0bb5dfc, and
+the command now names a seed that doesn't end.
+
+**Speed.** A seed takes about 0.3 core-seconds on a busy machine, so a core plays about 11,000 in an hour. The profile is flat:
+the allocator has 13%, and all of a tablet's checks 12%. Writing each hit's payload again to compare it was 5%, and is now done once.
+Neither a release build with assertions on nor mimalloc gained more than the noise, which was a fifth.

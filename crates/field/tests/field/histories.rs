@@ -229,6 +229,34 @@ async fn a_full_disk_keeps_promoted_and_patched_captures_for_a_cloud_from_a_back
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_revives_no_capture_that_a_restore_had_to_leave_out() {
+    for mode in MODES {
+        let mut site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.sync().await;
+        let (backup, lost) = (site.store.fork(), site.store.clone());
+        tablet.add([100, 101]);
+        let old = tablet.copy(2);
+        let tablet = tablet.restart(|_, _| {});
+        tablet.engine.delete(&["t/101"]).unwrap();
+        tablet.sync().await;
+        // It erases the add, and so sends the restored store only the delete.
+        tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+        (0..10).for_each(|_| _ = tablet.engine.maintain());
+        tablet.disk.set_capacity(None);
+        site.go_back_to(backup).await;
+        for _ in 0..2 {
+            _ = tablet.try_sync(MINUTE).await;
+        }
+        assert_eq!(site.feed("r").await, [100], "{mode}");
+
+        site.restore_after(lost).await;
+        old.sync().await;
+        assert_eq!(old.found(), set((0..50).chain([100])), "{mode}");
+    }
+}
+
 /// After a restore, a download that was begun before it can name what its version doesn't have.
 #[tokio::test(start_paused = true)]
 async fn a_download_that_the_cloud_calls_invalid_gives_way_to_a_poll() {

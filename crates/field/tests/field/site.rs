@@ -99,6 +99,11 @@ impl Site {
         *self.router.lock() = self.node.router();
     }
 
+    /// Restores the store that it went back to, with all that `lost` can carry over.
+    pub async fn restore_after(&self, lost: Arc<InMemory>) {
+        self.node.restore_after(lost, Default::default()).await.unwrap();
+    }
+
     /// Lets the node publish, retrain and collect for a while. It does none of that otherwise.
     pub async fn keep_up_for(&self, time: Duration) {
         tokio::time::timeout(time, self.node.background()).await.unwrap_err();

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cellsync_protocol::{Action, Frame, PackedVectors, Position, StreamId, open, seal};
+use cellsync_protocol::{
+    Action, Digest, Frame, PackedVectors, Position, StreamId, Write, open, seal,
+};
 
 use crate::region::{LoggedRun, Replay};
 use crate::{Error, Result};
@@ -19,15 +21,8 @@ pub(super) struct Resent {
     slot: u64,
     /// By id, its writes, and whether each is an add.
     writes: BTreeMap<String, Vec<(Position, bool)>>,
-    /// By device, how far the replay has come.
-    replayed: BTreeMap<String, Replayed>,
-}
-
-#[derive(Default)]
-struct Replayed {
-    /// The last write of each stream.
-    marks: BTreeMap<StreamId, u64>,
-    left_out: BTreeSet<(StreamId, u64)>,
+    /// By device and stream, the last write that the replay has come to.
+    replayed: BTreeMap<String, BTreeMap<StreamId, u64>>,
 }
 
 impl Resent {
@@ -57,38 +52,40 @@ impl Resent {
         writes.filter_map(|&(position, is_add)| is_add.then_some(position))
     }
 
-    /// The frames of the next lost run, without the writes that a later one has overtaken. Its
-    /// stream is `logged` this far in the restored store.
+    /// The frames of the next lost run, whose stream is `logged` this far in the restored store.
+    ///
+    /// A write that a later one has overtaken gives way to a delete of nothing. That still moves its
+    /// stream's mark, so a tablet's older disk, which has the write, can't have it logged out of turn.
     pub fn frames_to_replay(&mut self, run: &LoggedRun, logged: u64) -> Result<Vec<Bytes>> {
-        let Replayed { marks, left_out } = self.replayed.entry(run.device.clone()).or_default();
+        let (marks, mut overtaken) = (self.replayed.entry(run.device.clone()).or_default(), vec![]);
         for (seq, id, _) in &run.writes {
             marks.insert(run.stream, *seq);
             let is_later = |at: &Position| marks.get(&at.stream).is_none_or(|&mark| at.seq > mark);
             if *seq > logged && self.writes.get(id).into_iter().flatten().any(|w| is_later(&w.0)) {
-                left_out.insert((run.stream, *seq));
+                overtaken.push(*seq);
             }
         }
-        if left_out.is_empty() {
+        if overtaken.is_empty() {
             return Ok(run.frames.clone());
         }
 
-        let is_kept = |at: &Position| !left_out.contains(&(at.stream, at.seq));
-        let (collection, mut frames) = (&self.own.collection, Vec::new());
-        for sealed in &run.frames {
-            let frame: Frame = open(sealed).map_err(Error::invalid)?;
+        let collection = &self.own.collection;
+        let nothing =
+            Write { key: Digest::of_value(&run.stream).to_string(), action: Action::Delete };
+        let rewrite = |sealed: &Bytes| {
+            let mut frame: Frame = open(sealed).map_err(Error::invalid)?;
             let values = frame.unpack_vectors(collection).map_err(Error::invalid)?;
-            let mut vectors = values.chunks_exact(collection.dim);
-            // No frame may wait for a write that is left out.
-            let after = frame.after.filter(is_kept);
-            for (seq, write) in (frame.first.seq..).zip(frame.writes) {
+            let (mut vectors, mut kept) = (values.chunks_exact(collection.dim), Vec::new());
+            for (seq, write) in (frame.first.seq..).zip(&mut frame.writes) {
                 let vector = (write.action != Action::Delete).then(|| vectors.next()).flatten();
-                let first = Position { seq, ..frame.first };
-                if is_kept(&first) {
-                    let vectors = PackedVectors::pack(vector.unwrap_or_default(), collection.dtype);
-                    frames.push(seal(&Frame { first, after, writes: vec![write], vectors }).into());
+                match overtaken.binary_search(&seq) {
+                    Ok(_) => *write = nothing.clone(),
+                    Err(_) => kept.extend_from_slice(vector.unwrap_or_default()),
                 }
             }
-        }
-        Ok(frames)
+            Ok(seal(&Frame { vectors: PackedVectors::pack(&kept, collection.dtype), ..frame })
+                .into())
+        };
+        run.frames.iter().map(rewrite).collect()
     }
 }

@@ -202,7 +202,8 @@ captured before its bundle came would then be incomplete for as long as it was o
 ## The seeds that were left after the new faults
 
 Eleven of about 45,000 seeds failed, and a restore with `--lost-store` was played only when asked for. Eight of the
-eleven replayed at e2b94b9, and so did 1158. About 25,000 more seeds on that commit found the rest of this table.
+eleven replayed at e2b94b9, and so did 1158. About 25,000 more seeds on that commit found the rest of this table,
+except where it names another.
 Every fault of the product has a staged test.
 
 | Seeds | What showed | Cause | Fixed in |
@@ -218,6 +219,7 @@ Every fault of the product has a staged test.
 | 421438 | Upkeep failed once | A summary with a bad sector was overwritten by a shorter one. | 4cb658a |
 | 420437 | A retried add was in the feed twice | The tablet had left the region before the capture's receipt came, and on its return saw the record before the receipt. | bea8f0c |
 | 407948, 411918, 412152, 422782 | A restore ended with a bare error | A collection took a slot or a version from under it, and `--accept-loss` couldn't pass that. | 0c8cd02 |
+| 1010023, at 0bb5dfc | After a restore and an old disk, a deleted capture was back | The restore had left its add out, since the tablet had already sent the delete again. The old disk then had the add logged. A delete of nothing now takes its place. | a838fc2 |
 | 1158, and 1 in 3,000 | A record was back after a restore | The check was wrong: a lost rollback had brought it back, and the restore repeats that. | 72dfdcd |
 | 409868 | A region went with an unread capture | The check was wrong: damage had destroyed the capture before its upload. | 72dfdcd |
 

@@ -87,6 +87,11 @@ def word(rng: Random) -> str:
     return rng.choice(dictionary())
 
 
+def word_start(rng: Random) -> str:
+    """The first few letters of a word, as a search that follows each key sees them."""
+    return word(rng)[: rng.randint(2, 4)].lower()
+
+
 def three_words(rng: Random) -> str:
     return " ".join(word(rng) for _ in range(3))
 
@@ -144,6 +149,7 @@ def rambling_note(rng: Random) -> str:
 
 KINDS: dict[str, Callable[[Random], str]] = {
     "word": word,
+    "word-start": word_start,
     "three-words": three_words,
     "fault-note": fault_note,
     "question": question,

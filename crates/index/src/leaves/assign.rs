@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use cellsync_codec::Metric;
+use cellsync_kernels::groups::{greater, lesser};
 use cellsync_kernels::{Isa, dense, signs};
 use rayon::prelude::*;
 
@@ -19,11 +20,11 @@ use super::tree::Tree;
 use crate::records::{Records, Row};
 
 /// How much a second leaf loses for a residual that is parallel to the first.
-const PARALLEL_LOSS: f32 = 1.5;
+const PARALLEL_LOSS: f32 = 3.0;
 
-/// No copy is spilled if its loss is this many times the primary's squared distance: the point is
-/// so deep in its own leaf that its neighbours will look there anyway.
-const WORST_LOSS: f32 = 2.15;
+/// No copy is spilled if its loss is this many times the primary's squared distance. The limit is
+/// higher for a point that lies far out in its leaf, since those are what hard queries miss.
+const WORST_LOSS: f32 = 3.25;
 
 /// How many of the nearest leaves a routed point considers for its spilled copy.
 pub(super) const SPILL_CANDIDATES: usize = 32;
@@ -56,7 +57,9 @@ impl Assignment {
         else {
             return Assignment::default();
         };
-        let (mut least, mut spilled) = (WORST_LOSS * distance, None);
+        let usual = branches[primary.branch as usize].mean_variance(primary.leaf);
+        let outlying = usual.map_or(1.0, |usual| lesser(greater(distance / usual, 1.0), 2.0));
+        let (mut least, mut spilled) = (WORST_LOSS * outlying * distance, None);
         for other in others {
             if other.distance >= least {
                 break;

@@ -169,6 +169,11 @@ impl Branch {
         Factors::read(&self.codes(metric)[..(block + 1) * block_bytes(width)], lane).scale
     }
 
+    /// The mean squared distance of a leaf's members from its centroid, which isn't kept under dot.
+    pub fn mean_variance(&self, leaf: u32) -> Option<f32> {
+        self.by_product.is_empty().then(|| self.variances[leaf as usize])
+    }
+
     /// The blocks of the codes of its leaves' centroids.
     #[inline]
     pub fn codes(&self, metric: Metric) -> &[u8] {

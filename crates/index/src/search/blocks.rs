@@ -32,9 +32,10 @@ impl<'a> OpenList<'a> {
         OpenList { codes: list.blocks, rows: list.rows, block_bytes, terms, tight }
     }
 
+    /// How many codes it has.
     #[inline]
-    pub fn block_count(&self) -> u32 {
-        self.rows.len().div_ceil(LANES) as u32
+    pub fn len(&self) -> usize {
+        self.rows.len()
     }
 
     /// A block, if there is one. Damage can make the lane of a block's centroid look used.
@@ -59,6 +60,12 @@ pub(super) struct Block<'a> {
 }
 
 impl Block<'_> {
+    /// How many codes it has.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
     /// The same, of which only `lanes` may be hits.
     #[inline]
     pub fn only(self, lanes: u16) -> Self {
@@ -122,7 +129,7 @@ pub(super) fn scan(scope: &Scope<'_>, blocks: &[Block<'_>], limit: f32, harvest:
         row: Row::from_le_bytes(*row),
     }));
     for block in blocks {
-        harvest.scanned += block.rows.len();
+        harvest.scanned += block.len();
         harvest.matched += block.lanes.count_ones() as usize;
     }
 }

@@ -3,7 +3,7 @@
 //! A *trial* searches far past any rule, and notes where its top ten turned up. Any rule can then be
 //! judged by arithmetic alone. A quarter of the trials are stored rows, which are as easy as queries get.
 //! The others ask for a row's *residual*: what sets it apart from its leaf. Their neighbours are
-//! scattered as those of a typed word are, and no real kind of query that we know of is as hard.
+//! scattered as those of a typed word are.
 
 use cellsync_codec::kmeans;
 use cellsync_kernels::{Isa, dense};
@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::Part;
 use super::searcher::{Searcher, Task};
-use super::stop::{FLOOR, Progress, StopRule, least_ceiling};
+use super::stop::{FLOOR, Progress, StopRule, least_ceiling, most_ceiling};
 use crate::leaves::{Leaf, Points};
 use crate::records::Row;
 
@@ -26,12 +26,12 @@ const ROUGH_TRIALS: usize = 256;
 const ROUGH_MARGIN: f32 = 1.5;
 
 /// The share of their top ten that residual trials may miss at the ceiling, and that stored rows may.
-/// The hardest typed queries miss about as much as residuals do, and the codes lose more besides.
+/// The hardest typed queries miss a little more than residuals do, and the codes lose more besides.
 const RESIDUAL_LOSS: f32 = 0.022;
 const ROW_LOSS: f32 = 0.01;
 
 /// The share of its top ten that a search may expect to miss when it only just stops early.
-const EARLY_LOSS: f32 = 0.012;
+const EARLY_LOSS: f32 = 0.008;
 
 /// Each round of a trial takes it this many times as far.
 const GROWTH: f32 = 1.5;
@@ -63,6 +63,8 @@ struct Trial {
     is_residual: bool,
     /// How it stood after each round, and the share of its top ten that it had yet to meet.
     rounds: Vec<(Progress, f32)>,
+    /// How far it got, unless it scanned everything.
+    reach: Option<f32>,
 }
 
 impl Trials {
@@ -121,7 +123,7 @@ impl Trials {
             trials.clone().map(|trial| trial.loss(rule)).sum::<f32>() / trials.count().max(1) as f32
         };
         let mut rule = StopRule { ceiling: least_ceiling(rows), tolerance: 0.0 };
-        while rule.ceiling < rows as f32
+        while rule.ceiling < most_ceiling(rows)
             && (loss(rule, true) > RESIDUAL_LOSS || loss(rule, false) > ROW_LOSS)
         {
             rule.ceiling *= 1.03;
@@ -184,7 +186,7 @@ impl Trial {
             selections: None,
             hidden: Some(query.row),
         };
-        searcher.scan(task, |_, now, candidates| {
+        let work = searcher.scan(task, |_, now, candidates| {
             rounds.push((*now, candidates));
             let budget = far.budget(now).min(std::mem::replace(&mut growth, GROWTH) * now.scanned);
             // Only an exhaustive scan shows the neighbours that ranking puts last of all.
@@ -196,14 +198,22 @@ impl Trial {
         let unmet =
             |candidates| met.iter().filter(|&&at| at >= candidates).count() as f32 / K as f32;
         let rounds = rounds.into_iter().map(|(now, candidates)| (now, unmet(candidates)));
-        Trial { is_residual: query.is_residual, rounds: rounds.collect() }
+        let reach = ((work.scanned as usize) < part.rows).then_some(work.scanned as f32);
+        Trial { is_residual: query.is_residual, rounds: rounds.collect(), reach }
     }
 
     /// The share of its top ten that it would have missed under `rule`.
     fn loss(&self, rule: StopRule) -> f32 {
+        let seen = self.loss_at(|now| rule.budget(now));
+        // Each doubling of a scan halves its misses, so as many lie beyond it as it met in its last half.
+        let unseen = |reach: f32| self.loss_at(|_| reach / 2.0) * (reach / rule.ceiling).min(1.0);
+        seen + self.reach.map_or(0.0, unseen)
+    }
+
+    /// The share of the hits that it met only after a `budget`.
+    fn loss_at(&self, budget: impl Fn(&Progress) -> f32) -> f32 {
         // A real search would end between two of its rounds, so take whichever is nearer.
-        let last =
-            self.rounds.iter().find(|(now, _)| rule.budget(now) <= GROWTH.sqrt() * now.scanned);
+        let last = self.rounds.iter().find(|(now, _)| budget(now) <= GROWTH.sqrt() * now.scanned);
         last.map_or(0.0, |&(_, loss)| loss)
     }
 }

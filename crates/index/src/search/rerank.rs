@@ -7,9 +7,9 @@ use super::score::Share;
 use super::workers::{SHARES, Workers};
 use crate::records::Row;
 
-/// So many rows are worth waking the helpers for, and so many worth sharing with helpers that are awake.
+/// So many rows are worth waking the helpers for, and so many make a share.
 const WAKING_ROWS: usize = 512;
-const SHARED_ROWS: usize = 24;
+const SHARE_ROWS: usize = 12;
 
 /// How many rows' memory a thread keeps from one search to the next.
 const KEPT_ROWS: usize = 2048;
@@ -110,7 +110,7 @@ impl Reranker {
         if rows.len() >= WAKING_ROWS {
             workers.share();
         }
-        let used = if rows.len() >= SHARED_ROWS { workers.shares() } else { 1 };
+        let used = (rows.len() / SHARE_ROWS).clamp(1, workers.shares());
         let limit = self.limit();
         workers.run(&mut self.shares[..used], |number, share| {
             let rows = &rows[number * rows.len() / used..(number + 1) * rows.len() / used];

@@ -86,6 +86,9 @@ pub(super) struct Scan<'a> {
     /// The codes that were chosen, and how many of those passed the filter.
     chosen: usize,
     matched: usize,
+    /// The limit of the last round, and how many codes had been chosen when a hit last lowered it.
+    limit: f32,
+    improved_at: usize,
     /// Once it is exhaustive, the lanes of the leaves that it has yet to scan.
     exhaustive: Option<std::ops::Range<u32>>,
 }
@@ -114,6 +117,8 @@ impl<'a> Scan<'a> {
             own_distance,
             chosen: 0,
             matched: 0,
+            limit: f32::INFINITY,
+            improved_at: 0,
             exhaustive,
         };
         scan.gather(harvest);
@@ -134,26 +139,31 @@ impl<'a> Scan<'a> {
         self.leaves
     }
 
+    /// Takes the distance of the worst hit so far, between two rounds.
+    pub fn set_limit(&mut self, limit: f32) {
+        if limit < std::mem::replace(&mut self.limit, limit) {
+            self.improved_at = self.chosen;
+        }
+    }
+
     /// The budget that it must reach before the stop rule has a say, if it has yet to.
     pub fn committed_budget(&self) -> Option<f32> {
         match (&self.exhaustive, self.due()) {
             (Some(lanes), _) => Some(if lanes.is_empty() { 0.0 } else { f32::INFINITY }),
             (None, 0) => None,
-            (None, due) => Some(
-                ((self.chosen + due * LANES) as f32)
-                    .max(FLOOR)
-                    .max(LEAST_GROWTH * self.chosen as f32),
-            ),
+            (None, due) => {
+                Some(((self.chosen + due) as f32).max(FLOOR).max(LEAST_GROWTH * self.chosen as f32))
+            }
         }
     }
 
-    /// Where a search for `k` hits stands, if the worst so far is at `limit`.
-    pub fn progress(&mut self, k: usize, limit: f32, workers: &mut Workers) -> Progress {
+    /// Where a search for `k` hits stands.
+    pub fn progress(&mut self, k: usize, workers: &mut Workers) -> Progress {
         let Scope { part, query, selection, .. } = self.scope;
         let dim = part.records.anchors().space().dim() as f32;
         let dimensions = [PLAUSIBLE_DIMENSIONS.min(dim), dim];
         let shards = &mut self.shards[..workers.shares()];
-        let weigh = |frontier: &Frontier| frontier.weigh(query, limit, dimensions);
+        let weigh = |frontier: &Frontier| frontier.weigh(query, self.limit, dimensions);
         workers.run(shards, |_, shard| shard.weights = weigh(&shard.frontier));
         let leaves = weigh(&self.unopened);
         let [plausible, normal] = [0, 1].map(|at| {
@@ -167,6 +177,7 @@ impl<'a> Scan<'a> {
         let (scanned, depth) = (self.chosen as f32, k as f32 / 10.0 * rarity);
         Progress {
             scanned,
+            improved_at: self.improved_at as f32,
             depth,
             share: self.scope.share,
             plausible,
@@ -174,14 +185,8 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Scans one round towards `budget`, for rows within `limit`. Returns false if it has got there.
-    pub fn advance(
-        &mut self,
-        budget: f32,
-        limit: f32,
-        workers: &mut Workers,
-        harvest: &mut Harvest,
-    ) -> bool {
+    /// Scans one round towards `budget`. Returns false if it has got there.
+    pub fn advance(&mut self, budget: f32, workers: &mut Workers, harvest: &mut Harvest) -> bool {
         let chosen = self.chosen as f32;
         if budget < LEAST_GROWTH * chosen || budget == 0.0 {
             return false;
@@ -203,11 +208,11 @@ impl<'a> Scan<'a> {
             self.exhaustive.get_or_insert(all.clone());
         }
         if self.exhaustive.is_some() {
-            self.scan_in_order((target - chosen) as usize, limit, workers, harvest);
+            self.scan_in_order((target - chosen) as usize, workers, harvest);
             return true;
         }
         let before = self.chosen;
-        self.scan_best(target as usize, limit, workers);
+        self.scan_best(target as usize, workers);
         self.gather(harvest);
         if self.chosen == before {
             // Nothing is left, unless damage has hidden some blocks' centroids.
@@ -217,12 +222,12 @@ impl<'a> Scan<'a> {
     }
 
     /// Opens more leaves, and scans the best blocks until about `target` codes have been chosen.
-    fn scan_best(&mut self, target: usize, limit: f32, workers: &mut Workers) {
-        let Scan { ref scope, ref lanes, own_distance, .. } = *self;
+    fn scan_best(&mut self, target: usize, workers: &mut Workers) {
+        let Scan { ref scope, ref lanes, own_distance, limit, .. } = *self;
         let edge = self.edge.map(|(mean, variance)| (mean - limit, variance));
         let (optimism, mut picked) =
             (Frontier::optimism(scope.query, edge), Vec::with_capacity(256));
-        let ranked: usize = self.shards.iter().map(|shard| shard.blocks * LANES).sum();
+        let ranked: usize = self.shards.iter().map(|shard| shard.codes).sum();
         let count =
             ((RANKED_EACH * target as f32 - ranked as f32) / scope.part.codes_per_leaf).ceil();
         self.edge = self.unopened.take(count as usize, optimism, &mut picked).or(self.edge);
@@ -241,7 +246,8 @@ impl<'a> Scan<'a> {
             shard.sample.extend(shard.frontier.rank(optimism).iter().step_by(stride));
         });
 
-        let wanted = wanted.saturating_sub(shards.iter().map(Shard::due).sum());
+        let due: usize = shards.iter().map(|shard| shard.due_codes).sum();
+        let wanted = wanted.saturating_sub(due / LANES);
         let mut sample = Vec::from_iter(shards.iter().map(|shard| &shard.sample[..])).concat();
         sample.resize(sample.len().next_multiple_of(LANES), f32::INFINITY);
         let worst = signs::threshold(Isa::best(), &sample, wanted.div_ceil(stride).max(1));
@@ -252,27 +258,21 @@ impl<'a> Scan<'a> {
     }
 
     fn due(&self) -> usize {
-        self.shards.iter().map(Shard::due).sum()
+        self.shards.iter().map(|shard| shard.due_codes).sum()
     }
 
     /// Collects what the shards have scanned.
     fn gather(&mut self, harvest: &mut Harvest) {
         for shard in &mut self.shards {
-            self.chosen += std::mem::take(&mut shard.chosen) * LANES;
+            self.chosen += std::mem::take(&mut shard.chosen);
             self.matched += shard.harvest.matched;
             harvest.take_from(&mut shard.harvest);
         }
     }
 
     /// Takes an exhaustive scan about `codes` further.
-    fn scan_in_order(
-        &mut self,
-        codes: usize,
-        limit: f32,
-        workers: &mut Workers,
-        harvest: &mut Harvest,
-    ) {
-        let Scan { ref scope, ref lanes, .. } = *self;
+    fn scan_in_order(&mut self, codes: usize, workers: &mut Workers, harvest: &mut Harvest) {
+        let Scan { ref scope, ref lanes, limit, .. } = *self;
         let share = codes as f32 / scope.part.rows as f32;
         let count = 1 + (share.min(1.0) * self.unopened.lanes() as f32) as usize;
         let next = Vec::from_iter(self.exhaustive.iter_mut().flatten().take(count));

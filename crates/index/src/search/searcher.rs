@@ -86,13 +86,13 @@ impl Searcher {
                 &mut workers,
             );
             reranked = harvest.candidates.len();
-            let limit = reranker.limit();
             for scan in &mut scans {
+                scan.set_limit(reranker.limit());
                 let budget = scan.committed_budget().unwrap_or_else(|| {
-                    let now = scan.progress(k, limit, &mut workers);
+                    let now = scan.progress(k, &mut workers);
                     budget(&scan.scope().part, &now, reranked)
                 });
-                is_going |= scan.advance(budget, limit, &mut workers, harvest);
+                is_going |= scan.advance(budget, &mut workers, harvest);
             }
         }
         let leaves: usize = scans.iter().map(Scan::leaves).sum();

@@ -19,7 +19,7 @@ pub(super) const BATCH_LEAVES: usize = 64;
 const LEAVES_AHEAD: usize = 4;
 
 /// How many lists' memory a shard keeps from one search to the next.
-const KEPT_LISTS: usize = 768;
+const KEPT_LISTS: usize = 384;
 
 /// A block of an opened list.
 #[derive(Clone, Copy, Debug)]
@@ -40,8 +40,11 @@ pub(super) struct Shard<'a> {
     first_lanes: Vec<u32>,
     /// The blocks that are scanned whatever their rank.
     due: Vec<BlockId>,
-    /// How many blocks the lists have in all, and how many of those have been chosen.
-    pub blocks: usize,
+    /// How many codes those have.
+    pub due_codes: usize,
+    /// How many codes the lists have in all, and how many of those have been chosen. A short block
+    /// counts for what it holds, so that a budget goes as far among many short deltas as among few.
+    pub codes: usize,
     pub chosen: usize,
     pub harvest: Harvest,
     /// Some of the blocks' ranks.
@@ -64,11 +67,6 @@ impl<'a> Shard<'a> {
         let lists = self.lists.into_iter().map_while(|_| None).collect();
         let Shard { frontier, first_lanes, due, harvest, sample, paging, .. } = self;
         Shard { lists, frontier, first_lanes, due, harvest, sample, paging, ..Shard::default() }
-    }
-
-    /// How many blocks are due.
-    pub fn due(&self) -> usize {
-        self.due.len()
     }
 
     /// Opens leaves. Blocks that have no centroid are due, and so are the primary copies of any
@@ -131,7 +129,8 @@ impl<'a> Shard<'a> {
         for block in 0..due {
             self.due.push(BlockId { list: self.lists.len() as u32, block });
         }
-        self.blocks += list.block_count() as usize;
+        self.due_codes += list.len().min(due as usize * LANES);
+        self.codes += list.len();
         self.first_lanes.push(first_lane as u32);
         self.lists.push(list);
     }
@@ -141,14 +140,17 @@ impl<'a> Shard<'a> {
     pub fn scan(&mut self, scope: &Scope<'_>, most_due: usize, lanes: &[u32], limit: f32) {
         let due = self.due.drain(..most_due.min(self.due.len()));
         let mut blocks = Vec::with_capacity(due.len() + lanes.len());
-        self.chosen += due.len() + lanes.len();
         let mut list = 0;
         let ranked = lanes.iter().map(|&lane| {
             list += self.first_lanes[list + 1..].iter().take_while(|&&first| first <= lane).count();
             BlockId { list: list as u32, block: lane - self.first_lanes[list] }
         });
-        due.chain(ranked)
-            .for_each(|id| blocks.extend(self.lists[id.list as usize].block(id.block)));
+        let block = |id: BlockId| self.lists[id.list as usize].block(id.block);
+        let codes = |blocks: &[Block<'_>]| blocks.iter().map(Block::len).sum::<usize>();
+        blocks.extend(due.filter_map(block));
+        self.due_codes -= codes(&blocks);
+        blocks.extend(ranked.filter_map(block));
+        self.chosen += codes(&blocks);
         // What this reads from the disk counts against the leaves that were opened.
         scope.part.watch(&mut self.paging, 0, |_| {
             if let Some(selection) = scope.selection {

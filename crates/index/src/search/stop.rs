@@ -13,6 +13,11 @@ const LEFT_TO_CHANCE: f32 = 0.15;
 /// rows at random, but one that leaves out the query's topic leaves only scattered hits.
 const DEPTH_POWER: f32 = 0.4;
 
+/// A search that has found a better hit in the last three quarters of its scan goes up to this many
+/// times as far before it stops early. Such searches miss about four times as much. Hits within the
+/// floor don't count, since every search has those.
+const LATE_HIT_BUDGET: f32 = 2.0;
+
 /// The thresholds that calibration chose for an index.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StopRule {
@@ -27,6 +32,8 @@ pub(crate) struct StopRule {
 pub(super) struct Progress {
     /// The codes scanned so far.
     pub scanned: f32,
+    /// How many had been scanned when a better hit was last found.
+    pub improved_at: f32,
     /// The hits wanted, over ten. A filter that passes one row in `n` multiplies it by `n`.
     pub depth: f32,
     /// This index's share of all the rows that the search covers, and so of the hits that it may lose.
@@ -46,6 +53,9 @@ impl StopRule {
         let ceiling = self.ceiling * now.depth.max(1.0).powf(DEPTH_POWER);
         // It stops short of the ceiling only if little that is left could hold a better hit.
         let early = (now.scanned * now.plausible / (self.tolerance * now.share)).sqrt();
+        // Hits that are still coming are likelier to go on coming than that weight says.
+        let since_hit = if now.improved_at > 1.5 * FLOOR { 4.0 * now.improved_at } else { 0.0 };
+        let early = since_hit.min(LATE_HIT_BUDGET * early).max(early);
         // It goes past the ceiling only if its hits are no nearer than chance brings rows.
         ceiling.min(early).max(now.budget_for_chance()).max(FLOOR)
     }
@@ -54,7 +64,13 @@ impl StopRule {
 /// No ceiling is lower, whatever calibration sees: real queries can be unlike all its trials.
 /// A small index has the fewest trials, and scanning all of it takes about a tenth of a millisecond.
 pub(super) fn least_ceiling(rows: usize) -> f32 {
-    (40.0 * (rows as f32).sqrt()).max(16_384.0)
+    (140.0 * (rows as f32).sqrt()).min(rows as f32 / 10.0).max(16_384.0)
+}
+
+/// No ceiling is higher. Trials ask for more only where their neighbours are little nearer than chance
+/// would bring them, and a search for such neighbours goes past any ceiling.
+pub(super) fn most_ceiling(rows: usize) -> f32 {
+    (rows / 6).max(rows.min(1 << 18)) as f32
 }
 
 impl Progress {

@@ -6,12 +6,16 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use cellsync_kernels::Team;
 use parking_lot::{Mutex, MutexGuard};
 
-/// A long search is cut into this many shares, however many threads there are. A tablet has four cores.
-pub(super) const SHARES: usize = 4;
+/// A tablet has four cores, and more would only wait for memory.
+const MOST_THREADS: usize = 4;
+
+/// A long search is cut into this many shares, however many threads there are. They divide evenly among
+/// four cores, and among the three that a sync leaves.
+pub(super) const SHARES: usize = 12;
 
 /// The searches' own threads, so that they never queue behind upkeep. They start with the first long one.
 static TEAM: LazyLock<Option<Mutex<Team>>> = LazyLock::new(|| {
-    let helpers = std::thread::available_parallelism().ok()?.get().min(SHARES) - 1;
+    let helpers = std::thread::available_parallelism().ok()?.get().min(MOST_THREADS) - 1;
     (helpers > 0).then(|| Mutex::new(Team::new("cellsync-search", helpers)))
 });
 

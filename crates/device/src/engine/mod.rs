@@ -23,6 +23,8 @@ use rayon::ThreadPool;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::core::Core;
+use crate::log::Original;
+use crate::view::record;
 use crate::{
     Bundle, Capture, Error, Exported, Found, Host, List, Options, Page, Record, Result, Search,
     Status, SyncOptions, Transport, Watcher,
@@ -107,14 +109,17 @@ impl Engine {
     pub fn get(&self, id: &str) -> Result<Option<Record>> {
         let view = self.core.context.view.load();
         for region in &self.core.regions.load().all {
-            if let Some(record) = view.region(&region.name).and_then(|region| region.get(id)) {
-                let number = region.state().table.capture(Key::of(id)).map(|slot| slot.number);
-                let original = number.map(|number| region.read_one(number)).transpose()?.flatten();
-                return Ok(Some(Record {
-                    vector: original.map(|original| original.vector),
-                    ..record
-                }));
-            }
+            let Some(shown) = view.region(&region.name) else { continue };
+            let Some(found) = shown.get(id) else { continue };
+            // Without its version's receipts, a shared capture may have been overwritten.
+            let slot = region.state().table.capture(Key::of(id)).copied();
+            let slot = slot.filter(|slot| slot.is_live() || shown.version.is_some());
+            let original = slot.map(|slot| region.read_one(slot.number)).transpose()?.flatten();
+            // Both come from the original, since the key may have been used again meanwhile.
+            return Ok(Some(original.map_or(found, |Original { payload, vector, .. }| Record {
+                vector: Some(vector),
+                ..record(&region.name, id.into(), payload)
+            })));
         }
         Ok(None)
     }

@@ -81,3 +81,19 @@ async fn a_failed_write_at_a_first_upload_lets_no_bundle_show_a_deleted_capture(
         assert!(tablet.engine.status().versions.is_empty(), "{fault:?} after {after} changes");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bundles_record_never_gets_the_vector_of_the_capture_that_it_overwrote() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    assert_eq!(tablet.engine.get("t/100").unwrap().unwrap().vector, Some(vector(100, site.dim)));
+    site.upsert("r", [("t/100".into(), 200)]).await;
+    let bundle = bundle(&site).await;
+
+    let tablet = tablet.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+    tablet.engine.seed(&bundle).await.unwrap();
+    let record = tablet.engine.get("t/100").unwrap().unwrap();
+    assert_eq!((record.payload.as_deref(), record.vector), (Some("200"), None));
+}

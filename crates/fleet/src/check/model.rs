@@ -154,6 +154,10 @@ impl<'a> Model<'a> {
         match self.reached(view, write, &self.rollbacks) {
             Known::No => Known::No,
             _ if self.replacement(view, write, writes).is_some() => Known::No,
+            // However late a patch was logged, it brings no record back.
+            _ if write.needs == Needs::Record && self.has_record(view, writes) == Known::No => {
+                Known::No
+            }
             Known::Yes if others().all(out_of_the_way) => Known::Yes,
             _ => Known::Maybe,
         }
@@ -161,9 +165,14 @@ impl<'a> Model<'a> {
 
     /// Whether a view has a record with this id. No patch has a say in that.
     pub fn exists(&self, view: View, id: &str) -> Known {
-        let mut writes =
-            self.writes.get(id).cloned().unwrap_or_else(|| Vec::from_iter(self.import_of(id)));
-        writes.retain(|write| write.needs != Needs::Record);
+        let import = self.import_of(id);
+        self.has_record(view, self.writes.get(id).map_or(import.as_slice(), Vec::as_slice))
+    }
+
+    /// The same, given the `writes` of the id.
+    fn has_record(&self, view: View, writes: &[Write]) -> Known {
+        let writes =
+            Vec::from_iter(writes.iter().filter(|write| write.needs != Needs::Record).cloned());
         let stored = writes.iter().filter(|write| write.record.is_some());
         stored.map(|write| self.holds(view, write, &writes)).max().unwrap_or(Known::No)
     }

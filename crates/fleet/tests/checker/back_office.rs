@@ -72,6 +72,23 @@ fn a_patch_changes_the_payload_of_a_record_that_exists() {
 }
 
 #[test]
+fn a_patch_with_a_lost_answer_cannot_outlast_its_record() {
+    let new = Record { payload: "1".into(), ..imported(3) };
+    holding().patch(&new, lost()).finds(A, 2, &new).is_honest();
+    holding().patch(&new, lost()).change(&[], &["3"], Ok(3)).finds(A, 2, &new).is_honest();
+    holding()
+        .patch(&new, lost())
+        .change(&[], &["3"], Ok(3))
+        .finds(A, 3, &new)
+        .breaks(WholeVersions);
+    holding()
+        .change(&[], &["3"], Ok(2))
+        .patch(&new, lost())
+        .read("3", Some(&new))
+        .breaks(DurableWrites);
+}
+
+#[test]
 fn a_rollback_undoes_the_back_offices_writes_from_its_own_version_on() {
     let (new, old) = (record("new", 100), imported(3));
     let undone = || {

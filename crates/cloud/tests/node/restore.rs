@@ -268,3 +268,39 @@ async fn a_lost_store_that_has_erased_some_of_its_deletes_is_refused() {
     restore(&restored, &lost, true).await.unwrap();
     assert_eq!(present(&restored, "a b c").await, "a c");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_a_collection_overtakes_says_what_it_could_not_carry_over() {
+    let mut faults = Vec::new();
+    for delay_ms in (5..3000).step_by(50) {
+        let lost = Cluster::new(Tuning { store_timeout: seconds(3600), ..Tuning::tiny() });
+        let node = lost.start_idle().await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        let version = node.upsert("north", &["a"]).await;
+        node.upsert("north", &["b"]).await;
+        node.region("north").await;
+        let backup = lost.backup();
+        node.ok("POST /v1/regions/north/rollback", json!({"version": version})).await;
+        tablet.capture(&node, 1).await;
+        node.ok(CHANGE, json!({"delete": ["a", "t/1"]})).await;
+
+        let paused = backup.start_idle().await;
+        *paused.link.read_delay.lock() = Duration::from_millis(10);
+        let (carried, ()) = tokio::join!(restore(&paused, &lost, true), async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            paused.link.cut.send_replace(true);
+            let other = backup.start().await;
+            wait(5).await;
+            other.upsert("north", &["c"]).await;
+            wait(600).await;
+            paused.link.cut.send_replace(false);
+        });
+        match carried {
+            Ok(carried) => faults.extend(carried.faults),
+            Err(error) => assert!(matches!(error, Error::Unavailable(_)), "{delay_ms}: {error}"),
+        }
+    }
+    for what in ["the rollbacks of north", "the uploads to north"] {
+        assert!(faults.iter().any(|fault| fault.starts_with(what)), "{what}: {faults:?}");
+    }
+}

@@ -141,6 +141,10 @@ fn control_events(slot: &Slot<Entry>) -> Vec<Event> {
 
 fn entry(Event { unix_ms, key, action, region, subject }: Event, control: &Control) -> AuditEntry {
     let key_id = (key != KeyId::default()).then(|| key.to_string());
+    let is_about_key = matches!(action, Action::CreateKey | Action::RevokeKey);
+    let named =
+        subject.as_ref().filter(|_| is_about_key).and_then(|id| control.key_name(id.parse().ok()?));
+    let subject = named.cloned().or(subject);
     AuditEntry {
         time: DateTime::from_timestamp_millis(unix_ms as i64).unwrap_or_default(),
         key: control.key_name(key).cloned().or(key_id.clone()),

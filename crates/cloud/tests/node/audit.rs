@@ -56,7 +56,10 @@ async fn every_kind_of_write_is_listed_in_order_with_its_key_and_no_secret() {
         secrets.extend(answer["tokens"][0].as_str().map(String::from));
     }
     let listed = entries(&one, 3).await;
-    assert_eq!((&listed[0]["action"], &listed[0]["subject"]), (&json!("create_key"), &made["id"]));
+    assert_eq!(
+        (&listed[0]["action"], &listed[0]["subject"]),
+        (&json!("create_key"), &json!("Zoë <ops>"))
+    );
     let found =
         listed[1..].iter().map(|e| json!([e["key"], e["key_id"], e["action"], e["region"]]));
     let wanted =

@@ -135,6 +135,12 @@ paths:
       security: [{key: [read_only]}]
       parameters:
         - {name: after, in: query, schema: {type: string}, description: An earlier page's `next`.}
+        - name: skip
+          in: query
+          schema: {type: integer, minimum: 0, default: 0}
+          description: |
+            Captures to pass over first, so that several readers can share a long feed. Give them all
+            the same `after`. If there are fewer, the page is empty and `next` is the feed's end.
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - name: encoding
           in: query
@@ -810,4 +816,4 @@ components:
           enum: [change, import, promote, ack, rollback, set_region, delete_region, set_collection, enroll,
                  reassign, revoke, wipe, create_key, revoke_key, retrain, restore, set_device]
         region: {type: [string, "null"], description: "The region written to, or the device's first."}
-        subject: {type: [string, "null"], description: "The device's name, or the id of the key made or revoked."}
+        subject: {type: [string, "null"], description: "The device's name, or the name of the key made or revoked, or its id if it has no name."}

@@ -27,6 +27,9 @@ const OTHER_BYTES: usize = 5 << 10;
 #[derive(Deserialize)]
 pub(super) struct Page {
     after: Option<String>,
+    /// Captures to pass over first, so that several readers can share a long feed.
+    #[serde(default)]
+    skip: u64,
     limit: Option<usize>,
     #[serde(default)]
     encoding: Encoding,
@@ -47,7 +50,7 @@ pub(super) async fn captures(
     RegionName(region): RegionName,
     page: Result<Query<Page>, QueryRejection>,
 ) -> Answer<Response> {
-    let Query(Page { after, limit, encoding }) = page?;
+    let Query(Page { after, skip, limit, encoding }) = page?;
     let mut limit = page_size(limit)?;
     let after: Option<Cursor> =
         after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
@@ -60,7 +63,15 @@ pub(super) async fn captures(
                 limit =
                     limit.min(SMALL_BYTES / (collection.dim * VALUE_BYTES + OTHER_BYTES)).max(1);
             }
-            cloud.served(access.control(), &region)?.replay.feed_entries(after, limit).await?
+            let replay = &cloud.served(access.control(), &region)?.replay;
+            if skip == 0 {
+                replay.feed_entries(after, limit).await?
+            } else {
+                match replay.skip(after, skip).await? {
+                    (cursor, true) => replay.feed_entries(Some(cursor), limit).await?,
+                    (end, false) => (Vec::new(), end),
+                }
+            }
         }
         None => (Vec::new(), after.unwrap_or_default()),
     };

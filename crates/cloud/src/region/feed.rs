@@ -96,6 +96,16 @@ impl Replay {
         }
     }
 
+    /// The cursor `count` captures further on, or else at the end, and whether there were that many.
+    pub async fn skip(&self, after: Option<Cursor>, count: u64) -> Result<(Cursor, bool)> {
+        let head = self.region.head().await?;
+        let (cursor, slots) = self.resume(&head, after).await?;
+        let Some(first) = slots.first() else { return Ok((cursor, false)) };
+        let passed = head.state.captures.min(cursor.passed.saturating_add(count));
+        let slot = self.slot(self.seek(passed, first.number..head.slot).await?).await?;
+        Ok((Cursor::new(passed, slot.number, slot.digest), passed - cursor.passed == count))
+    }
+
     async fn page(&self, after: Option<Cursor>, limit: usize) -> Result<(Vec<FeedEntry>, Cursor)> {
         let head = self.region.head().await?;
         let (mut cursor, mut slots) = self.resume(&head, after).await?;

@@ -39,6 +39,12 @@ async fn pages_of_any_size_give_every_add_once_and_bit_for_bit() {
             node.ok("POST /v1/regions/north/changes", json!({})).await;
         }
     }
+    for skip in (1..keys.len() + 2).chain([usize::MAX]) {
+        let skipped = node.get(&format!("/v1/regions/north/captures?skip={skip}&limit=2")).await;
+        let rest = page(&node, &skipped["next"], 1000).await.1;
+        let expected = Vec::from_iter(keys.iter().skip(skip).map(|key| format!("t/{key}")));
+        assert_eq!([ids(&skipped["captures"]), ids(&rest["captures"])].concat(), expected);
+    }
     for limit in [1, 2, 7, 10, 1000] {
         let (mut after, mut all) = (Value::Null, Vec::new());
         loop {

@@ -26,7 +26,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::flags::Deployment;
 use crate::history::Time;
 pub use client::{Client, Cursor};
-pub use cloud::{Cloud, Node};
+pub use cloud::{Cloud, Node, in_order_for};
 pub use confinement::{Confinement, Footprint, MemoryCap, allowed_cores, disk_bytes};
 pub use endpoint::Endpoint;
 pub use metrics::Metrics;

@@ -2,6 +2,7 @@
 //! stream, so whoever reads a feed can check it without having seen it sent.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use xxhash_rust::xxh3::xxh3_64;
@@ -9,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Layout;
 use crate::check::{Promise, Verdicts};
 use crate::data::Vectors;
-use crate::harness::Client;
+use crate::harness::{Client, Cloud, for_each, in_order_for};
 use crate::history::{Call, Party, Record, Stored, fingerprint};
 use crate::traffic::capture;
 
@@ -17,6 +18,12 @@ use crate::traffic::capture;
 const POOL_ROWS: u64 = 4096;
 /// The low bits of a capture's row are its place in the stream, and the others its client.
 pub const PLACE_BITS: u32 = 24;
+/// A feed gets a reader for each so many captures, up to a most.
+const CAPTURES_PER_READER: usize = 400_000;
+const MOST_READERS: usize = 16;
+/// The captures that each of several readers takes at a time.
+const STRETCH: usize = 50_000;
+const PAGE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Vectors that are all different, and a hundred times cheaper to make than generated ones: each is
 /// one of a pool, moved towards another.
@@ -67,17 +74,31 @@ impl<'a> FeedCheck<'a> {
         FeedCheck { layout, captures, clients, verdicts: Verdicts::default() }
     }
 
-    /// Reads the whole feed. The real tablets' captures go into the region's history.
-    pub fn read(mut self, office: &Client) -> Result<Verdicts> {
-        let (recorder, mut after, mut others) = (&office.recorder, None, Vec::new());
+    /// Reads the whole feed, a long one from several nodes at once. The real tablets' captures go
+    /// into the region's history.
+    pub fn read(mut self, cloud: &Cloud, office: &Client) -> Result<Verdicts> {
+        let (recorder, mut others) = (&office.recorder, Vec::new());
         let began = recorder.clock.now();
-        loop {
-            let page = office.with_retries(|| office.feed_page(&mut after));
-            let page =
-                page.with_context(|| format!("can't read the feed of {}", recorder.region))?;
-            if page.is_empty() {
-                break;
+        let expected = self.clients.len() * self.layout.captures as usize;
+        let reader = |n| {
+            let nodes = in_order_for(&format!("{}/{n}", recorder.region), &cloud.endpoints);
+            cloud.client(recorder, &nodes, PAGE_TIMEOUT)
+        };
+        let readers = Vec::from_iter(
+            (0..(expected / CAPTURES_PER_READER).clamp(1, MOST_READERS)).map(reader),
+        );
+        let (mut after, mut is_over) = (None, false);
+        // The stretches all lie among the captures that must be there. One cursor reads the rest.
+        let stretches = if readers.len() > 1 { expected / STRETCH } else { 0 };
+        for round in Vec::from_iter(0..stretches).chunks(readers.len()) {
+            let read = |at: usize, stretch: &usize| read_stretch(&readers[at], stretch * STRETCH);
+            for stretch in for_each(round, readers.len(), read)? {
+                others.extend(stretch.into_iter().filter(|stored| !self.take(stored)));
             }
+        }
+        while !is_over {
+            let page = next_page(&readers[0], stretches * STRETCH, &mut after)?;
+            is_over = page.is_empty();
             others.extend(page.into_iter().filter(|stored| !self.take(stored)));
         }
         let (ended, length) = (recorder.clock.now(), others.len());
@@ -110,6 +131,24 @@ impl<'a> FeedCheck<'a> {
         }
         self.verdicts
     }
+}
+
+/// The [`STRETCH`] captures after `skip` others, or as many as there are.
+fn read_stretch(reader: &Client, skip: usize) -> Result<Vec<Stored>> {
+    let (mut stretch, mut after) = (Vec::new(), None);
+    while stretch.len() < STRETCH {
+        let page = next_page(reader, skip, &mut after)?;
+        if page.is_empty() {
+            break;
+        }
+        stretch.extend(page.into_iter().take(STRETCH - stretch.len()));
+    }
+    Ok(stretch)
+}
+
+fn next_page(reader: &Client, skip: usize, after: &mut Option<String>) -> Result<Vec<Stored>> {
+    let page = reader.with_retries(|| reader.feed_page_from(skip, after));
+    page.with_context(|| format!("can't read the feed of {}", reader.recorder.region))
 }
 
 #[cfg(test)]

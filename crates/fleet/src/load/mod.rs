@@ -173,7 +173,7 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
 
     shift.read_back(|office| {
         let check = FeedCheck::new(&shared.layout, &shared.captures, &office.recorder.region);
-        let verdicts = check.read(office)?;
+        let verdicts = check.read(cloud, office)?;
         shared.results.lock().verdicts.merge(verdicts);
         Ok(())
     })?;

@@ -26,7 +26,7 @@ pub(super) fn table(serve: &Serve) -> Table {
         ("/v1/regions/{region}/promote", serve.long(serve.once(post(feed::promote)))),
         ("/v1/regions/{region}/captures/ack", serve.here(ADMIN, post(feed::acknowledge))),
         ("/v1/regions/{region}/changes", serve.once(post(regions::change))),
-        ("/v1/regions/{region}/captures?after&limit&encoding", serve.large("feed", captures)),
+        ("/v1/regions/{region}/captures?after&skip&limit&encoding", serve.large("feed", captures)),
         ("/v1/regions/{region}/records/{*id}", serve.at_writer(READ, get(regions::record))),
         ("/v1/regions/{region}/search", serve.large("search", search)),
         ("/v1/devices", serve.here(ADMIN, post(devices::enroll))),

@@ -99,13 +99,21 @@ impl Client {
 
     /// The page that follows the cursor `after`, which it moves on. It is not recorded.
     pub fn feed_page(&self, after: &mut Option<String>) -> Answer<Vec<Stored>> {
+        self.feed_page_from(0, after)
+    }
+
+    /// The same, but the first page of all begins after `skip` captures.
+    pub fn feed_page_from(&self, skip: usize, after: &mut Option<String>) -> Answer<Vec<Stored>> {
         #[derive(Deserialize)]
         struct Page {
             captures: Vec<Incoming<String>>,
             next: Value,
         }
-        let from =
-            after.as_ref().map_or(String::new(), |after| format!("&after={}", escape(after)));
+        let from = match after {
+            Some(after) => format!("&after={}", escape(after)),
+            None if skip > 0 => format!("&skip={skip}"),
+            None => String::new(),
+        };
         let path = self.region_path(&format!("/captures?limit={FEED_PAGE}&encoding=base64{from}"));
         let page: Page = self.ask(Method::GET, &path, &[])?;
         let captures = page.captures.into_iter().map(|capture| {

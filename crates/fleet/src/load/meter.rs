@@ -104,6 +104,10 @@ impl Observer for Meter {
         *left = Some(left.map_or(moment, |earlier| earlier.min(moment)));
     }
 
+    fn connected(&self) {
+        self.shared.results.lock().connect(self.shared.elapsed());
+    }
+
     fn failed(&self, status: Option<StatusCode>) {
         let is_refusal = matches!(status.map(|status| status.as_u16()), Some(429 | 503));
         self.shared.results.lock().fail(self.shared.elapsed(), is_refusal);

@@ -97,6 +97,7 @@ pub struct Confirmation {
 pub struct Tally {
     pub captures: u64,
     pub bytes: u64,
+    pub connections: u64,
     pub refused: u64,
     pub failed: u64,
     pub drained: u64,
@@ -109,6 +110,7 @@ impl Tally {
         Tally {
             captures: self.captures + other.captures,
             bytes: self.bytes + other.bytes,
+            connections: self.connections + other.connections,
             refused: self.refused + other.refused,
             failed: self.failed + other.failed,
             drained: self.drained + other.drained,
@@ -141,6 +143,10 @@ impl Results {
         let tally =
             Tally { captures, bytes, drained: is_last.into(), longest_stall, ..Tally::default() };
         self.count(at.as_secs(), &tally);
+    }
+
+    pub(super) fn connect(&mut self, at: Duration) {
+        self.count(at.as_secs(), &Tally { connections: 1, ..Tally::default() });
     }
 
     pub(super) fn fail(&mut self, at: Duration, is_refusal: bool) {

@@ -36,6 +36,9 @@ pub trait Observer: Send + Sync {
     /// The last byte of an upload of captures left at this moment.
     fn upload_left(&self, moment: Instant);
 
+    /// The client has opened a connection.
+    fn connected(&self);
+
     /// A request had an error status, or else no answer though the link was good.
     fn failed(&self, status: Option<http::StatusCode>);
 }
@@ -95,6 +98,7 @@ impl RadioTransport {
     async fn connect(&self, endpoint: usize, uri: &Uri) -> io::Result<Connection> {
         let destination = &self.destinations.endpoints[endpoint];
         let socket = self.radio.connect(destination.address).await?;
+        self.observer.connected();
         let sent = socket.sent.clone();
         let sender = if destination.has_tls() {
             let host = ServerName::try_from(uri.host().unwrap_or_default().to_owned());

@@ -33,6 +33,7 @@ pub enum Kind {
     RecordLists = 13,
     BundleHead = 14,
     WipeOrder = 15,
+    Deferred = 16,
 }
 
 /// Something that travels in an envelope.

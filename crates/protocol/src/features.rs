@@ -19,12 +19,14 @@ pub struct Features {
     pub cache: bool,
     /// A reply may name a node for uploads: see [`UPLOAD_TO_HEADER`](crate::routes::UPLOAD_TO_HEADER).
     pub spread: bool,
+    /// A slow reply to an upload may be [`Deferred`](crate::Deferred).
+    pub defer: bool,
 }
 
 impl Features {
     /// All that this build understands.
     pub const ALL: Features =
-        Features { hold: true, wipe: true, patch: true, cache: true, spread: true };
+        Features { hold: true, wipe: true, patch: true, cache: true, spread: true, defer: true };
 
     /// Reads a header's value: names with commas between them.
     pub fn parse(header: &[u8]) -> Features {
@@ -35,13 +37,14 @@ impl Features {
         features
     }
 
-    fn by_name(&mut self) -> [(&'static str, &mut bool); 5] {
+    fn by_name(&mut self) -> [(&'static str, &mut bool); 6] {
         [
             ("hold", &mut self.hold),
             ("wipe", &mut self.wipe),
             ("patch", &mut self.patch),
             ("cache", &mut self.cache),
             ("spread", &mut self.spread),
+            ("defer", &mut self.defer),
         ]
     }
 }

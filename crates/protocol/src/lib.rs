@@ -6,6 +6,7 @@
 //! of its own writes that version covers. Every message travels in a checksummed [envelope](seal).
 
 mod collection;
+mod deferred;
 mod envelope;
 mod features;
 mod fetch;
@@ -23,6 +24,7 @@ pub use collection::{
     Collection, Dtype, MAX_NAME_BYTES, RecordError, capture_id, check_id, check_name,
     check_payload, split_capture_id,
 };
+pub use deferred::Deferred;
 pub use envelope::{
     FORMAT, HEADER_BYTES, Kind, Message, WireError, open, seal, sealed_len, unseal,
 };

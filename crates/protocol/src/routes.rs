@@ -38,13 +38,22 @@ pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(50);
 /// the settings have changed since, the poll is answered at once.
 pub const SETTINGS_HEADER: &str = "cellsync-settings";
 
+/// A header of a [`poll`]: the version that the device is catching up to. No step by packs goes past
+/// it, so a region that keeps growing doesn't put off what the device set out to get.
+pub const GOAL_HEADER: &str = "cellsync-goal";
+
 /// A header of a reply: the URL of the node that the device should send its uploads to.
 pub const UPLOAD_TO_HEADER: &str = "cellsync-upload-to";
+
+/// A header of the reply to an [`upload`]: the milliseconds that the cloud took after its last byte.
+/// It lets a device tell the cloud's delay from its own link's.
+pub const LOGGING_HEADER: &str = "cellsync-logging-ms";
 
 /// A header of a request for [`records`]: which they are, as [`crate::Resource::to_header`].
 pub const RESOURCE_HEADER: &str = "cellsync-resource";
 
-/// A header of a [`poll`]: 16 hexadecimal digits that a device draws at random each time it opens.
+/// A header of a [`poll`]: `FOLDER.OPEN`, in hexadecimal. The first part is drawn once for the
+/// device's folder, and the second each time it opens.
 /// If an earlier value comes back after a later one, two devices are using one token.
 pub const SESSION_HEADER: &str = "cellsync-session";
 

@@ -180,6 +180,8 @@ impl<T: Tablet> Syncer<T> {
         let is_in_step = match decision {
             Decision::Step(step) => {
                 region.note_head(head);
+                let goal = self.goal(&**region).map_or(head, |goal| goal.min(head));
+                self.goals.lock().insert(region.name().clone(), goal);
                 let reaches_head = step.target.version >= head;
                 self.take_step(turn, region, step, None).await? && reaches_head
             }
@@ -238,6 +240,12 @@ impl<T: Tablet> Syncer<T> {
         Ok(cursor.poll(self.host.random(), health))
     }
 
+    /// The version that a region is catching up to, unless it has reached that.
+    fn goal(&self, region: &T::Region) -> Option<u64> {
+        let goal = self.goals.lock().get(region.name()).copied();
+        goal.filter(|&goal| Some(goal) > region.version())
+    }
+
     async fn poll(
         &self,
         region: &T::Region,
@@ -245,8 +253,9 @@ impl<T: Tablet> Syncer<T> {
         hold: Option<(Duration, String)>,
     ) -> Attempt<Answer> {
         let (hold, settings) = hold.unzip();
+        let goal = self.goal(region).map(|goal| (routes::GOAL_HEADER, goal.to_string()));
         let request = Request {
-            header: settings.map(|tag| (routes::SETTINGS_HEADER, tag)),
+            header: settings.map(|tag| (routes::SETTINGS_HEADER, tag)).or(goal),
             ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll))
         };
         let answer = self.link.ask(request, |bytes| Answer::read(bytes, poll.nonce)).await;

@@ -5,16 +5,16 @@
 
 use std::time::Duration;
 
-use cellsync_protocol::MAX_UPLOAD_BYTES;
+use cellsync_protocol::{Deferred, MAX_UPLOAD_BYTES};
 use tokio::time::Instant;
 
-/// How long a request should take to send. Only its reply shows that the node is still there, so
-/// this is half of the time for which a lost node may stall a device.
-const REQUEST_TIME: Duration = Duration::from_millis(2250);
+/// How long a request should take to send, before the frame that runs over. Only its reply shows
+/// that the node is still there, so this is half of the time for which a lost node stalls a device.
+const REQUEST_TIME: Duration = Duration::from_secs(2);
 /// What a confirmation is taken to need beyond a round trip and the cloud's own reported time.
 const LATENCY_MARGIN: Duration = Duration::from_millis(300);
 /// With two requests in flight, the link idles once a confirmation takes longer than a request.
-const MAX_LATENCY: Duration = REQUEST_TIME;
+const MAX_LATENCY: Duration = Duration::from_millis(2250);
 /// The most that a punctual request is late.
 const LEEWAY: Duration = Duration::from_millis(1500);
 /// How many punctual requests it takes to trust followers again after one was sent in vain.
@@ -26,7 +26,9 @@ const LEAST_SPEED: f64 = 250.0;
 const MAX_SPEEDUP: f64 = 8.0;
 /// How much of an estimate one sample replaces. A follower's speed varies with the overlap, and seems
 /// high if the reply ahead of it was late.
-const SAMPLE_WEIGHT: f64 = 0.25;
+const SAMPLE_WEIGHT: f64 = 0.125;
+/// A request for the marks mostly follows a cut, so it waits for the handshakes of TCP and TLS too.
+const ROUND_TRIPS_TO_ASK: u32 = 3;
 /// Leaves room under [`MAX_UPLOAD_BYTES`] for the last frame, which may run over.
 const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
 
@@ -70,10 +72,10 @@ impl Pace {
         Duration::from_secs_f64(bytes as f64 / self.speed)
     }
 
-    /// When the reply to a request of `bytes` is due, counted from its start.
-    pub fn reply_time(&self, bytes: usize, is_follower: bool) -> Duration {
-        // A follower shares the link at first, and its reply can't come before the one ahead.
-        let wait = if is_follower { self.latency() } else { self.logging_time.unwrap_or_default() };
+    /// When the reply to a request of `bytes` should begin, counted from its start. A cloud that
+    /// `defers` begins it without waiting for the store.
+    pub fn reply_time(&self, bytes: usize, defers: bool) -> Duration {
+        let wait = if defers { self.round_trip + Deferred::INTERVAL } else { self.latency() };
         self.expected(bytes) + wait
     }
 
@@ -101,7 +103,7 @@ impl Pace {
 
     /// Learns from a request with no frames.
     pub fn asked(&mut self, took: Duration) {
-        self.round_trip = took.min(LEEWAY);
+        self.round_trip = took.min(LEEWAY) / ROUND_TRIPS_TO_ASK;
     }
 
     /// Learns from a request that was answered.
@@ -112,8 +114,7 @@ impl Pace {
         let (sample, mean) = (logging_time.min(2 * MAX_LATENCY), self.logging_time);
         let mean = mean.unwrap_or(sample).mul_f64(1.0 - SAMPLE_WEIGHT);
         self.logging_time = Some(mean + sample.mul_f64(SAMPLE_WEIGHT));
-        // The round trip may have been measured with a handshake, so only half of it is counted.
-        let sending = took - (logging_time + self.round_trip / 2).min(took * 3 / 4);
+        let sending = took - (logging_time + self.round_trip).min(took * 3 / 4);
         let least_speed = bytes as f64 / sending.as_secs_f64().max(1e-3);
 
         let (expected, followed) = (self.expected(bytes), after_ahead.is_some());

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellsync_protocol::{WireError, routes};
-use futures::StreamExt;
+use cellsync_protocol::{Deferred, WireError, open, routes};
+use futures::{StreamExt, stream};
 use http::response::Parts;
 use http::{Response, StatusCode, header};
 use tokio::time::{Instant, timeout_at};
@@ -15,12 +15,32 @@ use crate::failure::{Attempt, Failure};
 /// A reply has stalled unless this much of it arrives in each stall timeout.
 const LEAST_PROGRESS_BYTES: usize = 256;
 /// The longest reply that isn't a download.
-pub const MAX_MESSAGE_BYTES: usize = 64 << 10;
+const MAX_MESSAGE_BYTES: usize = 64 << 10;
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
 
-const LOGGING_HEADER: &str = "cellsync-logging-ms";
-
 pub const STALE: WireError = WireError::Malformed("it doesn't answer this request");
+
+/// The bytes of one short message, which zeros may come before.
+#[derive(Default)]
+pub struct MessageBytes(Vec<u8>);
+
+impl MessageBytes {
+    pub fn push(&mut self, chunk: &[u8]) -> Attempt<()> {
+        self.0.extend_from_slice(chunk);
+        if self.0.len() > MAX_MESSAGE_BYTES {
+            return Err(WireError::Malformed("it is too long").into());
+        }
+        Ok(())
+    }
+
+    pub fn whole(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn after_zeros(&self) -> &[u8] {
+        &self.0[self.0.iter().take_while(|&&byte| byte == 0).count()..]
+    }
+}
 
 /// A reply whose body fails if it stops or only trickles.
 pub struct Reply {
@@ -40,13 +60,28 @@ impl Reply {
         Reply { head, body, patience, held_until, deadline: Instant::now() + patience, progress: 0 }
     }
 
+    /// The reply that a [`Deferred`] one stands for.
+    pub fn from_deferred(message: &[u8], patience: Duration) -> Attempt<Reply> {
+        let Deferred { status, headers, body } = open(message)?;
+        let head = Response::builder().status(status);
+        let head = headers.into_iter().fold(head, |head, (name, value)| head.header(name, value));
+        let reply = head.body(stream::iter([Ok(body.into())]).boxed());
+        let reply = reply.map_err(|_| WireError::Malformed("it is no HTTP reply"))?;
+        Ok(Reply::new(reply, patience, None))
+    }
+
+    /// Lets its body take as long as it likes. The caller then keeps watch.
+    pub fn into_body(self) -> Body {
+        self.body
+    }
+
     pub fn header(&self, name: impl header::AsHeaderName) -> Option<&str> {
         self.head.headers.get(name)?.to_str().ok()
     }
 
     /// How long the cloud says that it took over an upload, after its last byte.
     pub fn logging_time(&self) -> Duration {
-        let millis = self.header(LOGGING_HEADER).and_then(|text| text.parse().ok());
+        let millis = self.header(routes::LOGGING_HEADER).and_then(|text| text.parse().ok());
         Duration::from_millis(millis.unwrap_or(0))
     }
 

@@ -88,6 +88,8 @@ pub struct Syncer<T: Tablet> {
     pub(crate) downloads: Arc<tokio::sync::Mutex<Lane<Downloads<T::Region>>>>,
     /// The regions whose confirmed writes the cloud may have lost.
     pub(crate) doubted: Mutex<BTreeSet<Arc<str>>>,
+    /// By region, the head that the cloud had when the device last began to catch up.
+    pub(crate) goals: Mutex<BTreeMap<Arc<str>, u64>>,
     pub(crate) hold_length: Mutex<HoldLength>,
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,
@@ -119,12 +121,13 @@ impl<T: Tablet> Syncer<T> {
         token: &Token,
         settings: &Settings,
     ) -> Result<Syncer<T>, Error> {
-        let urls = settings.checked_urls()?;
+        let mut urls = settings.checked_urls()?;
         if urls.is_empty() {
             return Err(Error::Invalid("a sync needs a cloud's URL".into()));
         }
-        // Devices start at different URLs, which spreads their load.
-        let urls = Urls::new(urls, u16::from_le_bytes(host.random()).into());
+        // Each device has an order of its own, so that a lost node's devices spread over all the rest.
+        urls.sort_by_cached_key(|_| host.random::<4>());
+        let urls = Urls::new(urls);
         let session = [settings.folder_id, host.random()].map(hex::encode).join(".");
         let link = Link::new(transport, urls, token, session, settings.stall_timeout);
         let syncer = Syncer {
@@ -135,6 +138,7 @@ impl<T: Tablet> Syncer<T> {
             uploads: Default::default(),
             downloads: Default::default(),
             doubted: Mutex::default(),
+            goals: Mutex::default(),
             hold_length: Mutex::default(),
             changed: Notify::new(),
             troubles: Mutex::default(),

@@ -200,7 +200,8 @@ impl<T: Tablet> Syncer<T> {
         let mut batch = self.offload(region, move |_, region| region.next_batch(plan)).await?;
         let body = batch.take_body();
         let (bytes, streams, link) = (body.len(), batch.streams().len(), self.link.clone());
-        let purpose = Purpose::Upload { sending_time: pace.reply_time(bytes, after.is_some()) };
+        let purpose =
+            Purpose::Upload { sending_time: pace.reply_time(bytes, link.features().defer) };
         let request = Request::post(purpose, routes::upload(region.name()), body);
         let read = move |bytes: &[u8]| {
             let is_fresh =

@@ -8,6 +8,7 @@
 //! clocks are compared: a node is dead once it has shown no sign of life over several of this node's
 //! own successful beats.
 
+mod crowds;
 mod forward;
 mod heartbeat;
 mod upgrade;
@@ -29,6 +30,7 @@ use crate::context::Context;
 use crate::log::Coalesced;
 use crate::store::{Format, Store, stored};
 use crate::{Error, Result};
+pub(crate) use crowds::Crowds;
 pub use forward::Peers;
 pub(crate) use forward::{Forwarded, PEER_KEY};
 pub(crate) use heartbeat::PING_PATH;

@@ -48,6 +48,9 @@ pub struct Tuning {
     pub upload_object_bytes: usize,
     /// The least time between a node's objects of uploads that aren't full.
     pub upload_object_delay: Duration,
+    /// A region with more devices has its downloads spread over all nodes. The others' go to their
+    /// writers, so that each pack is read and cached once.
+    pub crowded_region_devices: usize,
     /// The bytes of writes that a node holds in memory before it refuses more.
     pub write_buffer_bytes: usize,
     /// The same for devices' downloads.
@@ -79,6 +82,7 @@ impl Default for Tuning {
             shared_upload_bytes: 16 << 10,
             upload_object_bytes: 4 << 20,
             upload_object_delay: Duration::from_millis(100),
+            crowded_region_devices: 500,
             write_buffer_bytes: 2 << 30,
             download_buffer_bytes: 512 << 20,
             publish: PublishTuning::default(),
@@ -102,6 +106,7 @@ impl Tuning {
             upload_chunk_bytes: 1 << 10,
             shared_upload_bytes: 200,
             upload_object_bytes: 2 << 10,
+            crowded_region_devices: 2,
             publish: PublishTuning::tiny(),
             ..Tuning::default()
         }

@@ -19,6 +19,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::auth::{Access, Need};
+use super::defer::UNBUFFERED;
 use super::relay::MAX_SYNC_BYTES;
 use super::sync::{Freshness, answer, features, reply};
 use super::{Answer, RegionName, Shared};
@@ -108,6 +109,5 @@ pub(super) async fn keep_alive(State(cloud): Shared, request: Request, next: Nex
         },
     );
     let body = stream::iter([zero()]).chain(rest).map(Ok::<_, Infallible>);
-    // Without this header, nginx would keep the zeros to itself.
-    ([("x-accel-buffering", "no")], reply(Body::from_stream(body))).into_response()
+    ([UNBUFFERED], reply(Body::from_stream(body))).into_response()
 }

@@ -10,10 +10,11 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
-use cellsync_protocol::{Digest, routes};
-use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, read_body};
+use cellsync_protocol::{Digest, Token, routes};
+use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, bearer, read_body};
 
 use super::auth::{Access, Need, promptly};
+use super::sync::features;
 use super::{Answer, RegionName, Shared, refuse};
 use crate::admission::Reservation;
 use crate::api::{Action, IDEMPOTENCY_KEY, Role};
@@ -68,15 +69,22 @@ pub(super) async fn relay(
 }
 
 /// Tells a device which node writes its region. Relayed bytes cross the nodes' links twice as often.
+///
+/// A crowded region's devices are each sent to the node that takes their uploads instead.
 pub(super) async fn name_writer(
     State(cloud): Shared,
     RegionName(region): RegionName,
     request: Request,
     next: Next,
 ) -> Response {
+    let is_crowded = features(request.headers()).spread
+        && cloud.control.seen().is_some_and(|tip| cloud.crowds.has(&tip.state, &region));
+    let token = bearer(request.headers()).ok().filter(|_| is_crowded);
+    let ranked_by =
+        token.and_then(|token| token.parse::<Token>().ok()).map_or(region, |token| token.device);
     let mut response = next.run(request).await;
     if response.status() != StatusCode::UNAUTHORIZED
-        && let Ok(url) = cloud.cluster.writer_url(&region).try_into()
+        && let Ok(url) = cloud.cluster.writer_url(&ranked_by).try_into()
     {
         response.headers_mut().insert(routes::WRITER_HEADER, url);
     }

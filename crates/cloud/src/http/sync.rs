@@ -105,7 +105,11 @@ pub(super) async fn answer(
         {
             published?;
         }
-        answer.next = served.publication.next(name, &poll, features(headers), answer.head).await?;
+        let goal =
+            headers.get(routes::GOAL_HEADER).and_then(|goal| goal.to_str().ok()?.parse().ok());
+        let next =
+            served.publication.next_towards(name, &poll, features(headers), answer.head, goal);
+        answer.next = next.await?;
         let report = Report {
             unix_ms: cloud.context.host.clock.unix_ms(),
             holds: poll.holds.map(|held| held.version),

@@ -9,6 +9,7 @@ mod referral;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
@@ -22,6 +23,7 @@ use futures::TryFutureExt;
 use tokio::time::Instant;
 
 use super::auth::{Access, Need};
+use super::defer::BodyEnd;
 use super::relay::{admit, forward, relayed, unknown_outcome};
 use super::sync::{features, reply};
 use super::{Answer, RegionName, Shared, refuse};
@@ -33,8 +35,6 @@ use envelopes::Envelopes;
 use referral::Referral;
 pub(super) use referral::log_reference;
 
-/// Lets a device tell the cloud's delay from its own link's.
-const LOGGING_MS_HEADER: &str = "cellsync-logging-ms";
 /// The most uploads that one device may have open on a node. A cut one lingers for a while.
 const MAX_OPEN: usize = 8;
 /// Checking a chunk of this size takes less than handing it to another thread.
@@ -45,6 +45,7 @@ const OVERLOADED: Duration = Duration::from_secs(6);
 pub(super) async fn upload(
     State(cloud): Shared,
     RegionName(region): RegionName,
+    Extension(body_end): Extension<BodyEnd>,
     request: Request,
 ) -> Answer<Response> {
     // Uploads that were let in with nothing would all want their memory a few seconds later.
@@ -61,14 +62,14 @@ pub(super) async fn upload(
     };
     let (parts, body) = request.into_parts();
     let spreads = features(&parts.headers).spread;
-    let receiver = Receiver { cloud: cloud.clone(), region, parts, _permit: permit };
+    let receiver = Receiver { cloud: cloud.clone(), region, parts, body_end, _permit: permit };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
     let received =
         cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, reservation))));
     let (answer, last_read) = received.await??;
 
     let logging_ms =
-        spreads.then(|| [(LOGGING_MS_HEADER, last_read.elapsed().as_millis().to_string())]);
+        spreads.then(|| [(routes::LOGGING_HEADER, last_read.elapsed().as_millis().to_string())]);
     // Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
     let upload_to = (spreads && cloud.context.store.format().is_current())
         .then(|| [(routes::UPLOAD_TO_HEADER, cloud.cluster.writer_url(&device))]);
@@ -79,6 +80,7 @@ struct Receiver {
     cloud: Arc<Cloud>,
     region: String,
     parts: Parts,
+    body_end: BodyEnd,
     _permit: Permit,
 }
 
@@ -88,6 +90,10 @@ impl Receiver {
         let (mut head, mut logged) = (None, None);
         let outcome = loop {
             let mut frames = envelopes.next_chunk(&self.cloud).await;
+            // After a fault in the body, the rest of it is yet to be discarded.
+            if envelopes.end == Some(WireError::Cut) {
+                self.body_end.reached();
+            }
             if head.is_none() && !frames.is_empty() {
                 head = Some(frames.remove(0));
             }

@@ -18,7 +18,7 @@ use super::health::HealthRecords;
 use crate::admission::{Budget, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder};
 use crate::api::RegionSettings;
 use crate::audit::{AuditLog, Author};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Crowds};
 use crate::context::Context;
 use crate::control::{Control, Edit, Entry};
 use crate::log::Log;
@@ -32,6 +32,7 @@ pub(crate) struct Cloud {
     pub control: Log<Control>,
     pub audit: AuditLog,
     pub cluster: Cluster,
+    pub crowds: Crowds,
     /// For writes.
     pub budget: Arc<Budget>,
     pub download_cache: DownloadCache,
@@ -70,6 +71,7 @@ impl Cloud {
             control: Log::new(context.clone(), Path::from("control")),
             audit: AuditLog::new(context.clone()),
             cluster: Cluster::new(context.clone(), peers),
+            crowds: Crowds::new(context.tuning.crowded_region_devices),
             budget: Budget::new(context.tuning.write_buffer_bytes),
             download_cache: DownloadCache::new(context.tuning.download_buffer_bytes),
             upload_writer: uploads::Writer::new(context.clone()),

@@ -5,6 +5,7 @@
 //! *milestone*. Only a device's first step, up to the next milestone, is its own.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cellsync_protocol::{Digest, Features, Held, Manifest, Next, Poll, Route, Step};
 
@@ -29,10 +30,22 @@ impl Publication {
         features: Features,
         head: u64,
     ) -> Result<Next> {
+        self.next_towards(device, poll, features, head, None).await
+    }
+
+    /// The same for a device that may have a `goal`: a version at which a step by packs should end.
+    pub async fn next_towards(
+        &self,
+        device: &str,
+        poll: &Poll,
+        features: Features,
+        head: u64,
+        goal: Option<u64>,
+    ) -> Result<Next> {
         let claimed = poll.holds.map_or(0, |held| held.version).max(poll.receipts_through);
         self.reading(head.max(claimed), |snapshot| async move {
             let is_behind = snapshot.manifest.version < head;
-            Ok(match self.decide(&snapshot, device, poll, features).await? {
+            Ok(match self.decide(&snapshot, device, poll, features, goal).await? {
                 // What is yet to be published may be a restore, or the region's first records.
                 Next::InStep | Next::Forked if is_behind => Next::Wait,
                 Next::Step(_) if is_behind && snapshot.manifest.version == 0 => Next::Wait,
@@ -66,6 +79,7 @@ impl Publication {
         device: &str,
         poll: &Poll,
         features: Features,
+        goal: Option<u64>,
     ) -> Result<Next> {
         let newest = &snapshot.manifest;
         let held_version = poll.holds.map_or(0, |held| held.version);
@@ -92,7 +106,11 @@ impl Publication {
                 (newest.clone(), Route::Stay)
             }
             Some(held) if !restored && held.version >= snapshot.bridged_from => {
-                match self.bridge(snapshot, held.version, features).await {
+                let goal = goal.filter(|goal| (held.version + 1..newest.version).contains(goal));
+                match self
+                    .bridge(snapshot, held.version..goal.unwrap_or(newest.version), features)
+                    .await
+                {
                     Err(error @ Error::Damaged(_)) => {
                         tracing::error!(region = self.name, %error, "a device must do without packs");
                         (newest.clone(), Route::Compare)
@@ -128,24 +146,24 @@ impl Publication {
         }
     }
 
-    /// The next step from `version`, which packs lead on from.
+    /// The first step of a `way` whose start packs lead on from.
     async fn bridge(
         &self,
         snapshot: &Snapshot,
-        version: u64,
+        way: Range<u64>,
         features: Features,
     ) -> Result<(Manifest, Route)> {
-        let name = (&self.name, version, snapshot.manifest.digest(), snapshot.epoch_ends.len());
-        let plan = async { Ok((self.next_span(snapshot, version).await?, size_of::<Span>())) };
+        let name = (&self.name, way.clone(), snapshot.manifest.digest(), snapshot.epoch_ends.len());
+        let plan = async { Ok((self.next_span(snapshot, way).await?, size_of::<Span>())) };
         Ok(match self.shared.cache.get_or_load(&name, plan).await? {
             Some(span) => (span.target.clone(), self.offer_pack(snapshot, &span, features).await?),
             None => (snapshot.manifest.clone(), Route::Compare),
         })
     }
 
-    /// The versions of the next step from `version`, unless comparing cells costs less.
-    async fn next_span(&self, snapshot: &Snapshot, version: u64) -> Result<Option<Span>> {
-        let step_bytes = self.shared.tuning.step_bytes;
+    /// The versions of the first step of a `way`, unless comparing cells costs less.
+    async fn next_span(&self, snapshot: &Snapshot, way: Range<u64>) -> Result<Option<Span>> {
+        let (version, step_bytes) = (way.start, self.shared.tuning.step_bytes);
         let mut scan = snapshot.trees.links.scan(version.into(), LINK_BYTES);
         let links = scan.next(&self.blobs).await?.unwrap_or_default();
         let hops = links.iter().map(|(from, link)| Ok((*from as u64, decode(link)?)));
@@ -156,7 +174,7 @@ impl Publication {
         if start.is_none_or(|start| snapshot.pack_offset - start > compared_bytes) {
             return Ok(None);
         }
-        let count = self.step_len(snapshot, &hops);
+        let count = self.step_len(snapshot, &hops[..hops.partition_point(|hop| hop.0 < way.end)]);
         let (last, Link { target, pack_offset, begins_epoch, .. }) = hops[count - 1].clone();
         let bytes = pack_offset.1 - hops[0].1.pack_offset.0;
         Ok(Some(Span { from: version, last, count, bytes, target, begins_epoch }))

@@ -1,5 +1,6 @@
 //! Polls, downloads, and what the status makes of them.
 
+mod defer;
 mod hold;
 mod steady;
 mod streams;

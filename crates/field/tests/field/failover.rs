@@ -102,3 +102,27 @@ async fn a_slow_start_does_not_keep_the_link_idle() {
     let used = (tablet.engine.status().sent_bytes - before) as f64 / 25_000.0 / 40.0;
     assert!(used > 0.9, "{used} of the link");
 }
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn a_download_whose_node_falls_silent_resumes_within_five_seconds() {
+    let site = Site::with_dim("hold", 384).await;
+    site.insert("r", 1000..3000).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    site.insert("r", 3000..4000).await;
+    tablet.link.throttle();
+    let mut is_first = true;
+    tablet.link.meddle(move |request| {
+        if !request.uri().path().contains("/packs/") || !std::mem::take(&mut is_first) {
+            return Fate::Passes;
+        }
+        let head = reply(200, &[("content-type", cellsync_protocol::routes::CONTENT_TYPE)], "");
+        Fate::Answered(head.map(|_| Box::pin(futures::stream::pending()) as cellsync::Body))
+    });
+    tablet.link.requests.lock().clear();
+    tablet.sync().await;
+    let requests = tablet.link.requests.lock();
+    let packs = Vec::from_iter(requests.iter().filter(|request| request.1.contains("/packs/")));
+    assert!(packs[0].1 == packs[1].1 && packs[1].0 - packs[0].0 < 5 * SECOND, "{packs:?}");
+}

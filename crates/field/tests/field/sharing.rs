@@ -109,3 +109,25 @@ async fn deletes_are_prompt_until_the_link_is_full_and_then_the_status_says_so()
     let (waits, status) = shift.run(30, 1).await;
     assert!(waits.iter().all(|&wait| wait <= 30) && backlog(&status) < 1000, "{waits:?} {status}");
 }
+
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn what_is_shared_after_a_tablet_reconnects_does_not_put_off_its_catching_up() {
+    let shift = Shift::new().await;
+    // About 1.2 MB, which takes 48 s and several steps.
+    for _ in 0..10 {
+        shift.capture(30);
+        shift.maker.sync().await;
+    }
+    shift.site.delete(&["r39999"]).await;
+    let began = Instant::now();
+    let caught_up = async {
+        while shift.reader.engine.get("r39999").unwrap().is_some() {
+            sleep(SECOND).await;
+        }
+        began.elapsed()
+    };
+    let took = tokio::select! { took = caught_up => took, _ = shift.run(30, 5) => unreachable!() };
+    println!("{took:?}");
+    assert!(took < 60 * SECOND, "{took:?}");
+}

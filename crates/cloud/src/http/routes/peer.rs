@@ -1,16 +1,20 @@
 //! The routes by which devices upload, and those that nodes call on each other.
 
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 
 use super::{Need, Route, Serve, Table};
 use crate::cluster::PING_PATH;
-use crate::http::{operate, regions, relay, upload};
+use crate::http::{defer, operate, regions, relay, sync, upload};
 use crate::node::health::UNSAVED_PATH;
 
 pub(super) fn table(serve: &Serve) -> Table {
+    let upload = serve
+        .naming_writer(post(upload::upload))
+        .route_layer(from_fn(sync::name_features))
+        .route_layer(from_fn_with_state(serve.0.clone(), defer::defer));
     vec![
-        ("/sync/v1/regions/{region}/upload", serve.naming_writer(post(upload::upload))),
+        ("/sync/v1/regions/{region}/upload", upload),
         ("/peer/v1/regions/{region}/upload", post(upload::log_reference)),
         (UNSAVED_PATH, get(operate::unsaved_health)),
         (PING_PATH, get(operate::ping)),

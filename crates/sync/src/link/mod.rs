@@ -1,5 +1,7 @@
 //! Requests to the cloud: where they go, when they are sent again, and when they have failed.
 
+mod failover;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,17 +10,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::{Features, Token, WireError, routes};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use http::{HeaderValue, Method, Response, StatusCode, header};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::failure::{Attempt, Failure};
-use crate::probe::{Allowance, Prober, Verdict};
-use crate::reply::{MAX_MESSAGE_BYTES, Reply};
-use crate::urls::Urls;
+use crate::probe::Allowance;
+use crate::reply::{MessageBytes, Reply};
+use crate::urls::{Urls, Visit};
 use crate::{Body, Traffic, Transport};
 
 /// A body may take this many times as long to send as expected.
@@ -35,7 +35,6 @@ pub struct Link {
     download_urls: Mutex<Urls>,
     upload_allowance: Allowance,
     download_allowance: Allowance,
-    prober: Prober,
     bearer: HeaderValue,
     /// Tells the cloud this open of the device from any other.
     session: String,
@@ -59,7 +58,7 @@ pub struct Link {
 pub enum Purpose {
     /// The cloud may wait for a change for as long as `hold`.
     Poll { hold: Option<Duration> },
-    /// It should take `sending_time` to send and to be logged.
+    /// Its reply should begin after `sending_time`.
     Upload { sending_time: Duration },
     #[default]
     Download,
@@ -118,7 +117,6 @@ impl Link {
             HeaderValue::try_from(format!("Bearer {}", token.expose())).expect("a token is base64");
         bearer.set_sensitive(true);
         Link {
-            prober: Prober::new(transport.clone()),
             transport,
             upload_urls: Mutex::new(urls.clone()),
             download_urls: Mutex::new(urls),
@@ -163,8 +161,8 @@ impl Link {
     /// Sends the next request to another URL, or through a balancer to another node.
     pub fn rotate(&self, purpose: Purpose) {
         let mut urls = self.urls(purpose);
-        let (_, visit) = urls.current();
-        urls.failed(visit, false);
+        let visit = urls.current();
+        urls.failed(&visit, false);
         self.transport.reconnect();
     }
 
@@ -174,18 +172,9 @@ impl Link {
         request: Request,
         read: impl Fn(&[u8]) -> Result<M, WireError>,
     ) -> Attempt<M> {
-        let (mut bytes, purpose) = (Vec::new(), request.purpose);
-        self.download(request, |chunk| {
-            bytes.extend_from_slice(chunk);
-            if bytes.len() > MAX_MESSAGE_BYTES {
-                Err(WireError::Malformed("it is too long").into())
-            } else {
-                Ok(())
-            }
-        })
-        .await?;
-        let is_keep_alive = |byte: &&u8| purpose.hold().is_some() && **byte == 0;
-        let message = &bytes[bytes.iter().take_while(is_keep_alive).count()..];
+        let (mut bytes, purpose) = (MessageBytes::default(), request.purpose);
+        self.download(request, |chunk| bytes.push(chunk)).await?;
+        let message = if purpose.hold().is_some() { bytes.after_zeros() } else { bytes.whole() };
         Ok(read(message).inspect_err(|_| self.rotate(purpose))?)
     }
 
@@ -195,21 +184,21 @@ impl Link {
         request: Request,
         sink: impl FnMut(&[u8]) -> Attempt<()>,
     ) -> Attempt<()> {
-        let ((url, visit), mut hint) = (self.urls(request.purpose).current(), None);
-        let outcome = self.exchange(&url, visit, &request, &mut hint, sink).await;
+        let (mut visit, mut hint) = (self.urls(request.purpose).current(), None);
+        let outcome = self.exchange(&mut visit, &request, &mut hint, sink).await;
         let mut urls = self.urls(request.purpose);
         match &outcome {
             Ok(()) => {
                 self.stalls.store(0, Relaxed);
-                urls.answered(visit);
+                urls.answered(&visit);
             }
             Err(Failure::Local(_) | Failure::Gone) => {}
             // Any other node would only pass the request on to the one that is too busy.
             Err(Failure::Status { status: StatusCode::TOO_MANY_REQUESTS, .. })
-                if hint.as_ref() == Some(&url) => {}
+                if hint.as_ref() == Some(&visit.url) => {}
             Err(failure) => {
                 self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
-                urls.failed(visit, matches!(failure, Failure::Cut(_)));
+                urls.failed(&visit, matches!(failure, Failure::Cut(_)));
                 if failure.casts_doubt_on_connections() {
                     self.transport.reconnect();
                     if request.purpose.hold().is_none() {
@@ -224,8 +213,7 @@ impl Link {
 
     async fn exchange(
         &self,
-        url: &str,
-        visit: usize,
+        visit: &mut Visit,
         request: &Request,
         hint: &mut Option<String>,
         mut sink: impl FnMut(&[u8]) -> Attempt<()>,
@@ -234,8 +222,8 @@ impl Link {
         let reply = match request.purpose.hold() {
             Some(hold) => {
                 let (silence, end) = (hold.min(routes::KEEP_ALIVE_INTERVAL), Instant::now() + hold);
-                let reply =
-                    async { Ok(Reply::new(self.send(url, request).await?, patience, Some(end))) };
+                let sent = self.send(&visit.url, request);
+                let reply = async { Ok(Reply::new(sent.await?, patience, Some(end))) };
                 timeout(silence + patience, reply).await
             }
             None => {
@@ -252,55 +240,13 @@ impl Link {
             *self.features.lock() = Features::parse(named.as_bytes());
         }
         let mut unwanted = reply.bytes_before(request.skip)?;
-        while let Some(chunk) = reply.next().await? {
+        while let Some(chunk) = self.next_chunk(&mut reply, visit, request.purpose).await? {
             let skipped = unwanted.min(chunk.len() as u64);
             unwanted -= skipped;
             sink(&chunk[skipped as usize..])?;
             self.count(&self.received_bytes, chunk.len() as u64);
         }
         Ok(())
-    }
-
-    /// Sends a request, and a copy on another connection whenever the reply is overdue though the URL
-    /// answers probes. Behind a balancer, that is all that shows of a lost node. The first reply wins.
-    async fn send_until_answered(
-        &self,
-        visit: usize,
-        request: &Request,
-        patience: Duration,
-    ) -> Attempt<Reply> {
-        let is_upload = matches!(request.purpose, Purpose::Upload { .. });
-        let allowance = if is_upload { &self.upload_allowance } else { &self.download_allowance };
-        let urls = &[visit, visit + 1].map(|visit| self.urls(request.purpose).of(visit));
-        let (mut copies, mut copying) = (FuturesUnordered::new(), None);
-        loop {
-            let due = Instant::now() + request.purpose.sending_time();
-            let factor = 1 << copies.len().min(8);
-            copies.push(async move { (self.send(&urls[0], request).await, due) });
-            let overdue = async {
-                if self.prober.watch(urls, due, factor * allowance.get()).await == Verdict::Silent {
-                    return Err(Failure::Stalled);
-                }
-                if copying.is_none() {
-                    copying = Some(allowance.copying.lock().await);
-                }
-                // The request ahead may have shown meanwhile that replies are just slow.
-                sleep_until(due + allowance.get()).await;
-                Ok(())
-            };
-            let (reply, due) = tokio::select! {
-                biased;
-                Some(answered) = copies.next() => answered,
-                outcome = overdue => { outcome?; continue }
-            };
-            let reply = Reply::new(reply?, patience, None);
-            // Uploads allow for the cloud's own time already.
-            allowance.answered(due.elapsed().saturating_sub(reply.logging_time()));
-            if is_upload {
-                *self.logging_time.lock() = reply.logging_time();
-            }
-            return Ok(reply);
-        }
     }
 
     async fn send(&self, url: &str, request: &Request) -> Attempt<Response<Body>> {

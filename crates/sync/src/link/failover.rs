@@ -1,0 +1,186 @@
+//! Leaving a node that has gone silent, long before a request's deadline.
+
+use std::future::pending;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellsync_protocol::Deferred;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use super::{Link, Purpose, Request};
+use crate::failure::{Attempt, Failure};
+use crate::probe::{Allowance, PROBE_TIME, first_healthy};
+use crate::reply::{MessageBytes, Reply};
+use crate::urls::Visit;
+
+/// The least that a reply may be late.
+const LEAST_ALLOWANCE: Duration = Duration::from_secs(2);
+/// The same if the node defers slow replies, so that only the link can delay their start.
+const LEAST_ALLOWANCE_IF_DEFERRED: Duration = Duration::from_millis(1100);
+
+/// The longest that a probe takes on a good link, with its handshake and beside an upload.
+const USUAL_PROBE_TIME: Duration = Duration::from_secs(2);
+
+impl Link {
+    /// Sends a request until some node has answered it, and makes `visit` the one to that node.
+    pub(super) async fn send_until_answered(
+        &self,
+        visit: &mut Visit,
+        request: &Request,
+        patience: Duration,
+    ) -> Attempt<Reply> {
+        let (purpose, is_oldest) = (request.purpose, CancellationToken::new());
+        let queue = async {
+            let _oldest = self.allowance(purpose).oldest.lock().await;
+            is_oldest.cancel();
+            pending().await
+        };
+        let answered = async {
+            loop {
+                let reply = self.first_reply(visit, request, patience, &is_oldest).await?;
+                if reply.header(Deferred::HEADER).is_none() {
+                    return Ok(reply);
+                }
+                if let Some(message) =
+                    self.await_deferred(reply, visit, purpose, &is_oldest).await?
+                {
+                    return Reply::from_deferred(message.after_zeros(), patience);
+                }
+            }
+        };
+        let reply = tokio::select! { biased; never = queue => never, reply = answered => reply? };
+        if let Purpose::Upload { .. } = purpose {
+            *self.logging_time.lock() = reply.logging_time();
+        }
+        Ok(reply)
+    }
+
+    /// The next bytes of a reply. A download that falls silent fails soon, as it resumes anywhere.
+    pub(super) async fn next_chunk(
+        &self,
+        reply: &mut Reply,
+        visit: &Visit,
+        purpose: Purpose,
+    ) -> Attempt<Option<Bytes>> {
+        let is_download = matches!(purpose, Purpose::Download);
+        tokio::select! {
+            biased;
+            chunk = reply.next() => chunk,
+            _ = self.until_overdue(&visit.url, purpose, Instant::now(), 1), if is_download => {
+                Err(Failure::Stalled)
+            }
+        }
+    }
+
+    /// Sends a request, and a copy whenever the last is overdue. The first reply to begin wins.
+    async fn first_reply(
+        &self,
+        visit: &mut Visit,
+        request: &Request,
+        patience: Duration,
+        is_oldest: &CancellationToken,
+    ) -> Attempt<Reply> {
+        let (purpose, allowance) = (request.purpose, self.allowance(request.purpose));
+        let (mut copies, mut url) = (FuturesUnordered::new(), visit.url.clone());
+        loop {
+            let (due, earlier, to) =
+                (Instant::now() + purpose.sending_time(), copies.len(), url.clone());
+            copies.push(async move { (self.send(&to, request).await, to, due, earlier > 0) });
+            let overdue = async {
+                is_oldest.cancelled().await;
+                self.until_overdue(&url, purpose, due, 1 << earlier.min(8)).await
+            };
+            let (reply, url, due, is_copy) = tokio::select! {
+                biased;
+                Some(answered) = copies.next() => answered,
+                other = overdue => { url = other; continue }
+            };
+            let reply = Reply::new(reply?, patience, None);
+            // The due time allows for the cloud's own. If that is deferred, a delay counts only once
+            // it has led to a needless copy, or each handshake would put off the next failover.
+            let is_raised = self.allowed_delay(purpose) > LEAST_ALLOWANCE_IF_DEFERRED;
+            allowance.answered(match self.is_deferred(purpose) {
+                false => due.elapsed().saturating_sub(reply.logging_time()),
+                true if (!is_copy && !copies.is_empty()) || is_raised => due.elapsed(),
+                true => Duration::ZERO,
+            });
+            if is_copy {
+                self.move_to(&url, visit, purpose);
+            }
+            return Ok(reply);
+        }
+    }
+
+    /// The body of a deferred reply. There is none if its node falls silent, and `visit` has moved on.
+    async fn await_deferred(
+        &self,
+        reply: Reply,
+        visit: &mut Visit,
+        purpose: Purpose,
+        is_oldest: &CancellationToken,
+    ) -> Attempt<Option<MessageBytes>> {
+        let (mut body, mut message) = (reply.into_body(), MessageBytes::default());
+        loop {
+            let due = Instant::now() + Deferred::INTERVAL;
+            let overdue = async {
+                is_oldest.cancelled().await;
+                self.until_overdue(&visit.url, purpose, due, 1).await
+            };
+            let other = tokio::select! {
+                biased;
+                chunk = body.next() => match chunk {
+                    Some(chunk) => { message.push(&chunk.map_err(Failure::Cut)?)?; continue }
+                    None => return Ok(Some(message)),
+                },
+                other = overdue => other,
+            };
+            self.move_to(&other, visit, purpose);
+            return Ok(None);
+        }
+    }
+
+    /// Resolves once `factor` allowances have passed since `due`, and some URL has answered a probe.
+    /// That is `silent` itself only if it is the one URL, or the others have failed.
+    async fn until_overdue(
+        &self,
+        silent: &str,
+        purpose: Purpose,
+        due: Instant,
+        factor: u32,
+    ) -> String {
+        let overdue = due + factor * self.allowed_delay(purpose);
+        sleep_until(overdue - PROBE_TIME).await;
+        let mut urls = self.urls(purpose).after(silent);
+        let (healthy, took) = Box::pin(first_healthy(&*self.transport, &urls)).await;
+        // A slow probe shows a slow link, on which the reply may still be on its way.
+        sleep_until(overdue.max(Instant::now() + took.saturating_sub(USUAL_PROBE_TIME))).await;
+        urls.swap_remove(healthy)
+    }
+
+    fn move_to(&self, url: &str, visit: &mut Visit, purpose: Purpose) {
+        *visit = self.urls(purpose).replace(visit, url);
+        // A held poll may be waiting on the same lost node.
+        self.interrupted.notify_waiters();
+    }
+
+    fn allowance(&self, purpose: Purpose) -> &Allowance {
+        match purpose {
+            Purpose::Upload { .. } => &self.upload_allowance,
+            Purpose::Poll { .. } | Purpose::Download => &self.download_allowance,
+        }
+    }
+
+    fn allowed_delay(&self, purpose: Purpose) -> Duration {
+        let least =
+            if self.is_deferred(purpose) { LEAST_ALLOWANCE_IF_DEFERRED } else { LEAST_ALLOWANCE };
+        self.allowance(purpose).at_least(least)
+    }
+
+    /// Whether a slow reply to such a request begins early.
+    fn is_deferred(&self, purpose: Purpose) -> bool {
+        matches!(purpose, Purpose::Upload { .. }) && self.features().defer
+    }
+}

@@ -1,0 +1,61 @@
+//! Thousands of drains through the loss of a node, on links with handshakes, queues and cuts.
+//!
+//! The longest stall in a fleet is a rare coincidence of those, which no single tablet shows. The times
+//! are virtual, so they are the same on every machine. `--nocapture` shows them.
+
+mod network;
+mod tablet;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellsync_host::{Host, MemoryDisk};
+use cellsync_protocol::{Collection, Dtype, Token};
+use cellsync_sync::{Settings, Syncer};
+use tokio::time::timeout;
+
+use network::{NODES, Network};
+use tablet::{Backlogged, Drain};
+
+const TABLETS: u64 = 2000;
+const RUN: Duration = Duration::from_secs(100);
+
+/// Checks each tablet's longest stall that no fault of its link explains, and how full the links were.
+async fn drain_through_a_loss(urls: &[String]) {
+    let (mut stalls, mut used) = (Vec::new(), 0.0);
+    for seed in 0..TABLETS {
+        let network = Arc::new(Network::new(seed));
+        let drain = Arc::new(Drain::new(network.clone()));
+        let collection = Collection {
+            id: 1,
+            dim: 384,
+            metric: Default::default(),
+            model: Default::default(),
+            dtype: Dtype::F32,
+        };
+        let token = Token { collection, device: "t".into(), regions: Vec::new(), secret: [0; 32] };
+        let settings = Settings { urls: urls.to_vec(), ..Settings::default() };
+        let (host, tablet) =
+            (Host::simulated(MemoryDisk::new(seed), seed), Backlogged::new(&drain));
+        let syncer =
+            Syncer::new(host, Arc::new(tablet), network.clone(), &token, &settings).unwrap();
+        timeout(RUN, syncer.upload_forever()).await.unwrap_err();
+        stalls.push(drain.longest_stall());
+        used += drain.share_of_link() / TABLETS as f64;
+    }
+    stalls.sort();
+    let [p50, p90, p99, worst] = [50, 90, 99, 100].map(|p| stalls[(stalls.len() - 1) * p / 100]);
+    println!("{} URLs: {p50:?} {p90:?} {p99:?} {worst:?}, {used:.3} of the link", urls.len());
+    assert!(p50 < Duration::from_secs(5) && p99 < Duration::from_millis(7500) && used > 0.7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn most_tablets_that_have_every_url_stall_for_under_five_seconds() {
+    drain_through_a_loss(&Vec::from_iter((0..NODES).map(|node| format!("https://node-{node}"))))
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_do_most_behind_a_balancer() {
+    drain_through_a_loss(&["https://balancer".into()]).await;
+}

@@ -1,0 +1,293 @@
+//! One tablet's link as the load test has it, and six nodes, of which its own is lost.
+
+use std::future::pending;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellsync_protocol::{
+    Deferred, Features, UploadHead, UploadReply, open, routes, seal, sealed_len,
+};
+use cellsync_sync::{Body, Transport};
+use futures::channel::mpsc;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use http::{Request, Response, header};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+pub const NODES: usize = 6;
+pub const FRAME_BYTES: usize = 11_000;
+const BURST_BYTES: usize = 8400;
+const HEAD_BYTES: usize = 400;
+const HELLO_BYTES: usize = 1600;
+const ROUND_TRIP: Duration = Duration::from_millis(200);
+/// How long the cloud takes to move a lost node's regions, and a balancer to leave that node out.
+const TAKEOVER: Duration = Duration::from_millis(3200);
+const EJECTION: Duration = Duration::from_millis(1500);
+const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(3);
+
+/// At 200 kbps.
+pub fn air_time(bytes: usize) -> Duration {
+    Duration::from_micros(40 * bytes as u64)
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub up_time: Duration,
+    pub faults: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Network {
+    began: Instant,
+    cuts: Arc<[Range<Instant>]>,
+    lost_at: Instant,
+    /// Whether the region's writer is the lost node too.
+    loses_writer: bool,
+    mark: Arc<watch::Sender<u64>>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Debug)]
+struct State {
+    random: ChaCha8Rng,
+    uplink_free: Instant,
+    lost_replies: usize,
+    idle: Vec<Connection>,
+    reconnects: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Connection {
+    node: usize,
+    opened: Instant,
+    reconnects: u32,
+}
+
+impl Network {
+    /// Node 0 is the one that the cloud names for uploads, and that is lost.
+    pub fn new(seed: u64) -> Network {
+        let (mut random, began) = (ChaCha8Rng::seed_from_u64(seed), Instant::now());
+        let (lost_at, loses_writer) = (
+            began + Duration::from_millis(random.random_range(20_000..70_000)),
+            seed.is_multiple_of(6),
+        );
+        let mut time = began;
+        let mut after = |mean_s: f64| {
+            time += Duration::from_secs_f64(-mean_s * random.random_range(1e-9..1f64).ln());
+            time
+        };
+        let cuts = (0..20).map(|_| after(60.0)..after(3.0)).collect();
+        let state =
+            State { random, uplink_free: began, lost_replies: 0, idle: Vec::new(), reconnects: 0 };
+        let (mark, state) = (Arc::default(), Arc::new(Mutex::new(state)));
+        Network { began, cuts, lost_at, loses_writer, mark, state }
+    }
+
+    pub fn usage(&self) -> Usage {
+        let now = Instant::now();
+        let begun = || self.cuts.iter().filter(|cut| cut.start <= now);
+        let down_time: Duration = begun().map(|cut| cut.end.min(now) - cut.start).sum();
+        let faults = begun().count() + self.state.lock().lost_replies;
+        Usage { up_time: now - self.began - down_time, faults }
+    }
+
+    fn millis(&self, range: Range<u64>) -> Duration {
+        Duration::from_millis(self.state.lock().random.random_range(range))
+    }
+
+    fn next_cut(&self, after: Instant) -> Instant {
+        self.cuts.iter().find(|cut| cut.end > after).unwrap().start
+    }
+
+    async fn transmit(&self, bytes: usize) {
+        let crossed = {
+            let free = &mut self.state.lock().uplink_free;
+            *free = Instant::now().max(*free) + air_time(bytes);
+            *free
+        };
+        sleep_until(crossed).await;
+    }
+
+    /// Waits for something from `node`, which may queue behind a burst of a download.
+    async fn receive(&self, node: usize) {
+        if node == 0 && Instant::now() >= self.lost_at {
+            pending().await
+        }
+        sleep(ROUND_TRIP + self.millis(0..336)).await;
+    }
+
+    /// An idle connection, and whether it has yet to be opened.
+    fn connection(&self, host: &str) -> (Connection, bool) {
+        let (named, now) = (host.strip_prefix("node-").map(|n| n.parse().unwrap()), Instant::now());
+        let mut state = self.state.lock();
+        state.idle.retain(|idle| self.next_cut(idle.opened) > now);
+        if let Some(at) = state.idle.iter().rposition(|idle| named.is_none_or(|n| n == idle.node)) {
+            return (state.idle.remove(at), false);
+        }
+        // A balancer favours the node that will be lost, so that each tablet is tested.
+        let chosen = match now {
+            _ if now < self.lost_at => state.random.random_range(0..2),
+            _ if now < self.lost_at + EJECTION => state.random.random_range(0..NODES),
+            _ => state.random.random_range(1..NODES),
+        };
+        (
+            Connection { node: named.unwrap_or(chosen), opened: now, reconnects: state.reconnects },
+            true,
+        )
+    }
+
+    /// Logs whole frames, if they follow those that are logged, and gives the mark.
+    async fn log(self, node: usize, frames: Bytes) -> u64 {
+        sleep(self.millis(100..300)).await;
+        if node == 0 && Instant::now() >= self.lost_at {
+            pending().await
+        }
+        if self.loses_writer && Instant::now() >= self.lost_at {
+            sleep_until(self.lost_at + TAKEOVER).await;
+        }
+        sleep(self.millis(100..600)).await;
+        if frames.len() >= FRAME_BYTES {
+            let after = u64::from_le_bytes(frames[..8].try_into().unwrap()) - 1;
+            let (mut mark, last) =
+                (self.mark.subscribe(), after + (frames.len() / FRAME_BYTES) as u64);
+            if timeout(OVERTAKEN_PATIENCE, mark.wait_for(|&mark| mark >= after).map(drop))
+                .await
+                .is_ok()
+            {
+                self.mark.send_modify(|mark| *mark = last.max(*mark));
+            }
+        }
+        *self.mark.borrow()
+    }
+
+    async fn exchange(
+        &self,
+        to: Connection,
+        is_new: bool,
+        body: Bytes,
+    ) -> io::Result<Response<Body>> {
+        if is_new {
+            sleep(ROUND_TRIP).await;
+            self.transmit(HELLO_BYTES).await;
+            self.receive(to.node).await;
+        }
+        if body.is_empty() {
+            self.transmit(HEAD_BYTES / 4).await;
+            self.receive(to.node).await;
+            return Ok(Response::new(self.then_idle(to, stream::empty().boxed())));
+        }
+        let head_bytes = sealed_len(&body).unwrap();
+        let UploadHead { nonce, .. } = open(&body[..head_bytes]).unwrap();
+        let mut arriving =
+            Arriving { network: self, node: to.node, frames: body.slice(head_bytes..), bytes: 0 };
+        for burst in arriving.frames.clone().chunks(BURST_BYTES) {
+            self.transmit(burst.len()).await;
+            arriving.bytes += burst.len();
+        }
+        self.transmit(HEAD_BYTES).await;
+        let (arrived, network) = (Instant::now(), self.clone());
+        let logging = tokio::spawn(self.clone().log(to.node, std::mem::take(&mut arriving.frames)));
+        let mut answering = logging.map(move |mark| {
+            let is_named = Instant::now() < network.lost_at + TAKEOVER;
+            let headers = [
+                (header::CONTENT_TYPE.as_str(), routes::CONTENT_TYPE.into()),
+                (routes::FEATURES_HEADER, Features::ALL.to_string()),
+                (routes::LOGGING_HEADER, arrived.elapsed().as_millis().to_string()),
+                (routes::UPLOAD_TO_HEADER, format!("https://node-{}", u8::from(!is_named))),
+            ];
+            let headers = headers.map(|(name, value)| (name.to_owned(), value.into_bytes())).into();
+            let body = seal(&UploadReply { nonce, marks: vec![mark.unwrap()], refused: None });
+            Deferred { status: 200, headers, body }
+        });
+        let (head, body) = match timeout(Deferred::INTERVAL, &mut answering).await {
+            Ok(Deferred { headers, body, .. }) => {
+                let head =
+                    headers.into_iter().fold(Response::builder(), |head, (n, v)| head.header(n, v));
+                (head, stream::iter([Ok(body.into())]).boxed())
+            }
+            Err(_) => (
+                Response::builder().header(Deferred::HEADER, 1),
+                self.zeros_until(to.node, answering.boxed()),
+            ),
+        };
+        self.receive(to.node).await;
+        let mut state = self.state.lock();
+        if state.random.random_bool(0.02) {
+            state.lost_replies += 1;
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        Ok(head.body(self.then_idle(to, body)).unwrap())
+    }
+
+    /// A deferred reply's body, each part of which sets off on time and arrives in order.
+    fn zeros_until(&self, node: usize, mut answering: BoxFuture<'static, Deferred>) -> Body {
+        let (network, (sender, parts)) = (self.clone(), mpsc::unbounded());
+        tokio::spawn(async move {
+            while !sender.is_closed() {
+                let message = timeout(Deferred::INTERVAL, &mut answering).await.ok();
+                let (network, bytes) = (network.clone(), message.as_ref().map_or(vec![0], seal));
+                let arriving = tokio::spawn(async move { network.receive(node).await });
+                _ = sender.unbounded_send(arriving.map(|_| Ok(bytes.into())));
+                if message.is_some() {
+                    break;
+                }
+            }
+        });
+        parts.then(|arriving| arriving).boxed()
+    }
+
+    /// Ends a reply's body at the next cut, and else gives its connection back afterwards.
+    fn then_idle(&self, connection: Connection, body: Body) -> Body {
+        let (network, cut) = (self.clone(), self.next_cut(connection.opened));
+        let end = async move {
+            let mut state = network.state.lock();
+            if state.reconnects == connection.reconnects {
+                state.idle.push(connection);
+            }
+            (Instant::now() >= cut).then(|| Err(io::ErrorKind::ConnectionReset.into()))
+        };
+        body.take_until(sleep_until(cut))
+            .chain(stream::once(end).filter_map(async |end| end))
+            .boxed()
+    }
+}
+
+/// An upload's body. If it is cut, the node logs the frames that have arrived.
+struct Arriving<'a> {
+    network: &'a Network,
+    node: usize,
+    frames: Bytes,
+    bytes: usize,
+}
+
+impl Drop for Arriving<'_> {
+    fn drop(&mut self) {
+        let arrived = self.frames.slice(..self.bytes.min(self.frames.len()));
+        tokio::spawn(self.network.clone().log(self.node, arrived));
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for Network {
+    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+        let (connection, is_new) = self.connection(request.uri().host().unwrap());
+        tokio::select! {
+            biased;
+            () = sleep_until(self.next_cut(connection.opened)) => Err(io::ErrorKind::ConnectionReset.into()),
+            reply = self.exchange(connection, is_new, request.into_body()) => reply,
+        }
+    }
+
+    fn reconnect(&self) {
+        let mut state = self.state.lock();
+        state.idle.clear();
+        state.reconnects += 1;
+    }
+}

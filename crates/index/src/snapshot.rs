@@ -77,7 +77,7 @@ impl Snapshot {
         self.search_index.is_settled(&self.records)
     }
 
-    /// Says which records share each leaf, for [`crate::Transaction::follow_hint`], in about 15
+    /// Says which records share each leaf, for [`crate::Transaction::follow_hint`], in about 17
     /// bytes a record. There is none until it [is settled](Snapshot::is_settled).
     pub fn leaf_hint(&self) -> Option<Vec<u8>> {
         self.search_index.hint(&self.records)

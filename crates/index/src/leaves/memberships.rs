@@ -1,8 +1,8 @@
 //! Which records share each leaf of one index, so that another with about the same records needn't
 //! cluster them again.
 //!
-//! This holds no centroid and no code, only lists of members. So it doesn't depend on the leaves' byte
-//! layout, and whoever follows it works every number out from their own records.
+//! This holds centroids and lists of members, but no code. So it doesn't depend on the leaves' byte
+//! layout, and whoever follows it works every other number out from their own records.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -13,8 +13,8 @@ use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::branch::Branch;
-use super::centroid::Shape;
+use super::branch::{Branch, Leaf};
+use super::centroid::Centroid;
 use super::new_leaf::{Batch, NewLeaf};
 use super::points::{Points, piece_len};
 use super::posting_list::{Entry, Order, PostingList};
@@ -52,15 +52,25 @@ impl List<'_> {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct DescribedLeaf<'a> {
+    /// Its centroid's.
+    step: f32,
+    #[serde(borrow)]
+    coordinates: Cow<'a, [u8]>,
+    /// Its base and its delta.
+    #[serde(borrow)]
+    lists: [List<'a>; 2],
+}
+
 /// Any values make one that is safe to follow.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Memberships<'a> {
     /// Each record's [`Records::fingerprints`] in 8 bytes, rising.
     #[serde(borrow)]
     fingerprints: Cow<'a, [u8]>,
-    /// By branch, each leaf's base and delta.
     #[serde(borrow)]
-    branches: Vec<Vec<[List<'a>; 2]>>,
+    branches: Vec<Vec<DescribedLeaf<'a>>>,
 }
 
 impl Memberships<'_> {
@@ -80,7 +90,12 @@ impl Memberships<'_> {
         };
         let leaves = |branch: &Arc<Branch>| {
             let assigned = branch.leaves.iter().filter(|leaf| leaf.centroid.shape.radius < 0.0);
-            assigned.map(|leaf| leaf.lists(tree.width()).map(describe)).collect()
+            let described = |leaf: &Leaf| DescribedLeaf {
+                step: leaf.centroid.shape.step,
+                coordinates: leaf.centroid.coordinates.to_vec().into(),
+                lists: leaf.lists(tree.width()).map(describe),
+            };
+            assigned.map(described).collect()
         };
         Memberships {
             fingerprints: sorted.iter().flat_map(|(print, _)| print.to_le_bytes()).collect(),
@@ -111,7 +126,7 @@ impl Memberships<'_> {
         let mut new = Tree { branches: Arc::default(), totals, has_gaps: false, ..tree.clone() };
         let (mut deltas, mut farthest) = (BTreeMap::new(), Vec::new());
         for members in &self.branches {
-            let members = members.iter().filter_map(|lists| rows.take(lists, new.width()));
+            let members = members.iter().filter_map(|leaf| rows.take(leaf, new.width()));
             let members = Vec::from_iter(members);
             let made: Vec<_> = members.par_iter().map(|one| one.leaf(&new, records)).collect();
             let mut leaves = Vec::new();
@@ -162,8 +177,10 @@ impl Rows {
         positions.as_chunks().0.iter().filter_map(row).filter(|&row| row != NOBODY).collect()
     }
 
-    /// A leaf's members, unless it is too large or has no primary copy to be centred on.
-    fn take(&mut self, [base, delta]: &[List<'_>; 2], width: usize) -> Option<Members> {
+    /// A leaf's members, unless it makes no sense or has no primary copy.
+    fn take(&mut self, leaf: &DescribedLeaf<'_>, width: usize) -> Option<Members> {
+        let centroid = Centroid::from_coordinates(leaf.step, &leaf.coordinates, width)?;
+        let [base, delta] = &leaf.lists;
         (base.len() + delta.len() <= piece_len(width)).then_some(())?;
         let primaries = self.place(base);
         primaries.first()?;
@@ -177,7 +194,7 @@ impl Rows {
         let entries = entries(primaries, self.among(&base.spilled));
         // Each member that is missing would shift all the later blocks.
         let order = if entries.len() == base.len() { Order::AsGiven } else { Order::Arranged };
-        Some(Members { base: entries, order, delta })
+        Some(Members { centroid, base: entries, order, delta })
     }
 
     /// Those of a list's primary copies that no other has had.
@@ -190,6 +207,7 @@ impl Rows {
 
 /// What goes into one leaf.
 struct Members {
+    centroid: Centroid,
     /// It starts with a primary copy.
     base: Vec<Entry>,
     order: Order,
@@ -200,8 +218,7 @@ impl Members {
     /// The leaf with its base alone, and its farthest member.
     fn leaf(&self, tree: &Tree, records: &Records) -> (NewLeaf, Row) {
         let batch = Batch::decode(&self.base, records);
-        let mut leaf = batch.leaf(&tree.space, &Vec::from_iter(0..self.base.len()), self.order);
-        leaf.centroid.shape.radius = Shape::NO_RADIUS;
+        let leaf = batch.leaf_at(&tree.space, &self.centroid, self.order);
         let mut middle = vec![0.0; tree.width()];
         leaf.centroid.decode(&mut middle);
         let primaries = self.base.iter().zip(batch.points.iter()).filter(|it| it.0.is_primary);

@@ -77,6 +77,14 @@ impl<'a> Batch<'a> {
         NewLeaf { centroid, blob, evicted: Vec::new() }
     }
 
+    /// One leaf of all the entries, around the `centroid` that they chose.
+    pub fn leaf_at(&self, space: &Space, centroid: &Centroid, order: Order) -> NewLeaf {
+        let primaries = self.points.iter().zip(self.entries).filter(|(_, entry)| entry.is_primary);
+        let centroid =
+            centroid.for_assigned(space.metric(), space.width(), primaries.map(|it| it.0));
+        self.leaf_around(space, centroid, &Vec::from_iter(0..self.entries.len()), order)
+    }
+
     /// The leaves that succeed one in `branches`, which had these entries around its `old` centroid.
     /// If that had no radius, misplaced members are left out so that they need none either.
     pub fn successors(

@@ -22,7 +22,7 @@ pub(super) const THREAD_POINTS: usize = 64;
 const CODES_AHEAD: usize = 4;
 
 /// Only damage makes a point's squared length greater, and then sums might overflow.
-const MOST_SQUARE: f32 = 1e36;
+pub(super) const MOST_SQUARE: f32 = 1e36;
 
 /// How many points are decoded at once. It always covers an overfull leaf.
 pub(super) fn piece_len(width: usize) -> usize {

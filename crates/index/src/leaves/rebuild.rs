@@ -16,7 +16,7 @@ use super::branch::{Branch, Leaf};
 use super::centroid::{Shape, aligned};
 use super::new_leaf::{Batch, FEWEST_ROWS, NewLeaf, parts_for};
 use super::points::piece_len;
-use super::posting_list::Entry;
+use super::posting_list::{Entry, Order};
 use super::reassign::{Cluster, Effort, Targets};
 use super::route::LeafPosition;
 use super::tree::{self, Totals, Tree};
@@ -175,6 +175,15 @@ impl Rebuild {
         let new_leaves = |(members, old): (&Members, &Leaf)| -> Vec<NewLeaf> {
             // Every member was given to its nearest centroid.
             let (entries, mut old) = (live_entries(members, records), old.centroid.clone());
+            let primaries = entries.iter().filter(|entry| entry.is_primary).count();
+            // Moving the centroid once more would misplace a few members, and each would start a delta.
+            if primaries > 0 && parts_for(primaries, entries.len()) == 1 {
+                return vec![Batch::decode(&entries, records).leaf_at(
+                    &tree.space,
+                    &old,
+                    Order::Arranged,
+                )];
+            }
             old.shape.radius = Shape::NO_RADIUS;
             let successors =
                 |piece| Batch::decode(piece, records).successors(&tree.space, &old, &self.branches);

@@ -59,7 +59,7 @@ pub(super) fn rank_leaves(
         Metric::Dot => Frontier::optimism(query, None),
         _ => Optimism::Variance(1.0),
     };
-    let count = (leaves.lanes() / MEASURED_ONE_IN).clamp(2 * TIED_LEAVES, MEASURED_LEAVES);
+    let count = (leaves.lanes() / MEASURED_ONE_IN).clamp(4 * TIED_LEAVES, MEASURED_LEAVES);
     leaves.pick(count, by_centroid, &mut picked);
     if !loose.is_empty() {
         picked.extend(loose);

@@ -124,3 +124,32 @@ marked each huge page once, and the first loaded, which are the most valuable, w
 kept is active, and the same 100 MB evicts filters and payloads only.
 
 Touching 1 GB at every commit and every 4 MB was then more than it took. It is now done when half of the spare memory's worth has passed through.
+
+## Under 512 MB, for 0.2.0
+Hard queries had a p99 of 29 to 45 ms. I expected long chains of reads, one after another. Leaves and codes were already asked for in batches, and what costs is their number.
+A small C program read random pages of the records' files, 200 at a time, on a busy VM:
+
+| Way to read | µs a page, median |
+| --- | ---: |
+| a fault each | 113 |
+| `MADV_WILLNEED` for all, and then faults (as built) | 14 |
+| … and then `pread` | 11 |
+| … and then faults, and `MADV_PAGEOUT` to keep the cache clean | 21 |
+| `io_submit` with `O_DIRECT` | 13 |
+
+So no other way to read is worth having, and 15 ms holds about 900 requests. The leaves' 232 MB fit, and 200 MB of the 615 of codes.
+
+The rest of the tail was leaves that had been evicted. Searches that rerank thousands turn the cache over between two touches. `mlock` would stop that, but an Android app
+may lock only kilobytes. So leaves that are kept and loaded lose their random advice, and the kernel sees them used. Beside random directions, two runs each:
+
+| Most requests of 60 searches | Held-out | Fault note |
+| --- | --- | --- |
+| touching alone | 440, 363 | 1,049, 946 |
+| reads noticed | 145, 149 | 326, 329 |
+
+Codes keep the random advice even when they are kept. They fit with little to spare, and each miss would read megabytes.
+
+What is left is the reranking: about 0.6 requests for each candidate. A second bit for each value, kept in memory, would halve the estimates' error and should spare most
+of them. It would take 97 MB of the 200 that hold codes now, and a second pass in the search. It was not built.
+
+Each index used to plan as if it had all the memory. A region, 200,000 captures and, in a reassignment, a second region now share one plan.

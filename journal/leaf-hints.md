@@ -21,7 +21,7 @@ Every figure here is from real text on a 32-core EPYC VM with a load of 25 to 10
 | --- | ---: | --- |
 | as it was | 137 | 0.976, 170,000 |
 | no hint: cheaper interim leaves, and a rebuild that needn't test its members (kept, for downloads) | 119 | 0.976, 149,000 |
-| a hint of each leaf's members; the tablet calibrates | 68, by the sum of its steps | 0.977, 203,000 |
+| a hint of each leaf's members; the tablet calibrates | 69, by the sum of its steps | 0.977, 203,000 |
 | … with the blocks' order, the stop rule, and interim leaves that are only runs of 192 rows (chosen) | 30 | those of the node, to 0.0001 |
 
 I had expected the leaves to be nearly all of it, and the hint alone to be enough. Calibration and the interim leaves were each a larger
@@ -64,9 +64,9 @@ So until the rebuild a search can be right or quick, and not both. Three ways ro
 
 While records are missing, no recall is promised, and a search that loses 7% of what is there loses little beside what isn't. So those searches get a ceiling,
 and a large first download rebuilds before it claims its version. A claimed version is then both right and quick. This has two costs. The first sync
-returns later, by the time of the rebuild. And for that time, answers that say they are incomplete have a recall of about 0.92 for hard queries, where a full scan has 0.98.
+returns later, by the time of the rebuild. And for that time, answers that say they are incomplete have a recall of about 0.93 for hard queries, where a full scan has 0.98.
 
-A download never waits twice: after a restart, or a failed step, it claims its version at once and searches scan everything.
+The design that claims at once was replaced in 3446f1d, and bundles without a hint still take it. A download never waits twice: after a restart, or a failed step, it claims its version at once and searches scan everything.
 
 ## Deletes
 

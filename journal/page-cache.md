@@ -149,7 +149,16 @@ may lock only kilobytes. So leaves that are kept and loaded lose their random ad
 
 Codes keep the random advice even when they are kept. They fit with little to spare, and each miss would read megabytes.
 
-What is left is the reranking: about 0.6 requests for each candidate. A second bit for each value, kept in memory, would halve the estimates' error and should spare most
+What is left is the reranking: about 0.6 requests for each candidate. Rows that are scored together might lie together, so I counted the pages that real
+searches' candidates would take in other orders. They are too scattered for any order to help much:
+
+| Order of the rows; pages at p50 / p99 | Held-out | Fault note | Misspelt note |
+| --- | --- | --- | --- |
+| by cell, as they are | 51 / 334 | 173 / 721 | 328 / 1,460 |
+| by cell, leaf and block | 41 / 295 | 151 / 671 | 298 / 1,362 |
+| by leaf and block | 38 / 289 | 145 / 660 | 289 / 1,329 |
+
+A second bit for each value, kept in memory, would halve the estimates' error and should spare most
 of them. It would take 97 MB of the 200 that hold codes now, and a second pass in the search. It was not built.
 
 Each index used to plan as if it had all the memory. A region, 200,000 captures and, in a reassignment, a second region now share one plan.

@@ -121,21 +121,28 @@ fn a_large_first_download_makes_its_leaves_before_it_claims_its_version() {
     assert!(replica.view().complete && replica.view().snapshot.is_settled());
 }
 
+/// A replica that has met some `trouble` between its last record and its version.
+fn troubled(origin: &Origin, trouble: impl FnOnce(&MemoryDisk)) -> Replica {
+    let disk = MemoryDisk::new(2);
+    let mut replica = open(&disk);
+    let download = take_the_records(&mut replica, origin);
+    trouble(&disk);
+    block_on(download.finish(origin, |part| std::future::ready(replica.install(part)))).unwrap();
+    replica
+}
+
 #[test]
-fn it_waits_for_them_neither_after_a_restart_nor_on_a_full_disk() {
+fn it_waits_for_them_neither_after_a_restart_nor_after_a_failure() {
     let (origin, disk) = (Origin::new(0..RECORDS), MemoryDisk::new(1));
     take_the_records(&mut open(&disk), &origin);
     disk.lose_power();
     let mut restarted = open(&disk);
     take(&mut restarted, origin.comparison(), &origin).unwrap();
 
-    let disk = MemoryDisk::new(2);
-    let mut cramped = open(&disk);
-    let download = take_the_records(&mut cramped, &origin);
-    disk.set_capacity(Some(disk.used_bytes()));
-    block_on(download.finish(&origin, |part| std::future::ready(cramped.install(part)))).unwrap();
-    for replica in [restarted, cramped] {
+    for replica in [restarted, troubled(&origin, |disk| disk.inject(0, Fault::SyncError))] {
         assert_holds(&replica, &origin);
         assert!(!replica.view().snapshot.is_settled());
     }
+    // Compaction may or may not make room for them.
+    assert_holds(&troubled(&origin, |disk| disk.set_capacity(Some(disk.used_bytes()))), &origin);
 }

@@ -62,8 +62,8 @@ impl DiskReserve {
         }
     }
 
-    /// Like [`DiskReserve::retry_if_full`], for work that a delete needs. If the reserve is spent, it borrows
-    /// from an index's, a little at a time, since compaction needs the rest.
+    /// Like [`DiskReserve::retry_if_full`], for work that a delete needs. If the reserve is spent,
+    /// it borrows from an index's, a little at a time, since compaction needs the rest.
     pub fn retry_borrowing<T>(
         &self,
         lender: &ReserveHandle,

@@ -19,7 +19,8 @@ impl Cluster {
         self.writer(region).is_some_and(|peer| peer.is_outdated)
     }
 
-    /// [`Cluster::outdated_node`] by the store's heartbeats. One that was killed a moment ago gets time to show it.
+    /// [`Cluster::outdated_node`] by the store's heartbeats. One that was killed a moment ago gets
+    /// time to show it.
     pub async fn find_outdated_node(&self) -> Result<Option<String>> {
         self.look(0).await?;
         let deadline = Instant::now() + self.beats(2 * BEATS_TO_DEATH);

@@ -141,7 +141,8 @@ fn first_span(range: &Range, len: u64) -> Option<std::ops::Range<u64>> {
     Some(start..end)
 }
 
-/// A resource, by way of the download cache. If it isn't there, it comes `from_writer` or else from the store.
+/// A resource, by way of the download cache. If it isn't there, it comes `from_writer` or else from
+/// the store.
 async fn read(
     cloud: &Cloud,
     access: &Access,

@@ -42,8 +42,8 @@ impl Publication {
     }
 }
 
-/// The pack that does to `held` what `packs` do, of which the last begins an epoch. Two ids with one key may be mixed up, and then the device finds that
-/// its cells differ and compares them.
+/// The pack that does to `held` what `packs` do, of which the last begins an epoch. Two ids with
+/// one key may be mixed up, and then the device finds that its cells differ and compares them.
 pub(super) fn compose<'a>(mut held: Vec<TrackedRecord>, packs: &[Pack<'a>]) -> Option<Pack<'a>> {
     let mut inserted = BTreeMap::<Key, (Cell, Record)>::new();
     for pack in packs {

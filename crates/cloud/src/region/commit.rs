@@ -1,7 +1,8 @@
 //! Group commit: the writes that arrive while one slot is being stored share the next.
 //!
 //! On a quiet node a write waits only for the store. On a busy one, uploads also wait for their
-//! region's [turn](crate::admission::RateLimiter), unless there are enough of them to be worth a commit already.
+//! region's [turn](crate::admission::RateLimiter), unless there are enough of them to be worth a
+//! commit already.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

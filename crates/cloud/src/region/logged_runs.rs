@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cellsync_protocol::{Action, Frame, StreamId, WireError, capture_id, open, sealed_len};
+use cellsync_protocol::{Action, StreamId, capture_id};
 
 use super::Replay;
-use crate::{Error, Result};
+use super::replay::first_frame;
+use crate::Result;
 
 /// Consecutive writes of one device's stream.
 pub(crate) struct LoggedRun {
@@ -23,7 +24,6 @@ pub(crate) struct LoggedRun {
 impl Replay {
     /// What `devices` uploaded in one slot, in order.
     pub async fn runs_of(&self, devices: &BTreeSet<String>, slot: u64) -> Result<Vec<LoggedRun>> {
-        let unreadable = |error| Error::Damaged(format!("a logged frame is unreadable: {error}"));
         let slot = self.slot(slot).await?;
         let (mut found, mut version) = (Vec::new(), slot.entry.version);
         for op in &slot.entry.ops {
@@ -32,9 +32,7 @@ impl Replay {
                 for (run, mut body) in upload.runs.iter().zip(bodies) {
                     let (device, mut frames, mut writes) = (upload.device.clone(), vec![], vec![]);
                     while !body.is_empty() {
-                        let len = sealed_len(&body).map_err(unreadable)?;
-                        let sealed = body.get(..len).ok_or(WireError::Cut).map_err(unreadable)?;
-                        let frame: Frame = open(sealed).map_err(unreadable)?;
+                        let (frame, len) = first_frame(&body)?;
                         let numbered = (frame.first.seq..).zip(frame.writes);
                         for (seq, write) in
                             numbered.filter(|w| (run.first..=run.last).contains(&w.0))

@@ -130,6 +130,17 @@ pub(super) fn run_changes(
     changes
 }
 
+/// The frame that a logged body starts with, and its sealed length.
+pub(super) fn first_frame(body: &[u8]) -> Result<(Frame, usize)> {
+    let len = sealed_len(body).map_err(unreadable)?;
+    let frame = body.get(..len).ok_or(WireError::Cut).and_then(open).map_err(unreadable)?;
+    Ok((frame, len))
+}
+
+fn unreadable(error: WireError) -> Error {
+    Error::Damaged(format!("a logged frame is unreadable: {error}"))
+}
+
 /// The `wanted` among a run's adds, counted from 0. Only their frames are unpacked.
 pub(super) fn captures(
     device: &str,
@@ -138,14 +149,10 @@ pub(super) fn captures(
     wanted: Range<u64>,
     collection: &Collection,
 ) -> Result<Vec<RawRecord>> {
-    let unreadable = |error| Error::Damaged(format!("a logged frame is unreadable: {error}"));
     let (mut found, mut seen) = (Vec::new(), 0);
     while seen < wanted.end {
-        let split =
-            sealed_len(frames).and_then(|n| frames.split_at_checked(n).ok_or(WireError::Cut));
-        let (sealed, rest) = split.map_err(unreadable)?;
-        let frame: Frame = open(sealed).map_err(unreadable)?;
-        frames = rest;
+        let (frame, len) = first_frame(frames)?;
+        frames = &frames[len..];
         let adds = (frame.first.seq..).zip(&frame.writes).filter_map(|(seq, write)| {
             let Action::Add { payload } = &write.action else { return None };
             Some((seq, &write.key, payload))

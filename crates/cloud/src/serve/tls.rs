@@ -68,7 +68,8 @@ impl Identity {
     }
 
     /// A new certificate for `names` from the cloud's own authority, which is created if need be.
-    /// It holds from 1970 on, since a tablet's clock can be reset or far ahead, and its key is never saved.
+    /// It holds from 1970 on, since a tablet's clock can be reset or far ahead, and its key is
+    /// never saved.
     pub async fn private(store: &Store, names: Vec<String>) -> Result<Identity> {
         let authority = store.get_or_create(&"tls/authority".into(), new_authority).await?;
         let issue = || {

@@ -222,8 +222,8 @@ impl Log {
         Ok(())
     }
 
-    /// Copies some writes of a closed segment to a temporary file, and returns their locations there. A damaged
-    /// one gets a location that reads as damaged.
+    /// Copies some writes of a closed segment to a temporary file, and returns their locations
+    /// there. A damaged one gets a location that reads as damaged.
     pub fn write_compacted(
         &self,
         segment: &Segment,

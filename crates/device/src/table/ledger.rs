@@ -103,7 +103,8 @@ impl Ledger {
 }
 
 impl WriteTable {
-    /// Whether the ledger has changed since [`WriteTable::ledger_to_save`], in a way that the log doesn't show.
+    /// Whether the ledger has changed since [`WriteTable::ledger_to_save`], in a way that the log
+    /// doesn't show.
     pub fn is_unsaved(&self) -> bool {
         self.ledger_changed
     }

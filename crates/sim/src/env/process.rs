@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// Whatever a process sends or receives passes through [`Process::wait_until_running`], so a pause holds it
-/// between any two of its dealings with the world.
+/// Whatever a process sends or receives passes through [`Process::wait_until_running`], so a pause
+/// holds it between any two of its dealings with the world.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Process {
     death: CancellationToken,

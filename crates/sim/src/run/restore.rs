@@ -218,7 +218,8 @@ impl Run {
                 let holds = self.world.model(region).mode != Mode::Shares;
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
-                    // A delete that has outlived the tablet's retention, or a wipe, is lost with the store.
+                    // A delete that has outlived the tablet's retention, or a wipe, is lost with
+                    // the store.
                     let standing = owed[region]
                         .get(id)
                         .filter(|_| !self.world.short_retention && !tablet.may_be_wiped());

@@ -59,8 +59,8 @@ impl LinkObserver {
         }
     }
 
-    /// Tells the model which regions the tablet has left, or lost to a wipe. To come back it must send a request or
-    /// restart, so calls at those times miss no departure.
+    /// Tells the model which regions the tablet has left, or lost to a wipe. To come back it must
+    /// send a request or restart, so calls at those times miss no departure.
     pub fn note_departures(&self) {
         let Some(status) = self.engine.lock().as_ref().map(Engine::status) else { return };
         for region in REGIONS {

@@ -23,7 +23,8 @@ const DELETE_DELAY: Duration = Duration::from_secs(2);
 const LARGEST_STEP_ON_A_FULL_DISK: u64 = RESERVE_BYTES / 6;
 
 impl Tablet {
-    /// The index is damaged under the open device. Once its check has found that, it syncs with no restart.
+    /// The index is damaged under the open device. Once its check has found that, it syncs with no
+    /// restart.
     pub async fn repair_while_open(&mut self, damage: Fault) -> Result<()> {
         let engine = self.healthy_engine()?;
         for _ in

@@ -39,7 +39,8 @@ impl Client {
         self.post(&region_path(region, "/import/preview"), import).await
     }
 
-    /// [`Client::import`] under a request id of the caller's, which gets the first answer again if it is reused.
+    /// [`Client::import`] under a request id of the caller's, which gets the first answer again if
+    /// it is reused.
     pub async fn import_as(&self, region: &str, import: &Import, id: &str) -> Result<Imported> {
         let (path, body) = (region_path(region, "/import"), serde_json::to_vec(import)?);
         decode(self.send_as(id, Method::POST, &path, body.into()).await?).await

@@ -83,13 +83,8 @@ impl Draft<'_> {
                 coded.iter().map(|(_, coded)| decode(coded)).collect::<Result<_>>()?;
             coded.sort_by_key(|coded| coded.serial);
             let codes: Vec<&[u8]> = coded.iter().map(|coded| coded.record.code).collect();
-            Ok(RecallSample::take(
-                &anchors,
-                &queries,
-                &points_of(anchors.space(), &originals)?,
-                &codes,
-            )
-            .loss())
+            let points = points_of(anchors.space(), &originals)?;
+            Ok(RecallSample::take(&anchors, &queries, &points, &codes).loss())
         };
         shared.offload(read).await
     }

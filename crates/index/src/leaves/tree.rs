@@ -159,7 +159,8 @@ impl Tree {
     }
 
     /// Takes the leaves at `gone` out of a branch, with their blobs, and puts `fresh` ones in. The
-    /// branches before it keep their positions.
+    /// branches before it keep their positions. If the branch is damaged, all its leaves go and leave
+    /// gaps: a copy of their centroids would pass every later check.
     pub fn replace(
         &mut self,
         branch: u32,
@@ -167,6 +168,10 @@ impl Tree {
         fresh: Vec<Leaf>,
         store: &mut BlobStore,
     ) -> Result<()> {
+        let id = BlobId { kind: BRANCH, number: self.branches[branch as usize].number };
+        let is_damaged = !store.is_intact(id);
+        self.has_gaps |= is_damaged;
+        let gone = if is_damaged { &Vec::from_iter(self.positions(branch)) } else { gone };
         for &position in gone {
             self.put(position, Leaf::BASE, &[], store)?;
             self.put(position, Leaf::DELTA, &[], store)?;
@@ -175,8 +180,8 @@ impl Tree {
         let mut leaves: Vec<Leaf> = kept.map(|position| self.leaf(position).clone()).collect();
         self.count_in(&fresh);
         leaves.extend(fresh);
-        let old = Arc::make_mut(&mut self.branches).swap_remove(branch as usize);
-        store.remove(BlobId { kind: BRANCH, number: old.number });
+        Arc::make_mut(&mut self.branches).swap_remove(branch as usize);
+        store.remove(id);
         self.write_branch(&leaves, store)
     }
 

@@ -141,7 +141,8 @@ impl SearchIndex {
 
     /// Ends every change: no gap may reach a snapshot.
     fn finish(&mut self, records: &Records, store: &mut BlobStore) -> Result<()> {
-        if self.tree.has_gaps {
+        // Filling them may split a leaf of a damaged branch, which leaves more.
+        while self.tree.has_gaps {
             self.drift.loose += self.tree.fill_gaps(records, store)?;
         }
         self.save_totals(store)

@@ -93,6 +93,30 @@ fn a_commit_succeeds_though_the_end_of_a_file_that_it_appends_to_is_unreadable()
 }
 
 #[test]
+fn a_split_copies_no_damaged_centroid_into_a_new_branch() {
+    let (base, before) = used_disk(1000);
+    for (path, size) in files_named(&base, ".leaves") {
+        for offset in (0..size).step_by(4096) {
+            let (disk, mut model) = (base.copy(0), before.clone());
+            let mut index = open(&disk);
+            disk.break_sector(&path, offset).unwrap();
+            model.apply(&mut index, Change::inserting(900), 0).unwrap();
+            while !index.scrub(100_000).unwrap() {}
+
+            // A search for many scores nearly all, so only one for few relies on the centroids.
+            let (snapshot, rng) = (index.snapshot(), &mut rng(5));
+            for point in (0..50).map(|_| random_point(rng)) {
+                let tenth = |k| {
+                    let hits = search(&[&snapshot], Query { point: &point, k, filter: None }).hits;
+                    hits[9].distance
+                };
+                assert_eq!(tenth(10), tenth(1000), "at byte {offset} of {path:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_sector_that_a_reader_found_unreadable_is_mended_without_a_scrub() {
     let (base, model) = used_disk(2300);
     // Readers map all that these hold. Other files also have blobs that only an open reads.

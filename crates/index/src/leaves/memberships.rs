@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::Arc;
 
+use cellsync_codec::{Space, kmeans};
 use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,9 @@ const CHECKED_ONE_IN: usize = 4;
 const NEAREST_LEAVES: usize = 24;
 /// The memberships are wrong if one in this many of those leaves fails.
 const FAILING_ONE_IN: usize = 20;
+
+/// A centroid is replaced if its squared distance from its members' mean is this share of theirs from it.
+const MOST_OFFSET: f32 = 0.2;
 
 /// Stands for a member that has died.
 const NOBODY: u32 = u32::MAX;
@@ -128,7 +132,8 @@ impl Memberships<'_> {
         for members in &self.branches {
             let members = members.iter().filter_map(|leaf| rows.take(leaf, new.width()));
             let members = Vec::from_iter(members);
-            let made: Vec<_> = members.par_iter().map(|one| one.leaf(&new, records)).collect();
+            let made: Vec<_> =
+                members.par_iter().map(|one| one.leaf(&new.space, records)).collect();
             let mut leaves = Vec::new();
             for ((leaf, row), Members { delta, .. }) in made.into_iter().zip(members) {
                 let leaf = leaf.store(&mut new, store)?;
@@ -216,14 +221,19 @@ struct Members {
 
 impl Members {
     /// The leaf with its base alone, and its farthest member.
-    fn leaf(&self, tree: &Tree, records: &Records) -> (NewLeaf, Row) {
+    fn leaf(&self, space: &Space, records: &Records) -> (NewLeaf, Row) {
         let batch = Batch::decode(&self.base, records);
-        let leaf = batch.leaf_at(&tree.space, &self.centroid, self.order);
-        let mut middle = vec![0.0; tree.width()];
-        leaf.centroid.decode(&mut middle);
+        let mut middle = vec![0.0; space.width()];
+        self.centroid.decode(&mut middle);
+        let distance = |point: &[f32]| dense::squared_distance(Isa::best(), point, &middle);
         let primaries = self.base.iter().zip(batch.points.iter()).filter(|it| it.0.is_primary);
-        let distance = |point| dense::squared_distance(Isa::best(), point, &middle).to_bits();
-        let farthest = primaries.max_by_key(|(_, point)| distance(point));
+        let farthest = primaries.clone().max_by_key(|(_, point)| distance(point).to_bits());
+        let mut leaf = batch.leaf_at(space, &self.centroid, self.order);
+        // The maker's own copy of the centroid may have been damaged.
+        let offset = distance(&kmeans::mean(primaries.map(|(_, point)| point)));
+        if offset > MOST_OFFSET * leaf.centroid.shape.variance {
+            leaf = batch.leaf(space, &Vec::from_iter(0..self.base.len()), self.order);
+        }
         (leaf, farthest.expect("it has a primary copy").0.row)
     }
 }
@@ -238,4 +248,40 @@ fn are_near(tree: &Tree, farthest: &[(u32, Row)], records: &Records) -> bool {
     let checked = farthest.par_iter().step_by(CHECKED_ONE_IN);
     let failures: usize = checked.map_init(Router::default, fails).sum();
     failures * FAILING_ONE_IN * CHECKED_ONE_IN <= farthest.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use cellsync_codec::{Metric, Record, encode_group};
+    use cellsync_host::MemoryDisk;
+
+    use super::*;
+    use crate::Index;
+
+    #[test]
+    fn a_centroid_that_is_far_from_its_members_is_replaced() {
+        let space = Space::new(64, Metric::L2, 1).unwrap();
+        let mut index = Index::open(MemoryDisk::new(1), Path::new("/i"), space.clone()).unwrap();
+        let mut change = index.begin();
+        let points = Vec::from_iter((0..640).map(|at| 1.0 + (at as f32).sin()));
+        let encoded = encode_group(change.anchors(), 0, &[], &points);
+        encoded.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
+        for (id, code) in encoded.codes.iter().enumerate() {
+            change.insert(0, Record { id: &id.to_string(), payload: "", code }).unwrap();
+        }
+        let records = change.commit(&[]).unwrap().records;
+        for (value, is_kept) in [(1.0_f32, true), (0.0, false)] {
+            let coordinates = bytemuck::cast_slice(&[value; 64]).to_vec();
+            let members = Members {
+                centroid: Centroid::from_coordinates(0.0, &coordinates, 64).unwrap(),
+                base: (0..10).map(|row| Entry { row, is_primary: true }).collect(),
+                order: Order::AsGiven,
+                delta: Vec::new(),
+            };
+            let (leaf, _) = members.leaf(&space, &records);
+            assert_eq!(leaf.centroid.coordinates == coordinates, is_kept);
+        }
+    }
 }

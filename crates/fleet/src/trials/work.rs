@@ -16,7 +16,7 @@ use crate::trials::tablet::{self, Limits, Opening, Reading, Tablet};
 
 const IDLE: Duration = Duration::from_secs(10);
 const OTHER_REGION: &str = "other";
-/// A kind's recall is checked alone once it has had this many searches.
+/// A kind's recall is shown alone once it has had this many searches.
 const ENOUGH_SEARCHES: u64 = 100;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -52,7 +52,7 @@ pub struct Plan {
     #[arg(long, default_value_t = 1000)]
     memory_mb: u32,
     /// Different queries of each kind
-    #[arg(long, default_value_t = 200)]
+    #[arg(long, default_value_t = 500)]
     queries: u64,
     /// Milliseconds from one search to the next
     #[arg(long, default_value_t = 10)]
@@ -209,17 +209,20 @@ impl Trial<'_> {
         took: Duration,
         reading: Option<Reading>,
     ) -> Result<()> {
-        let of_kind = |kind: &Class| self.questions.tally(searches, |it| it.name == kind.name);
-        let kinds = self.questions.classes.iter().map(of_kind);
-        let enough = kinds.filter(|kind| kind.complete.took.count() >= ENOUGH_SEARCHES);
-        let worst = enough.filter_map(|kind| kind.recall()).reduce(f64::min);
+        let of_kind = |kind: &Class| {
+            let tally = self.questions.tally(searches, |it| it.name == kind.name);
+            let recall = tally.recall().filter(|_| tally.complete.took.count() >= ENOUGH_SEARCHES);
+            Some((recall?, kind.name.clone()))
+        };
+        let worst =
+            self.questions.classes.iter().filter_map(of_kind).min_by(|a, b| a.0.total_cmp(&b.0));
         let costs = reading.map_or(" | | |".into(), |it| {
             let [heap, disk, mapped] =
                 [it.peak_heap_bytes, it.index_bytes, it.mapped_bytes].map(|it| it / 1_000_000);
             format!("{:.1} | {heap} | {disk} | {mapped}", it.processor_s)
         });
         let all = self.questions.tally(searches, |_| true);
-        let worst = worst.map(|recall| format!("{recall:.3}")).unwrap_or_default();
+        let worst = worst.map(|(recall, kind)| format!("{recall:.3}, {kind}")).unwrap_or_default();
         println!("| {during} | {} | {worst} | {:.1} | {costs} |", all.cells(), took.as_secs_f64());
         let recall = all.recall().filter(|_| all.complete.took.count() >= ENOUGH_SEARCHES);
         ensure!(recall.is_none_or(|it| it >= PROMISED_RECALL), "recall fell to {recall:?}");

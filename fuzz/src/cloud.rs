@@ -6,7 +6,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::http::{Request, Response, StatusCode};
 use bytes::Bytes;
-use cellsync_cloud::{ImportPart, Node, NodeParts, Peers, Tuning};
+use cellsync_cloud::{ImportPart, NoPeers, Node, NodeParts, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use object_store::memory::InMemory;
 use serde_json::{Value, json};
@@ -16,15 +16,6 @@ use crate::{DIM, vector};
 
 /// The admin key.
 pub const KEY: &str = "the-admin-key-of-a-fuzz-run";
-
-struct Alone;
-
-#[async_trait::async_trait]
-impl Peers for Alone {
-    async fn send(&self, _: &str, _: Request<Bytes>) -> std::io::Result<Response<Bytes>> {
-        Err(std::io::ErrorKind::HostUnreachable.into())
-    }
-}
 
 /// The node is killed when this is dropped.
 pub struct Cloud {
@@ -42,7 +33,7 @@ impl Cloud {
             cache: "/cache".into(),
             url: "https://node".into(),
             admin_key: KEY.parse().unwrap(),
-            peers: Arc::new(Alone),
+            peers: Arc::new(NoPeers),
             tuning: Tuning::tiny(),
         };
         Node::start(parts).await.map(|node| Cloud { router: node.router(), node })
@@ -73,7 +64,7 @@ impl Cloud {
 
     /// Gives the region `r` a history of an import, a retrain and a change. Returns the token of its
     /// device `t`.
-    pub async fn furnish(&self) -> String {
+    pub async fn populate(&self) -> String {
         self.admin("PUT", "collection", json!({"dim": DIM})).await;
         let enrolment = json!({"devices": [{"name": "t", "regions": ["r"]}]});
         let tokens: Value =

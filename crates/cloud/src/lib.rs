@@ -31,7 +31,7 @@ mod store;
 mod uploads;
 
 pub use api::{Client, ClientError};
-pub use cluster::Peers;
+pub use cluster::{NoPeers, Peers};
 pub use context::Tuning;
 pub use error::{Error, Result};
 pub use node::{Node, NodeParts};

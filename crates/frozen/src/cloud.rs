@@ -1,12 +1,11 @@
 //! A cloud of one node, on a store in memory.
 
-use std::io;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
-use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
+use cellsync_cloud::{NoPeers, Node, NodeParts, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use futures::TryStreamExt;
 use http::{Request, Response};
@@ -26,15 +25,6 @@ pub struct Cloud {
     store: Arc<InMemory>,
 }
 
-struct Alone;
-
-#[async_trait::async_trait]
-impl Peers for Alone {
-    async fn send(&self, _: &str, _: Request<Bytes>) -> io::Result<Response<Bytes>> {
-        Err(io::ErrorKind::ConnectionRefused.into())
-    }
-}
-
 impl Cloud {
     /// Starts on a store that holds `objects`. It does no background work.
     pub async fn start(objects: Files, tuning: Tuning, seed: u64) -> Result<Cloud> {
@@ -48,7 +38,7 @@ impl Cloud {
             cache: "/cache".into(),
             url: "https://cloud.example".into(),
             admin_key: ADMIN_KEY.parse()?,
-            peers: Arc::new(Alone),
+            peers: Arc::new(NoPeers),
             tuning,
         };
         Ok(Cloud { node: Node::start(parts).await?, store })

@@ -80,7 +80,7 @@ impl<T: Tablet> Syncer<T> {
             if is_damaged
                 || (was_pending && is_drained())
                 || region.needs_settling()
-                || self.has_download_trouble(region)
+                || self.has_download_error(region)
             {
                 return;
             }
@@ -233,7 +233,7 @@ impl<T: Tablet> Syncer<T> {
 
     async fn poll_from(&self, region: &Arc<T::Region>, cursor: &Cursor) -> Attempt<Poll> {
         let mut health = self.offload(region, |tablet, _| tablet.health()).await?;
-        health.last_error = self.trouble().or(health.last_error);
+        health.last_error = self.last_error().or(health.last_error);
         if let Some(error) = &mut health.last_error {
             error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
         }

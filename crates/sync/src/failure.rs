@@ -76,7 +76,7 @@ impl Failure {
 
     /// Whether the device's other connections may lead the same bad way. A node that is only busy
     /// says so with 429, and new connections would add to its work.
-    pub fn casts_doubt_on_connections(&self) -> bool {
+    pub fn calls_for_new_connections(&self) -> bool {
         match self {
             Failure::Status { status, .. } => status.is_server_error(),
             failure => matches!(failure, Failure::Cut(_) | Failure::Stalled | Failure::Unusable(_)),
@@ -118,7 +118,7 @@ pub struct Backoff {
 
 impl Backoff {
     /// Starts the pauses again from the shortest.
-    pub fn relax(&mut self) {
+    pub fn reset(&mut self) {
         *self = Backoff::default();
     }
 

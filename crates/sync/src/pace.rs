@@ -18,7 +18,7 @@ const MAX_LATENCY: Duration = Duration::from_millis(2250);
 /// The most that a punctual request is late.
 const LEEWAY: Duration = Duration::from_millis(1500);
 /// How many punctual requests it takes to trust followers again after one was sent in vain.
-const WARY_REQUESTS: u32 = 16;
+const REQUESTS_AFTER_FAILED_FOLLOWER: u32 = 16;
 /// The first guess of a link's speed, in bytes a second.
 const FIRST_SPEED: f64 = 8_000.0;
 const LEAST_SPEED: f64 = 250.0;
@@ -54,12 +54,17 @@ pub struct Pace {
     /// The mean time that the cloud says it takes from an upload's last byte to its reply.
     logging_time: Option<Duration>,
     /// How many more requests must take as long as expected before one gets a follower.
-    wary: u32,
+    requests_until_pipelining: u32,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { speed: FIRST_SPEED, round_trip: Duration::ZERO, logging_time: None, wary: 1 }
+        Pace {
+            speed: FIRST_SPEED,
+            round_trip: Duration::ZERO,
+            logging_time: None,
+            requests_until_pipelining: 1,
+        }
     }
 }
 
@@ -98,7 +103,7 @@ impl Pace {
             Some(answered) => start + (answered - start) / 2 - self.latency() / 2,
             None => start,
         };
-        (is_slow_link && self.wary == 0).then(|| began + self.expected(bytes))
+        (is_slow_link && self.requests_until_pipelining == 0).then(|| began + self.expected(bytes))
     }
 
     /// Learns from a request with no frames.
@@ -121,10 +126,12 @@ impl Pace {
         let took = after_ahead.unwrap_or(sending);
         let is_long = took > REQUEST_TIME / 2;
         let speed = bytes as f64 / took.as_secs_f64().max(1e-3);
-        self.wary = match took {
-            _ if !is_all_logged => WARY_REQUESTS,
-            _ if is_long && took <= expected + LEEWAY => self.wary.saturating_sub(1),
-            _ => self.wary.max(1),
+        self.requests_until_pipelining = match took {
+            _ if !is_all_logged => REQUESTS_AFTER_FAILED_FOLLOWER,
+            _ if is_long && took <= expected + LEEWAY => {
+                self.requests_until_pipelining.saturating_sub(1)
+            }
+            _ => self.requests_until_pipelining.max(1),
         };
         if followed {
             self.speed += SAMPLE_WEIGHT * (speed.clamp(LEAST_SPEED, 2.0 * self.speed) - self.speed);
@@ -139,7 +146,8 @@ impl Pace {
     /// Halves the next request.
     pub fn shorten(&mut self) {
         let speed = self.request_bytes() as f64 / REQUEST_TIME.as_secs_f64();
-        (self.speed, self.wary) = ((speed / 2.0).max(LEAST_SPEED), self.wary.max(1));
+        (self.speed, self.requests_until_pipelining) =
+            ((speed / 2.0).max(LEAST_SPEED), self.requests_until_pipelining.max(1));
     }
 
     pub fn stalled(&mut self) {

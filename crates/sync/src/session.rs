@@ -106,7 +106,7 @@ impl<T: Tablet> Syncer<T> {
     /// The error for a sync that ran out of time. The status shows it until a poll is answered.
     fn time_out(&self) -> Error {
         let timeout = Error::Timeout { cause: None }.to_string();
-        let cause = self.trouble().filter(|trouble| *trouble != timeout);
+        let cause = self.last_error().filter(|error| *error != timeout);
         if cause.is_none() {
             self.report(Activity::Download, &self.tablet.regions().all[0], Some(timeout));
         }
@@ -151,7 +151,7 @@ impl<T: Tablet> Session<'_, T> {
         while self.syncer.has_uploads(region, last) {
             // The other half leaves room for the reply, and for downloads meanwhile.
             match self.syncer.upload(region, last, self.bytes_left() / 2).await {
-                Ok(()) => backoff.relax(),
+                Ok(()) => backoff.reset(),
                 Err(failure) => self.pause_or_give_up(&mut backoff, failure).await?,
             }
         }
@@ -173,7 +173,7 @@ impl<T: Tablet> Session<'_, T> {
             let received = syncer.traffic().received;
             match syncer.download(region, None).await {
                 Ok(Outcome { head, in_step, must_wait }) => {
-                    backoff.relax();
+                    backoff.reset();
                     if let Some(head) = head {
                         heads.entry(region.name().clone()).or_insert(head);
                     }
@@ -187,7 +187,7 @@ impl<T: Tablet> Session<'_, T> {
                 }
                 Err(failure) => {
                     if failure.is_after_progress(syncer.traffic().received - received) {
-                        backoff.relax();
+                        backoff.reset();
                     }
                     self.pause_or_give_up(&mut backoff, failure).await?;
                 }

@@ -70,7 +70,7 @@ pub struct Traffic {
     pub received: u64,
 }
 
-/// Work that can go wrong, the most telling first.
+/// Work that can fail. If both do, the status shows the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Activity {
     Download,
@@ -94,7 +94,7 @@ pub struct Syncer<T: Tablet> {
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,
     /// What is going wrong now, by activity and region.
-    troubles: Mutex<BTreeMap<(Activity, Arc<str>), String>>,
+    errors: Mutex<BTreeMap<(Activity, Arc<str>), String>>,
 }
 
 #[derive(Default)]
@@ -141,7 +141,7 @@ impl<T: Tablet> Syncer<T> {
             goals: Mutex::default(),
             hold_length: Mutex::default(),
             changed: Notify::new(),
-            troubles: Mutex::default(),
+            errors: Mutex::default(),
         };
         syncer.doubt_former_regions();
         Ok(syncer)
@@ -152,9 +152,9 @@ impl<T: Tablet> Syncer<T> {
         self.link.traffic()
     }
 
-    /// The most telling of what is going wrong now.
-    pub fn trouble(&self) -> Option<String> {
-        self.troubles.lock().values().next().cloned()
+    /// What is going wrong now. A download's error goes before an upload's.
+    pub fn last_error(&self) -> Option<String> {
+        self.errors.lock().values().next().cloned()
     }
 
     /// Ends any held poll that the device has outgrown, as by finding damage in its region.
@@ -176,7 +176,7 @@ impl<T: Tablet> Syncer<T> {
                 }
             }
             match failure {
-                _ if has_moved => backoff.relax(),
+                _ if has_moved => backoff.reset(),
                 Some(failure) => backoff.pause(&self.host, &failure).await,
                 None => {
                     self.recheck_held_polls();
@@ -218,14 +218,14 @@ impl<T: Tablet> Syncer<T> {
             match outcome {
                 _ if !is_current() => {}
                 Ok(outcome) => {
-                    backoff.relax();
+                    backoff.reset();
                     if outcome.must_wait {
                         sleep(jitter(&self.host, WAIT_PAUSE.min(self.poll_interval))).await;
                     }
                 }
                 Err(failure) => {
                     if failure.is_after_progress(self.traffic().received - received) {
-                        backoff.relax();
+                        backoff.reset();
                     }
                     backoff.pause(&self.host, &failure).await;
                 }
@@ -280,18 +280,18 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Notes what is going wrong with an activity, or that nothing is.
-    pub(crate) fn report(&self, activity: Activity, region: &T::Region, trouble: Option<String>) {
-        let (mut troubles, key) = (self.troubles.lock(), (activity, region.name().clone()));
-        let Some(trouble) = trouble else { return drop(troubles.remove(&key)) };
-        if !troubles.contains_key(&key) {
-            tracing::warn!(region = &**region.name(), ?activity, "{trouble}");
+    pub(crate) fn report(&self, activity: Activity, region: &T::Region, error: Option<String>) {
+        let (mut errors, key) = (self.errors.lock(), (activity, region.name().clone()));
+        let Some(error) = error else { return drop(errors.remove(&key)) };
+        if !errors.contains_key(&key) {
+            tracing::warn!(region = &**region.name(), ?activity, "{error}");
         }
-        troubles.insert(key, trouble);
+        errors.insert(key, error);
         self.recheck_held_polls();
     }
 
-    pub(crate) fn has_download_trouble(&self, region: &T::Region) -> bool {
-        self.troubles.lock().contains_key(&(Activity::Download, region.name().clone()))
+    pub(crate) fn has_download_error(&self, region: &T::Region) -> bool {
+        self.errors.lock().contains_key(&(Activity::Download, region.name().clone()))
     }
 }
 

@@ -30,7 +30,7 @@ static SOUND: LazyLock<(InMemory, String, Bytes)> = LazyLock::new(|| {
     runtime().block_on(async {
         let store = Arc::new(InMemory::new());
         let cloud = Cloud::start(store.clone()).await.unwrap();
-        let token = cloud.furnish().await;
+        let token = cloud.populate().await;
         let bundle = cloud.admin("GET", "regions/r/bundle", "").await;
         cloud.admin("POST", "regions/r/changes", json!({"delete": ["1"]})).await;
         cloud.admin("GET", "regions/r", "").await;

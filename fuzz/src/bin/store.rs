@@ -17,7 +17,7 @@ static SOUND: LazyLock<(InMemory, Vec<Option<Bytes>>)> = LazyLock::new(|| {
     runtime().block_on(async {
         let store = Arc::new(InMemory::new());
         let cloud = Cloud::start(store.clone()).await.unwrap();
-        cloud.furnish().await;
+        cloud.populate().await;
         let answers = read(&cloud).await;
         assert!(answers.iter().all(Option::is_some));
         (store.fork(), answers)

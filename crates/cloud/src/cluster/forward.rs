@@ -30,6 +30,17 @@ pub trait Peers: Send + Sync {
     async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>>;
 }
 
+/// Reaches no other node, for one that runs alone.
+#[derive(Clone, Copy, Debug)]
+pub struct NoPeers;
+
+#[async_trait::async_trait]
+impl Peers for NoPeers {
+    async fn send(&self, _: &str, _: Request<Bytes>) -> io::Result<Response<Bytes>> {
+        Err(ErrorKind::ConnectionRefused.into())
+    }
+}
+
 /// What came of passing a request on.
 #[derive(Default)]
 pub(crate) struct Forwarded {

@@ -23,7 +23,7 @@ const SENDER: &str = "cellsync-node";
 /// How long a steady answer holds, and how long a node is steady after it has last kept watch.
 const BEATS_TO_DOUBT: u32 = 2;
 /// With no doubt, a node still beats in the store this often.
-const BEATS_OF_REST: u32 = 240;
+const BEATS_BETWEEN_IDLE_WRITES: u32 = 240;
 
 impl Peer {
     /// One that was never seen to beat may only be resting, and learns of this node from a ping
@@ -53,8 +53,8 @@ impl Cluster {
     }
 
     /// Waits until there is a reason to beat in the store.
-    pub async fn rest(&self) {
-        let until = Instant::now() + self.beats(BEATS_OF_REST);
+    pub async fn until_beat_is_due(&self) {
+        let until = Instant::now() + self.beats(BEATS_BETWEEN_IDLE_WRITES);
         loop {
             *self.watched.lock() = Some(Instant::now());
             if self.has_newcomer.swap(false, Relaxed) || self.has_doubts() {

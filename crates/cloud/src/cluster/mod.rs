@@ -31,8 +31,8 @@ use crate::log::Coalesced;
 use crate::store::{Format, Store, stored};
 use crate::{Error, Result};
 pub(crate) use crowds::Crowds;
-pub use forward::Peers;
 pub(crate) use forward::{Forwarded, PEER_KEY};
+pub use forward::{NoPeers, Peers};
 pub(crate) use heartbeat::PING_PATH;
 
 const FOLDER: &str = "nodes";
@@ -186,7 +186,7 @@ impl Cluster {
             let (info, change) = (self.info.clone(), self.context.host.random());
             let heartbeat = Heartbeat { info, change, format: Format::Current as u8 };
             self.store.put_value(&self.path, &heartbeat).await?;
-            self.look(1).await
+            self.read_heartbeats(1).await
         };
         let patience = self.beats(2 * BEATS_TO_DEATH);
         let late = |_| Error::Unavailable("the store is too slow for a heartbeat".into());
@@ -194,7 +194,7 @@ impl Cluster {
     }
 
     /// Reads the others' heartbeats, `beats` of this node's own after it last did.
-    pub async fn look(&self, beats: u32) -> Result<()> {
+    pub async fn read_heartbeats(&self, beats: u32) -> Result<()> {
         let mut listed = self.store.list(&Path::from(FOLDER)).await?;
         listed.retain(|object| object.location != self.path);
         let known = self.peers.lock().clone();

@@ -22,7 +22,7 @@ impl Cluster {
     /// [`Cluster::outdated_node`] by the store's heartbeats. One that was killed a moment ago gets
     /// time to show it.
     pub async fn find_outdated_node(&self) -> Result<Option<String>> {
-        self.look(0).await?;
+        self.read_heartbeats(0).await?;
         let deadline = Instant::now() + self.beats(2 * BEATS_TO_DEATH);
         let is_in_doubt = || {
             let peers = self.peers();

@@ -27,11 +27,11 @@ impl Control {
 
     /// The collection, once it is fixed.
     pub fn collection(&self) -> Option<Collection> {
-        self.collection_id.and_then(|id| self.draft(id, None))
+        self.collection_id.and_then(|id| self.proposed_collection(id, None))
     }
 
     /// The collection that a write of vectors with `dim` values would meet, or fix with `new_id`.
-    pub fn draft(&self, new_id: u64, dim: Option<usize>) -> Option<Collection> {
+    pub fn proposed_collection(&self, new_id: u64, dim: Option<usize>) -> Option<Collection> {
         let Embedding { metric, model, dtype, .. } = self.embedding.clone();
         let (id, dim) = (self.collection_id.unwrap_or(new_id), self.embedding.dim.or(dim)?);
         Some(Collection { id, dim, metric, model, dtype })
@@ -56,9 +56,10 @@ impl Control {
         Ok(embedding.into_iter().chain(captures.map(Edit::DefaultCaptures)).collect())
     }
 
-    /// The edit, if any, that fixes the collection as a [`Control::draft`] that was checked against.
+    /// The edit, if any, that fixes the collection as `draft`, which a write was checked against.
+    /// That comes from [`Control::proposed_collection`].
     pub fn fix(&self, draft: &Collection) -> Result<Option<Edit>> {
-        let now = self.draft(draft.id, Some(draft.dim));
+        let now = self.proposed_collection(draft.id, Some(draft.dim));
         if now.is_none_or(|now| Collection { id: draft.id, ..now } != *draft) {
             return Err(self.in_use());
         }

@@ -54,7 +54,9 @@ pub(super) async fn stage(
     let body = read_body(request.into_body(), ImportPart::MAX_BYTES).await?;
     let mut control = access.control().clone();
     if control.collection().is_none() {
-        let draft = cloud.draft(&control, Some(ImportPart::dim(&body)?)).expect("it has a dim");
+        let draft = cloud
+            .proposed_collection(&control, Some(ImportPart::dim(&body)?))
+            .expect("it has a dim");
         ImportPart::check(&body, &draft.space().map_err(ApiError::invalid)?)?;
         let fix = |control: &Control| Ok(Vec::from_iter(control.fix(&draft)?));
         control = cloud.edit(None, fix).await?;

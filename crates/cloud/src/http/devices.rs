@@ -38,7 +38,7 @@ pub(super) async fn enroll(
         return Err(ApiError::invalid(format!("the device {:?} is named twice", twice.name)));
     }
     let control = access.control();
-    let draft = cloud.draft(control, None).ok_or_else(|| {
+    let draft = cloud.proposed_collection(control, None).ok_or_else(|| {
         ApiError::conflict("the collection has no dim yet: import records, or PUT /v1/collection")
     })?;
     // A new tablet may be enrolled ahead of its region's first write, as it has nothing to lose.

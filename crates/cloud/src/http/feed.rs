@@ -2,12 +2,11 @@
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use cellsync_protocol::check_id;
-use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, check_count, parse, read_body};
+use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, check_count, parse, read_body};
 use chrono::DateTime;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -48,9 +47,8 @@ pub(super) async fn captures(
     Extension(access): Extension<Access>,
     Extension(room): Extension<ReplyRoom>,
     RegionName(region): RegionName,
-    page: Result<Query<Page>, QueryRejection>,
+    Query(Page { after, skip, limit, encoding }): Query<Page>,
 ) -> Answer<Response> {
-    let Query(Page { after, skip, limit, encoding }) = page?;
     let mut limit = page_size(limit)?;
     let after: Option<Cursor> =
         after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;

@@ -150,7 +150,8 @@ pub(super) async fn change(
         check_count(changes.patch.len())?;
         check_count(changes.delete.len())?;
         let first = changes.upsert.first();
-        let draft = first.and_then(|first| node.draft(&control, Some(first.vector.0.len())));
+        let draft =
+            first.and_then(|first| node.proposed_collection(&control, Some(first.vector.0.len())));
         let space = first.zip(draft.as_ref()).map(|(first, draft)| {
             draft.space().map_err(|cause| fault("upsert", 0, &first.id, cause))
         });

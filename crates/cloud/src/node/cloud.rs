@@ -1,12 +1,9 @@
 //! Everything that one node holds, and how the collection and its regions come to exist.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::http::{Request, Response};
-use bytes::Bytes;
 use cellsync_protocol::{Collection, Digest};
 use cellsync_server::Key;
 use object_store::path::Path;
@@ -24,7 +21,7 @@ use crate::control::{Control, Edit, Entry};
 use crate::log::Log;
 use crate::region::{Head, Region, Write};
 use crate::uploads;
-use crate::{Error, Peers, Result};
+use crate::{Error, NoPeers, Peers, Result};
 
 /// One node's state. All of it is a cache of the store.
 pub(crate) struct Cloud {
@@ -53,16 +50,6 @@ pub(crate) struct Cloud {
     pub(super) cache: PathBuf,
     logs: Mutex<BTreeMap<String, Arc<Region>>>,
     pub(super) vectors: Mutex<Option<Arc<Vectors>>>,
-}
-
-/// Reaches no other node.
-struct NoPeers;
-
-#[async_trait::async_trait]
-impl Peers for NoPeers {
-    async fn send(&self, _: &str, _: Request<Bytes>) -> io::Result<Response<Bytes>> {
-        Err(io::ErrorKind::ConnectionRefused.into())
-    }
 }
 
 impl Cloud {
@@ -175,7 +162,7 @@ impl Cloud {
     }
 
     /// The collection that a write of vectors with `dim` values should be checked against.
-    pub fn draft(&self, control: &Control, dim: Option<usize>) -> Option<Collection> {
-        control.draft(u64::from_le_bytes(self.context.host.random()), dim)
+    pub fn proposed_collection(&self, control: &Control, dim: Option<usize>) -> Option<Collection> {
+        control.proposed_collection(u64::from_le_bytes(self.context.host.random()), dim)
     }
 }

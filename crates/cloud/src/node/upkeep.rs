@@ -33,7 +33,7 @@ impl Cloud {
         tokio::join!(
             biased;
             self.every(heartbeat, "send a heartbeat", || async {
-                self.cluster.rest().await;
+                self.cluster.until_beat_is_due().await;
                 self.cluster.beat().await
             }),
             self.cluster.keep_pinging(),

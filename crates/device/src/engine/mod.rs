@@ -143,7 +143,7 @@ impl Engine {
     pub fn status(&self) -> Status {
         let status = status::status(&self.core);
         let Some(syncer) = &self.syncer else { return status };
-        let (traffic, last_error) = (syncer.traffic(), syncer.trouble().or(status.last_error));
+        let (traffic, last_error) = (syncer.traffic(), syncer.last_error().or(status.last_error));
         Status { last_error, sent_bytes: traffic.sent, received_bytes: traffic.received, ..status }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::link::{Fate, reply};
+use crate::link::{Delivery, reply};
 use crate::site::*;
 
 /// The times here are virtual, so they are the same on every machine.
@@ -51,9 +51,9 @@ async fn a_connection_to_a_node_that_has_lost_its_store_is_not_used_again() {
         let tablet = site.tablet().await;
         tablet.add([100]);
         let link = std::sync::Arc::downgrade(&tablet.link);
-        tablet.link.meddle(move |_| match link.upgrade().unwrap().reconnects.load(Relaxed) {
-            0 => Fate::Answered(reply(status, &[], r#"{"error": {"message": "no store"}}"#)),
-            _ => Fate::Passes,
+        tablet.link.intercept(move |_| match link.upgrade().unwrap().reconnects.load(Relaxed) {
+            0 => Delivery::Answered(reply(status, &[], r#"{"error": {"message": "no store"}}"#)),
+            _ => Delivery::Passes,
         });
         tablet.try_sync(SECOND).await.unwrap();
     }
@@ -113,12 +113,12 @@ async fn a_download_whose_node_falls_silent_resumes_within_five_seconds() {
     site.insert("r", 3000..4000).await;
     tablet.link.throttle();
     let mut is_first = true;
-    tablet.link.meddle(move |request| {
+    tablet.link.intercept(move |request| {
         if !request.uri().path().contains("/packs/") || !std::mem::take(&mut is_first) {
-            return Fate::Passes;
+            return Delivery::Passes;
         }
         let head = reply(200, &[("content-type", cellsync_protocol::routes::CONTENT_TYPE)], "");
-        Fate::Answered(head.map(|_| Box::pin(futures::stream::pending()) as cellsync::Body))
+        Delivery::Answered(head.map(|_| Box::pin(futures::stream::pending()) as cellsync::Body))
     });
     tablet.link.requests.lock().clear();
     tablet.sync().await;

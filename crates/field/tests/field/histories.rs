@@ -5,7 +5,7 @@ use cellsync::{Error, ErrorKind};
 use cellsync_protocol::{Action, Frame, open, seal, sealed_len};
 use serde_json::json;
 
-use crate::link::{Fate, carries_writes, reply};
+use crate::link::{Delivery, carries_writes, reply};
 use crate::site::*;
 
 const MODES: [&str; 2] = ["share", "hold"];
@@ -13,12 +13,12 @@ const MODES: [&str; 2] = ["share", "hold"];
 /// Lets the tablet's writes reach the cloud, and nothing more reach the tablet.
 async fn upload_unheard(tablet: &Tablet) {
     let mut has_sent = false;
-    tablet.link.meddle(move |request| {
+    tablet.link.intercept(move |request| {
         has_sent |= carries_writes(request);
         if has_sent || !request.uri().path().ends_with("/upload") {
-            Fate::ReplyCut(0)
+            Delivery::ReplyCut(0)
         } else {
-            Fate::Passes
+            Delivery::Passes
         }
     });
     tablet.try_sync(MINUTE).await.unwrap_err();
@@ -40,11 +40,11 @@ async fn a_capture_deleted_after_its_reply_was_lost_stays_deleted() {
         let version = site.delete(&["t/101"]).await;
         assert_eq!(tablet.engine.status().pending, 3);
 
-        tablet.link.meddle(move |request| {
+        tablet.link.intercept(move |request| {
             if uploads_again || !request.uri().path().ends_with("/upload") {
-                Fate::Passes
+                Delivery::Passes
             } else {
-                Fate::Ignored
+                Delivery::Ignored
             }
         });
         let status = tablet.sync().await;
@@ -65,8 +65,8 @@ async fn confirmation_alone_retires_neither_an_add_nor_a_delete() {
     tablet.sync().await;
     tablet.engine.delete(&["t/100", "t/101"]).unwrap();
     tablet.try_add("101", 201).and_then(|_| tablet.try_add("102", 102)).unwrap();
-    tablet.link.meddle(|request| {
-        if request.uri().path().ends_with("/upload") { Fate::Passes } else { Fate::Ignored }
+    tablet.link.intercept(|request| {
+        if request.uri().path().ends_with("/upload") { Delivery::Passes } else { Delivery::Ignored }
     });
     tablet.try_sync(MINUTE).await.unwrap_err();
     let (tablet, expected) = (tablet.restart(|_, _| {}), set((0..50).chain([201, 102])));
@@ -137,7 +137,7 @@ async fn a_refused_capture_is_kept_and_named_and_those_behind_it_go() {
         let tablet = site.tablet().await;
         tablet.add(100..120);
         // The device checks all that the cloud does, so the link has to spoil the payload.
-        tablet.link.meddle(|request| {
+        tablet.link.intercept(|request| {
             if carries_writes(request) {
                 let mut rest = request.body().clone();
                 let mut body = rest.split_to(sealed_len(&rest).unwrap()).to_vec();
@@ -152,7 +152,7 @@ async fn a_refused_capture_is_kept_and_named_and_those_behind_it_go() {
                 }
                 *request.body_mut() = Bytes::from(body);
             }
-            Fate::Passes
+            Delivery::Passes
         });
         assert!(
             matches!(tablet.try_sync(MINUTE).await, Err(Error::Refused { id, .. }) if id == "t/103")
@@ -263,10 +263,10 @@ async fn a_download_that_the_cloud_calls_invalid_gives_way_to_a_poll() {
     let site = Site::new("hold").await;
     let (tablet, mut polls) = (site.tablet().await, 0);
     let invalid = r#"{"error": {"code": "invalid", "message": "the version has no anchor 1"}}"#;
-    tablet.link.meddle(move |request| {
+    tablet.link.intercept(move |request| {
         polls += u32::from(request.uri().path().ends_with("/poll"));
         let is_refused = polls == 1 && request.uri().path().ends_with("/fetch");
-        if is_refused { Fate::Answered(reply(400, &[], invalid)) } else { Fate::Passes }
+        if is_refused { Delivery::Answered(reply(400, &[], invalid)) } else { Delivery::Passes }
     });
     tablet.sync().await;
     assert_eq!(tablet.found(), set(0..50));

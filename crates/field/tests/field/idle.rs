@@ -7,7 +7,7 @@ use cellsync_protocol::routes::FEATURES_HEADER;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::link::{Fate, reply};
+use crate::link::{Delivery, reply};
 use crate::site::*;
 
 /// A tablet of these regions that has been syncing by itself for a minute.
@@ -88,7 +88,7 @@ async fn surplus_captures_and_a_failed_syncs_error_do_not_outlast_a_held_poll() 
     sleep(5 * SECOND).await;
     assert_eq!(tablet.found(), set((0..50).chain(105..110)));
 
-    tablet.link.meddle(|_| Fate::Answered(reply(403, &[], "<html>Pay first</html>")));
+    tablet.link.intercept(|_| Delivery::Answered(reply(403, &[], "<html>Pay first</html>")));
     tablet.try_sync(SECOND).await.unwrap_err();
     tablet.link.heal();
     sleep(10 * SECOND).await;
@@ -99,9 +99,9 @@ async fn surplus_captures_and_a_failed_syncs_error_do_not_outlast_a_held_poll() 
 async fn a_cloud_that_holds_no_poll_is_asked_every_five_seconds() {
     let site = Site::new("hold").await;
     let as_of_old = |tablet: &Tablet| {
-        tablet.link.meddle(|request| {
+        tablet.link.intercept(|request| {
             request.headers_mut().remove(FEATURES_HEADER);
-            Fate::Passes
+            Delivery::Passes
         });
     };
     let tablet = online(&site, &["r"], as_of_old).await;

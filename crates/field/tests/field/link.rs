@@ -1,4 +1,4 @@
-//! A tablet's link to the node, with a speed, a round trip and a meddler of the test's choosing.
+//! A tablet's link to the node, with a speed, a round trip and an interceptor of the test's choosing.
 
 use std::io;
 use std::sync::Arc;
@@ -21,8 +21,8 @@ const WRITE_OVERHEAD_BYTES: usize = 22 + 2 * 72;
 /// The first line, and the headers that HTTP itself adds, such as `Host`, `Date` and the length.
 const HEAD_OVERHEAD_BYTES: usize = 90;
 
-/// What befalls one request.
-pub enum Fate {
+/// What happens to one request.
+pub enum Delivery {
     Passes,
     /// The link drops after this many bytes of the request's body.
     RequestCut(usize),
@@ -35,7 +35,7 @@ pub enum Fate {
 }
 
 type Air = tokio::sync::Mutex<()>;
-type Meddler = dyn FnMut(&mut Request<Bytes>) -> Fate + Send;
+type Interceptor = dyn FnMut(&mut Request<Bytes>) -> Delivery + Send;
 
 pub struct Link {
     pub node: Arc<Mutex<Router>>,
@@ -44,7 +44,7 @@ pub struct Link {
     /// Held while a packet is in the air towards the node, so that requests share the link.
     uplink: Arc<Air>,
     downlink: Arc<Air>,
-    meddler: Mutex<Box<Meddler>>,
+    interceptor: Mutex<Box<Interceptor>>,
     /// A host from which no reply comes any more, even to a request that is under way.
     pub silent: Mutex<Option<String>>,
     /// When each request was made, and to which URL.
@@ -81,7 +81,7 @@ impl Link {
             pace,
             uplink: Arc::default(),
             downlink: Arc::default(),
-            meddler: Mutex::new(Box::new(|_| Fate::Passes)),
+            interceptor: Mutex::new(Box::new(|_| Delivery::Passes)),
             silent: Mutex::default(),
             requests: Mutex::default(),
             uploads_that_arrived: Mutex::default(),
@@ -100,8 +100,11 @@ impl Link {
         *self.pace.lock() = (Duration::from_micros(40), Duration::from_millis(200));
     }
 
-    pub fn meddle(&self, meddler: impl FnMut(&mut Request<Bytes>) -> Fate + Send + 'static) {
-        *self.meddler.lock() = Box::new(meddler);
+    pub fn intercept(
+        &self,
+        interceptor: impl FnMut(&mut Request<Bytes>) -> Delivery + Send + 'static,
+    ) {
+        *self.interceptor.lock() = Box::new(interceptor);
     }
 
     /// Silences the connections that are open now, as when a balancer's node is destroyed.
@@ -116,7 +119,7 @@ impl Link {
     }
 
     pub fn heal(&self) {
-        self.meddle(|_| Fate::Passes);
+        self.intercept(|_| Delivery::Passes);
     }
 }
 
@@ -163,7 +166,8 @@ fn paced(
 impl Transport for Link {
     async fn send(&self, mut request: Request<Bytes>) -> io::Result<Response<Body>> {
         self.requests.lock().push((Instant::now(), request.uri().to_string()));
-        let (fate, (per_byte, round_trip)) = (self.meddler.lock()(&mut request), *self.pace.lock());
+        let (delivery, (per_byte, round_trip)) =
+            (self.interceptor.lock()(&mut request), *self.pace.lock());
         let (host, connection) =
             (request.uri().host().map(str::to_owned), self.reconnects.load(Relaxed));
         let is_silent =
@@ -171,13 +175,13 @@ impl Transport for Link {
         let (sent, is_upload) = (Instant::now(), carries_writes(&request));
         self.count_head(request.headers(), request.uri().path().len() + request.body().len());
         sleep(round_trip / 2).await;
-        let (request_cut, reply_cut) = match fate {
+        let (request_cut, reply_cut) = match delivery {
             _ if is_silent() => return std::future::pending().await,
-            Fate::Passes => (usize::MAX, usize::MAX),
-            Fate::RequestCut(bytes) => (bytes, 0),
-            Fate::ReplyCut(bytes) => (usize::MAX, bytes),
-            Fate::Answered(reply) => return Ok(reply),
-            Fate::Ignored => return std::future::pending().await,
+            Delivery::Passes => (usize::MAX, usize::MAX),
+            Delivery::RequestCut(bytes) => (bytes, 0),
+            Delivery::ReplyCut(bytes) => (usize::MAX, bytes),
+            Delivery::Answered(reply) => return Ok(reply),
+            Delivery::Ignored => return std::future::pending().await,
         };
         let request = request.map(|body| {
             axum::body::Body::from_stream(paced(body, request_cut, per_byte, self.uplink.clone()))

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::link::{Fate, carries_writes, reply};
+use crate::link::{Delivery, carries_writes, reply};
 use crate::site::*;
 
 #[tokio::test(start_paused = true)]
@@ -20,12 +20,12 @@ async fn fifty_lost_replies_leave_one_copy() {
     let tablet = site.tablet().await;
     tablet.add(100..120);
     let mut uploads = 0;
-    tablet.link.meddle(move |request| {
+    tablet.link.intercept(move |request| {
         uploads += usize::from(request.uri().path().ends_with("/upload"));
         if carries_writes(request) || (2..52).contains(&uploads) {
-            Fate::ReplyCut(0)
+            Delivery::ReplyCut(0)
         } else {
-            Fate::Passes
+            Delivery::Passes
         }
     });
     for number in 120..170 {
@@ -52,7 +52,7 @@ async fn a_login_page_confirms_nothing_and_is_never_followed() {
     site.delete(&["r0"]).await;
     tablet.add(100..103);
     for page in pages {
-        tablet.link.meddle(move |_| Fate::Answered(page()));
+        tablet.link.intercept(move |_| Delivery::Answered(page()));
         assert!(matches!(tablet.try_sync(MINUTE).await, Err(Error::Timeout { cause: Some(_) })));
         let status = tablet.engine.status();
         assert_eq!((status.pending, &status.versions), (3, &before.versions));
@@ -70,23 +70,25 @@ async fn a_server_that_stalls_or_trickles_is_left_for_the_next_url() {
             sleep(SECOND).await;
             Ok(Bytes::from_static(b"C"))
         });
-        Fate::Answered(
+        Delivery::Answered(
             Response::builder().header("content-type", CONTENT_TYPE).body(drip.boxed()).unwrap(),
         )
     };
-    for (stall, good) in [(|| Fate::Ignored) as fn() -> Fate, trickle].into_iter().zip(["a", "b"]) {
+    for (stall, good) in
+        [(|| Delivery::Ignored) as fn() -> Delivery, trickle].into_iter().zip(["a", "b"])
+    {
         let site = Site::new("hold").await;
         let tablet =
             site.tablet().await.restart(|_, options| options.cloud.push("https://b".into()));
-        tablet.link.meddle(move |_| stall());
+        tablet.link.intercept(move |_| stall());
         tablet.add(100..103);
         let error = tablet.try_sync(MINUTE).await.unwrap_err();
         assert!(error.to_string().contains("didn't answer in time"), "{error}");
         assert_eq!(tablet.found(), set(100..103));
 
-        tablet.link.meddle(
-            move |request| if request.uri().host() == Some(good) { Fate::Passes } else { stall() },
-        );
+        tablet.link.intercept(move |request| {
+            if request.uri().host() == Some(good) { Delivery::Passes } else { stall() }
+        });
         tablet.try_sync(MINUTE).await.unwrap();
         assert_eq!(site.feed("r").await, [100, 101, 102]);
     }
@@ -148,12 +150,12 @@ async fn a_node_is_not_left_because_the_link_to_all_of_them_slows_down() {
 async fn retry_after_is_honoured_and_a_link_that_returns_is_used_at_once() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
-    tablet.link.meddle(|_| Fate::Answered(reply(503, &[("retry-after", "20")], "")));
+    tablet.link.intercept(|_| Delivery::Answered(reply(503, &[("retry-after", "20")], "")));
     tablet.try_sync(5 * MINUTE).await.unwrap_err();
     let times: Vec<_> = tablet.link.requests.lock().iter().map(|(time, _)| *time).collect();
     assert!(times.len() > 5 && times.windows(2).all(|pair| pair[1] - pair[0] >= 20 * SECOND));
 
-    tablet.link.meddle(|_| Fate::RequestCut(0));
+    tablet.link.intercept(|_| Delivery::RequestCut(0));
     tablet.add([100]);
     tablet.run_in_background();
     sleep(10 * MINUTE).await;
@@ -167,7 +169,7 @@ async fn retry_after_is_honoured_and_a_link_that_returns_is_used_at_once() {
 async fn downloads_that_are_always_cut_still_finish_even_through_a_proxy_that_ignores_ranges() {
     let site = Site::with_dim("hold", 128).await;
     let tablet = site.tablet().await;
-    tablet.link.meddle(|_| Fate::ReplyCut(1500));
+    tablet.link.intercept(|_| Delivery::ReplyCut(1500));
     tablet.sync().await;
     let start = tablet.engine.status().received_bytes;
     site.insert("r", 50..400).await;
@@ -175,10 +177,10 @@ async fn downloads_that_are_always_cut_still_finish_even_through_a_proxy_that_ig
 
     site.insert("r", 400..750).await;
     let mut cuts = 0;
-    tablet.link.meddle(move |request| {
+    tablet.link.intercept(move |request| {
         request.headers_mut().remove("range");
         cuts += 1;
-        Fate::ReplyCut(cuts * 5000)
+        Delivery::ReplyCut(cuts * 5000)
     });
     let repeated = tablet.sync().await.received_bytes - start - resumed;
     assert_eq!(tablet.found(), set(0..750));
@@ -190,8 +192,8 @@ async fn uploads_shrink_to_fit_a_proxy_that_drops_long_bodies_whole() {
     let site = Site::with_dim("hold", 128).await;
     let tablet = site.tablet().await;
     tablet.add(100..400);
-    tablet.link.meddle(|request| {
-        if request.body().len() > 10_000 { Fate::RequestCut(0) } else { Fate::Passes }
+    tablet.link.intercept(|request| {
+        if request.body().len() > 10_000 { Delivery::RequestCut(0) } else { Delivery::Passes }
     });
     tablet.sync().await;
     assert_eq!(site.feed("r").await, Vec::from_iter(100..400));
@@ -219,15 +221,15 @@ async fn three_days_of_captures_drain_within_their_raw_time_through_cuts() {
     let (mut left, carried) = (BYTES_PER_CUT, Arc::new(Mutex::new(0)));
     let counted = carried.clone();
     tablet.link.throttle();
-    tablet.link.meddle(move |request| {
+    tablet.link.intercept(move |request| {
         let passed = request.body().len().min(left);
         *counted.lock() += passed as u64;
         left -= passed;
         if left > 0 {
-            return Fate::Passes;
+            return Delivery::Passes;
         }
         left = BYTES_PER_CUT;
-        Fate::RequestCut(passed)
+        Delivery::RequestCut(passed)
     });
     let (started, backup) = (Instant::now(), site.store.fork());
     tablet.sync().await;
@@ -256,11 +258,15 @@ async fn overlapped_uploads_waste_little_on_lost_replies_or_a_link_that_changes_
     let (steady, backup) = (tablet.copy(1), site.store.fork());
     tablet.link.throttle();
     let (link, mut uploads) = (Arc::downgrade(&tablet.link), 0);
-    tablet.link.meddle(move |request| {
+    tablet.link.intercept(move |request| {
         uploads += u64::from(carries_writes(request));
         let micros = [40, 40, 90, 30, 60][uploads as usize / 7 % 5];
         link.upgrade().unwrap().pace.lock().0 = Duration::from_micros(micros);
-        if carries_writes(request) && uploads % 5 == 0 { Fate::ReplyCut(0) } else { Fate::Passes }
+        if carries_writes(request) && uploads % 5 == 0 {
+            Delivery::ReplyCut(0)
+        } else {
+            Delivery::Passes
+        }
     });
     let sent = tablet.sync().await.sent_bytes;
     assert_eq!(site.feed("r").await, Vec::from_iter(0..CAPTURES));
@@ -280,10 +286,14 @@ async fn uploads_go_to_the_writer_only_if_its_url_was_given_and_works() {
         let tablet = site.tablet().await.restart(|_, options| options.cloud = cloud);
         let hosts = Arc::new(Mutex::new(Vec::new()));
         let seen = hosts.clone();
-        tablet.link.meddle(move |request| {
+        tablet.link.intercept(move |request| {
             let host = request.uri().host().unwrap();
             seen.lock().extend(carries_writes(request).then(|| host.to_owned()));
-            if host == "node" && !is_writer_reachable { Fate::RequestCut(0) } else { Fate::Passes }
+            if host == "node" && !is_writer_reachable {
+                Delivery::RequestCut(0)
+            } else {
+                Delivery::Passes
+            }
         });
         for number in 100..110 {
             tablet.add([number]);

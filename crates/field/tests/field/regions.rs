@@ -5,7 +5,7 @@ use cellsync_host::Fault;
 use cellsync_replica::Bundle;
 use serde_json::{Value, json};
 
-use crate::link::{Fate, reply};
+use crate::link::{Delivery, reply};
 use crate::site::*;
 
 #[tokio::test(start_paused = true)]
@@ -32,8 +32,8 @@ async fn a_reassigned_tablet_searches_the_old_region_until_the_new_is_complete()
     tablet.sync().await;
     tablet.add(100..103);
     site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
-    tablet.link.meddle(|request| {
-        if request.uri().path().ends_with("/poll") { Fate::Passes } else { Fate::Ignored }
+    tablet.link.intercept(|request| {
+        if request.uri().path().ends_with("/poll") { Delivery::Passes } else { Delivery::Ignored }
     });
     tablet.try_sync(MINUTE).await.unwrap_err();
 
@@ -75,10 +75,10 @@ async fn a_region_that_was_left_comes_back_empty_whatever_cut_the_leaving_short(
             // A retry within the sync would finish the leaving.
             let disk = tablet.disk.clone();
             let only_until_fault = move |_: &mut _| match disk.counters().faults {
-                0 => Fate::Passes,
-                _ => Fate::Ignored,
+                0 => Delivery::Passes,
+                _ => Delivery::Ignored,
             };
-            tablet.link.meddle(only_until_fault);
+            tablet.link.intercept(only_until_fault);
             tablet.disk.inject(after, fault);
             _ = tablet.try_sync(MINUTE).await;
             if tablet.disk.counters().faults == 0 {
@@ -91,8 +91,12 @@ async fn a_region_that_was_left_comes_back_empty_whatever_cut_the_leaving_short(
             times_left += usize::from(has_left);
 
             site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
-            tablet.link.meddle(|request| {
-                if request.uri().path().ends_with("/poll") { Fate::Passes } else { Fate::Ignored }
+            tablet.link.intercept(|request| {
+                if request.uri().path().ends_with("/poll") {
+                    Delivery::Passes
+                } else {
+                    Delivery::Ignored
+                }
             });
             tablet.try_sync(MINUTE).await.unwrap_err();
             let found = tablet.found();
@@ -111,15 +115,19 @@ async fn a_download_that_is_forbidden_after_a_reassignment_leads_to_the_new_regi
     let site = Site::new("hold").await;
     site.insert("s", 500..520).await;
     let tablet = site.tablet().await;
-    tablet.link.meddle(|request| {
-        if request.uri().path().ends_with("/poll") { Fate::Passes } else { Fate::ReplyCut(0) }
+    tablet.link.intercept(|request| {
+        if request.uri().path().ends_with("/poll") {
+            Delivery::Passes
+        } else {
+            Delivery::ReplyCut(0)
+        }
     });
     tablet.try_sync(MINUTE).await.unwrap_err();
     site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
     let forbidden = r#"{"error": {"code": "forbidden", "message": "not your region"}}"#;
-    tablet.link.meddle(|request| {
+    tablet.link.intercept(|request| {
         let is_download = request.uri().path().ends_with("/r/fetch");
-        if is_download { Fate::Answered(reply(403, &[], forbidden)) } else { Fate::Passes }
+        if is_download { Delivery::Answered(reply(403, &[], forbidden)) } else { Delivery::Passes }
     });
     assert!(tablet.sync().await.versions.keys().eq(["s"]));
     assert_eq!(tablet.found(), set(500..520));

@@ -2,17 +2,16 @@
 //! and seeds its vector.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{Request, Response};
+use axum::http::Request;
 use bytes::Bytes;
 use cellsync::{Capture, Engine, MAX_K, Options, Scope, Search, Status, SyncOptions, Tuning};
-use cellsync_cloud::{Node, NodeParts, Peers};
+use cellsync_cloud::{NoPeers, Node, NodeParts};
 use cellsync_host::{Host, MemoryDisk};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
@@ -38,15 +37,6 @@ pub fn set(numbers: impl IntoIterator<Item = u64>) -> BTreeSet<u64> {
     numbers.into_iter().collect()
 }
 
-struct Alone;
-
-#[async_trait::async_trait]
-impl Peers for Alone {
-    async fn send(&self, _: &str, _: Request<Bytes>) -> io::Result<Response<Bytes>> {
-        Err(io::ErrorKind::HostUnreachable.into())
-    }
-}
-
 pub struct Site {
     pub dim: usize,
     pub store: Arc<InMemory>,
@@ -62,7 +52,7 @@ async fn start_node(store: Arc<InMemory>, seed: u64) -> Node {
         cache: "/cache".into(),
         url: "https://node".into(),
         admin_key: ADMIN_KEY.parse().unwrap(),
-        peers: Arc::new(Alone),
+        peers: Arc::new(NoPeers),
         // Often enough for upkeep, and seldom enough to play months.
         tuning: cellsync_cloud::Tuning {
             heartbeat_interval: 60 * MINUTE,

@@ -12,7 +12,7 @@ use cellsync_replica::Bundle;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use crate::link::Fate;
+use crate::link::Delivery;
 use crate::site::*;
 
 #[tokio::test(start_paused = true)]
@@ -208,7 +208,7 @@ async fn a_bundle_seeds_a_tablet_with_no_network_and_never_shows_a_deleted_captu
     let version = site.delete(&["t/1000"]).await;
     let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
 
-    tablet.link.meddle(|_| Fate::Ignored);
+    tablet.link.intercept(|_| Delivery::Ignored);
     tablet.engine.seed(&bundle).await.unwrap();
     let tablet = tablet.restart(|disk, _| disk.lose_power());
     tablet.engine.seed(&bundle).await.unwrap();

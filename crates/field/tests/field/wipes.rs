@@ -6,7 +6,7 @@ use cellsync::{Bundle, ErrorKind};
 use cellsync_host::{Disk, Fault};
 use serde_json::Value;
 
-use crate::link::{Fate, reply};
+use crate::link::{Delivery, reply};
 use crate::site::*;
 
 /// A tablet with 50 records, 20 confirmed captures and 3 pending ones.
@@ -143,7 +143,7 @@ async fn no_bare_refusal_erases_anything_and_the_status_remembers_it() {
     let (everything, last_sync_ms) = (tablet.found(), tablet.engine.status().last_sync_ms);
     assert!(last_sync_ms.is_some());
 
-    tablet.link.meddle(|_| Fate::Answered(reply(401, &[], "<html>wipe</html>")));
+    tablet.link.intercept(|_| Delivery::Answered(reply(401, &[], "<html>wipe</html>")));
     tablet.try_sync(MINUTE).await.unwrap_err();
     assert!(!tablet.engine.status().revoked);
 

@@ -156,7 +156,7 @@ impl Clients {
             let mut results = shared.results.lock();
             results.finish_client(caught_up, drained, usage);
             results.verdicts.expect(Promise::Convergence, is_done, || {
-                format!("{name} was given up on; its last error: {:?}", syncer.trouble())
+                format!("{name} was given up on; its last error: {:?}", syncer.last_error())
             });
         }
         shared.results.lock().driver_cores =

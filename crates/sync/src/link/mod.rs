@@ -199,7 +199,7 @@ impl Link {
             Err(failure) => {
                 self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
                 urls.failed(&visit, matches!(failure, Failure::Cut(_)));
-                if failure.casts_doubt_on_connections() {
+                if failure.calls_for_new_connections() {
                     self.transport.reconnect();
                     if request.purpose.hold().is_none() {
                         self.interrupted.notify_waiters();

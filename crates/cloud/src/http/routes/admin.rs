@@ -2,10 +2,10 @@
 
 use axum::routing::{delete, get, post, put};
 
-use super::{ADMIN, READ, Serve, Table};
+use super::{ADMIN, READ, RouteBuilder, Table};
 use crate::http::{devices, feed, keys, operate, page, regions};
 
-pub(super) fn table(serve: &Serve) -> Table {
+pub(super) fn table(serve: &RouteBuilder) -> Table {
     let captures = serve.here(READ, get(feed::captures));
     let search = serve.at_writer(READ, post(regions::search));
     vec![

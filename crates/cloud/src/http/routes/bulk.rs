@@ -2,10 +2,10 @@
 
 use axum::routing::{get, post};
 
-use super::{ADMIN, READ, Serve, Table};
+use super::{ADMIN, READ, RouteBuilder, Table};
 use crate::http::{bulk, streams};
 
-pub(super) fn table(serve: &Serve) -> Table {
+pub(super) fn table(serve: &RouteBuilder) -> Table {
     let preview = serve.at_writer(ADMIN, post(bulk::preview));
     vec![
         ("/v1/regions/{region}/parts", serve.here(ADMIN, post(bulk::stage))),

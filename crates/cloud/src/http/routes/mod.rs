@@ -29,7 +29,7 @@ const READ: Need = Need::Role(Role::ReadOnly);
 const ADMIN: Need = Need::Role(Role::Admin);
 
 pub(super) fn all(cloud: &Arc<Cloud>) -> Router<Arc<Cloud>> {
-    let serve = Serve(cloud, Budget::new(replies::CAPACITY_BYTES));
+    let serve = RouteBuilder(cloud, Budget::new(replies::CAPACITY_BYTES));
     let tables = [admin::table, bulk::table, sync::table, peer::table];
     let routes = tables.into_iter().flat_map(|table| table(&serve));
     routes.fold(Router::new(), |all, (entry, route)| {
@@ -49,9 +49,9 @@ async fn check_query(State(known): State<&str>, request: Request, next: Next) ->
 }
 
 /// Wraps a handler in the steps that come before it.
-struct Serve<'a>(&'a Arc<Cloud>, Arc<Budget>);
+struct RouteBuilder<'a>(&'a Arc<Cloud>, Arc<Budget>);
 
-impl Serve<'_> {
+impl RouteBuilder<'_> {
     /// On the node that receives the request.
     fn here(&self, need: Need, route: Route) -> Route {
         route.route_layer(from_fn_with_state((self.0.clone(), need), auth::guard))

@@ -3,12 +3,12 @@
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 
-use super::{Need, Route, Serve, Table};
+use super::{Need, Route, RouteBuilder, Table};
 use crate::cluster::PING_PATH;
 use crate::http::{defer, operate, regions, relay, sync, upload};
 use crate::node::health::UNSAVED_PATH;
 
-pub(super) fn table(serve: &Serve) -> Table {
+pub(super) fn table(serve: &RouteBuilder) -> Table {
     let upload = serve
         .naming_writer(post(upload::upload))
         .route_layer(from_fn(sync::name_features))
@@ -22,7 +22,7 @@ pub(super) fn table(serve: &Serve) -> Table {
     ]
 }
 
-impl Serve<'_> {
+impl RouteBuilder<'_> {
     /// The answer tells a device which node writes its region.
     pub(super) fn naming_writer(&self, route: Route) -> Route {
         route.route_layer(from_fn_with_state(self.0.clone(), relay::name_writer))

@@ -3,10 +3,10 @@
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 
-use super::{Need, Serve, Table};
+use super::{Need, RouteBuilder, Table};
 use crate::http::{devices, download, hold, relay, sync};
 
-pub(super) fn table(serve: &Serve) -> Table {
+pub(super) fn table(serve: &RouteBuilder) -> Table {
     let cloud = || serve.0.clone();
     let poll = serve
         .here(Need::Token, post(sync::poll))

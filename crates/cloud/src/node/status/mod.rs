@@ -31,7 +31,7 @@ impl Cloud {
         let (heard, (), epoch) = tokio::try_join!(
             biased;
             self.device_reports(),
-            self.cluster.look(0),
+            self.cluster.read_heartbeats(0),
             self.newest_epoch(control),
         )?;
         let mut readers = BTreeMap::<&str, Vec<Option<&Report>>>::new();

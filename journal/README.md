@@ -18,6 +18,7 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [links](links.md) | Links between rows were built, and lost to their costs. |
 | [search-threads](search-threads.md) | Long scans are shared with helpers that the caller never waits to wake. |
 | [regroup](regroup.md), [rebuild-cost](rebuild-cost.md) | When the leaves are rebuilt, and how that was made cheaper. |
+| [leaf-hints](leaf-hints.md) | A bundle carries the cloud's leaves, and a first download makes its own before it claims a version. |
 | [filters](filters.md) | Filters are answered from an inverted index, without parsing JSON. |
 
 ## A tablet's storage

@@ -4,12 +4,10 @@
 //! a small run. Keys are hashes, so a run is cut into *chunks* by their top bits and needs no
 //! fences. Removing a record leaves its entry, which the row's liveness bit then hides.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::sync::{Arc, OnceLock};
 
 use bytemuck::{Pod, Zeroable};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Row, kind};
@@ -160,30 +158,9 @@ impl SortedRun {
     }
 }
 
+/// A `None` sorts first, so it comes before any entry that its chunk may hide.
 fn merge(runs: &[Arc<SortedRun>], from: u64) -> impl Iterator<Item = Option<Entry>> {
-    let mut sources: Vec<_> = runs.iter().map(|run| run.iter_from(from)).collect();
-    let firsts = sources.iter_mut().enumerate();
-    let mut heads: BinaryHeap<_> =
-        firsts.filter_map(|(index, source)| Some(Reverse((source.next()?, index)))).collect();
-    std::iter::from_fn(move || {
-        let mut head = heads.peek_mut()?;
-        let Reverse((entry, index)) = *head;
-        match sources[index].next() {
-            Some(next) => *head = Reverse((next, index)),
-            None => drop(PeekMut::pop(head)),
-        }
-        Some(entry)
-    })
-}
-
-fn merge_two(
-    a: impl Iterator<Item = Entry>,
-    b: impl Iterator<Item = Entry>,
-) -> impl Iterator<Item = Entry> {
-    let (mut a, mut b) = (a.peekable(), b.peekable());
-    std::iter::from_fn(move || {
-        a.next_if(|first| b.peek().is_none_or(|other| first < other)).or_else(|| b.next())
-    })
+    runs.iter().map(|run| run.iter_from(from)).kmerge()
 }
 
 /// Immutable once shared, and cheap to clone.
@@ -260,7 +237,7 @@ impl Keys {
         store.remove_from(kind::KEYS, blob_id(position, 0).number);
         let mut is_whole = true;
         let old = merge(&merged, 0).inspect(|entry| is_whole &= entry.is_some()).flatten();
-        let entries = merge_two(old, sorted).filter(|entry| is_live(entry.row));
+        let entries = old.merge(sorted).filter(|entry| is_live(entry.row));
         self.runs.push(Arc::new(SortedRun::write(position, total, entries, store)?));
         if is_whole { Ok(()) } else { Err(damaged_since_check()) }
     }

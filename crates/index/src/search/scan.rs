@@ -179,6 +179,7 @@ impl<'a> Scan<'a> {
             scanned,
             improved_at: self.improved_at as f32,
             depth,
+            off_topic: rarity * self.scope.matches() as f32 / part.rows as f32,
             share: self.scope.share,
             plausible,
             by_chance: NORMAL_TAIL * normal,

@@ -9,9 +9,8 @@ pub(super) const FLOOR: f32 = 2048.0;
 /// have two codes and only one need be scanned, but real data has luckier directions than chance.
 const LEFT_TO_CHANCE: f32 = 0.15;
 
-/// The ceiling grows as this power of [`Progress::depth`]. A third is enough for a filter that passes
-/// rows at random, but one that leaves out the query's topic leaves only scattered hits.
-const DEPTH_POWER: f32 = 0.4;
+/// The ceiling grows as this power of [`Progress::depth`].
+const DEPTH_POWER: f32 = 0.35;
 
 /// A search that has found a better hit in the last three quarters of its scan goes up to this many
 /// times as far before it stops early. Such searches miss about four times as much. Hits within the
@@ -36,6 +35,8 @@ pub(super) struct Progress {
     pub improved_at: f32,
     /// The hits wanted, over ten. A filter that passes one row in `n` multiplies it by `n`.
     pub depth: f32,
+    /// How many times rarer a filter's matches are in what was scanned than in the whole index.
+    pub off_topic: f32,
     /// This index's share of all the rows that the search covers, and so of the hits that it may lose.
     pub share: f32,
     /// The unscanned codes, each weighed by how plausibly it is nearer than the worst hit.
@@ -50,7 +51,9 @@ impl StopRule {
 
     /// The codes that the search needs in all. It ends once it has scanned that many.
     pub(super) fn budget(&self, now: &Progress) -> f32 {
-        let ceiling = self.ceiling * now.depth.max(1.0).powf(DEPTH_POWER);
+        // A filter that leaves out the query's topic leaves only scattered hits.
+        let depth = now.depth.max(1.0).powf(DEPTH_POWER) * now.off_topic.max(1.0).sqrt();
+        let ceiling = self.ceiling * depth;
         // It stops short of the ceiling only if little that is left could hold a better hit.
         let early = (now.scanned * now.plausible / (self.tolerance * now.share)).sqrt();
         // Hits that are still coming are likelier to go on coming than that weight says.
@@ -77,5 +80,39 @@ impl Progress {
     /// The part of the budget that needs no calibration.
     pub fn budget_for_chance(&self) -> f32 {
         self.scanned * self.by_chance / (LEFT_TO_CHANCE * self.depth * self.share)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RULE: StopRule = StopRule { ceiling: 200_000.0, tolerance: 0.1 };
+    const EASY: Progress = Progress {
+        scanned: 20_000.0,
+        improved_at: FLOOR,
+        depth: 1.0,
+        off_topic: 1.0,
+        share: 1.0,
+        plausible: 1000.0,
+        by_chance: 0.0,
+    };
+    const HARD: Progress = Progress { plausible: 1e6, ..EASY };
+
+    #[test]
+    fn a_late_hit_puts_off_an_early_stop_unless_nothing_plausible_is_left() {
+        let late = Progress { improved_at: EASY.scanned, ..EASY };
+        assert!(RULE.budget(&EASY) < EASY.scanned);
+        assert!(RULE.budget(&late) > EASY.scanned);
+        assert!(RULE.budget(&Progress { plausible: 10.0, ..late }) < EASY.scanned);
+    }
+
+    #[test]
+    fn only_a_filter_or_chance_takes_a_search_past_the_ceiling() {
+        let filtered = Progress { depth: 10.0, ..HARD };
+        assert_eq!(RULE.budget(&Progress { improved_at: HARD.scanned, ..HARD }), RULE.ceiling);
+        assert!(RULE.budget(&filtered) > RULE.ceiling);
+        assert!(RULE.budget(&Progress { off_topic: 3.0, ..filtered }) > RULE.budget(&filtered));
+        assert!(RULE.budget(&Progress { by_chance: 5.0, ..HARD }) > RULE.ceiling);
     }
 }

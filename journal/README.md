@@ -16,7 +16,7 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [stop-rule](stop-rule.md), [flattered-bursts](flattered-bursts.md) | Release 0.1.0's ways to end a search, since replaced. |
 | [search-budget](search-budget.md) | One budget, calibrated on residuals, serves every kind of query. |
 | [links](links.md) | Links between rows were built, and lost to their costs. |
-| [search-threads](search-threads.md) | Long scans are shared with helpers that the caller never waits to wake. |
+| [search-threads](search-threads.md) | Long scans are cut into shards that stay on their cores, and the caller never waits for a helper to wake. |
 | [regroup](regroup.md), [rebuild-cost](rebuild-cost.md) | When the leaves are rebuilt, and how that was made cheaper. |
 | [leaf-hints](leaf-hints.md) | A bundle carries the cloud's leaves, and a first download makes its own before it claims a version. |
 | [filters](filters.md) | Filters are answered from an inverted index, without parsing JSON. |

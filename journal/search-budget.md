@@ -104,3 +104,46 @@ tried first: it was no quicker, since nearly every leaf had to be opened, and go
 The least ceiling was 40 times the root of the rows, which is 4,000 codes for 10,000 rows. There, after a third of the rows had been replaced, scattered
 queries got 0.949 to 0.955, while 20,000 rows got 0.989. The load test showed it, and no trial had. Scanning a small index whole is cheap, so no ceiling
 is now under 16,384. From 6,000 to 30,000 rows those queries get 0.985 or more.
+
+## The first letters of a word
+
+A second set of queries was kept aside, and one kind broke the promise. Fragments of two to four letters got 0.934 with MiniLM and 0.930 with e5.
+The codes allow 0.991. The ceiling lost 0.042 of that, and early stops 0.015. Their neighbours share one rare token, and lie in leaves about
+anything at all.
+
+**Who was missed.** Only 47% of the missed rows had a spilled copy, against 75% of all rows. The rule left out rows with no good second leaf, and
+those are the outliers that such queries hit. Recall at a fixed ceiling, on 2M texts and on 500,000 of e5:
+
+| Spilled copies | Leaves, MB | Word starts | Misspelt notes | e5: word starts | e5: means of five |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| as they were | 214 | 0.948 | 0.967 | 0.940 | 0.970 |
+| twice the weight on right angles; more for outliers, and fewer for central rows | 221 | 0.955 | 0.970 | 0.946 | **0.950** |
+| … and no fewer for central rows (chosen) | | | | 0.944 | 0.970 |
+| for every row | | | | 0.945 | 0.970 |
+
+The second row looked best in NumPy. But it took the copy from one row that is a neighbour of a sixth of all the means of five. A kind's recall can
+hang on a few such hubs, so no row should lose a copy for an average's sake. Ranking blocks by their farthest member, and not by their
+variance, gained nothing.
+
+**Early stops.** In the same state, a search that had found a hit in the last three quarters of its scan went on to miss three or four times as much as one
+that hadn't. Going up to twice as far in that case halves the loss, for much less work than a lower threshold for all. Counting
+near misses as well gained nothing more. Held-out queries scan 26,000 codes at the median where they scanned 16,000, and photos of new things 13,000
+for 8,000. That is over the tenth that they were allowed to lose, and I took it for the promise's sake.
+
+**Calibration was too hopeful.** A trial's truth is what it finds in 30% of the rows. For e5 that was under twice the ceiling, so over half of the
+misses were never seen. Each doubling halves the misses, so a trial now counts those of its last half twice. Generated topics then asked for a ceiling
+of 1.5M, because their residuals are nearly random, and so ceilings now have an upper limit too. The ceiling of one data set still varies by a
+fifth from build to build, and the floor was raised so that a low draw is safe.
+
+**Deltas took the budget.** Opening more leaves made recall fall, which made no sense. Two leaves in three had a delta of a row or two, and each
+counted as 16 codes. A block now counts for what it holds.
+
+Word starts now get about 0.96. Every typed query pays for that, with 215,000 codes where it scanned 155,000.
+
+**Under filters,** the same queries got 0.949 when the matches were a quarter of the topics, and had recall to spare when they were random.
+
+| The ceiling grows by | A quarter, by topic | A twentieth, at random: p99 |
+| --- | ---: | ---: |
+| rarity to the power 0.4 | 0.949 | 2.6 ms |
+| … 0.5 | 0.957 | 4.9 ms |
+| … 0.35, times the root of how much rarer matches are here than overall (chosen) | 0.958 | 2.2 ms |

@@ -42,7 +42,7 @@ fn main() {
         encoded.anchors.into_iter().for_each(|(id, anchor)| anchors.insert(id, anchor).unwrap());
         let codes = Vec::from_iter(encoded.codes.iter().map(Vec::as_slice));
         time(&format!("{metric}: score a code"), GROUP, || {
-            scorer.aim(&anchors, query);
+            scorer.set_query(&anchors, query);
             codes.iter().map(|code| scorer.distance(&anchors, code)).sum::<f32>()
         });
         if metric == Metric::Cosine {

@@ -39,7 +39,7 @@ impl RecallSample {
                 nearest.select_nth_unstable_by(KEPT, |a, b| a.0.total_cmp(&b.0));
                 nearest.truncate(KEPT);
             }
-            scorer.aim(anchors, query);
+            scorer.set_query(anchors, query);
             let neighbour = |(exact, code): (f32, &&[u8])| Neighbour {
                 exact,
                 estimate: scorer.distance(anchors, code),

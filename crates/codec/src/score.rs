@@ -33,7 +33,7 @@ pub struct Scorer {
 
 impl Scorer {
     /// Starts on a new query, or on another region's anchors.
-    pub fn aim(&mut self, anchors: &Anchors, point: &[f32]) {
+    pub fn set_query(&mut self, anchors: &Anchors, point: &[f32]) {
         assert_eq!(point.len(), anchors.space().width());
         at_least(&mut self.rows, point.len())[..point.len()].copy_from_slice(point);
         if anchors.space().metric() == Metric::Cosine {

@@ -98,7 +98,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
     let code = cellsync_fuzz::edited(&ENCODED.codes[0], edits);
     let mut point = vec![0.5; SPACE.width()];
     let mut scorer = Scorer::default();
-    scorer.aim(&held, &point);
+    scorer.set_query(&held, &point);
     assert!(!scorer.distance(&held, &code).is_nan());
     assert_eq!(held.check(&code).is_ok(), held.decode(&code, &mut point).is_ok());
 });

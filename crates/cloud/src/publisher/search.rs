@@ -100,7 +100,7 @@ impl SearchQuery {
     /// The best of some entries of the tree of cells.
     fn score(&self, anchors: &Anchors, entries: &[Entry]) -> Result<Vec<Hit>> {
         let mut scorer = Scorer::default();
-        scorer.aim(anchors, &self.point);
+        scorer.set_query(anchors, &self.point);
         let mut scored = Vec::with_capacity(entries.len());
         for (_, coded) in entries {
             let Coded { record, .. } = decode(coded)?;

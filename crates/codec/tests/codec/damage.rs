@@ -50,7 +50,7 @@ fn checking_decoding_and_scoring_agree_on_what_is_malformed() {
             let codes = Vec::from_iter(
                 region.codes.sample(&mut random, 60).map(|code| damaged(code, &mut random)),
             );
-            scorer.aim(&anchors, &region.points[0]);
+            scorer.set_query(&anchors, &region.points[0]);
             for code in &codes {
                 let sound = anchors.check(code).is_ok();
                 scorer.prefetch(&anchors, code);
@@ -86,7 +86,7 @@ fn chains_of_anchors_are_short_and_never_loop() {
     let (mut anchors, mut scorer) = (Anchors::new(space), Scorer::default());
     assert!(anchors.insert(5, link_to(5)).is_err() && anchors.insert(5, link_to(6)).is_err());
     (0..20u32).for_each(|id| anchors.insert(id, link_to(id.wrapping_sub(1))).unwrap());
-    scorer.aim(&anchors, &points[0]);
+    scorer.set_query(&anchors, &points[0]);
     for id in 0..20 {
         let code = link_to(id);
         assert_eq!(anchors.check(&code).is_ok(), id < 6);

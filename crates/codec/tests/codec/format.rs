@@ -27,7 +27,7 @@ fn points_codes_and_scores_keep_their_exact_bits() {
             .unwrap();
         let (mut anchors, mut scorer) = (Anchors::new(space), Scorer::default());
         anchors.insert(3, code(u32::MAX, 0.0625, 0.0, 4).into()).unwrap();
-        scorer.aim(&anchors, &query);
+        scorer.set_query(&anchors, &query);
         values.extend(query);
         for bits in [0, 1, 6, 7, 13] {
             let code = code(3, 0.046875, 0.25, bits);

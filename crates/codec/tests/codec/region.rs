@@ -60,7 +60,7 @@ impl Region {
 
     pub fn estimates(&self, point: &[f32]) -> Vec<f32> {
         let mut scorer = Scorer::default();
-        scorer.aim(&self.anchors, point);
+        scorer.set_query(&self.anchors, point);
         self.codes.iter().map(|code| scorer.distance(&self.anchors, code)).collect()
     }
 

@@ -78,10 +78,10 @@ impl Trials {
         });
         let count = part.records.count();
         let live = primaries.filter(|&(_, row)| part.records.is_live(row));
-        let (homes, rows): (Vec<&Leaf>, Vec<Row>) =
+        let (own_leaves, rows): (Vec<&Leaf>, Vec<Row>) =
             live.step_by((count / TRIALS.min(count / 16).max(1)).max(1)).unzip();
         let points = Points::of_rows(part.records, &rows);
-        let centroids = Points::of_centroids(width, homes.into_iter());
+        let centroids = Points::of_centroids(width, own_leaves.into_iter());
         let middle = if rows.is_empty() { Vec::new() } else { kmeans::mean(points.iter()) };
         let query = |(at, row)| {
             let (point, is_residual) = (points.get(at), at % 4 != 0);

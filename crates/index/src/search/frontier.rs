@@ -120,10 +120,14 @@ impl Frontier {
     }
 
     /// Takes in the estimates of the centroids of groups with these `variances`.
-    pub fn intake<'a>(&'a mut self, query: &PreparedQuery, variances: &'a [[u8; 4]]) -> Intake<'a> {
+    pub fn sink<'a>(
+        &'a mut self,
+        query: &PreparedQuery,
+        variances: &'a [[u8; 4]],
+    ) -> GroupSink<'a> {
         let is_dot = query.metric() == Metric::Dot;
         let scale = if is_dot { SIGN_ERROR } else { SIGN_ERROR / 2.0 };
-        Intake {
+        GroupSink {
             frontier: self,
             variances: variances.as_chunks().0,
             variance_in_mean: if is_dot { 0.0 } else { 1.0 },
@@ -133,7 +137,7 @@ impl Frontier {
 }
 
 /// Adds groups to a [`Frontier`].
-pub(super) struct Intake<'a> {
+pub(super) struct GroupSink<'a> {
     frontier: &'a mut Frontier,
     /// Those of the groups to come, as they are stored.
     variances: &'a [[[u8; 4]; LANES]],
@@ -143,7 +147,7 @@ pub(super) struct Intake<'a> {
     code_noise: f32,
 }
 
-impl Sink for Intake<'_> {
+impl Sink for GroupSink<'_> {
     #[inline(always)]
     fn take(&mut self, estimates: [f32; LANES], _: u16, factors: &[u8]) {
         let stored = self.variances.split_off_first().unwrap_or(&[[0; 4]; LANES]);

@@ -44,7 +44,7 @@ pub(super) fn rank_leaves(
     let mut picked = Vec::from_iter(0..branches.len() as u32);
     lanes.estimate(branches, &picked, query, |branch, estimator| {
         let (start, error) = (leaves.lanes(), estimator.error());
-        estimator.run(&mut leaves.intake(query, bytemuck::cast_slice(&branch.variances)));
+        estimator.run(&mut leaves.sink(query, bytemuck::cast_slice(&branch.variances)));
         for &LooseLeaf { leaf, shape, scale } in branch.loose.iter().filter(|_| is_ranked) {
             let lane = start + leaf as usize;
             let width = if query.metric() == Metric::Dot { 0.0 } else { shape.variance };

@@ -53,7 +53,7 @@ pub(super) struct Reranker {
 
 impl Reranker {
     pub fn start(&mut self, point: &[f32], k: usize) {
-        self.shares.iter_mut().for_each(|share| share.is_aimed = false);
+        self.shares.iter_mut().for_each(|share| share.has_query = false);
         point.clone_into(&mut self.point);
         self.seen.clear();
         self.seen.shrink_to(KEPT_ROWS);

@@ -15,9 +15,9 @@ const WAVE: usize = 16;
 #[derive(Debug, Default)]
 #[repr(align(128))]
 pub(super) struct Share {
-    /// One for each part, once `is_aimed`.
+    /// One for each part, once `has_query`.
     scorers: Vec<Scorer>,
-    pub is_aimed: bool,
+    pub has_query: bool,
     paging: Paging,
     /// How many rows it scored last, and those of them that were within the limit.
     pub count: usize,
@@ -27,16 +27,16 @@ pub(super) struct Share {
 impl Share {
     /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.
     pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[(u32, Row)], limit: f32) {
-        let Share { scorers, is_aimed, paging, count, scored } = self;
+        let Share { scorers, has_query, paging, count, scored } = self;
         let records = |part: u32| parts[part as usize].records;
         rows.iter().for_each(|&(part, row)| records(part).prefetch_place(row));
         let mut rows = rows.to_vec();
         keep(&mut rows, |&(part, row)| records(part).is_live(row));
         *count = rows.len();
-        if !std::mem::replace(is_aimed, true) {
+        if !std::mem::replace(has_query, true) {
             scorers.resize_with(parts.len().max(scorers.len()), Scorer::default);
             for (scorer, part) in scorers.iter_mut().zip(parts) {
-                scorer.aim(part.records.anchors(), point);
+                scorer.set_query(part.records.anchors(), point);
             }
         }
         let largest = parts.iter().max_by_key(|part| part.rows).expect("a search has a part");

@@ -94,12 +94,12 @@ impl<'a> Shard<'a> {
             let (centroid, start) = (&leaf.centroid, self.frontier.lanes());
             let later = bases.get(at + LEAVES_AHEAD).map_or(&[][..], |base| base.head);
             let terms = query.terms(&centroid.shape, probe.distance);
-            let mut intake = self.frontier.intake(query, base.variances);
+            let mut sink = self.frontier.sink(query, base.variances);
             query.estimate(
                 (centroid, &terms),
                 [base.block_centroids, later],
                 &mut local,
-                &mut intake,
+                &mut sink,
             );
             self.frontier.truncate(start + base.block_count() as usize);
 

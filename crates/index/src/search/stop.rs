@@ -97,7 +97,7 @@ mod tests {
         plausible: 1000.0,
         by_chance: 0.0,
     };
-    const HARD: Progress = Progress { plausible: 1e6, ..EASY };
+    const HARD: Progress = Progress { plausible: 1e9, ..EASY };
 
     #[test]
     fn a_late_hit_puts_off_an_early_stop_unless_nothing_plausible_is_left() {

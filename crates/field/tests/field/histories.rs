@@ -206,7 +206,7 @@ async fn a_cloud_from_a_backup_is_reported_and_sent_what_it_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_disk_keeps_promoted_and_patched_captures_for_a_cloud_from_a_backup() {
+async fn a_full_disk_keeps_promoted_and_overwritten_captures_for_a_cloud_from_a_backup() {
     for mode in MODES {
         let mut site = Site::new(mode).await;
         let tablet = site.tablet().await;
@@ -214,8 +214,7 @@ async fn a_full_disk_keeps_promoted_and_patched_captures_for_a_cloud_from_a_back
         tablet.add(100..103);
         tablet.sync().await;
         site.call("POST", "regions/r/promote", json!({"ids": ["t/100", "t/101"]})).await;
-        let patch = json!({"patch": [{"id": "t/101", "payload": 201}]});
-        site.call("POST", "regions/r/changes", patch).await;
+        site.upsert("r", [("t/101".into(), 201)]).await;
         tablet.sync().await;
         tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
         (0..10).for_each(|_| _ = tablet.engine.maintain());
@@ -254,6 +253,41 @@ async fn an_old_disk_revives_no_capture_that_a_restore_had_to_leave_out() {
         site.restore_after(lost).await;
         old.sync().await;
         assert_eq!(old.found(), set((0..50).chain([100])), "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_went_with_its_region_is_not_held_after_a_restore() {
+    for is_rolled_back in [true, false] {
+        let mut site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.sync().await;
+        site.insert("s", [500]).await;
+        let (backup, lost) = (site.store.fork(), site.store.clone());
+        site.call("PUT", "regions/r", json!({"captures": "share"})).await;
+        let version = site.insert("r", [50]).await;
+        tablet.add([100]);
+        if !is_rolled_back {
+            // One version both deletes the key and uses it again.
+            tablet.engine.delete(&["t/100"]).unwrap();
+            tablet.add([100]);
+        }
+        tablet.sync().await;
+        if is_rolled_back {
+            site.call("POST", "regions/r/rollback", json!({"version": version})).await;
+        }
+        site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+        site.call("DELETE", "regions/r", json!({})).await;
+        site.call("PUT", "regions/r", json!({})).await;
+        site.call("PUT", "devices/t", json!({"regions": ["r"]})).await;
+        tablet.sync().await;
+
+        site.go_back_to(backup).await;
+        site.insert("r", [51]).await;
+        site.restore_after(lost).await;
+        site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set([]), "rolled back: {is_rolled_back}");
     }
 }
 

@@ -33,8 +33,10 @@ pub(super) struct LostHistory {
 enum Event {
     /// The back office deleted an id.
     Delete(String),
-    /// A capture's id became a record, which ends if the region is deleted.
+    /// The back office wrote a record under a capture's id. It ends if the region is deleted.
     CaptureRecorded(String),
+    /// A capture joined the region. It ends in the same way, and no rollback undoes it.
+    CaptureShared(String),
     Rollback {
         to: u64,
     },
@@ -55,6 +57,8 @@ pub(super) struct Plan {
     pub rollback: Option<u64>,
     /// Each id, with the lost version that last deleted it.
     pub deletes: BTreeMap<String, u64>,
+    /// The shared captures that went with the region, each with the version that added it.
+    pub shared_before_deletion: BTreeSet<(String, u64)>,
     /// By lost slot, the devices whose uploads are logged again. A tablet would send those itself,
     /// but after the deletes, and so bring back a capture that the back office has deleted.
     pub uploads: BTreeMap<u64, BTreeSet<String>>,
@@ -103,10 +107,11 @@ impl LostHistory {
         for (version, change) in changes {
             match change {
                 Change::Delete(id) => self.events.push((version, Event::Delete(id))),
-                Change::Upsert(RawRecord { id, .. }) | Change::Share(RawRecord { id, .. })
-                    if split_capture_id(&id).is_some() =>
-                {
+                Change::Upsert(RawRecord { id, .. }) if split_capture_id(&id).is_some() => {
                     self.events.push((version, Event::CaptureRecorded(id)));
+                }
+                Change::Share(capture) => {
+                    self.events.push((version, Event::CaptureShared(capture.id)));
                 }
                 Change::Rollback { to } => self.events.push((version, Event::Rollback { to })),
                 Change::Clear => self.events.push((version, Event::RegionDeleted)),
@@ -125,6 +130,11 @@ impl LostHistory {
         let owner = |id: &str| split_capture_id(id).map(|(device, _)| device.to_owned());
         for (version, event) in self.events.into_iter().rev() {
             match event {
+                Event::CaptureShared(_) if plan.region_deleted.is_none() => {}
+                Event::CaptureShared(id) => {
+                    plan.deletes.entry(id.clone()).or_insert(version);
+                    plan.shared_before_deletion.insert((id, version));
+                }
                 _ if plan.rollback.is_some_and(|to| version > to) => {}
                 // Deleting the region ends its records, but not the captures that tablets hold.
                 Event::Delete(id) if plan.region_deleted.is_some() && owner(&id).is_none() => {}

@@ -224,12 +224,16 @@ impl Cloud {
             let deleted = plan.deletes.get(&id).copied();
             // A later delete stays as it is. This run's own made the next version, and is marked 0.
             if !is_add && deleted.is_none_or(|deleted| deleted <= version + 1) {
-                plan.deletes.insert(id, 0);
+                plan.deletes.insert(id.clone(), 0);
             } else if is_add && deleted.is_some_and(|deleted| deleted <= version) {
                 plan.deletes.remove(&id);
                 // A shared add replaces the old record anyway, and a tablet's own delete is in its
                 // uploads. A needless delete could race the tablet, and land after the new add.
-                due.extend((holds && deleted != Some(0) && seq > logged).then_some(id));
+                due.extend((holds && deleted != Some(0) && seq > logged).then(|| id.clone()));
+            }
+            // It is still to be deleted, though the same version may have had the tablet's own delete.
+            if is_add && plan.shared_before_deletion.contains(&(id.clone(), version + 1)) {
+                plan.deletes.entry(id).or_insert(version + 1);
             }
         }
         delete(log, ticket, &due, |_| true).await?;

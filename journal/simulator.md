@@ -208,7 +208,7 @@ Every fault of the product has a staged test.
 
 | Seeds | What showed | Cause | Fixed in |
 | --- | --- | --- | --- |
-| 203094 | Two captures were not sent again after a restore | On a full disk a tablet dropped the original of any capture that the cloud had ended. Promoting or patching one ends it too. | e045b55 |
+| 203094 | Two captures were not sent again after a restore | On a full disk a tablet dropped the original of any capture that the cloud had ended. Promoting or overwriting one ends it too. | e045b55 |
 | 5133, 200485, 204261, 312434 | After a wipe, a search lacked unconfirmed captures | The index of captures was emptied first and filled afterwards, as guessed. They now wait in the memtable. | 457b41c |
 | 213115, 215057, 312301 | A delete was refused on a full disk | Its step also had an insert, so its commit had to leave the replica's reserve whole, though the device had counted that reserve as room. | f924e8d, 97e2ffd |
 | 2237 | The same | The reserve was given up for a download, and upkeep spent it on a first index of captures. | 97e2ffd |

@@ -23,8 +23,6 @@ use rayon::ThreadPool;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::core::Core;
-use crate::log::Original;
-use crate::view::record;
 use crate::{
     Bundle, Capture, Error, Exported, Found, Host, List, Options, Page, Record, Result, Search,
     Status, SyncOptions, Transport, Watcher,
@@ -115,11 +113,7 @@ impl Engine {
             let slot = region.state().table.capture(Key::of(id)).copied();
             let slot = slot.filter(|slot| slot.is_live() || shown.version.is_some());
             let original = slot.map(|slot| region.read_one(slot.number)).transpose()?.flatten();
-            // Both come from the original, since the key may have been used again meanwhile.
-            return Ok(Some(original.map_or(found, |Original { payload, vector, .. }| Record {
-                vector: Some(vector),
-                ..record(&region.name, id.into(), payload)
-            })));
+            return Ok(Some(Record { vector: original.map(|original| original.vector), ..found }));
         }
         Ok(None)
     }

@@ -77,7 +77,7 @@ impl WriteTable {
 
     /// Drops the writes that have expired and are no longer searched. With `short_of_space`, a
     /// capture that this device deleted goes as soon as it is confirmed. One that the cloud ended
-    /// stays, since it may have been promoted or patched, and a restore would need it. A delete stays
+    /// stays, since it may have been promoted or replaced, and a restore would need it. A delete stays
     /// for as long as it may have to hide a record, also in a region that was left and may come back
     /// from an old bundle.
     pub fn forget(&mut self, short_of_space: bool) {

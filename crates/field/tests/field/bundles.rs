@@ -88,7 +88,12 @@ async fn a_bundles_record_never_gets_the_vector_of_the_capture_that_it_overwrote
     let tablet = site.tablet().await;
     tablet.add([100]);
     tablet.sync().await;
-    assert_eq!(tablet.engine.get("t/100").unwrap().unwrap().vector, Some(vector(100, site.dim)));
+    let patch = serde_json::json!({"patch": [{"id": "t/100", "payload": 150}]});
+    site.call("POST", "regions/r/changes", patch).await;
+    tablet.sync().await;
+    let patched = tablet.engine.get("t/100").unwrap().unwrap();
+    assert_eq!(patched.payload.as_deref(), Some("150"));
+    assert_eq!(patched.vector, Some(vector(100, site.dim)));
     site.upsert("r", [("t/100".into(), 200)]).await;
     let bundle = bundle(&site).await;
 

@@ -220,6 +220,9 @@ Every fault of the product has a staged test.
 | 420437 | A retried add was in the feed twice | The tablet had left the region before the capture's receipt came, and on its return saw the record before the receipt. | bea8f0c |
 | 407948, 411918, 412152, 422782 | A restore ended with a bare error | A collection took a slot or a version from under it, and `--accept-loss` couldn't pass that. | 0c8cd02 |
 | 1010023, at 0bb5dfc | After a restore and an old disk, a deleted capture was back | The restore had left its add out, since the tablet had already sent the delete again. The old disk then had the add logged. A delete of nothing now takes its place. | a838fc2 |
+| 1300752, at a838fc2 | `get` gave a record the vector of the capture that it had overwritten | A bundle's records were ahead of the receipts. My first fix also took the payload from the original, which hid patches; 3 seeds in 15,000 showed that. | 32ef347 |
+| 1306024, at a838fc2 | Recall was 0.94 on 302 records, after every repair | A split copied the centroids of a damaged branch into a new one, with a good checksum. Searches for everything had hidden this, since they score every row. | 74f85a8 |
+| 1409301, 1413288, at 32ef347 | After a restore, a capture that had gone with its region was back | The plan dropped its delete if a rollback had passed over it, or if one version had deleted its key and used it again. | 0ec6ce6 |
 | 1158, and 1 in 3,000 | A record was back after a restore | The check was wrong: a lost rollback had brought it back, and the restore repeats that. | 72dfdcd |
 | 409868 | A region went with an unread capture | The check was wrong: damage had destroyed the capture before its upload. | 72dfdcd |
 

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::postings::{Matches, Postings, PostingsWriter};
 use super::shard::{Sections, section, values};
+use crate::records::FETCH_GAP_BYTES;
 
 const BLOCK_KEYS: usize = 32;
 /// A byte for each key lets about 3% of absent keys through.
@@ -164,17 +165,23 @@ impl<'a> Dictionary<'a> {
         let blocks = self.plausible(keys).into_iter().map(|key| self.find_block(key, None));
         let mut blocks = Vec::from_iter(blocks);
         blocks.dedup();
-        blocks.into_iter().for_each(|block| self.fetch_blocks(block, block));
+        self.fetch_blocks(blocks.into_iter().map(|block| [block; 2]));
     }
 
     /// Starts reading from the disk what marking the range `keys` will need.
     pub fn fetch_range(&self, keys: Range<&[u8]>) {
-        self.fetch_blocks(self.find_block(keys.start, None), self.find_block(keys.end, None));
+        self.fetch_blocks([[keys.start, keys.end].map(|key| self.find_block(key, None))]);
     }
 
-    fn fetch_blocks(&self, first: usize, last: usize) {
-        fetch_all([first, last].into_iter().map(|block| self.entries_of(block)), 0);
-        self.postings.fetch(self.position_of(first)..self.position_of(last + 1));
+    /// Takes each span's first and last block. A long list of keys then costs a few requests.
+    fn fetch_blocks(&self, spans: impl IntoIterator<Item = [usize; 2]>) {
+        let mut wanted = Vec::new();
+        for [first, last] in spans {
+            wanted.extend([first, last].map(|block| self.entries_of(block)));
+            self.postings
+                .list_bytes(self.position_of(first)..self.position_of(last + 1), &mut wanted);
+        }
+        fetch_all(wanted, FETCH_GAP_BYTES);
     }
 
     fn position_of(&self, block: usize) -> usize {

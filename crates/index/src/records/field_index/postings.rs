@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use cellsync_host::{fetch, fetch_all};
+use cellsync_host::fetch;
 
 use super::shard::{SHARD_ROWS, section, values};
 
@@ -77,14 +77,14 @@ impl<'a> Postings<'a> {
         self.bitmaps.get(start..start + usize::from(chunk.bitmap_words)).unwrap_or_default()
     }
 
-    /// Starts reading from the disk what [`Postings::fetch`] reads.
+    /// Starts reading from the disk what [`Postings::list_bytes`] reads.
     pub fn fetch_chunks(&self) {
         fetch(bytemuck::cast_slice(self.chunks));
     }
 
-    /// Starts reading from the disk what marking about these `positions` will need.
-    pub fn fetch(&self, positions: Range<usize>) {
-        let (mut start, mut wanted) = (0, Vec::new());
+    /// Appends the bytes that marking about these `positions` will read.
+    pub fn list_bytes(&self, positions: Range<usize>, wanted: &mut Vec<&'a [u8]>) {
+        let mut start = 0;
         for chunk in self.chunks {
             let end = chunk.end as usize;
             let inside = positions.start.max(start)..positions.end.min(end);
@@ -97,7 +97,6 @@ impl<'a> Postings<'a> {
             }
             start = end;
         }
-        fetch_all(wanted, 0);
     }
 
     /// Sets the bits of the rows at `ranges` of positions, which rise and don't overlap.

@@ -37,26 +37,28 @@ BATCHES = {1: 300, 1000: 10}
 CLI_RUNS = 30
 
 
-def report(call: str, door: str, microseconds: Iterable[float]) -> None:
+def report(call: str, interface: str, microseconds: Iterable[float]) -> None:
     p50, p99 = np.percentile(list(microseconds), [50, 99])
-    print(f"| {call} | {door} | {p50:,.0f} / {p99:,.0f} µs |", flush=True)
+    print(f"| {call} | {interface} | {p50:,.0f} / {p99:,.0f} µs |", flush=True)
 
 
-def timed(call: str, door: str, work: Callable[[Item], Any], items: Iterable[Item]) -> list[Any]:
+def timed(
+    call: str, interface: str, work: Callable[[Item], Any], items: Iterable[Item]
+) -> list[Any]:
     times, answers = [], []
     for item in items:
         start = time.perf_counter_ns()
         answers.append(work(item))
         times.append((time.perf_counter_ns() - start) / 1000)
-    report(call, door, times)
+    report(call, interface, times)
     return answers
 
 
 @contextmanager
-def stage(call: str, door: str) -> Iterator[None]:
+def stage(call: str, interface: str) -> Iterator[None]:
     start = time.perf_counter()
     yield
-    print(f"| {call} | {door} | {time.perf_counter() - start:.2f} s |", flush=True)
+    print(f"| {call} | {interface} | {time.perf_counter() - start:.2f} s |", flush=True)
 
 
 @contextmanager

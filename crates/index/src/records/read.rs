@@ -12,6 +12,20 @@ const VISITED_AT_ONCE: usize = 256;
 /// Fewer codes than this are decoded in less time than it takes to count the reads.
 const WATCHED_CODES: usize = 16;
 
+thread_local! {
+    static HIT_PAGING: RefCell<Paging> = RefCell::default();
+}
+
+/// Starts loading the ids and payloads of `hits`.
+fn load_texts(hits: &[(&Records, Row)], is_paging: bool) {
+    let texts = hits.iter().filter_map(|(records, row)| records.pages.texts_around(*row));
+    if is_paging {
+        fetch_all(texts, 0);
+    } else {
+        texts.for_each(|texts| prefetch(&texts[..texts.len().min(1)]));
+    }
+}
+
 impl Records {
     /// Where a row's code lies, found without touching the disk. The bytes are not checked.
     #[inline]
@@ -59,17 +73,17 @@ impl Records {
     ///
     /// Ids and payloads are the first to leave the memory. This waits for them all at once.
     pub fn checked_hits<'a>(hits: &[(&'a Records, Row)]) -> Vec<Option<StoredRecord<'a>>> {
-        thread_local!(static PAGING: RefCell<Paging> = RefCell::default());
         let read = |is_paging| {
-            let texts = hits.iter().filter_map(|(records, row)| records.pages.texts_around(*row));
-            if is_paging {
-                fetch_all(texts, 0);
-            } else {
-                texts.for_each(|texts| prefetch(&texts[..texts.len().min(1)]));
-            }
+            load_texts(hits, is_paging);
             hits.iter().map(|(records, row)| records.checked(*row)).collect()
         };
-        PAGING.with_borrow_mut(|paging| paging.watch(hits.len(), read))
+        HIT_PAGING.with_borrow_mut(|paging| paging.watch(hits.len(), read))
+    }
+
+    /// Starts loading what [`Records::checked_hits`] would read, while a long search goes on.
+    pub fn expect_hits(hits: &[(&Records, Row)]) {
+        HIT_PAGING
+            .with_borrow_mut(|paging| paging.watch(0, |is_paging| load_texts(hits, is_paging)));
     }
 
     /// [`Records::checked`] for each of `rows`, without a copy. It asks the disk for many at once.

@@ -2,6 +2,8 @@
 
 use std::cell::RefCell;
 
+use rustc_hash::FxHashSet;
+
 use super::blocks::Harvest;
 use super::rerank::{Candidate, Reranker, Scored};
 use super::scan::{Scan, ScanMemory, margin};
@@ -11,7 +13,10 @@ use super::workers::Workers;
 use super::{Part, Work};
 use crate::filter::Selection;
 use crate::leaves::PreparedQuery;
-use crate::records::Row;
+use crate::records::{Records, Row};
+
+/// After so many codes a search has most of its hits, whose payloads can load while it goes on.
+const MOST_HITS_KNOWN: usize = 50_000;
 
 /// How many candidates' memory a thread keeps from one search to the next.
 const KEPT_CANDIDATES: usize = 1 << 14;
@@ -77,6 +82,7 @@ impl Searcher {
         let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
 
         let (mut workers, mut reranked, mut is_going) = (Workers::default(), 0, true);
+        let mut expected = FxHashSet::default();
         while std::mem::take(&mut is_going) {
             // Only the likely winners are scored now, which is enough to bring the limit down.
             reranker.rerank(
@@ -86,6 +92,11 @@ impl Searcher {
                 &mut workers,
             );
             reranked = harvest.candidates.len();
+            if harvest.scanned >= MOST_HITS_KNOWN {
+                let new = reranker.best().iter().filter(|hit| expected.insert((hit.part, hit.row)));
+                let rows = new.map(|hit| (parts[hit.part as usize].records, hit.row));
+                Records::expect_hits(&Vec::from_iter(rows));
+            }
             for scan in &mut scans {
                 scan.set_limit(reranker.limit());
                 let budget = scan.committed_budget().unwrap_or_else(|| {

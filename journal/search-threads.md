@@ -53,6 +53,9 @@ each of 4,000 leaves that were all in memory. I had looked at that tablet's prof
 
 Leaves and codes now each have their own rate of misses, and are fetched when a miss would cost more than the calls do.
 
+The payloads of the hits don't fit under that cap either, so the answer waited for the disk at its very end. A long search now asks for those of its
+best hits so far. That took p99 from 2.8 to 2.5 ms, and p99.9 from 6.1 to 3.2.
+
 ## What is left
 
 Of a hard query's 850 µs on a quiet machine, about 300 pass before the helpers can start: ranking the leaves, and the first two rounds.

@@ -10,6 +10,10 @@ use super::{Condition, Expression, Filter};
 use crate::records::field_index::{Bitmap, Kind, Matches, Payload, Shard};
 use crate::records::{Records, Row, count_set, is_set};
 
+/// A filter's pages are evicted together. This many shards show that they have been, so that those
+/// of the rest can be fetched.
+const FIRST_SHARDS: usize = 3;
+
 thread_local! {
     static PAGING: RefCell<Paging> = RefCell::default();
 }
@@ -26,10 +30,13 @@ impl Selection {
         let mut bits = Vec::with_capacity(records.live_words().len() + 1);
         bits.extend(records.live_words());
         if !filter.is_empty() {
-            PAGING.with_borrow_mut(|paging| {
-                let apply = |is_paging| apply_to_shards(filter, records, is_paging, &mut bits);
-                paging.watch(records.shards().count(), apply);
-            });
+            let shards = Vec::from_iter(records.shards());
+            let (first, rest) = shards.split_at(shards.len().min(FIRST_SHARDS));
+            for shards in [first, rest].into_iter().filter(|shards| !shards.is_empty()) {
+                let apply =
+                    |is_paging| apply_to_shards(filter, records, shards, is_paging, &mut bits);
+                PAGING.with_borrow_mut(|paging| paging.watch(shards.len(), apply));
+            }
             records.unindexed_rows().for_each(|row| bits[row as usize / 64] &= !(1 << (row % 64)));
             records.visit(records.unindexed_rows(), |row, record| {
                 bits[row as usize / 64] |= u64::from(filter.accepts(record)) << (row % 64);
@@ -66,17 +73,23 @@ impl Selection {
     }
 }
 
-fn apply_to_shards(filter: &Filter, records: &Records, is_paging: bool, bits: &mut [u64]) {
+fn apply_to_shards(
+    filter: &Filter,
+    records: &Records,
+    shards: &[&Shard],
+    is_paging: bool,
+    bits: &mut [u64],
+) {
     // Each wave's pages say which the next needs. That is three waits for the disk, not hundreds.
     if is_paging {
-        records.shards().for_each(Shard::fetch_labels);
+        shards.iter().for_each(|shard| shard.fetch_labels());
         for wave in [Condition::fetch_tables, Condition::fetch] {
-            for shard in records.shards() {
+            for &shard in shards {
                 filter.expression.for_each_condition(&mut |condition| wave(condition, shard));
             }
         }
     }
-    for shard in records.shards() {
+    for &shard in shards {
         let [start, end] =
             [shard.rows().start, shard.rows().end].map(|row| bits.len().min(row as usize / 64));
         Evaluator { records, shard }.apply(filter, &mut bits[start..end]);

@@ -118,7 +118,6 @@ def through_python(device: cellsync.Device, queries: Floats) -> None:
         report(call, "Rust", (found.took_us for found in answers))
     for size, adds in batches(queries):
         ids = timed(f"add {size}", "Python", device.add, adds)
-        timed(f"search after {size * len(adds):,} adds", "Python", device.search, queries)
         timed(f"delete {size}", "Python", device.delete, ids)
 
 

@@ -29,3 +29,9 @@ say what is wrong.
 
 Holding makes a busy region dearer than polling did: each change is a step and a commit. A token bucket follows 30 changes at once, and
 then one every 5 s.
+
+## A cut is not a proxy
+
+With real sockets, 2,000 idle clients in 300 regions cost $142 a month in requests, where the virtual clock said $35. I blamed the busy machine,
+but the nodes' counters showed 40 polls a second. A single cut between 12 and 100 s into a hold had been taken for a proxy's limit, and
+that tablet then held its polls for as little as 10 s, for an hour. Now two holds must fail after the same time.

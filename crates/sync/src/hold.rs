@@ -14,6 +14,8 @@ const HOLDS: [Duration; 4] = [
 ];
 /// A hold that fails within these times may have met a proxy's limit. Any other has met a cut.
 const PROXY_LIMITS: std::ops::Range<Duration> = Duration::from_secs(12)..Duration::from_secs(100);
+/// A proxy gives up after the same time again, give or take a handshake. A cut seldom does.
+const SAME_LIMIT: Duration = Duration::from_millis(1500);
 /// How long shorter holds are used. The tablet may have moved to another network by then.
 const RETRY_LONGEST: Duration = Duration::from_secs(3600);
 /// How many changes in a row are followed with no pause.
@@ -24,6 +26,8 @@ const BURST: u32 = 30;
 pub struct HoldLength {
     /// A position in [`HOLDS`], and when it was taken up.
     shortened: Option<(usize, Instant)>,
+    /// After how long the last hold that may have met a proxy's limit failed.
+    suspected_limit: Option<Duration>,
 }
 
 impl HoldLength {
@@ -34,8 +38,13 @@ impl HoldLength {
 
     /// Learns from a hold of `asked` that failed `after` it was sent.
     pub fn failed(&mut self, asked: Duration, after: Duration, now: Instant) {
+        if !PROXY_LIMITS.contains(&after) {
+            return;
+        }
+        let before = self.suspected_limit.replace(after);
+        let is_repeated = before.is_some_and(|before| before.abs_diff(after) <= SAME_LIMIT);
         let shorter = HOLDS.iter().position(|&hold| hold < asked.min(after));
-        if let Some(position) = shorter.filter(|_| PROXY_LIMITS.contains(&after)) {
+        if let Some(position) = shorter.filter(|_| is_repeated) {
             self.shortened = Some((position, now));
         }
     }
@@ -69,16 +78,18 @@ mod tests {
         for (limit, fits) in [(60, 50), (30, 25), (15, 10)] {
             let (mut length, now) = (HoldLength::default(), Instant::now());
             length.failed(HOLDS[0], limit * SECOND, now);
+            length.failed(HOLDS[0], limit * SECOND + SECOND / 2, now);
             assert_eq!(length.get(now + 3599 * SECOND), fits * SECOND);
             assert_eq!(length.get(now + 3600 * SECOND), HOLDS[0]);
         }
     }
 
     #[test]
-    fn a_cut_at_once_or_after_minutes_says_nothing_of_a_proxy() {
+    fn cuts_at_once_after_minutes_or_at_random_say_nothing_of_a_proxy() {
         let (mut length, now) = (HoldLength::default(), Instant::now());
-        length.failed(HOLDS[0], SECOND, now);
-        length.failed(HOLDS[0], 300 * SECOND, now);
+        for after in [1, 1, 300, 300, 20, 70, 15] {
+            length.failed(HOLDS[0], after * SECOND, now);
+        }
         assert_eq!(length.get(now), HOLDS[0]);
     }
 

@@ -90,6 +90,11 @@ impl Batch {
         self.sent = number;
     }
 
+    /// The number of the write that it starts after.
+    pub(crate) fn follows(&self) -> u64 {
+        self.plan.after.map_or(self.confirmed, |(number, _)| number)
+    }
+
     pub(crate) fn take_body(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.body)
     }

@@ -51,7 +51,17 @@ struct InFlight {
     batch: Batch,
     bytes: usize,
     start: Instant,
+    /// For a follower, when the request ahead was answered or failed.
+    ahead_ended: Option<Instant>,
     reply: MaybeDone<BoxFuture<'static, Attempt<UploadReply>>>,
+}
+
+impl InFlight {
+    /// Whether it has failed, or follows writes that the cloud doesn't have.
+    fn is_futile(&mut self, confirmed: u64) -> bool {
+        self.batch.follows() > confirmed
+            || Pin::new(&mut self.reply).output_mut().is_some_and(|reply| reply.is_err())
+    }
 }
 
 impl<T: Tablet> Syncer<T> {
@@ -92,9 +102,10 @@ impl<T: Tablet> Syncer<T> {
         let is_doubted = self.doubted.lock().contains(name);
         let (knows_marks, full) = (was_known && !is_doubted, uploads.pace.request_bytes());
         let last = last.min(uploads.backlog_end(name, region.backlog(), knows_marks));
-        let follower = uploads.follower.take().filter(|next| next.region == *name && !is_doubted);
-        let followed = follower.is_some();
-        let InFlight { batch, bytes, start, mut reply, .. } = match follower {
+        uploads.follower.take_if(|next| next.region != *name || is_doubted);
+        // If the request ahead has failed, its follower is of use only if the marks say so.
+        let follower = uploads.follower.take_if(|_| knows_marks);
+        let InFlight { batch, bytes, start, ahead_ended, mut reply, .. } = match follower {
             Some(follower) => follower,
             None => {
                 let bytes = knows_marks.then_some((full as u64).min(max_bytes) as usize);
@@ -111,25 +122,29 @@ impl<T: Tablet> Syncer<T> {
             && max_bytes >= 2 * full as u64
             && !self.tablet.regions().all.iter().any(is_rival);
         let follow = async {
-            let at = uploads.pace.follow_at(bytes, start, followed.then_some(started));
+            let at = uploads.pace.follow_at(bytes, start, ahead_ended);
             if let Some(at) = at.filter(|_| wants_follower) {
                 sleep_until(at).await;
                 // A short one might reach the log first. An error will come again in its turn.
                 let next = self.prepare(region, &uploads.pace, batch.end, last, Some(full)).await;
-                if let Some(next) = next.ok().filter(|next| next.bytes >= full / 4) {
-                    (&mut uploads.follower.insert(next).reply).await;
-                }
+                uploads.follower = next.ok().filter(|next| next.bytes >= full / 4);
+            }
+            if let Some(next) = &mut uploads.follower {
+                (&mut next.reply).await;
             }
             std::future::pending().await
         };
         tokio::select! { biased; () = &mut reply => {} () = follow => {} }
+        if let Some(next) = &mut uploads.follower {
+            next.ahead_ended.get_or_insert_with(Instant::now);
+        }
 
         match Pin::new(&mut reply).take_output().expect("it has been awaited") {
             Ok(reply) if batch.end.is_some() => {
                 uploads.pace.answered(Sample {
                     bytes,
                     took: start.elapsed(),
-                    after_ahead: followed.then(|| started.elapsed()),
+                    after_ahead: ahead_ended.map(|ended| ended.elapsed()),
                     logging_time: self.link.logging_time(),
                     is_all_logged: batch.is_logged(&reply),
                 });
@@ -137,7 +152,10 @@ impl<T: Tablet> Syncer<T> {
             }
             Ok(reply) => {
                 uploads.pace.asked(started.elapsed().saturating_sub(self.link.logging_time()));
-                self.take_ack(uploads, region, batch, reply).await
+                self.take_ack(uploads, region, batch, reply).await?;
+                let confirmed = region.backlog().confirmed;
+                uploads.follower.take_if(|next| next.is_futile(confirmed));
+                Ok(())
             }
             // A cloud that has gone back to before the device had this region can't be asked.
             Err(Failure::Lasting(Error::Unauthorized(_)))
@@ -153,7 +171,6 @@ impl<T: Tablet> Syncer<T> {
                         uploads.follower = None;
                         uploads.pace.stalled();
                     }
-                    // If only the reply was lost, the follower's will say so.
                     _ => uploads.cut = Some((name.clone(), batch.confirmed())),
                 }
                 Err(failure)
@@ -209,6 +226,13 @@ impl<T: Tablet> Syncer<T> {
             Some(open(bytes)?).filter(is_fresh).ok_or(STALE)
         };
         let reply = maybe_done(async move { link.ask(request, read).await }.boxed());
-        Ok(InFlight { region: region.name().clone(), batch, bytes, start: Instant::now(), reply })
+        Ok(InFlight {
+            region: region.name().clone(),
+            batch,
+            bytes,
+            start: Instant::now(),
+            ahead_ended: None,
+            reply,
+        })
     }
 }

@@ -45,7 +45,7 @@ async fn drain_through_a_loss(urls: &[String]) {
     }
     stalls.sort();
     let [p50, p90, p99, worst] = [50, 90, 99, 100].map(|p| stalls[(stalls.len() - 1) * p / 100]);
-    println!("{} URLs: {p50:?} {p90:?} {p99:?} {worst:?}, {used:.3} of the link", urls.len());
+    println!("{}: {p50:?} {p90:?} {p99:?} {worst:?}, {used:.3} of the link", urls[0]);
     assert!(p50 < Duration::from_secs(5) && p99 < Duration::from_millis(7500) && used > 0.7);
 }
 
@@ -58,4 +58,9 @@ async fn most_tablets_that_have_every_url_stall_for_under_five_seconds() {
 #[tokio::test(start_paused = true)]
 async fn so_do_most_behind_a_balancer() {
     drain_through_a_loss(&["https://balancer".into()]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_behind_one_that_closes_the_connections_to_a_lost_node() {
+    drain_through_a_loss(&["https://resetting-balancer".into()]).await;
 }

@@ -66,7 +66,8 @@ struct State {
 #[derive(Clone, Copy, Debug)]
 struct Connection {
     node: usize,
-    opened: Instant,
+    /// By a cut, or by the balancer.
+    ends: Instant,
     reconnects: u32,
 }
 
@@ -127,7 +128,7 @@ impl Network {
     fn connection(&self, host: &str) -> (Connection, bool) {
         let (named, now) = (host.strip_prefix("node-").map(|n| n.parse().unwrap()), Instant::now());
         let mut state = self.state.lock();
-        state.idle.retain(|idle| self.next_cut(idle.opened) > now);
+        state.idle.retain(|idle| idle.ends > now);
         if let Some(at) = state.idle.iter().rposition(|idle| named.is_none_or(|n| n == idle.node)) {
             return (state.idle.remove(at), false);
         }
@@ -137,10 +138,11 @@ impl Network {
             _ if now < self.lost_at + EJECTION => state.random.random_range(0..NODES),
             _ => state.random.random_range(1..NODES),
         };
-        (
-            Connection { node: named.unwrap_or(chosen), opened: now, reconnects: state.reconnects },
-            true,
-        )
+        let (node, mut ends) = (named.unwrap_or(chosen), self.next_cut(now));
+        if host == "resetting-balancer" && node == 0 {
+            ends = ends.min(self.lost_at + EJECTION);
+        }
+        (Connection { node, ends, reconnects: state.reconnects }, true)
     }
 
     /// Logs whole frames, if they follow those that are logged, and gives the mark.
@@ -245,7 +247,7 @@ impl Network {
 
     /// Ends a reply's body at the next cut, and else gives its connection back afterwards.
     fn then_idle(&self, connection: Connection, body: Body) -> Body {
-        let (network, cut) = (self.clone(), self.next_cut(connection.opened));
+        let (network, cut) = (self.clone(), connection.ends);
         let end = async move {
             let mut state = network.state.lock();
             if state.reconnects == connection.reconnects {
@@ -280,7 +282,7 @@ impl Transport for Network {
         let (connection, is_new) = self.connection(request.uri().host().unwrap());
         tokio::select! {
             biased;
-            () = sleep_until(self.next_cut(connection.opened)) => Err(io::ErrorKind::ConnectionReset.into()),
+            () = sleep_until(connection.ends) => Err(io::ErrorKind::ConnectionReset.into()),
             reply = self.exchange(connection, is_new, request.into_body()) => reply,
         }
     }

@@ -54,3 +54,15 @@ that it names must cover the captures that it has confirmed.
 So the warning at 25% comes while deletes take seconds. But it looks at a mean over six hours, so that
 a shift change doesn't trip it, and a sudden 150% would take an hour to show. A second warning
 therefore looks at the tablets' own backlogs. `cellsync fleet share` measures the same with real processes.
+
+## Catching up while a region grows
+
+In a region that shares, 60 tablets that reconnected together took 160 s to catch up at p99, against 90 s where captures are held. A catch-up is four
+or five steps, and the last one led to the head *of that moment*. So it carried a minute of everyone's captures: 3.4 MB in all instead of 1.9.
+
+| Option | Verdict |
+| --- | --- |
+| Small steps near the head | Not built. A poll for each 256 KB would cost every catch-up about a tenth. |
+| **The poll names the head that the tablet first heard of, and steps end there** | 87 s at p99, and 1.9 MB. Tablets still share all but their last small step. |
+
+What is shared before a tablet's first poll still counts as its backlog. A restart forgets the goal.

@@ -80,3 +80,34 @@ used 2.3 cores and the others 2.8. And a slow machine gets as many tablets and r
 
 A wrong reading: `top -H` showed the main thread at 100%, and I went looking for a fault in the accept loop. That line is
 the whole process's.
+
+## Following the real clients
+
+No machines could be had for a second run at 40,000, so these were found on one machine, and their gain at that size is not measured.
+
+- **Replies to uploads named no features.** So each one made the tablet take the cloud for 0.1.0, and poll every 5 s instead of holding a
+  poll. For 40,000 tablets that is 8,000 polls a second, and a poll that waited for its turn was late enough to be probed.
+- **A slow store looked like a lost node.** Each late confirmation brought a probe with a handshake, and then a copy, just when the cloud was
+  slowest. Nodes now [defer](tablet-failover.md#second-round-the-longest-stall-in-a-fleet) such replies.
+- **The hot region's downloads all went to its writer:** 100 MB/s on top of its share, on machines that carry 330. A region of over 500 tablets
+  now has them spread. Doing so for all regions would make every node cache all 600 MB of packs.
+- **A lost node's tablets all went to one neighbour.** After a loss the busiest node now stores 1.02 to 1.06 times the mean; it was 1.13 to 1.26.
+
+## A slow slot
+
+If one write in fifty is 2 to 6 s late *because of its name*, p99 is 5.4 s. No design that waits for one fixed name can reach 3 s there:
+an upload's own slot is then over 3 s late for about 1.7% of uploads, however few, late or overlapped the slots are.
+
+| Design | Verdict |
+| --- | --- |
+| At most two commits a second | Measured on the virtual clock: p50 0.62 s and p99 4.8 s, against 0.44 and 5.4. Not adopted, as a busy node already paces its commits so. |
+| Start slot N+1 while N is under way | Not built. The bound above holds, and a reader could no longer take the first missing slot for the end. |
+| Confirm from the stored object | Not built. Its name can be hedged, but it has no place in the order. A poll or the feed could then miss a confirmed write, and only a scan of all objects could recover it. |
+| Two names for a slot, either of which counts | Rivals could each win one. Settling that is a consensus protocol of our own. |
+
+So this stays a limit of the store. If a write is slow because of the request, its copy mends it, and p99 is 1.1 s.
+
+## The allocator
+
+mimalloc was not adopted. Nodes used about half of their 48 cores, so its 18% would meet no target. And the `cellsync` binary also measures a
+tablet's heap, which would no longer be that of the library in an app.

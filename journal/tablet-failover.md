@@ -56,3 +56,40 @@ The price is three and a half times as many upload requests, of about 60 KB each
 
 A poll that is held by a node which vanishes is noticed only at the next missing keep-alive byte, within a minute. Probing every 4 s
 would cost over 2 MB a day.
+
+## Second round: the longest stall in a fleet
+
+The figures above end when an upload sets off for another node. The load test counts until the next confirmation, over hundreds of
+tablets, and found 9.6 to 10.5 s where the region took writes again after 3 s. There were four causes.
+
+1. **Steps in a row.** Two probes, a grace, a new connection, a request for the marks, and then an upload sized for a link a third as quick.
+2. **Cuts led back to the lost node.** Each cut moved a tablet on by one URL, so stalls of 8 s went on for as long as the run.
+3. **All had one order of URLs,** and ignored every hint for a minute. So the lost node's tablets all went to its neighbour.
+4. **The wait had to allow for a slow store,** since silence could mean either.
+
+`crates/sync/tests/lost_node` now runs 2,000 drains on a virtual clock, with handshakes, queues, cuts and a confirmation of 0.4 to 1.4 s.
+It takes seconds where real processes take minutes. Each row has each tablet's longest stall, with six URLs.
+
+| Design | p50 | p99 | Worst | Of the link |
+| --- | --- | --- | --- | --- |
+| Deferred replies, and a copy straight to the next URL that answers a probe | 5.8 s | 9.5 s | 12.1 s | 73% |
+| And requests of 2 s, with a truer round trip | 5.3 s | 8.2 s | 10.1 s | 72% |
+| The same with requests of 1.3 s | 4.4 s | 7.5 s | 9.7 s | 66% |
+| Requests of 2 s, and the allowance grows only after a needless copy | 5.0 s | 7.7 s | 9.5 s | 72% |
+| That, with the first zero after 0.1 s | 4.8 s | 7.8 s | 9.4 s | 72% |
+| **That, with a smaller growth, and only the oldest request is copied** (chosen) | 4.6 s | 6.7 s | 7.4 s | 73% |
+| That, with a spare connection kept open to a second node | 4.5 s | 6.6 s | 7.2 s | 73% |
+
+With real processes (600 clients, one of three nodes frozen) the longest stall fell from 10.5 s to 6.4 s, and none came after the
+first seconds. **The target of 5 s is missed.** The lost request's own 2.2 s, the 0.9 s until its first zero is due, and a probe's handshake on
+a full uplink (1.3 to 2.9 s) leave nothing over. Only much shorter requests would change that, at twice the rate of requests to the cloud.
+
+Wrong guesses:
+
+- That the spare connection would save the handshake. It also lets probes succeed sooner, so more needless copies raise the allowance.
+- That a smaller lead for followers would calm the pacing. The link idled, and a drain took 852 s instead of 838.
+- That either request could be copied first. A follower's copy waits 3 s in the cloud for the one ahead, which waited for its turn: 12 to 15 s.
+- That a follower's reply would show whether the failed request ahead had arrived. It does so only after those 3 s, which made 11 s behind a
+  balancer that closes connections. The tablet now asks for the marks at once, and drops a follower that is in vain.
+
+The allowance's factor and decay are a compromise. The test of a link that keeps changing speed fails at several settings close by.

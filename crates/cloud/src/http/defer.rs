@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::Shared;
 use super::relay::MAX_SYNC_BYTES;
 use super::sync::{features, reply};
+use crate::cluster::PEER_KEY;
 use crate::node::Cloud;
 
 /// Without this header, nginx would keep the zeros to itself.
@@ -37,7 +38,10 @@ impl BodyEnd {
 
 /// Turns an answer that is slow to come into a [`Deferred`] one.
 pub(super) async fn defer(State(cloud): Shared, mut request: Request, next: Next) -> Response {
-    let (understands, body_end) = (features(request.headers()).defer, BodyEnd::default());
+    // A node that relays it must see its true status, and defers the answer itself.
+    let understands =
+        features(request.headers()).defer && !request.headers().contains_key(PEER_KEY);
+    let body_end = BodyEnd::default();
     request.extensions_mut().insert(body_end.clone());
     let mut answering = Box::pin(next.run(request));
     let is_slow = async {

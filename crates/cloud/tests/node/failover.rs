@@ -1,7 +1,8 @@
 //! Nodes that die, pause and lose touch, and stores that answer ambiguously.
 
 use cellsync_cloud::Tuning;
-use cellsync_protocol::routes::WRITER_HEADER;
+use cellsync_protocol::routes::{FEATURES_HEADER, WRITER_HEADER, upload};
+use cellsync_protocol::{Deferred, Features, UploadReply, open};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -87,6 +88,21 @@ async fn a_writer_that_is_only_slow_keeps_its_regions() {
     other.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
     assert!(started.elapsed() > seconds(10));
     assert_eq!(other.metric("cellsync_commits_total").await, 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_that_is_relayed_is_deferred_only_once() {
+    let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
+    let tablet = Tablet::enroll(&other, "t", "north").await;
+    *writer.link.write_delay.lock() = 2 * Deferred::INTERVAL;
+    let body = Tablet::body(&[1], &[Tablet::frame((1, 1), None, &[add("1")])]);
+    let request = other.with_key(&tablet.token).request(&format!("POST {}", upload("north")));
+    let request = request.header(FEATURES_HEADER, Features::ALL.to_string());
+    let answer = other.send(request.body(body.into()).unwrap()).await.into_body();
+    let zeros = answer.iter().take_while(|&&byte| byte == 0).count();
+    let deferred: Deferred = open(&answer[zeros..]).unwrap();
+    assert_eq!(deferred.status, 200);
+    assert_eq!(open::<UploadReply>(&deferred.body).unwrap().marks, [1]);
 }
 
 #[tokio::test(start_paused = true)]

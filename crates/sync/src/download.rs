@@ -172,7 +172,7 @@ impl<T: Tablet> Syncer<T> {
         let PollReply { assigned, head, keep_captures, lost_writes, next, .. } = reply;
         let decision = cursor.decide(head, next)?;
         if lost_writes {
-            self.doubt(region);
+            self.recheck_marks(region);
         }
         if !self.tablet.regions().assigned().iter().map(|region| &**region.name()).eq(&assigned) {
             self.reassign(turn, region, assigned).await?;
@@ -212,7 +212,7 @@ impl<T: Tablet> Syncer<T> {
         for former in self.tablet.regions().former() {
             self.report(Activity::Download, former, None);
         }
-        self.doubt_former_regions();
+        self.recheck_former_regions();
         self.link.interrupted.notify_waiters();
         Ok(())
     }
@@ -310,7 +310,7 @@ impl<T: Tablet> Syncer<T> {
             turn.lane().work.insert(region.name().clone(), (step, download));
         } else if step.restored || step.route == Route::Compare {
             // The cloud may have gone back to a backup.
-            self.doubt_former_regions();
+            self.recheck_former_regions();
         }
         Ok(is_last)
     }

@@ -87,7 +87,7 @@ pub struct Syncer<T: Tablet> {
     pub(crate) uploads: tokio::sync::Mutex<Lane<Uploads>>,
     pub(crate) downloads: Arc<tokio::sync::Mutex<Lane<Downloads<T::Region>>>>,
     /// The regions whose confirmed writes the cloud may have lost.
-    pub(crate) doubted: Mutex<BTreeSet<Arc<str>>>,
+    pub(crate) to_recheck: Mutex<BTreeSet<Arc<str>>>,
     /// By region, the head that the cloud had when the device last began to catch up.
     pub(crate) goals: Mutex<BTreeMap<Arc<str>, u64>>,
     pub(crate) hold_length: Mutex<HoldLength>,
@@ -137,13 +137,13 @@ impl<T: Tablet> Syncer<T> {
             poll_interval: settings.poll_interval,
             uploads: Default::default(),
             downloads: Default::default(),
-            doubted: Mutex::default(),
+            to_recheck: Mutex::default(),
             goals: Mutex::default(),
             hold_length: Mutex::default(),
             changed: Notify::new(),
             errors: Mutex::default(),
         };
-        syncer.doubt_former_regions();
+        syncer.recheck_former_regions();
         Ok(syncer)
     }
 
@@ -233,18 +233,18 @@ impl<T: Tablet> Syncer<T> {
         }
     }
 
-    /// Has the cloud asked whether it still has the writes to former regions. No poll would tell.
-    pub(crate) fn doubt_former_regions(&self) {
+    /// Asks the cloud whether it still has the writes to former regions, which are not polled.
+    pub(crate) fn recheck_former_regions(&self) {
         for region in self.tablet.regions().former() {
             if region.backlog().has_confirmed {
-                self.doubt(region);
+                self.recheck_marks(region);
             }
         }
     }
 
     /// Has the next upload check the cloud's marks for a region.
-    pub(crate) fn doubt(&self, region: &T::Region) {
-        self.doubted.lock().insert(region.name().clone());
+    pub(crate) fn recheck_marks(&self, region: &T::Region) {
+        self.to_recheck.lock().insert(region.name().clone());
         self.tablet.upload_is_due().notify_one();
     }
 

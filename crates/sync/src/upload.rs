@@ -67,7 +67,7 @@ impl InFlight {
 impl<T: Tablet> Syncer<T> {
     /// Whether a region has writes up to `last` to send, or a reason to check the cloud's marks.
     pub(crate) fn has_uploads(&self, region: &T::Region, last: u64) -> bool {
-        self.doubted.lock().contains(region.name())
+        self.to_recheck.lock().contains(region.name())
             || region.backlog().first_unsent.is_some_and(|number| number <= last)
     }
 
@@ -99,10 +99,10 @@ impl<T: Tablet> Syncer<T> {
         let name = region.name();
         // Unknown until the reply, also if this future is dropped.
         let was_known = uploads.known.remove(name);
-        let is_doubted = self.doubted.lock().contains(name);
-        let (knows_marks, full) = (was_known && !is_doubted, uploads.pace.request_bytes());
+        let needs_recheck = self.to_recheck.lock().contains(name);
+        let (knows_marks, full) = (was_known && !needs_recheck, uploads.pace.request_bytes());
         let last = last.min(uploads.backlog_end(name, region.backlog(), knows_marks));
-        uploads.follower.take_if(|next| next.region != *name || is_doubted);
+        uploads.follower.take_if(|next| next.region != *name || needs_recheck);
         // If the request ahead has failed, its follower is of use only if the marks say so.
         let follower = uploads.follower.take_if(|_| knows_marks);
         let InFlight { batch, bytes, start, ahead_ended, mut reply, .. } = match follower {
@@ -159,9 +159,9 @@ impl<T: Tablet> Syncer<T> {
             }
             // A cloud that has gone back to before the device had this region can't be asked.
             Err(Failure::Lasting(Error::Unauthorized(_)))
-                if is_doubted && region.backlog().first_unsent.is_none() =>
+                if needs_recheck && region.backlog().first_unsent.is_none() =>
             {
-                self.doubted.lock().remove(name);
+                self.to_recheck.lock().remove(name);
                 Ok(())
             }
             Err(failure) => {
@@ -196,7 +196,7 @@ impl<T: Tablet> Syncer<T> {
         }
         if is_known {
             uploads.known.insert(name.clone());
-            self.doubted.lock().remove(name);
+            self.to_recheck.lock().remove(name);
         }
         if should_confirm && confirmed == confirmed_before {
             return Err(WireError::Malformed("it confirms none of the writes sent").into());

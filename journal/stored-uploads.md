@@ -83,7 +83,7 @@ the whole process's.
 
 ## Following the real clients
 
-No machines could be had for a second run at 40,000, so these were found on one machine, and their gain at that size is not measured.
+These were found on one machine. There were not machines enough for a second run at 40,000, so their gain at that size is not measured.
 
 - **Replies to uploads named no features.** So each one made the tablet take the cloud for 0.1.0, and poll every 5 s instead of holding a
   poll. For 40,000 tablets that is 8,000 polls a second, and a poll that waited for its turn was late enough to be probed.
@@ -107,7 +107,22 @@ an upload's own slot is then over 3 s late for about 1.7% of uploads, however fe
 
 So this stays a limit of the store. If a write is slow because of the request, its copy mends it, and p99 is 1.1 s.
 
-## The allocator
+## Half the fleet, and the allocator
 
-mimalloc was not adopted. Nodes used about half of their 48 cores, so its 18% would meet no target. And the `cellsync` binary also measures a
-tablet's heap, which would no longer be that of the library in an app.
+I had decided against mimalloc, since nodes had used half of their cores. Then 20,000 real clients met 24 cores on 12 machines, with Ceph in
+memory and one copy. The links offered 476 MB/s. Each run was made once.
+
+| | glibc, 300 regions | mimalloc, 60 regions |
+| --- | --- | --- |
+| Logged, from 20 to 50 s | 338 to 371 MB/s | 430 to 436 MB/s |
+| Cores used | 15 to 17 | 11 to 13 |
+| Refusals a second | 180 to 590 | none |
+
+The same work took 0.7 cores on the quickest machine and 1.7 on the slowest, where glibc's allocator was a quarter of the profile. That machine also
+wrote the hot region. It shed the requests for marks that were relayed to it, with which every drain starts and resumes, so some of that
+region's tablets stalled for minutes. **That weakness remains:** a slow writer still gets its full share, and its whole region waits on it.
+
+The second run also had fewer regions and the fix of relayed replies that were deferred twice, so the gain is not the allocator's alone.
+
+Only a node uses mimalloc. The same binary measures a tablet's heap, which must stay that of the library in an app. The price is memory: after
+an import of 300,000 vectors a node kept 720 MB instead of 190, and peaked at 970 instead of 690.

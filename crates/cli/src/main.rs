@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, reason = "the command line runs on real threads and clocks")]
 
 mod admin;
+mod allocator;
 mod audit;
 mod cloud;
 mod cluster;
@@ -91,7 +92,10 @@ impl Command {
             Command::Demo(args) => cellsync_fleet::demo(args),
             Command::Fleet(args) => cellsync_fleet::fleet(*args),
             Command::Eval(args) => run(args.run()),
-            Command::Cloud(args) => run(args.run()),
+            Command::Cloud(args) => {
+                allocator::use_mimalloc();
+                run(args.run())
+            }
             Command::Cluster(args) => run(args.run()),
             Command::Device(args) => run_alone(args.run()),
             Command::Collection(args) => run(args.run()),

@@ -1,5 +1,6 @@
 """The sets that the engines are compared on. All vectors have unit length."""
 
+import zlib
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -81,9 +82,13 @@ class Dataset:
             block[:] = unit(chosen + block * np.float32(NOISE_LENGTH / DIM**0.5))
         return vectors
 
+    def cache_name(self, kind: str) -> str:
+        """Names what is kept about a kind, so that nothing outlives a change to its queries."""
+        return f"{kind}-{zlib.crc32(self.queries(kind).tobytes()):08x}"
+
     def right_answers(self, kind: str) -> Rows:
         """Each query's true top `K` and the rows that tie with the last, padded with -2."""
-        path = self.folder / f"{kind}.truth.npy"
+        path = self.folder / f"{self.cache_name(kind)}.truth.npy"
         if not path.exists():
             base, queries = self.base(), self.queries(kind)
             right = np.empty((len(queries), KEPT_NEIGHBOURS), np.int64)

@@ -78,7 +78,7 @@ class Tuner:
             self.known = json.loads(self.path.read_text())
 
     def recall_at(self, setting: Setting) -> float:
-        key = f"{self.kind}: {self.peer.describe(setting)}"
+        key = f"{self.bench.dataset.cache_name(self.kind)}: {self.peer.describe(setting)}"
         if key not in self.known:
             found = self.peer.search_all(self.queries, setting, self.bench.threads)
             self.known[key] = recall(found, self.right)

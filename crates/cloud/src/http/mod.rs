@@ -84,7 +84,10 @@ async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
     metrics.request_seconds.get_or_create(&[("route", route.clone())]).observe(seconds);
     metrics.requests.get_or_create(&[("route", route), ("status", status.as_str().into())]).inc();
     // Behind a balancer, a client gets to another node only on another connection.
-    if status == StatusCode::SERVICE_UNAVAILABLE && cloud.context.store.is_stalled(STORE_STALL) {
+    // A deferred reply's own status comes too late to say so.
+    let may_fail = status == StatusCode::SERVICE_UNAVAILABLE
+        || response.headers().contains_key(cellsync_protocol::Deferred::HEADER);
+    if may_fail && cloud.context.store.is_stalled(STORE_STALL) {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     if let Some(key) = peer_key {

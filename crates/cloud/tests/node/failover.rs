@@ -154,6 +154,19 @@ async fn a_node_that_is_cut_off_from_the_store_says_so_and_gives_no_stale_answer
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_from_the_store_closes_the_connection_of_a_deferred_reply() {
+    let node = Cluster::lone().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    node.link.cut.send_replace(true);
+    assert_eq!(node.send_bytes("GET /v1/regions/north", ()).await.status(), 503);
+    let request = node.with_key(&tablet.token).request(&format!("POST {}", upload("north")));
+    let request = request.header(FEATURES_HEADER, Features::ALL.to_string());
+    let answer = node.send(request.body(Tablet::body(&[1], &[]).into()).unwrap()).await;
+    assert!(answer.headers().contains_key(Deferred::HEADER));
+    assert_eq!(answer.headers()["connection"], "close");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_on_a_copy_of_the_store_sends_nothing_to_the_original_cluster() {
     let cluster = Cluster::new(Tuning::default());
     let nodes = writer_first(&cluster).await;

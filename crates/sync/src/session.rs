@@ -122,8 +122,10 @@ impl<T: Tablet> Session<'_, T> {
                 tokio::join!(biased; self.drain(), self.catch_up(was_drained));
             drained?;
             // Only a poll made after the last upload shows what that upload has led to.
-            if was_drained && self.is_drained() {
-                return caught_up;
+            if was_drained && self.are_assigned_drained() {
+                // Each comparison of cells has the former regions' marks checked. That needs no
+                // further poll, which in a busy region would lead to another comparison.
+                return self.drain().await.and(caught_up);
             }
             if round > 1 {
                 // The cloud keeps losing writes, or saying so.
@@ -135,6 +137,13 @@ impl<T: Tablet> Session<'_, T> {
 
     fn is_drained(&self) -> bool {
         !self.goals.iter().any(|(region, last)| self.syncer.has_uploads(region, *last))
+    }
+
+    fn are_assigned_drained(&self) -> bool {
+        let regions = self.syncer.tablet.regions();
+        let is_assigned = |region| regions.assigned().iter().any(|it| Arc::ptr_eq(it, region));
+        let mut assigned = self.goals.iter().filter(|(region, _)| is_assigned(region));
+        !assigned.any(|(region, last)| self.syncer.has_uploads(region, *last))
     }
 
     /// Uploads every region's writes. One that fails for good doesn't hold up the others.

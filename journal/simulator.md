@@ -204,7 +204,7 @@ captured before its bundle came would then be incomplete for as long as it was o
 Eleven of about 45,000 seeds failed, and a restore with `--lost-store` was played only when asked for. Eight of the
 eleven replayed at e2b94b9, and so did 1158. About 25,000 more seeds on that commit found the rest of this table,
 except where it names another.
-Each fix that it names has a staged test.
+Each fix has a staged test, but for 3d72263.
 
 | Seeds | What showed | Cause | Fixed in |
 | --- | --- | --- | --- |
@@ -224,8 +224,8 @@ Each fix that it names has a staged test.
 | 1306024, at a838fc2 | Recall was 0.94 on 302 records, after every repair | A split copied the centroids of a damaged branch into a new one, with a good checksum. Searches for everything had hidden this, since they score every row. | 74f85a8 |
 | 1409301, 1413288, at 32ef347 | After a restore, a capture that had gone with its region was back | The plan dropped its delete if a rollback had passed over it, or if one version had deleted its key and used it again. | 0ec6ce6 |
 | 1500958, at 65d7364, and 1 in 1,000 | No sync got past a node that had lost the store | That node deferred its reply to a relayed upload, and the relaying node took the 200 for a sign of life. | eb39e64 |
-| 1611250, 1619016, at 8504a83 with that fix | The same, behind a balancer | A deferred reply didn't close its connection. | see [testing](../docs/testing.md#known-failures) |
-| 1621657, likewise | A sync beside steady writes never ended | Each comparison of cells had a former region's marks checked, and that began another round. | see [testing](../docs/testing.md#known-failures) |
+| 1611250, 1619016, at 8504a83 with that fix | The same, behind a balancer | A deferred reply didn't close its connection. | 616f6b4 |
+| 1621657, likewise | A sync beside steady writes never ended | Each comparison of cells had a former region's marks checked, and that began another round. | 3d72263 |
 | 1158, and 1 in 3,000 | A record was back after a restore | The check was wrong: a lost rollback had brought it back, and the restore repeats that. | 72dfdcd |
 | 409868 | A region went with an unread capture | The check was wrong: damage had destroyed the capture before its upload. | 72dfdcd |
 

@@ -128,7 +128,7 @@ variance, gained nothing.
 **Early stops.** In the same state, a search that had found a hit in the last three quarters of its scan went on to miss three or four times as much as one
 that hadn't. Going up to twice as far in that case halves the loss, for much less work than a lower threshold for all. Counting
 near misses as well gained nothing more. Held-out queries scan 26,000 codes at the median where they scanned 16,000, and photos of new things 13,000
-for 8,000. That is over the tenth that they were allowed to lose, and I took it for the promise's sake.
+for 8,000. Small indexes stop later for the same reason. That is over the tenth that they were allowed to lose, and I took it for the promise's sake.
 
 **Calibration was too hopeful.** A trial's truth is what it finds in 30% of the rows. For e5 that was under twice the ceiling, so over half of the
 misses were never seen. Each doubling halves the misses, so a trial now counts those of its last half twice. Generated topics then asked for a ceiling

@@ -76,7 +76,12 @@ impl<'a> FeedCheck<'a> {
 
     /// Reads the whole feed, a long one from several nodes at once. The real tablets' captures go
     /// into the region's history.
-    pub fn read(mut self, cloud: &Cloud, office: &Client) -> Result<Verdicts> {
+    pub fn read(
+        mut self,
+        cloud: &Cloud,
+        office: &Client,
+        confirmed: &BTreeMap<String, u64>,
+    ) -> Result<Verdicts> {
         let (recorder, mut others) = (&office.recorder, Vec::new());
         let began = recorder.clock.now();
         let expected = self.clients.len() * self.layout.captures as usize;
@@ -105,7 +110,7 @@ impl<'a> FeedCheck<'a> {
         for (skipped, page) in [(0, others), (length, Vec::new())] {
             recorder.record(Party::Cloud, began, ended, Call::Feed { skipped, answer: Ok(page) });
         }
-        Ok(self.finish())
+        Ok(self.finish(confirmed))
     }
 
     /// Checks the feed's next capture if it is a light client's, and says whether it was.
@@ -123,10 +128,15 @@ impl<'a> FeedCheck<'a> {
         true
     }
 
-    fn finish(mut self) -> Verdicts {
+    /// A short feed fails either way. `confirmed` tells a loss from a client that never finished.
+    fn finish(mut self, confirmed: &BTreeMap<String, u64>) -> Verdicts {
         for (name, &(_, read)) in &self.clients {
             self.verdicts.expect(Promise::ExactlyOnce, read == self.layout.captures, || {
                 format!("the feed has {read} captures of {name}, not {}", self.layout.captures)
+            });
+            let confirmed = confirmed.get(name).copied().unwrap_or(0);
+            self.verdicts.expect(Promise::DurableWrites, read >= confirmed, || {
+                format!("the feed has {read} captures of {name}, though {confirmed} were confirmed")
             });
         }
         self.verdicts
@@ -165,11 +175,13 @@ mod tests {
             let Record { id, row, payload } = Captures::record(&layout.client_name(0), 0, place);
             Stored { id, vector: fingerprint(&captures.row(row)), payload }
         };
-        let is_whole = |feed: &[Stored]| {
+        let broken = |feed: &[Stored], confirmed| {
             let mut check = FeedCheck::new(&layout, &captures, "north");
             assert!(feed.iter().all(|stored| check.take(stored)));
-            check.finish().broken().is_empty()
+            check.finish(&BTreeMap::from([(layout.client_name(0), confirmed)])).broken().len()
         };
+        assert_eq!([2, 3].map(|confirmed| broken(&[0, 1].map(stored), confirmed)), [1, 2]);
+        let is_whole = |feed: &[Stored]| broken(feed, 0) == 0;
         assert!(is_whole(&[0, 1, 2].map(stored)));
         assert!(!is_whole(&[0, 1].map(stored)));
         assert!(!is_whole(&[0, 1, 1, 2].map(stored)));

@@ -94,6 +94,13 @@ impl LightClient {
     }
 }
 
+impl LightRegion {
+    /// How many of its captures the cloud has confirmed.
+    pub fn confirmed(&self) -> u64 {
+        self.state.lock().confirmed
+    }
+}
+
 impl Tablet for LightClient {
     type Region = LightRegion;
 

@@ -16,7 +16,7 @@ use tracing::Dispatch;
 use tracing::instrument::WithSubscriber;
 use tracing::subscriber::NoSubscriber;
 
-use super::client::LightClient;
+use super::client::{LightClient, LightRegion};
 use super::meter::Meter;
 use super::radio::Radio;
 use super::{Plan, Shared};
@@ -100,6 +100,7 @@ pub struct Clients {
 struct Running {
     name: String,
     syncer: Arc<Syncer<LightClient>>,
+    region: Arc<LightRegion>,
     meter: Arc<Meter>,
 }
 
@@ -120,9 +121,10 @@ impl Clients {
             let radio = Radio::new(shared.link, plan.burst_bytes.into(), start, random);
             let meter = Arc::new(Meter::new(shared, radio, region, heads[region]));
             let holds = (manifest, shared.layout.captures);
-            let syncer =
-                Arc::new(LightClient::start(shared, (number, &token), holds, meter.clone())?.0);
-            all.push(Running { name: token.device, syncer: syncer.clone(), meter });
+            let (syncer, region) =
+                LightClient::start(shared, (number, &token), holds, meter.clone())?;
+            let syncer = Arc::new(syncer);
+            all.push(Running { name: token.device, syncer: syncer.clone(), region, meter });
             let sync = async move {
                 sleep_until(start).await;
                 tokio::join!(syncer.upload_forever(), syncer.download_forever());
@@ -138,6 +140,11 @@ impl Clients {
         self.all.iter().map(|client| &*client.meter)
     }
 
+    /// By name, how many captures each has had confirmed.
+    pub fn confirmed(&self) -> BTreeMap<String, u64> {
+        self.all.iter().map(|client| (client.name.clone(), client.region.confirmed())).collect()
+    }
+
     /// Waits until every client has caught up and drained, or the time is up, and notes how each did.
     pub fn finish_shift_change(&self, plan: &Plan, harness: &Harness) {
         let shared = &self.shared;
@@ -149,7 +156,7 @@ impl Clients {
             std::thread::sleep(LOOK_EVERY);
             bar.set_position(shared.confirmed.load(Relaxed));
         }
-        for Running { name, syncer, meter } in &self.all {
+        for Running { name, syncer, meter, .. } in &self.all {
             let (is_done, usage) = (is_done(meter), meter.radio.usage());
             // One that was given up on counts with the time that it has had.
             let [caught_up, drained] = meter.milestones().map(|then| then.unwrap_or(usage));

@@ -169,11 +169,12 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
         shared.results.lock().online = online;
         cloud.barrier("online", plan.shift.part)?;
     }
+    let confirmed = clients.confirmed();
     drop(clients);
 
     shift.read_back(|office| {
         let check = FeedCheck::new(&shared.layout, &shared.captures, &office.recorder.region);
-        let verdicts = check.read(cloud, office)?;
+        let verdicts = check.read(cloud, office, &confirmed)?;
         shared.results.lock().verdicts.merge(verdicts);
         Ok(())
     })?;

@@ -136,14 +136,19 @@ impl<S: State> Log<S> {
         self.append_as(self.context.store.format(), tip, entry, body).await
     }
 
-    /// Appends an `empty` entry in the current format, unless the store has that already.
+    #[allow(dead_code)]
     pub async fn switch_format(&self, empty: impl Fn() -> S::Entry) -> Result<()> {
+        self.switch_to(Format::Current, empty).await
+    }
+
+    /// Appends an `empty` entry in `format`, unless the store has that or a later one already.
+    pub async fn switch_to(&self, format: Format, empty: impl Fn() -> S::Entry) -> Result<()> {
         for _ in 0..ATTEMPTS {
             let tip = self.refresh().await?;
-            if self.context.store.format().is_current() {
+            if self.context.store.format() as u8 >= format as u8 {
                 return Ok(());
             }
-            self.append_as(Format::Current, &tip, empty(), Body::default()).await?;
+            self.append_as(format, &tip, empty(), Body::default()).await?;
         }
         Err(self.contended())
     }

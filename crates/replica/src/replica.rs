@@ -87,10 +87,7 @@ impl Replica {
 
     /// The last commit.
     pub fn view(&self) -> View {
-        let snapshot = match self.note.manifest {
-            Some(_) => self.index.snapshot(),
-            None => self.index.snapshot().provisional(),
-        };
+        let snapshot = self.index.snapshot();
         let complete =
             !snapshot.is_damaged() && self.note.describes(snapshot.cells(), snapshot.anchors());
         View { snapshot, manifest: self.note.manifest.clone(), complete }

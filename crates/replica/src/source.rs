@@ -38,7 +38,7 @@ pub trait Source: Send + Sync {
     }
 
     /// Whether a first download from it claims its version at once. Otherwise a large one makes its
-    /// final leaves first, and is searched provisionally until then.
+    /// final leaves first.
     fn is_urgent(&self) -> bool {
         false
     }

@@ -64,8 +64,8 @@ struct Heartbeat {
 /// Another node.
 pub(crate) struct Peer {
     info: NodeInfo,
-    /// It can't read the current store format.
-    is_outdated: bool,
+    /// The newest store format that both it and this node read.
+    format: Format,
     liveness: Mutex<Liveness>,
     pings: Coalesced<()>,
 }
@@ -114,8 +114,8 @@ pub(crate) struct Cluster {
     has_left: AtomicBool,
     /// When this node started, or last had a reason to doubt which nodes are alive.
     doubted: Mutex<Instant>,
-    /// When this node started, or last saw a live one that is outdated.
-    outdated_seen: Mutex<Instant>,
+    /// When this node started, or last saw a live one that can't read each format.
+    last_lacked: Mutex<BTreeMap<Format, Instant>>,
 }
 
 impl Cluster {
@@ -134,7 +134,7 @@ impl Cluster {
             has_newcomer: AtomicBool::default(),
             has_left: AtomicBool::default(),
             doubted: Mutex::new(Instant::now()),
-            outdated_seen: Mutex::new(Instant::now()),
+            last_lacked: Mutex::new(Format::ALL.map(|format| (format, Instant::now())).into()),
         }
     }
 
@@ -142,7 +142,7 @@ impl Cluster {
     pub fn writer(&self, region: &str) -> Option<Arc<Peer>> {
         let rank = |url: &str| xxh3_64_with_seed(region.as_bytes(), xxh3_64(url.as_bytes()));
         let peers = self.peers.lock();
-        let is_shut_out = |peer: &Peer| peer.is_outdated && self.store.format().is_current();
+        let is_shut_out = |peer: &Peer| peer.format < self.store.format();
         let able = peers.as_ref()?.values().filter(|p| p.takes_requests() && !is_shut_out(p));
         let best = able.max_by_key(|peer| rank(&peer.info.url))?;
         (rank(&best.info.url) > rank(&self.info.url)).then(|| best.clone())
@@ -184,7 +184,7 @@ impl Cluster {
     pub async fn beat(&self) -> Result<()> {
         let beat = async {
             let (info, change) = (self.info.clone(), self.context.host.random());
-            let heartbeat = Heartbeat { info, change, format: Format::Current as u8 };
+            let heartbeat = Heartbeat { info, change, format: Format::NEWEST as u8 };
             self.store.put_value(&self.path, &heartbeat).await?;
             self.read_heartbeats(1).await
         };
@@ -201,9 +201,7 @@ impl Cluster {
         let observe = listed.into_iter().map(|object| self.observe(object, known.as_ref(), beats));
         let peers = try_join_all(observe).await?.into_iter().flatten().collect();
         *self.peers.lock() = Some(peers);
-        if self.outdated_node().is_some() {
-            *self.outdated_seen.lock() = Instant::now();
-        }
+        self.note_lacked_formats();
         Ok(())
     }
 
@@ -239,10 +237,9 @@ impl Cluster {
                 has_had_ping: false,
                 suspect: false,
             };
-            let is_outdated = format < Format::Current as u8;
             let peer = Peer {
                 info,
-                is_outdated,
+                format: Format::up_to(format),
                 liveness: Mutex::new(liveness),
                 pings: Coalesced::default(),
             };

@@ -1,42 +1,56 @@
-//! Noticing nodes that can't read the current store format.
+//! Noticing nodes that can't read a store format.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::{BEATS_TO_DEATH, Cluster};
+use super::{BEATS_TO_DEATH, Cluster, Peer};
 use crate::Result;
+use crate::store::Format;
 
 impl Cluster {
-    /// The URL of such a node that is alive, as far as this one knows.
-    pub fn outdated_node(&self) -> Option<String> {
-        let outdated = self.peers().into_iter().find(|peer| peer.is_outdated && peer.is_alive())?;
-        Some(outdated.info.url.clone())
+    /// The newest format that every live node reads, as far as this one knows.
+    pub fn shared_format(&self) -> Format {
+        let alive = self.peers().into_iter().filter(|peer| peer.is_alive());
+        alive.map(|peer| peer.format).min().unwrap_or(Format::NEWEST)
     }
 
-    /// Whether such a node should write `region`.
-    pub fn has_outdated_writer(&self, region: &str) -> bool {
-        self.writer(region).is_some_and(|peer| peer.is_outdated)
+    /// Whether `region` should be written by a node that can't read `format`.
+    pub fn writer_lacks(&self, region: &str, format: Format) -> bool {
+        self.writer(region).is_some_and(|peer| peer.format < format)
     }
 
-    /// [`Cluster::outdated_node`] by the store's heartbeats. One that was killed a moment ago gets
-    /// time to show it.
-    pub async fn find_outdated_node(&self) -> Result<Option<String>> {
+    /// The URL of a live node that can't read `format`, by the store's heartbeats. One that was
+    /// killed a moment ago, or that came with a copy of the store, gets time to show it.
+    pub async fn find_node_lacking(&self, format: Format) -> Result<Option<String>> {
         self.read_heartbeats(0).await?;
         let deadline = Instant::now() + self.beats(2 * BEATS_TO_DEATH);
-        let is_in_doubt = || {
-            let peers = self.peers();
-            let mut outdated = peers.iter().filter(|peer| peer.is_outdated && peer.is_alive());
-            outdated.any(|peer| !self.is_steady(peer))
-        };
+        let is_in_doubt = || self.lacking(format).any(|peer| !self.is_steady(&peer));
         while is_in_doubt() && Instant::now() < deadline {
             sleep(self.beats(1)).await;
+            // A command that works on the store directly has no beats of its own to count by.
+            if self.watched.lock().is_none() {
+                self.read_heartbeats(1).await?;
+            }
         }
-        Ok(self.outdated_node())
+        Ok(self.lacking(format).next().map(|peer| peer.info.url.clone()))
     }
 
-    /// How long this node has run since it last saw one.
-    pub fn time_without_outdated_nodes(&self) -> Duration {
-        self.outdated_seen.lock().elapsed()
+    /// How long this node has run since it last saw a live one that can't read `format`.
+    pub fn time_shared(&self, format: Format) -> Duration {
+        self.last_lacked.lock()[&format].elapsed()
+    }
+
+    pub(super) fn note_lacked_formats(&self) {
+        let shared = self.shared_format();
+        let mut last_lacked = self.last_lacked.lock();
+        for (_, time) in last_lacked.iter_mut().filter(|(format, _)| **format > shared) {
+            *time = Instant::now();
+        }
+    }
+
+    fn lacking(&self, format: Format) -> impl Iterator<Item = Arc<Peer>> + use<> {
+        self.peers().into_iter().filter(move |peer| peer.format < format && peer.is_alive())
     }
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{CaptureMode, Role};
 use crate::audit::{Author, KeyId};
 use crate::log::State;
+use crate::store::Format;
 use crate::store::stored::appended;
 use collection::Embedding;
 pub(crate) use devices::Device;
@@ -51,7 +52,7 @@ pub(crate) struct Entry {
     pub author: Option<Author>,
 }
 
-/// One change to [`Control`]. Those after `Key` need store format 2.
+/// One change to [`Control`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Edit {
     Embedding(Embedding),
@@ -88,8 +89,18 @@ impl Edit {
         if let Edit::Device(name, _) = self { Some(name) } else { None }
     }
 
-    pub fn needs_current_format(&self) -> bool {
-        matches!(self, Edit::RetiredTokens(..) | Edit::KeyName(..) | Edit::DefaultCaptures(_))
+    /// The first store format that has this kind of edit.
+    pub fn format(&self) -> Format {
+        match self {
+            Edit::Embedding(_)
+            | Edit::Fix { .. }
+            | Edit::Region(_)
+            | Edit::Device(..)
+            | Edit::Key(..) => Format::First,
+            Edit::RetiredTokens(..) | Edit::KeyName(..) | Edit::DefaultCaptures(_) => {
+                Format::Second
+            }
+        }
     }
 }
 

@@ -32,6 +32,7 @@ use super::{Answer, Shared, refuse, request_id};
 use crate::api::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC, Role};
 use crate::context::stopped;
 use crate::node::{CLOUD_WIDE, Cloud};
+use crate::store::Format;
 
 /// How long a request waits for its job before it gets 202.
 const HOLD: Duration = Duration::from_millis(500);
@@ -94,7 +95,7 @@ pub(super) async fn relay_to_one_node(
     next: Next,
 ) -> Answer<Response> {
     // A 0.1.0 node would run the command again for each repeat.
-    if cloud.cluster.has_outdated_writer(CLOUD_WIDE) {
+    if cloud.cluster.writer_lacks(CLOUD_WIDE, Format::Second) {
         return Ok(next.run(request).await);
     }
     let (parts, body) = request.into_parts();

@@ -28,6 +28,7 @@ use crate::node::{Cloud, Command, Served};
 use crate::publisher::SearchQuery;
 use crate::region::history::RawRecord;
 use crate::region::{Batch, Head, Write, fault};
+use crate::store::Format;
 
 /// A region that has existed. It has no publication until the collection is fixed.
 pub(super) fn existing(
@@ -129,7 +130,7 @@ pub(super) async fn delete(
             1 + readers.count()
         )));
     }
-    cloud.require_current_format().await?;
+    cloud.require_format(Format::Second).await?;
     cloud.region(&region).delete(ticket).await?;
     tracing::info!(region, "deleted a region");
     Ok(Json(json!({})))

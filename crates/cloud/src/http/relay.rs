@@ -22,6 +22,7 @@ use crate::audit::{Author, KeyId};
 use crate::cluster::{Forwarded, PEER_KEY};
 use crate::node::Cloud;
 use crate::region::Ticket;
+use crate::store::Format;
 
 /// [`Ticket::since_slot`], as the first node that had the request saw it.
 const SINCE_SLOT: &str = "cellsync-since-slot";
@@ -51,11 +52,12 @@ pub(super) async fn relay(
     let (parts, body) = request.into_parts();
     let body = read_body(body, limit).await?;
     // A 0.1.0 node lacks the newer calls and checks, and would log a write without its key.
-    let Forwarded { answer, in_doubt } =
-        match matches!(need, Need::Role(_)) && cloud.cluster.has_outdated_writer(&region) {
-            true => Forwarded::default(),
-            false => forward(&cloud, &region, &parts, || body.clone()).await,
-        };
+    let Forwarded { answer, in_doubt } = match matches!(need, Need::Role(_))
+        && cloud.cluster.writer_lacks(&region, Format::Second)
+    {
+        true => Forwarded::default(),
+        false => forward(&cloud, &region, &parts, || body.clone()).await,
+    };
     let answer = match answer {
         Some(answer) => answer.map(Body::from),
         None => next.run(Request::from_parts(parts, body.into())).await,

@@ -13,6 +13,7 @@ use super::{Cloud, Served};
 use crate::control::Control;
 use crate::publisher::Goal;
 use crate::region::{Batch, Ticket, Write, fault};
+use crate::store::Format;
 use crate::{Error, Result};
 
 /// How long a write waits for its turn before it is refused. Proxies give up after a minute.
@@ -62,7 +63,7 @@ impl Cloud {
                 let answer = served.log().head().await?.state.answer_to(ticket.request);
                 return answer.ok_or(Error::NotFound(absent.to_string()));
             }
-            self.require_current_format().await?;
+            self.require_format(Format::Second).await?;
         }
         served.log_in_turn(ticket, batch).await
     }

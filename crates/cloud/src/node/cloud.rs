@@ -115,18 +115,15 @@ impl Cloud {
         decide: impl Fn(&Control) -> Result<Vec<Edit>>,
     ) -> Result<Control> {
         loop {
-            let mut must_switch = false;
+            let mut lacked = None;
             let entry = |control: &Control| {
                 let edits = decide(control)?;
-                must_switch = edits.iter().any(Edit::needs_current_format)
-                    && !self.context.store.format().is_current();
-                Ok((!edits.is_empty() && !must_switch).then_some(Entry { edits, author }))
+                lacked = edits.iter().map(Edit::format).max().filter(|&f| !self.has_format(f));
+                Ok((!edits.is_empty() && lacked.is_none()).then_some(Entry { edits, author }))
             };
             let tip = self.control.update(entry).await?;
-            if !must_switch {
-                return Ok(tip.state.clone());
-            }
-            self.require_current_format().await?;
+            let Some(format) = lacked else { return Ok(tip.state.clone()) };
+            self.require_format(format).await?;
         }
     }
 

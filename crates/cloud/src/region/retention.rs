@@ -11,6 +11,7 @@ use object_store::path::Path;
 use super::state::{Entry, Op};
 use super::{Cursor, Region, Ticket, Write};
 use crate::log::{ATTEMPTS, Slot};
+use crate::store::Format;
 use crate::{Error, Result};
 
 /// The error of a call that was reading slots while a collection took them. [`Error::Gone`] would
@@ -76,7 +77,7 @@ impl Region {
     /// Empties the region, and returns the version that does so. The store must have the current
     /// format.
     pub async fn delete(self: &Arc<Self>, ticket: Ticket) -> Result<u64> {
-        assert!(self.context.store.format().is_current(), "the caller switches the format");
+        assert!(self.context.store.format() >= Format::Second, "the caller switches the format");
         for _ in 0..ATTEMPTS {
             let head = self.head().await?;
             if let Some(version) = head.state.answer_to(ticket.request) {

@@ -33,7 +33,7 @@ pub(crate) fn header(path: &Path, bytes: &[u8]) -> Result<(Format, usize)> {
         return Err(damaged(path, "is not a cellsync object"));
     };
     let format = Format::from_number(number).ok_or_else(|| {
-        let newest = Format::Current as u8;
+        let newest = Format::NEWEST as u8;
         damaged(path, &format!("has format {number}, and this build reads up to {newest}"))
     })?;
     Ok((format, len))

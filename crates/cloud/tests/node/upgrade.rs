@@ -1,4 +1,4 @@
-//! When a store switches to format 2, beside a node of release 0.1.0.
+//! When a store switches to a later format, beside a node of an older release.
 
 use std::time::Duration;
 
@@ -12,17 +12,18 @@ use crate::rig::*;
 
 const OLD_URL: &str = "http://old-node";
 
-/// Writes heartbeats as 0.1.0 does, until it is aborted.
-async fn start_old_node(cluster: &Cluster, interval: Duration) -> JoinHandle<()> {
+/// Writes heartbeats as a release that reads up to `format` does, until it is aborted.
+async fn start_old_node(cluster: &Cluster, format: u8, interval: Duration) -> JoinHandle<()> {
     let objects = cluster.objects.clone();
     let beats = tokio::spawn(async move {
         for beat in 0u64.. {
             let card = (OLD_URL, "0.1.0", Digest::default());
-            let value = postcard::to_stdvec(&(card, beat.to_le_bytes())).unwrap();
+            let mut value = postcard::to_stdvec(&(card, beat.to_le_bytes())).unwrap();
+            value.extend((format > 1).then_some(format));
             let mut sealed =
                 [b"CSOB\x01", &(value.len() as u32).to_le_bytes()[..], &value].concat();
             sealed.extend(Digest::of(&sealed).0);
-            objects.put(&"nodes/old".into(), sealed.into()).await.unwrap();
+            objects.put(&format!("nodes/old-{format}").into(), sealed.into()).await.unwrap();
             tokio::time::sleep(interval).await;
         }
     });
@@ -37,16 +38,31 @@ async fn newest_format(cluster: &Cluster) -> u8 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_store_starts_in_format_2() {
+async fn a_new_store_starts_in_the_newest_format_that_every_node_reads() {
+    for format in [2, 3] {
+        let cluster = Cluster::new(Tuning::default());
+        start_old_node(&cluster, format, Duration::from_millis(500)).await;
+        cluster.start_idle().await;
+        assert_eq!(newest_format(&cluster).await, format);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_needs_format_2_works_beside_a_node_that_reads_no_more() {
     let cluster = Cluster::new(Tuning::default());
-    cluster.start_idle().await;
+    let old = start_old_node(&cluster, 1, Duration::from_millis(500)).await;
+    let node = cluster.start().await;
+    node.hold("south").await;
+    old.abort();
+    start_old_node(&cluster, 2, Duration::from_millis(500)).await;
+    node.ok("DELETE /v1/regions/south", Value::Null).await;
     assert_eq!(newest_format(&cluster).await, 2);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_call_that_needs_format_2_is_refused_until_the_old_node_has_gone() {
     let cluster = Cluster::new(Tuning { shared_upload_bytes: 1, ..Tuning::default() });
-    let old = start_old_node(&cluster, Duration::from_millis(500)).await;
+    let old = start_old_node(&cluster, 1, Duration::from_millis(500)).await;
     let node = cluster.start().await;
     node.hold("north").await;
     node.hold("south").await;
@@ -71,13 +87,15 @@ async fn a_store_switches_by_itself_a_day_after_the_last_old_node() {
     let interval = seconds(60);
     let tuning =
         Tuning { heartbeat_interval: interval, publish_interval: interval, ..Tuning::default() };
-    let cluster = Cluster::new(tuning);
-    let old = start_old_node(&cluster, interval).await;
-    cluster.start().await.hold("north").await;
-    wait(30 * 3600).await;
-    old.abort();
-    wait(23 * 3600).await;
-    assert_eq!(newest_format(&cluster).await, 1);
-    wait(2 * 3600).await;
-    assert_eq!(newest_format(&cluster).await, 2);
+    for format in [1, 2] {
+        let cluster = Cluster::new(tuning.clone());
+        let old = start_old_node(&cluster, format, interval).await;
+        cluster.start().await.hold("north").await;
+        wait(30 * 3600).await;
+        old.abort();
+        wait(23 * 3600).await;
+        assert_eq!(newest_format(&cluster).await, format);
+        wait(2 * 3600).await;
+        assert_eq!(newest_format(&cluster).await, 3);
+    }
 }

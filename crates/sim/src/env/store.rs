@@ -102,7 +102,10 @@ impl ObjectStore for FaultyStore {
         options: PutOptions,
     ) -> Result<PutResult> {
         let is_create = options.mode == PutMode::Create;
-        if bytes.iter().next().is_some_and(|head| head.starts_with(b"CSOB\x02"))
+        if bytes
+            .iter()
+            .next()
+            .is_some_and(|head| matches!(head[..], [b'C', b'S', b'O', b'B', 2..=u8::MAX, ..]))
             && self.sim.has_injected(Fault::StoreInOldFormat)
             && !self.sim.has_injected(Fault::FormatSwitched)
         {

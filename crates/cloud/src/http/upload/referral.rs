@@ -12,6 +12,7 @@ use crate::http::auth::check_peer;
 use crate::http::{Answer, RegionName, Shared};
 use crate::node::Cloud;
 use crate::region::{Reference, Upload};
+use crate::store::Format;
 
 /// The request. Its answer is the marks of `streams`.
 #[derive(Serialize, Deserialize)]
@@ -33,7 +34,7 @@ impl Referral {
 
     pub async fn log(self, cloud: &Cloud, region: &str) -> Answer<Vec<u64>> {
         // A node that hasn't yet seen the store's new format would log it in the old.
-        cloud.require_current_format().await?;
+        cloud.require_format(Format::Second).await?;
         if let Some(control) = cloud.control.seen() {
             cloud.prepare(&control.state, region, None).await?;
         }

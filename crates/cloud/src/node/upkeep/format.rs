@@ -1,4 +1,4 @@
-//! Switching a store to the current [format](Format), which shuts release 0.1.0 out.
+//! Switching a store to a later [`Format`], which shuts out the releases that can't read it.
 
 use std::time::Duration;
 
@@ -6,37 +6,56 @@ use crate::node::Cloud;
 use crate::store::Format;
 use crate::{Error, Result};
 
-/// An upgrade can be taken back until 0.1.0 has been gone for this long.
+/// An upgrade can be taken back until the older release has been gone for this long.
 const SWITCH_AFTER: Duration = Duration::from_hours(24);
 
 impl Cloud {
+    /// Whether the store is known to be in `format` or a later one.
+    pub fn has_format(&self, format: Format) -> bool {
+        self.context.store.format() >= format
+    }
+
     /// Switches the store if need be, or else names a running node that couldn't follow.
+    pub async fn require_format(&self, format: Format) -> Result<()> {
+        match self.switch_unless_lacked(format).await? {
+            None => Ok(()),
+            Some(url) => Err(Error::Conflict(format!(
+                "this needs store format {}, but the node {url} runs a release that can't read \
+                 that: upgrade it first",
+                format as u8
+            ))),
+        }
+    }
+
     pub async fn require_current_format(&self) -> Result<()> {
-        if self.context.store.format().is_current() {
-            return Ok(());
-        }
-        if let Some(url) = self.cluster.find_outdated_node().await? {
-            return Err(Error::Conflict(format!(
-                "this needs store format {}, but the node {url} still runs 0.1.0: upgrade it first",
-                Format::Current as u8
-            )));
-        }
-        self.control.switch_format(Default::default).await
+        self.require_format(Format::Second).await
     }
 
     /// A store that nothing was written to has no upgrade to take back.
     pub async fn start_new_store_in_current_format(&self) -> Result<()> {
-        let is_new = self.control.seen().is_some_and(|tip| tip.slot == 0);
-        if is_new && self.cluster.outdated_node().is_none() {
-            self.control.switch_format(Default::default).await?;
+        if self.control.seen().is_some_and(|tip| tip.slot == 0) {
+            self.control.switch_to(self.cluster.shared_format(), Default::default).await?;
         }
         Ok(())
     }
 
     pub(super) async fn switch_format_when_due(&self) -> Result<()> {
-        match self.cluster.time_without_outdated_nodes() >= SWITCH_AFTER {
-            true => self.require_current_format().await,
-            false => Ok(()),
+        let is_due = |&format: &Format| self.cluster.time_shared(format) >= SWITCH_AFTER;
+        match Format::ALL.into_iter().rfind(is_due) {
+            Some(format) => self.require_format(format).await,
+            None => Ok(()),
         }
+    }
+
+    /// Switches the store if need be, or else returns the URL of a node that couldn't follow.
+    async fn switch_unless_lacked(&self, format: Format) -> Result<Option<String>> {
+        if self.has_format(format) {
+            return Ok(None);
+        }
+        let lacking = self.cluster.find_node_lacking(format).await?;
+        if lacking.is_none() {
+            self.control.switch_to(format, Default::default).await?;
+        }
+        Ok(lacking)
     }
 }

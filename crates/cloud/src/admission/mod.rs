@@ -10,6 +10,8 @@
 //! | jobs of one kind at once | [`JobLimits`] | waits |
 
 mod budget;
+#[allow(dead_code, reason = "the commit path takes it up next")]
+mod caller;
 mod concurrency;
 mod download_cache;
 mod jobs;
@@ -17,6 +19,8 @@ mod rate;
 mod shedder;
 
 pub(crate) use budget::{Budget, QUERY_BYTES, Reservation};
+#[allow(unused_imports, reason = "the commit path takes it up next")]
+pub(crate) use caller::{Caller, Credential, LEASE, Reply};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use jobs::JobLimits;

@@ -3,11 +3,14 @@
 //! Joining a read that is under way would be cheaper, and wrong: it can miss a write that was
 //! confirmed before the caller asked.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use super::{Log, Tip};
 
 /// Each caller that shared a read puts off the next by this much. So a crowd costs the store a
 /// bounded number of requests, and a lone caller never waits.
@@ -34,6 +37,7 @@ struct State<T> {
 struct Round<T> {
     number: u64,
     outcome: T,
+    began: Instant,
     rested: Instant,
 }
 
@@ -93,11 +97,22 @@ impl<T: Clone> Coalesced<T> {
             state.rounds_begun += 1;
             (state.rounds_begun, std::mem::take(&mut state.arrivals).saturating_sub(1))
         };
+        let began = Instant::now();
         // Boxed, so that the thousands who only wait don't each carry room for it.
         let outcome = Box::pin(read()).await;
         let rested = Instant::now() + (REST_PER_SHARER * sharers).min(MAX_REST);
-        self.state.lock().last = Some(Round { number, outcome: outcome.clone(), rested });
+        self.state.lock().last = Some(Round { number, outcome: outcome.clone(), began, rested });
         outcome
+    }
+}
+
+impl<S: super::State> Log<S> {
+    /// A tip that covers every append that returned more than `age` ago, if this node has read one.
+    pub fn read_within(&self, age: Duration) -> Option<Arc<Tip<S>>> {
+        let is_recent =
+            |last: &Round<crate::Result<_>>| last.outcome.is_ok() && last.began.elapsed() < age;
+        let has_read = self.refreshes.state.lock().last.as_ref().is_some_and(is_recent);
+        self.seen().filter(|_| has_read)
     }
 }
 

@@ -28,10 +28,7 @@ pub struct Cloud {
 impl Cloud {
     /// Starts on a store that holds `objects`. It does no background work.
     pub async fn start(objects: Files, tuning: Tuning, seed: u64) -> Result<Cloud> {
-        let store = Arc::new(InMemory::new());
-        for (name, bytes) in objects {
-            store.put(&name.into(), bytes.into()).await?;
-        }
+        let store = store_of(objects).await?;
         let parts = NodeParts {
             store: store.clone(),
             host: Host::simulated(MemoryDisk::new(seed), seed),
@@ -47,6 +44,17 @@ impl Cloud {
     /// Stops the node, and returns what its store holds.
     pub async fn stop(self) -> Result<Files> {
         self.node.leave().await?;
+        self.objects().await
+    }
+
+    /// Makes its store, which was put back from a backup, the successor of the `lost` one.
+    pub async fn restore_after(&self, lost: Files) -> Result<()> {
+        self.node.restore_after(store_of(lost).await?, Default::default()).await?;
+        Ok(())
+    }
+
+    /// A snapshot of its store.
+    pub async fn objects(&self) -> Result<Files> {
         let mut objects = Files::new();
         for object in self.store.list(None).try_collect::<Vec<_>>().await? {
             let bytes = self.store.get(&object.location).await?.bytes().await?;
@@ -76,4 +84,12 @@ impl Cloud {
     pub async fn call(&self, route: &str, body: Value) -> Result<Value> {
         Ok(serde_json::from_slice(&self.fetch(route, body.to_string()).await?)?)
     }
+}
+
+async fn store_of(objects: Files) -> Result<Arc<InMemory>> {
+    let store = Arc::new(InMemory::new());
+    for (name, bytes) in objects {
+        store.put(&name.into(), bytes.into()).await?;
+    }
+    Ok(store)
 }

@@ -1,7 +1,8 @@
-//! The formats of release 0.1.0, frozen as the files in `0.1.0/`.
+//! The formats of each release, frozen as the files in a folder with its name.
 //!
-//! The binary wrote them, by playing the [story] on a simulated clock. The tests give them to
-//! today's code. They are never written again: a change that fails those tests strands real tablets.
+//! That release's binary wrote them, by playing the [story] on a simulated clock. The tests give
+//! them to today's code. They are never written again: a change that fails those tests strands real
+//! tablets.
 
 mod cloud;
 mod files;

@@ -1,16 +1,21 @@
-//! Plays the story with this build, and writes what it leaves to a new folder:
+//! Plays the stories with this build, and writes what they leave to a new folder:
 //! `cargo run -p cellsync-frozen -- DIR`.
+
+mod recovery;
+mod steps;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use cellsync::{Capture, Engine, SyncOptions};
-use cellsync_cloud::{ImportPart, PublishTuning, Tuning};
+use cellsync::SyncOptions;
+use cellsync_cloud::{PublishTuning, Tuning};
 use cellsync_frozen::story::*;
-use cellsync_frozen::{Cloud, Files, Recorder, open_tablet, read_files, write_files};
+use cellsync_frozen::{Cloud, Files, Recorder, open_tablet, write_files};
 use serde_json::json;
+
+use steps::*;
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> Result<()> {
@@ -27,15 +32,17 @@ async fn main() -> Result<()> {
     open_tablet(dir.path(), &token, link.clone(), 100)?.sync(SyncOptions::default()).await?;
     fs::write(out.join("sync.json"), serde_json::to_string_pretty(&link.exchanges())? + "\n")?;
 
-    let (cloud, dir) =
-        (Cloud::start(Files::new(), Tuning::default(), 3).await?, tempfile::tempdir()?);
-    upsert(&cloud, "north", PAGED, DIM).await?;
-    let token = enroll(&cloud, &["north"]).await?;
-    let tablet = open_tablet(dir.path(), &token, Arc::new(Recorder::to(cloud)), 101)?;
-    tablet.sync(SyncOptions::default()).await?;
-    while tablet.maintain()? {}
-    fs::write(out.join("paged.token"), token)?;
-    write_files(&out.join("paged"), &crash(tablet, dir.path())?)?;
+    for (name, numbers) in [("paged", PAGED), ("calibrated", CALIBRATED)] {
+        let (cloud, dir) =
+            (Cloud::start(Files::new(), Tuning::default(), 3).await?, tempfile::tempdir()?);
+        upsert(&cloud, "north", numbers, DIM).await?;
+        let token = enroll(&cloud, "tablet", &["north"]).await?;
+        let tablet = open_tablet(dir.path(), &token, Arc::new(Recorder::to(cloud)), 101)?;
+        tablet.sync(SyncOptions::default()).await?;
+        while tablet.maintain()? {}
+        fs::write(out.join(format!("{name}.token")), token)?;
+        write_files(&out.join(name), &crash(tablet, dir.path())?)?;
+    }
 
     for (metric, dtype, dim) in OTHER_COLLECTIONS {
         let cloud = Cloud::start(Files::new(), tuning(), 3).await?;
@@ -43,10 +50,13 @@ async fn main() -> Result<()> {
             .call("PUT /v1/collection", json!({"dim": dim, "metric": metric, "dtype": dtype}))
             .await?;
         upsert(&cloud, "north", SMALL, dim).await?;
-        fs::write(out.join(format!("{metric}.token")), enroll(&cloud, &["north"]).await?)?;
+        fs::write(
+            out.join(format!("{metric}.token")),
+            enroll(&cloud, "tablet", &["north"]).await?,
+        )?;
         fs::write(out.join(format!("{metric}.bundle")), bundle(&cloud).await?)?;
     }
-    Ok(())
+    recovery::play(&out.join("recovery")).await
 }
 
 /// Low enough for the story to leave checkpoints, stripes, archived marks and several cells.
@@ -76,7 +86,7 @@ async fn play(out: &Path) -> Result<(String, Files, Files)> {
     upsert(&cloud, "south", SOUTH, DIM).await?;
     fs::write(out.join("north.bundle"), bundle(&cloud).await?)?;
 
-    let (token, dir) = (enroll(&cloud, &["north", "south"]).await?, tempfile::tempdir()?);
+    let (token, dir) = (enroll(&cloud, "tablet", &["north", "south"]).await?, tempfile::tempdir()?);
     let open = |seed| open_tablet(dir.path(), &token, Arc::new(Recorder::to(cloud.clone())), seed);
     // Each open begins a stream.
     for first in CONFIRMED.step_by(16) {
@@ -105,51 +115,4 @@ async fn play(out: &Path) -> Result<(String, Files, Files)> {
     let next = page["next"].as_str().context("no cursor came")?;
     cloud.fetch(&format!("GET /v1/regions/north/captures?after={next}"), "").await?;
     Ok((token, folder, cloud.stop().await?))
-}
-
-/// The folder that a tablet leaves, less its reserves, which are only zeros and are made again.
-fn crash(tablet: Engine, dir: &Path) -> Result<Files> {
-    drop(tablet);
-    let mut folder = read_files(dir)?;
-    folder.retain(|name, _| !name.ends_with("reserve"));
-    Ok(folder)
-}
-
-async fn import(cloud: &Cloud) -> Result<()> {
-    let mut part = ImportPart::new();
-    IMPORTED.for_each(|n| part.push(&id(n), &payload(n).to_string(), &vector(n, DIM)));
-    let staged = cloud.fetch("POST /v1/regions/north/parts", part.finish()).await?;
-    let staged: serde_json::Value = serde_json::from_slice(&staged)?;
-    cloud.call("POST /v1/regions/north/import", json!({"parts": [staged["part"]]})).await.map(drop)
-}
-
-/// Writes records, and publishes them.
-async fn upsert(
-    cloud: &Cloud,
-    region: &str,
-    numbers: impl IntoIterator<Item = u64>,
-    dim: usize,
-) -> Result<()> {
-    let record = |n| json!({"id": id(n), "vector": vector(n, dim), "payload": payload(n)});
-    let records: Vec<_> = numbers.into_iter().map(record).collect();
-    cloud.call(&format!("POST /v1/regions/{region}/changes"), json!({"upsert": records})).await?;
-    cloud.fetch(&format!("GET /v1/regions/{region}"), "").await.map(drop)
-}
-
-async fn bundle(cloud: &Cloud) -> Result<bytes::Bytes> {
-    cloud.fetch("GET /v1/regions/north/bundle", "").await
-}
-
-async fn enroll(cloud: &Cloud, regions: &[&str]) -> Result<String> {
-    let devices = json!({"devices": [{"name": "tablet", "regions": regions}]});
-    let answer = cloud.call("POST /v1/devices", devices).await?;
-    Ok(answer["tokens"][0].as_str().context("no token came")?.into())
-}
-
-fn add(tablet: &Engine, numbers: impl Iterator<Item = u64>) -> Result<()> {
-    for n in numbers {
-        let (vector, key, payload) = (vector(n, DIM), n.to_string(), payload(n).to_string());
-        tablet.add(&[Capture::new(&vector).key(&key).payload(&payload)])?;
-    }
-    Ok(())
 }

@@ -3,6 +3,8 @@
 //! The tablet searches `north`, which holds captures, and `south`, which shares them. It was frozen
 //! while offline, with writes pending. The store was frozen later, after changes and a retrain.
 
+pub mod recovery;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -38,6 +40,8 @@ pub const DELETED_OFFLINE: [u64; 2] = [3003, 3100];
 
 /// What a second tablet holds, from another cloud: enough to fill a page of the index.
 pub const PAGED: Range<u64> = 0..1030;
+/// What a third holds: enough for many leaves and a stop rule. Release 0.1.0 has no such folder.
+pub const CALIBRATED: Range<u64> = 0..6000;
 
 /// The other kinds of collection, as metric, dtype and dim. Each has a bundle of [`SMALL`].
 pub const OTHER_COLLECTIONS: [(&str, &str, usize); 3] =

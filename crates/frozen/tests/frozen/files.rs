@@ -6,21 +6,22 @@ use cellsync_frozen::Recorder;
 use cellsync_frozen::story::*;
 use cellsync_replica::Bundle;
 
+use super::RELEASE;
 use crate::*;
 
 async fn seeded(token_name: &str, bundle: &str, link: Arc<dyn Transport>) -> (Engine, TempDir) {
     let dir = tempfile::tempdir().unwrap();
-    let tablet = open_tablet(dir.path(), &token(token_name), link, 9).unwrap();
-    let bytes = std::fs::read(frozen(&format!("{bundle}.bundle"))).unwrap();
+    let tablet = open_tablet(dir.path(), &RELEASE.token(token_name), link, 9).unwrap();
+    let bytes = std::fs::read(RELEASE.path(&format!("{bundle}.bundle"))).unwrap();
     tablet.seed(&Bundle::open(bytes.into()).unwrap()).await.unwrap();
     (tablet, dir)
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_tablets_folder_opens_whole_and_takes_more() {
-    let dir = copy_of("tablet");
+    let dir = RELEASE.copy_of("tablet");
     assert_eq!(Device::verify(&dir).unwrap(), [""; 0]);
-    let opened = tablet(&dir, unused_link());
+    let opened = RELEASE.tablet(&dir, unused_link());
     assert_eq!(opened.status().pending as usize, PENDING.count() + DELETED_OFFLINE.len());
     assert_eq!(opened.status().versions.len(), 2);
     assert_holds(&opened, &on_tablet());
@@ -30,23 +31,23 @@ async fn the_tablets_folder_opens_whole_and_takes_more() {
     while opened.maintain().unwrap() {}
     drop(opened);
     assert_eq!(Device::verify(&dir).unwrap(), [""; 0]);
-    let reopened = open_tablet(dir.path(), &token("tablet"), unused_link(), 10).unwrap();
+    let reopened = open_tablet(dir.path(), &RELEASE.token("tablet"), unused_link(), 10).unwrap();
     assert_holds(&reopened, &on_tablet().into_iter().chain([4000]).collect());
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_index_with_full_pages_opens_whole() {
-    let dir = copy_of("paged");
+    let dir = RELEASE.copy_of("paged");
     assert_eq!(Device::verify(&dir).unwrap(), [""; 0]);
     assert_holds(
-        &open_tablet(dir.path(), &token("paged"), unused_link(), 7).unwrap(),
+        &open_tablet(dir.path(), &RELEASE.token("paged"), unused_link(), 7).unwrap(),
         &PAGED.collect(),
     );
 }
 
 #[tokio::test]
 async fn the_store_is_sound_as_a_folder() {
-    let dir = copy_of("store");
+    let dir = RELEASE.copy_of("store");
     let store = StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false };
     let verified = store.verify().await.unwrap();
     assert_eq!((verified.regions, verified.faults), (3, vec![]));
@@ -54,15 +55,13 @@ async fn the_store_is_sound_as_a_folder() {
 
 #[tokio::test(start_paused = true)]
 async fn the_store_has_every_record_and_capture_and_can_be_retrained() {
-    let cloud = cloud().await;
+    let cloud = RELEASE.cloud("store").await;
     assert_eq!(feed(&cloud).await, Vec::from_iter(CONFIRMED));
     let retrained = cloud.call("POST /v1/retrain", json!({})).await.unwrap();
     assert_eq!(retrained["outcome"], "published");
     let mut numbers = BTreeSet::new();
     for region in ["north", "south", "west"] {
-        let lines = cloud.fetch(&format!("GET /v1/regions/{region}/export"), "").await.unwrap();
-        let records = serde_json::Deserializer::from_slice(&lines).into_iter();
-        numbers.extend(records.map(|record| number(&record.unwrap())));
+        numbers.extend(exported(&cloud, region).await);
     }
     assert_eq!(numbers, in_cloud());
     assert_eq!(cloud.call("GET /v1/verify", json!({})).await.unwrap()["faults"], json!([]));
@@ -70,7 +69,8 @@ async fn the_store_has_every_record_and_capture_and_can_be_retrained() {
 
 #[tokio::test(start_paused = true)]
 async fn the_bundle_seeds_a_tablet_that_then_catches_up() {
-    let (tablet, _dir) = seeded("tablet", "north", Arc::new(Recorder::to(cloud().await))).await;
+    let (tablet, _dir) =
+        seeded("tablet", "north", Arc::new(Recorder::to(RELEASE.cloud("store").await))).await;
     assert_eq!(tablet.status().count, IMPORTED.end);
     sync(&tablet).await;
     assert_holds(&tablet, &in_cloud());

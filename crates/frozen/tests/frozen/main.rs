@@ -1,7 +1,24 @@
-//! Today's code on the files and messages of release 0.1.0.
+//! Today's code on the files and messages of each release.
 
-mod files;
-mod sync;
+#![allow(clippy::duplicate_mod, reason = "each copy of a module is for another release")]
+
+mod calibrated;
+mod recovery;
+
+// Each release has played the main story, so each gets the same tests.
+#[path = "."]
+mod v0_1_0 {
+    const RELEASE: crate::Release = crate::Release("0.1.0");
+    mod files;
+    mod sync;
+}
+
+#[path = "."]
+mod c35b7ec {
+    const RELEASE: crate::Release = crate::Release("c35b7ec");
+    mod files;
+    mod sync;
+}
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -14,33 +31,43 @@ use cellsync_frozen::{Cloud, open_tablet, read_files, write_files};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-fn frozen(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("0.1.0").join(name)
-}
+/// A folder of frozen files.
+#[derive(Clone, Copy)]
+struct Release(&'static str);
 
-fn token(name: &str) -> String {
-    std::fs::read_to_string(frozen(&format!("{name}.token"))).unwrap()
-}
+impl Release {
+    fn path(self, name: &str) -> PathBuf {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(self.0).join(name)
+    }
 
-fn copy_of(name: &str) -> TempDir {
-    let dir = tempfile::tempdir().unwrap();
-    write_files(dir.path(), &read_files(&frozen(name)).unwrap()).unwrap();
-    dir
+    fn text(self, name: &str) -> String {
+        std::fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    fn token(self, name: &str) -> String {
+        self.text(&format!("{name}.token"))
+    }
+
+    fn copy_of(self, name: &str) -> TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        write_files(dir.path(), &read_files(&self.path(name)).unwrap()).unwrap();
+        dir
+    }
+
+    /// Today's tablet, with other randomness than the frozen one had.
+    fn tablet(self, dir: &TempDir, link: Arc<dyn Transport>) -> Engine {
+        open_tablet(dir.path(), &self.token("tablet"), link, 7).unwrap()
+    }
+
+    /// Today's node on a frozen store.
+    async fn cloud(self, store: &str) -> Cloud {
+        Cloud::start(read_files(&self.path(store)).unwrap(), Default::default(), 8).await.unwrap()
+    }
 }
 
 /// A link for a tablet that is never asked to sync.
 fn unused_link() -> Arc<dyn Transport> {
     Arc::new(HttpTransport::new(None).unwrap())
-}
-
-/// Today's tablet, with other randomness than the frozen one had.
-fn tablet(dir: &TempDir, link: Arc<dyn Transport>) -> Engine {
-    open_tablet(dir.path(), &token("tablet"), link, 7).unwrap()
-}
-
-/// Today's node on the frozen store.
-async fn cloud() -> Cloud {
-    Cloud::start(read_files(&frozen("store")).unwrap(), Default::default(), 8).await.unwrap()
 }
 
 async fn sync(tablet: &Engine) {
@@ -83,4 +110,11 @@ fn number(record: &Value) -> u64 {
 async fn feed(cloud: &Cloud) -> Vec<u64> {
     let page = cloud.call("GET /v1/regions/north/captures?limit=1000", json!({})).await.unwrap();
     page["captures"].as_array().unwrap().iter().map(number).collect()
+}
+
+/// The numbers of a region's records.
+async fn exported(cloud: &Cloud, region: &str) -> BTreeSet<u64> {
+    let lines = cloud.fetch(&format!("GET /v1/regions/{region}/export"), "").await.unwrap();
+    let records = serde_json::Deserializer::from_slice(&lines).into_iter();
+    records.map(|record| number(&record.unwrap())).collect()
 }

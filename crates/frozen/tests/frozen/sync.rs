@@ -12,10 +12,11 @@ use cellsync_protocol::{
 };
 use http::{Request, Response};
 
+use super::RELEASE;
 use crate::*;
 
 fn recording() -> Vec<Exchange> {
-    serde_json::from_slice(&std::fs::read(frozen("sync.json")).unwrap()).unwrap()
+    serde_json::from_slice(&std::fs::read(RELEASE.path("sync.json")).unwrap()).unwrap()
 }
 
 /// The envelopes in a body.
@@ -37,7 +38,7 @@ fn the_recording_has_every_kind_of_message() {
 /// Given the very replies that it got then, the old tablet would end as it did then.
 #[tokio::test(start_paused = true)]
 async fn an_old_tablet_syncs_with_todays_cloud() {
-    let cloud = cloud().await;
+    let cloud = RELEASE.cloud("store").await;
     for exchange in recording() {
         let reply = cloud.send(exchange.request().unwrap()).await.unwrap();
         assert_eq!(reply.status(), exchange.status, "{}", exchange.path);
@@ -52,10 +53,11 @@ async fn an_old_tablet_syncs_with_todays_cloud() {
 
 #[tokio::test(start_paused = true)]
 async fn an_old_tablets_health_is_understood() {
-    let cloud = cloud().await;
+    let cloud = RELEASE.cloud("store").await;
     // The store has an earlier report, from a clock that also began at zero.
     tokio::time::sleep(Duration::from_secs(60)).await;
-    cloud.send(recording()[0].request().unwrap()).await.unwrap();
+    let poll = recording().into_iter().find(|exchange| exchange.path.ends_with("/poll")).unwrap();
+    cloud.send(poll.request().unwrap()).await.unwrap();
     let device = &cloud.call("GET /v1/status", json!({})).await.unwrap()["devices"][0];
     assert_eq!(device["pending"], PENDING.count() + DELETED_OFFLINE.len());
     assert_eq!(device["build"], "0.1.0");
@@ -63,16 +65,16 @@ async fn an_old_tablets_health_is_understood() {
 
 #[tokio::test(start_paused = true)]
 async fn todays_tablet_syncs_with_an_old_cloud() {
-    let dir = copy_of("tablet");
-    let tablet = tablet(&dir, Arc::new(OldCloud(recording().into())));
+    let dir = RELEASE.copy_of("tablet");
+    let tablet = RELEASE.tablet(&dir, Arc::new(OldCloud(recording().into())));
     sync(&tablet).await;
     assert_holds(&tablet, &after_sync());
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_old_folder_syncs_with_the_old_store_when_both_are_upgraded() {
-    let (dir, cloud) = (copy_of("tablet"), cloud().await);
-    let tablet = tablet(&dir, Arc::new(Recorder::to(cloud.clone())));
+    let (dir, cloud) = (RELEASE.copy_of("tablet"), RELEASE.cloud("store").await);
+    let tablet = RELEASE.tablet(&dir, Arc::new(Recorder::to(cloud.clone())));
     sync(&tablet).await;
     assert_holds(&tablet, &after_sync());
     assert_eq!(feed(&cloud).await, Vec::from_iter(CONFIRMED.chain(PENDING)));

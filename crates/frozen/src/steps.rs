@@ -1,0 +1,58 @@
+//! The steps that the stories are played with.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use cellsync::{Capture, Engine};
+use cellsync_cloud::ImportPart;
+use cellsync_frozen::story::*;
+use cellsync_frozen::{Cloud, Files, read_files};
+use serde_json::json;
+
+/// The folder that a tablet leaves, less its reserves, which are only zeros and are made again.
+pub fn crash(tablet: Engine, dir: &Path) -> Result<Files> {
+    drop(tablet);
+    let mut folder = read_files(dir)?;
+    folder.retain(|name, _| !name.ends_with("reserve"));
+    Ok(folder)
+}
+
+pub async fn import(cloud: &Cloud) -> Result<()> {
+    let mut part = ImportPart::new();
+    IMPORTED.for_each(|n| part.push(&id(n), &payload(n).to_string(), &vector(n, DIM)));
+    let staged = cloud.fetch("POST /v1/regions/north/parts", part.finish()).await?;
+    let staged: serde_json::Value = serde_json::from_slice(&staged)?;
+    cloud.call("POST /v1/regions/north/import", json!({"parts": [staged["part"]]})).await.map(drop)
+}
+
+/// Writes records, and publishes them.
+pub async fn upsert(
+    cloud: &Cloud,
+    region: &str,
+    numbers: impl IntoIterator<Item = u64>,
+    dim: usize,
+) -> Result<()> {
+    let record = |n| json!({"id": id(n), "vector": vector(n, dim), "payload": payload(n)});
+    let records: Vec<_> = numbers.into_iter().map(record).collect();
+    cloud.call(&format!("POST /v1/regions/{region}/changes"), json!({"upsert": records})).await?;
+    cloud.fetch(&format!("GET /v1/regions/{region}"), "").await.map(drop)
+}
+
+pub async fn bundle(cloud: &Cloud) -> Result<bytes::Bytes> {
+    cloud.fetch("GET /v1/regions/north/bundle", "").await
+}
+
+/// A token, in place of any that the name had.
+pub async fn enroll(cloud: &Cloud, name: &str, regions: &[&str]) -> Result<String> {
+    let devices = json!({"devices": [{"name": name, "regions": regions, "replace": true}]});
+    let answer = cloud.call("POST /v1/devices", devices).await?;
+    Ok(answer["tokens"][0].as_str().context("no token came")?.into())
+}
+
+pub fn add(tablet: &Engine, numbers: impl Iterator<Item = u64>) -> Result<()> {
+    for n in numbers {
+        let (vector, key, payload) = (vector(n, DIM), n.to_string(), payload(n).to_string());
+        tablet.add(&[Capture::new(&vector).key(&key).payload(&payload)])?;
+    }
+    Ok(())
+}

@@ -1,7 +1,9 @@
 //! Which earlier versions a region can be rolled back to.
 
+use cellsync_protocol::Digest;
+
 use super::Publication;
-use super::snapshot::{Link, Snapshot};
+use super::snapshot::{IdHash, Link, Snapshot};
 use super::storage::decode;
 use crate::region::history::History;
 use crate::{Error, Result};
@@ -31,6 +33,12 @@ impl Publication {
             Err(Error::Gone(_)) => Ok(false),
             base => base.map(|_| true),
         }
+    }
+
+    /// The ids that an import wrote, for as long as its parts are stored.
+    pub async fn imported_ids(&self, parts: &[Digest]) -> Result<Vec<IdHash>> {
+        let staged = self.parts.load(&Snapshot::default(), parts).await?;
+        Ok(staged.into_iter().flatten().flat_map(|part| part.ids).collect())
     }
 
     /// The last snapshot at or before `version`, which is below `newest`'s, and when it was

@@ -10,8 +10,11 @@
 mod authors;
 mod batch;
 mod bodies;
+#[allow(dead_code)]
+pub(crate) mod carried;
 mod commit;
 mod feed;
+#[allow(dead_code)]
 pub(crate) mod history;
 mod id_index;
 mod logged_runs;

@@ -23,10 +23,28 @@ struct Since {
     up_to_version: Vec<Change>,
     /// Each id that a device wrote after that version, with the slot of its last such write.
     by_devices: BTreeMap<IdHash, u64>,
+    /// The ids that anyone wrote after the versions that are undone. They stay as they are.
+    rewritten: BTreeSet<IdHash>,
+}
+
+impl Since {
+    fn spares(&self, id: &IdHash) -> bool {
+        self.by_devices.contains_key(id) || self.rewritten.contains(id)
+    }
 }
 
 impl Draft<'_> {
     pub(super) async fn roll_back(&mut self, to: u64, history: &dyn History) -> Result<()> {
+        self.roll_back_until(to, u64::MAX, history).await
+    }
+
+    /// Undoes the back office's writes after version `to`, but for ids written after `until`.
+    pub(super) async fn roll_back_until(
+        &mut self,
+        to: u64,
+        until: u64,
+        history: &dyn History,
+    ) -> Result<()> {
         if to >= self.snapshot.manifest.version {
             return Ok(());
         }
@@ -38,18 +56,24 @@ impl Draft<'_> {
             }
             base => base?.0,
         };
-        let Since { up_to_version, by_devices } = self.read_since(&base, to, history).await?;
-        self.restore(&base, &by_devices).await?;
+        let since = self.read_since(&base, to, until, history).await?;
+        self.restore(&base, &since).await?;
 
         let mut net = NetChanges::default();
-        up_to_version.iter().for_each(|change| net.add(change));
-        net.0.retain(|id, _| !by_devices.contains_key(id));
+        since.up_to_version.iter().for_each(|change| net.add(change));
+        net.0.retain(|id, _| !since.spares(id));
         self.flush().await?;
         self.write(net).await?;
-        self.write_again(&by_devices, history).await
+        self.write_again(&since.by_devices, history).await
     }
 
-    async fn read_since(&self, base: &Snapshot, to: u64, history: &dyn History) -> Result<Since> {
+    async fn read_since(
+        &self,
+        base: &Snapshot,
+        to: u64,
+        until: u64,
+        history: &dyn History,
+    ) -> Result<Since> {
         let (mut since, mut slot) = (Since::default(), base.slot);
         while slot < self.snapshot.slot {
             for commit in history.after(slot).await? {
@@ -58,24 +82,33 @@ impl Draft<'_> {
                 for (version, change) in changes {
                     if version <= to {
                         since.up_to_version.push(change);
+                    } else if version > until {
+                        since.rewritten.extend(self.written_ids(&change).await?);
                     } else if let Some(id) = written_by_device(&change) {
                         since.by_devices.insert(id, slot);
                     }
                 }
             }
         }
+        since.by_devices.retain(|id, _| !since.rewritten.contains(id));
         Ok(since)
     }
 
-    /// Gives every id but those `spared` the record that it has in `base`, or none.
-    async fn restore(&mut self, base: &Snapshot, spared: &BTreeMap<IdHash, u64>) -> Result<()> {
+    async fn written_ids(&self, change: &Change) -> Result<Vec<IdHash>> {
+        match change {
+            Change::Import { parts } => self.region.imported_ids(parts).await,
+            change => Ok(Vec::from_iter(change.id().map(IdHash::of))),
+        }
+    }
+
+    /// Gives every id that is not spared the record that it has in `base`, or none.
+    async fn restore(&mut self, base: &Snapshot, since: &Since) -> Result<()> {
         let (blobs, bytes) = (self.blobs.clone(), self.shared.tuning.blob_bytes);
         let (mut removed, mut keys, mut serials) = (Vec::new(), Vec::new(), Vec::new());
         let catalogs = [&self.snapshot.trees.catalog, &base.trees.catalog];
         let mut scan = catalogs[0].scan_beside(catalogs[1], bytes);
         while let Some(pairs) = scan.next(&blobs).await? {
-            for (id, pair) in pairs.into_iter().filter(|(id, _)| !spared.contains_key(&IdHash(*id)))
-            {
+            for (id, pair) in pairs.into_iter().filter(|(id, _)| !since.spares(&IdHash(*id))) {
                 let [now, then] =
                     pair.map(|entry| entry.map(|e| decode::<CatalogEntry>(&e)).transpose());
                 let (now, then) = (now?, then?);

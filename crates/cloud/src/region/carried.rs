@@ -1,0 +1,90 @@
+//! The entries by which a restore carries a lost history over. They need store format 3.
+//!
+//! Most of a lost history is logged as what it was: an upload, a setting, a deleted region. These
+//! are the rest.
+
+use cellsync_protocol::{Digest, Position};
+use serde::{Deserialize, Serialize};
+
+use super::history::Change;
+use super::state::LoggedUpload;
+
+/// One step of a restore.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Carried {
+    /// The version passes those of the lost history, so that none of them gets a second meaning.
+    Jump {
+        version: u64,
+    },
+    /// Writes whose ids have been written again since. They join the feed, and change no record.
+    Overtaken(LoggedUpload),
+    Removals(Vec<Removal>),
+    /// The back office's writes after version `to` are undone, but for ids written after `until`.
+    Rollback {
+        to: u64,
+        until: u64,
+    },
+    /// A stream's mark goes back up, after earlier writes of it were logged out of turn.
+    Mark {
+        device: String,
+        upto: Position,
+    },
+    /// How far each lost history has been carried over, from here on.
+    Progress(Vec<LogEnd>),
+}
+
+/// A slot of some history, which stands for all of that history up to there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogEnd {
+    pub slot: u64,
+    pub digest: Digest,
+}
+
+/// Who made a write. A rollback undoes only the back office's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Writer {
+    BackOffice,
+    Device,
+}
+
+/// What still holds of a lost delete. An id can name both a record and a held capture: a rollback
+/// brings back only the one, and a new held capture replaces only the other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Removal {
+    pub id: String,
+    /// Who removed the record, if that goes.
+    pub record: Option<Writer>,
+    pub ends_capture: bool,
+}
+
+impl Carried {
+    pub fn upload(&self) -> Option<&LoggedUpload> {
+        if let Carried::Overtaken(upload) = self { Some(upload) } else { None }
+    }
+
+    /// Whether it makes a region exist again that was deleted.
+    pub fn revives(&self) -> bool {
+        self.upload().is_some()
+    }
+
+    /// The region's version after it, if that was `version` before.
+    pub fn version_after(&self, version: u64) -> u64 {
+        match self {
+            Carried::Jump { version: higher } => *higher,
+            Carried::Overtaken(_) | Carried::Removals(_) | Carried::Rollback { .. } => version + 1,
+            Carried::Mark { .. } | Carried::Progress(_) => version,
+        }
+    }
+
+    pub fn changes(&self) -> Vec<Change> {
+        match self {
+            // Told that it is shared, a tablet stops searching its own copy of a capture.
+            Carried::Overtaken(LoggedUpload { device, runs, .. }) => {
+                let ends = runs.iter().map(|run| Position { stream: run.stream, seq: run.last });
+                ends.map(|upto| Change::Logged { device: device.clone(), upto, shared: true })
+                    .collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}

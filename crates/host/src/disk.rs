@@ -35,6 +35,10 @@ pub type Lock = Box<dyn Any + Send + Sync>;
 pub trait Disk: Debug + Send + Sync {
     /// Opens an existing file to read and write.
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file that won't be written, and may be on a read-only medium.
+    fn open_to_read(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.open(path)
+    }
     /// Creates an empty file that only its owner can read. It fails if the name is taken.
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     /// Creates a folder and its missing parents, durably.

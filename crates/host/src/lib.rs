@@ -7,6 +7,7 @@ mod disk;
 pub mod files;
 mod memory;
 mod paging;
+mod read_only;
 mod real;
 mod reserve;
 mod simulated;
@@ -18,7 +19,9 @@ pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable};
 pub use memory::{Counters, Fault, MemoryDisk};
 pub use paging::{Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::heap_bytes;
-pub use real::{RealDisk, lower_priority, release, return_freed_memory, trim_heap};
+pub use real::{
+    RealDisk, WholeFile, block_sigpipe, lower_priority, release, return_freed_memory, trim_heap,
+};
 pub use reserve::ReserveFile;
 
 /// The calendar. It may jump either way, so no promise rests on it.
@@ -66,6 +69,11 @@ impl Host {
             entropy: Arc::new(simulated::SeededEntropy::new(seed)),
             threads: false,
         }
+    }
+
+    /// The same machine, with a disk that is only read. It may then be one that can't be written.
+    pub fn read_only(&self) -> Host {
+        Host { disk: Arc::new(read_only::ReadOnly(self.disk.clone())), ..self.clone() }
     }
 
     /// Fresh random bytes.

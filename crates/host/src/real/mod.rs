@@ -9,6 +9,7 @@ pub(crate) mod system;
 mod file;
 mod flush;
 mod mapping;
+mod whole_file;
 
 use std::fs;
 use std::io;
@@ -24,6 +25,7 @@ use rustix::param::page_size;
 use crate::{Clock, Disk, Entropy, File, Lock};
 use file::RealFile;
 use flush::Flush;
+pub use whole_file::WholeFile;
 
 #[derive(Debug)]
 pub(crate) struct SystemClock;
@@ -77,6 +79,18 @@ pub fn lower_priority() {
     system::lower_priority();
 }
 
+/// Has this thread's writes to a cut connection fail, where `SIGPIPE` would end the process.
+#[allow(unsafe_code)]
+pub fn block_sigpipe() {
+    // SAFETY: the set is made empty before it is used, and only this thread's mask changes.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+    }
+}
+
 /// The operating system's file system.
 #[derive(Clone, Copy, Debug)]
 pub struct RealDisk;
@@ -97,6 +111,10 @@ fn private_file() -> fs::OpenOptions {
 impl Disk for RealDisk {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         RealFile::open(path, &private_file())
+    }
+
+    fn open_to_read(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        RealDisk::open_read_only(path)
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {

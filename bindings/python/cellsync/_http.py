@@ -5,6 +5,7 @@ import os
 import ssl
 import time
 import uuid
+from functools import partial
 from typing import IO, Any
 
 import urllib3
@@ -41,12 +42,22 @@ class Connection:
             if not one.startswith(("https://", "http://")):
                 raise InvalidError(f"the URL {one!r} must start with https:// or http://")
         self._headers = {"Authorization": f"Bearer {key.strip()}", "Prefer": "respond-async"}
-        self._http = urllib3.PoolManager(
+        self._new_pool = partial(
+            urllib3.PoolManager,
             maxsize=8,
             retries=False,
             timeout=urllib3.Timeout(connect=5, read=timeout_s),
             ssl_context=ssl.create_default_context(cafile=ca) if ca else None,
         )
+        self._pools = [(os.getpid(), self._new_pool())]
+
+    @property
+    def _http(self) -> urllib3.PoolManager:
+        """This process's own connections. On inherited ones it would read others' answers."""
+        if self._pools[-1][0] != os.getpid():
+            # The parent's are kept: closing them takes locks that its threads may have held.
+            self._pools.append((os.getpid(), self._new_pool()))
+        return self._pools[-1][1]
 
     @property
     def url(self) -> str:

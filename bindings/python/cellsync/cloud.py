@@ -2,10 +2,11 @@
 
 import base64
 import os
+import stat
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from pathlib import Path
 from typing import IO, Any, Literal, NamedTuple
@@ -63,7 +64,7 @@ class Page(NamedTuple):
 
 
 class Cloud:
-    """Talks to any node of a cloud. Threads may share it.
+    """Talks to any node of a cloud. Threads and forked processes may share it.
 
     The defaults are `CELLSYNC_URL`, `CELLSYNC_ADMIN_KEY` and `CELLSYNC_CA`. A request that fails
     for load or the network is sent again, to each URL in turn if `url` has several with commas
@@ -298,12 +299,23 @@ def _time(text: str) -> datetime:
     return datetime.fromisoformat(text.replace("Z", "+00:00"))
 
 
+def _output_path(given: Path) -> Path:
+    """The file that `given` names or links to. A rename would replace a link or a pipe."""
+    with suppress(FileNotFoundError):
+        if not stat.S_ISREG(given.stat().st_mode):
+            raise InvalidError(f"cannot write {given}: it is not a regular file")
+    path = given
+    while not any(map(path.parent.resolve().is_relative_to, ("/proc", "/dev/fd"))):
+        if not path.is_symlink():
+            return path
+        path = path.parent / path.readlink()
+    raise InvalidError(f"cannot write {given}: it stands for an open descriptor")
+
+
 @contextmanager
 def _whole_file(file: str | os.PathLike[str]) -> Iterator[IO[bytes]]:
     """A temporary file that takes the place of `file` only if the block succeeds."""
-    path = Path(file)
-    if path.exists() and not path.is_file():
-        raise InvalidError(f"cannot write {path}: it is not a regular file")
+    path = _output_path(Path(file))
     with tempfile.TemporaryDirectory(prefix=".cellsync", dir=path.parent) as folder:
         draft = Path(folder, path.name)
         draft.touch(0o600)

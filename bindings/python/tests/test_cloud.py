@@ -1,5 +1,7 @@
 """The back office's calls, against a real cloud."""
 
+import http.server
+import multiprocessing
 import socket
 import socketserver
 import threading
@@ -93,3 +95,63 @@ def test_an_export_that_breaks_off_fails_and_a_bundle_goes_on(
     direct = (tmp_path / "direct").read_bytes()
     assert len(direct) > 2000
     assert (tmp_path / "resumed").read_bytes() == direct
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_workers_each_get_their_own_answers(cloud: Cloud, vectors: Floats) -> None:
+    ids = [str(number) for number in range(len(vectors))]
+    shared = Cloud(timeout_s=5)
+    shared.upsert("north", ids, vectors)
+
+    def read(wanted: list[str]) -> None:
+        assert [shared.record("north", one).id for one in wanted] == wanted
+
+    fork = multiprocessing.get_context("fork")
+    workers = [fork.Process(target=read, args=(ids[first::4],)) for first in range(4)]
+    for worker in workers:
+        worker.start()
+    try:
+        read(ids)
+    finally:
+        for worker in workers:
+            worker.join()
+    assert [worker.exitcode for worker in workers] == [0] * 4
+
+
+def test_an_export_is_written_through_a_link(cloud: Cloud, tmp_path: Path, vectors: Floats) -> None:
+    cloud.upsert("north", ["a"], vectors[:1])
+    (link := tmp_path / "latest").symlink_to("today")
+    for _ in ("made", "replaced"):
+        cloud.export("north", link)
+        assert link.is_symlink()
+        assert '"id":"a"' in (tmp_path / "today").read_text()
+    with link.open("a") as file, pytest.raises(cellsync.InvalidError, match="descriptor"):
+        cloud.export("north", f"/dev/fd/{file.fileno()}")
+
+
+def test_each_write_has_a_key_of_its_own_and_keeps_it_when_sent_again() -> None:
+    keys = []
+
+    class Node(http.server.BaseHTTPRequestHandler):
+        def answer(self) -> None:
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            keys.append(self.headers["Idempotency-Key"])
+            # Each request meets a cut, a refusal and a wait before its answer.
+            if status := (200, None, 503, 202)[len(keys) % 4]:
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(b"{}")
+
+        do_POST = do_PUT = do_DELETE = answer  # noqa: N815
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Node) as node:
+        threading.Thread(target=node.serve_forever).start()
+        try:
+            client = Cloud(f"http://127.0.0.1:{node.server_address[1]}", "key")
+            client.retrain()
+            client.set_region("north")
+            client.revoke("t")
+        finally:
+            node.shutdown()
+    assert keys == [key for key in keys[::4] for _ in range(4)]
+    assert len(set(keys)) == 3

@@ -124,8 +124,7 @@ impl Group {
         let width = anchors.space().width();
         let mut points = Vec::with_capacity(fresh.len() + settled.len() * width);
         points.extend_from_slice(fresh);
-        let fingerprints =
-            fresh.chunks(width).map(|point| xxh3_64(bytemuck::cast_slice(point)) as u16);
+        let fingerprints = fresh.chunks(width).map(fingerprint);
         let mut members: Vec<_> =
             fingerprints.map(|fingerprint| Member { fingerprint, ..Member::default() }).collect();
         let mut point = vec![0.0; width];
@@ -181,6 +180,11 @@ impl Group {
         }
         all.chunks(PART_POINTS).map(<[usize]>::to_vec).collect()
     }
+}
+
+/// A short hash of an original point, by which its exact copies are known.
+pub(crate) fn fingerprint(point: &[f32]) -> u16 {
+    xxh3_64(bytemuck::cast_slice(point)) as u16
 }
 
 fn distance(a: &[f32], b: &[f32]) -> f32 {

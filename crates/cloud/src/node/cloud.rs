@@ -12,7 +12,9 @@ use tokio::time::Instant;
 
 use super::Vectors;
 use super::health::HealthRecords;
-use crate::admission::{Budget, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder};
+use crate::admission::{
+    Budget, Caller, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder,
+};
 use crate::api::RegionSettings;
 use crate::audit::{AuditLog, Author};
 use crate::cluster::{Cluster, Crowds};
@@ -118,6 +120,9 @@ impl Cloud {
             let mut lacked = None;
             let entry = |control: &Control| {
                 let edits = decide(control)?;
+                if !edits.is_empty() {
+                    Caller::check_current(control)?;
+                }
                 lacked = edits.iter().map(Edit::format).max().filter(|&f| !self.has_format(f));
                 Ok((!edits.is_empty() && lacked.is_none()).then_some(Entry { edits, author }))
             };

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::state::Entry;
 use super::write::Decision;
 use super::{Head, Region, Write};
 use crate::Result;
+use crate::admission::Reply;
 use crate::context::stopped;
 use crate::log::{ATTEMPTS, Body, State};
 
@@ -51,12 +51,12 @@ impl Queue {
     }
 }
 
-type Waiting = (Write, oneshot::Sender<Result<Outcome>>);
+type Waiting = (Write, Reply<Outcome>);
 
 impl Region {
     /// Logs `write`, and returns once that is durable.
     pub async fn submit(self: &Arc<Self>, write: Write) -> Result<Outcome> {
-        let (reply, outcome) = oneshot::channel();
+        let (reply, outcome) = Reply::channel();
         let was_committing = {
             let mut queue = self.queue.lock();
             queue.waiting.push_back((write, reply));
@@ -77,6 +77,10 @@ impl Region {
 
     async fn commit_until_idle(self: Arc<Self>) {
         while let Some(group) = self.next_group().await {
+            let group = Reply::refuse_revoked(group).await;
+            if group.is_empty() {
+                continue;
+            }
             let (writes, replies): (Vec<_>, Vec<_>) = group.into_iter().unzip();
             let recent = self.queue.lock().last_commit.take_if(|at| at.elapsed() < SOLE_WRITER_FOR);
             match self.commit(&writes, recent.and(self.log.seen())).await {
@@ -84,13 +88,13 @@ impl Region {
                     for (reply, version) in replies.into_iter().zip(versions) {
                         let outcome =
                             version.map(|version| Outcome { version, head: head.clone() });
-                        _ = reply.send(outcome);
+                        reply.send(outcome);
                     }
                     self.queue.lock().last_commit = Some(Instant::now());
                 }
                 Err(error) => {
                     tracing::warn!(log = %self.folder, %error, "a commit failed");
-                    replies.into_iter().for_each(|reply| _ = reply.send(Err(error.clone())));
+                    replies.into_iter().for_each(|reply| reply.send(Err(error.clone())));
                 }
             }
         }
@@ -157,7 +161,11 @@ impl Region {
         Err(self.log.contended())
     }
 
-    fn plan(&self, head: &Head, writes: &[Write]) -> (Entry, Body, Vec<Result<Option<u64>>>) {
+    pub(super) fn plan(
+        &self,
+        head: &Head,
+        writes: &[Write],
+    ) -> (Entry, Body, Vec<Result<Option<u64>>>) {
         let (mut state, mut body) = (head.state.clone(), Body::default());
         let mut entry = Entry {
             version: state.version,

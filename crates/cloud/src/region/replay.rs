@@ -95,6 +95,11 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
             Op::Restore { .. } => changes.push(Change::Restore),
             Op::Rollback { to, .. } => changes.push(Change::Rollback { to: *to }),
             Op::Delete { .. } => changes.push(Change::Clear),
+            Op::Carried(carried) => {
+                // An overtaken upload's frames are only for the feed.
+                op.sources(false).iter().for_each(|_| _ = body());
+                changes.extend(carried.changes());
+            }
             Op::Settings(_) | Op::Archive { .. } | Op::Pad | Op::Fence { .. } => {}
         }
         let after = op.version_after(commit.version);

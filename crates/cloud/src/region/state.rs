@@ -10,6 +10,7 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::bodies::Source;
+use super::carried::{Carried, LogEnd};
 use super::id_index::Fingerprint;
 use crate::api::{CaptureMode, RegionSettings};
 use crate::audit::Author;
@@ -83,6 +84,7 @@ pub(crate) enum Op {
         request: Digest,
         to: u64,
     },
+    Carried(Carried),
 }
 
 /// What was new in a device's upload.
@@ -115,6 +117,7 @@ impl Op {
     pub fn upload(&self) -> Option<&LoggedUpload> {
         match self {
             Op::Upload(upload) | Op::StoredUpload { upload, .. } => Some(upload),
+            Op::Carried(carried) => carried.upload(),
             _ => None,
         }
     }
@@ -122,7 +125,7 @@ impl Op {
     /// Where its bulk is, in order, with or without that of held captures.
     pub fn sources(&self, with_held: bool) -> Vec<Source> {
         let (upload, object) = match self {
-            Op::Upload(upload) => (upload, None),
+            Op::Upload(upload) | Op::Carried(Carried::Overtaken(upload)) => (upload, None),
             Op::StoredUpload { upload, object, .. } => (upload, Some(*object)),
             Op::Change { body, .. } => return vec![Source { object: None, piece: *body }],
             _ => return Vec::new(),
@@ -133,6 +136,9 @@ impl Op {
 
     /// Whether it makes a region exist again that was deleted.
     fn revives(&self) -> bool {
+        if let Op::Carried(carried) = self {
+            return carried.revives();
+        }
         !matches!(
             self,
             Op::Epoch(_) | Op::Restore { .. } | Op::Archive { .. } | Op::Pad | Op::Fence { .. }
@@ -152,6 +158,7 @@ impl Op {
             | Op::Delete { .. }
             | Op::Rollback { .. } => version + 1,
             Op::Restore { version } => *version,
+            Op::Carried(carried) => carried.version_after(version),
             Op::Settings(_) | Op::Archive { .. } | Op::Pad | Op::Fence { .. } => version,
         }
     }
@@ -212,6 +219,9 @@ pub(crate) struct RegionState {
     /// For each period that kept slots refer to, the first and the last of them.
     #[serde(deserialize_with = "appended")]
     pub upload_periods: OrdMap<u64, RangeInclusive<u64>>,
+    /// How far each lost history has been carried over. It is never forgotten.
+    #[serde(deserialize_with = "appended")]
+    pub carried: Vec<LogEnd>,
     /// Whether the log is empty. No checkpoint is.
     #[serde(skip)]
     pub is_new: bool,
@@ -250,6 +260,7 @@ impl Default for RegionState {
             is_deleted: false,
             uploads_fence: 0,
             upload_periods: OrdMap::new(),
+            carried: Vec::new(),
             is_new: true,
         }
     }
@@ -261,7 +272,9 @@ impl RegionState {
         (self.version, self.is_new) = (op.version_after(self.version), false);
         self.is_deleted &= !op.revives();
         match op {
-            Op::Upload(upload) => self.apply_upload(upload),
+            Op::Upload(upload) | Op::Carried(Carried::Overtaken(upload)) => {
+                self.apply_upload(upload)
+            }
             Op::StoredUpload { upload, object, .. } => {
                 self.apply_upload(upload);
                 let slots = self.upload_periods.entry(object.period).or_insert(slot..=slot);
@@ -299,17 +312,23 @@ impl RegionState {
                 marks.recent.retain(|mark| !moved.contains(mark));
                 marks.archive_slot = *slot;
             }
-            Op::Restore { .. } | Op::Pad => {}
+            Op::Carried(Carried::Mark { device, upto }) => self.set_mark(device, *upto),
+            Op::Carried(Carried::Progress(ends)) => self.carried.clone_from(ends),
+            Op::Restore { .. } | Op::Pad | Op::Carried(_) => {}
         }
     }
 
     fn apply_upload(&mut self, upload: &LoggedUpload) {
-        let recent = &mut self.devices.entry(upload.device.clone()).or_default().recent;
         for run in &upload.runs {
-            recent.retain(|&(stream, _)| stream != run.stream);
-            recent.push((run.stream, run.last));
+            self.set_mark(&upload.device, Position { stream: run.stream, seq: run.last });
             self.captures += run.adds();
         }
+    }
+
+    fn set_mark(&mut self, device: &str, mark: Position) {
+        let recent = &mut self.devices.entry(device.into()).or_default().recent;
+        recent.retain(|&(stream, _)| stream != mark.stream);
+        recent.push((mark.stream, mark.seq));
     }
 
     /// Whether a device's write is logged, and its stream is among those that the state keeps.

@@ -15,8 +15,8 @@ use crate::{Error, Result};
 
 /// Every version fits a JSON number exactly.
 const MAX_VERSION: u64 = 1 << 53;
-/// How far a restore jumps at least. It is more versions than a region makes between backups.
-const RESTORE_JUMP: u64 = 1 << 32;
+/// The versions that a restore leaves for the writes after it.
+const VERSION_ROOM: u64 = 1 << 32;
 
 /// Makes a back-office write take effect once, though several nodes may try to log it.
 #[derive(Clone, Copy, Debug)]
@@ -148,8 +148,8 @@ impl Write {
             &Write::Rollback { ticket, to } => Op::Rollback { request: ticket.request, to },
             Write::Epoch(epoch) if *epoch <= state.epoch => return Ok(nothing),
             Write::Epoch(epoch) => Op::Epoch(*epoch),
-            Write::Restore { at_least } => match (state.version + RESTORE_JUMP).max(*at_least) {
-                version if version < MAX_VERSION - RESTORE_JUMP => Op::Restore { version },
+            Write::Restore { at_least } => match (state.version + 1).max(*at_least) {
+                version if version < MAX_VERSION - VERSION_ROOM => Op::Restore { version },
                 version => return Err(Error::Invalid(format!("version {version} is too high"))),
             },
             Write::FirstSettings(_) if !state.is_new && !state.is_deleted() => return Ok(nothing),

@@ -2,6 +2,7 @@
 
 use cellsync_protocol::{Digest, Position};
 
+use super::carried::Writer;
 use crate::Result;
 
 /// A record as it was given.
@@ -38,14 +39,30 @@ pub(crate) enum Change {
     Clear,
     /// The back office undid its writes since this version.
     Rollback { to: u64 },
+    /// A lost history's rollback, which leaves alone the ids that were written after `until`.
+    LateRollback { to: u64, until: u64 },
+    /// A lost history removed a record. A held capture with its id stays.
+    Remove { id: String, by: Writer },
+    /// A lost history ended the captures with this id. A record with it stays.
+    EndCapture(String),
 }
 
 impl Change {
+    /// Who made it.
+    pub fn writer(&self) -> Writer {
+        match self {
+            Change::Share(_) | Change::DeviceDelete(_) | Change::Logged { .. } => Writer::Device,
+            Change::Remove { by, .. } => *by,
+            _ => Writer::BackOffice,
+        }
+    }
+
     /// The one record that it changes, if it is such a change.
     pub fn id(&self) -> Option<&str> {
         match self {
             Change::Upsert(record) | Change::Share(record) => Some(&record.id),
-            Change::Patch { id, .. } | Change::Delete(id) | Change::DeviceDelete(id) => Some(id),
+            Change::Patch { id, .. } | Change::Remove { id, .. } => Some(id),
+            Change::Delete(id) | Change::DeviceDelete(id) => Some(id),
             _ => None,
         }
     }

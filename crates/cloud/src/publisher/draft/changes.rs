@@ -50,9 +50,9 @@ impl Draft<'_> {
         for (version, change) in commits.iter().flat_map(|commit| &commit.changes) {
             net.add(change);
             match change {
-                Change::Share(_) | Change::Patch { .. } => {}
+                Change::Share(_) | Change::Patch { .. } | Change::Remove { .. } => {}
                 Change::Upsert(record) => self.receipts.touched(&record.id, self.version),
-                Change::Delete(id) | Change::DeviceDelete(id) => {
+                Change::Delete(id) | Change::DeviceDelete(id) | Change::EndCapture(id) => {
                     self.receipts.touched(id, self.version);
                 }
                 &Change::Logged { ref device, upto, shared } => {
@@ -63,6 +63,9 @@ impl Draft<'_> {
                 Change::Import { parts } => self.import(parts).await?,
                 Change::Epoch(epoch) => self.repartition(*epoch).await?,
                 Change::Rollback { to } => self.roll_back(*to, history).await?,
+                Change::LateRollback { to, until } => {
+                    self.roll_back_until(*to, *until, history).await?
+                }
                 Change::Clear => self.clear().await?,
                 Change::Restore => self.snapshot.restored_at = self.version,
             }

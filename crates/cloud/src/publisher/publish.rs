@@ -156,7 +156,9 @@ impl Publication {
             let commits = rest.split_off(..self.one_snapshots_worth(rest)).expect("it is within");
             let is_large = match &commits[0].changes[..] {
                 [(_, Change::Import { parts })] => is_large_import(parts),
-                [(_, Change::Epoch(_) | Change::Rollback { .. })] => self.is_large(&snapshot),
+                [(_, Change::Epoch(_) | Change::Rollback { .. } | Change::LateRollback { .. })] => {
+                    self.is_large(&snapshot)
+                }
                 _ => false,
             };
             let _turn = if is_large {
@@ -275,6 +277,7 @@ fn is_whole(commit: &Commit) -> bool {
                 | Change::Restore
                 | Change::Clear
                 | Change::Rollback { .. }
+                | Change::LateRollback { .. }
         )]
     )
 }

@@ -151,6 +151,8 @@ impl<'a> Draft<'a> {
         let snapshot = &mut self.snapshot;
         snapshot.trees.originals = Tree::default();
         snapshot.forget_packs_before(self.version);
+        // Without its link an earlier version can't be read, even once the name is used again.
+        snapshot.trees.links.trim(self.version.into());
         snapshot.codes =
             CodeQuality { measured_at: snapshot.next_serial, ..CodeQuality::default() };
         snapshot.unerased = None;

@@ -255,8 +255,7 @@ impl Publication {
             manifest: snapshot.manifest.clone(),
             slot: snapshot.slot,
             code_loss: snapshot.codes.loss,
-            download_bytes_per_s: snapshot
-                .pack_bytes_per_s(self.shared.context.host.clock.unix_ms()),
+            download_bytes_per_s: snapshot.pack_bytes_per_s(self.shared.context.steady_unix_ms()),
             outgrown: u64::from(now) > most.max(2 * u64::from(at_first)),
         }
     }

@@ -235,7 +235,7 @@ impl<'a> Draft<'a> {
             content: content_digest(table.iter().copied(), self.metadata.anchors.digest()),
             parent: snapshot.manifest.digest(),
             writer: context.name.clone(),
-            unix_ms: context.host.clock.unix_ms(),
+            unix_ms: context.steady_unix_ms(),
         };
         let begins_epoch = target.epoch != snapshot.manifest.epoch;
         snapshot.largest_cell.1 = table.iter().map(|state| state.sum.count).max().unwrap_or(0);

@@ -21,6 +21,7 @@ pub use paging::{Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::heap_bytes;
 pub use real::{
     RealDisk, WholeFile, block_sigpipe, lower_priority, release, return_freed_memory, trim_heap,
+    unreadable_pages,
 };
 pub use reserve::ReserveFile;
 

@@ -101,6 +101,13 @@ impl Slot {
     }
 }
 
+static UNREADABLE_PAGES: AtomicUsize = AtomicUsize::new(0);
+
+/// How many mapped pages of this process have been replaced by zeros.
+pub fn unreadable_pages() -> usize {
+    UNREADABLE_PAGES.load(SeqCst)
+}
+
 struct Handler {
     previous: libc::sigaction,
     page_bytes: usize,
@@ -135,6 +142,7 @@ extern "C" fn on_bus_error(signal: c_int, info: *mut libc::siginfo_t, context: *
         let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
         // SAFETY: the page is inside a mapping of ours, which the faulting thread keeps alive.
         if unsafe { libc::mmap(page, *page_bytes, libc::PROT_READ, flags, -1, 0) } == page {
+            UNREADABLE_PAGES.fetch_add(1, SeqCst);
             return;
         }
     }

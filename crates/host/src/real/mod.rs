@@ -25,6 +25,7 @@ use rustix::param::page_size;
 use crate::{Clock, Disk, Entropy, File, Lock};
 use file::RealFile;
 use flush::Flush;
+pub use mapping::unreadable_pages;
 pub use whole_file::WholeFile;
 
 #[derive(Debug)]

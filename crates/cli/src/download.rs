@@ -1,11 +1,10 @@
 //! `cellsync bundle` and `cellsync export`: a region as one file, written whole or not at all.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use tempfile::NamedTempFile;
+use anyhow::{Context, Result};
+use cellsync_host::WholeFile;
 
 use crate::connect::Connection;
 use crate::console::{Progress, note};
@@ -24,7 +23,7 @@ pub struct Bundle {
 
 impl Bundle {
     pub async fn run(self) -> Result<()> {
-        let mut file = PendingFile::beside(&self.out)?;
+        let mut file = PendingFile::create(&self.out)?;
         interruptible(async { Ok(self.cloud.client()?.bundle(&self.region, &mut file).await?) })
             .await?;
         file.finish(&self.out)
@@ -52,44 +51,31 @@ impl Export {
             return crate::device::export(dir, &self.out).await;
         }
         let region = self.region.expect("one of the two sources is required");
-        let mut file = PendingFile::beside(&self.out)?;
+        let mut file = PendingFile::create(&self.out)?;
         interruptible(async { Ok(self.cloud.client()?.export(&region, &mut file).await?) }).await?;
         file.finish(&self.out)
     }
 }
 
-/// A file that is removed unless it is finished.
+/// A file that shows how much of it has been written.
 struct PendingFile {
-    file: BufWriter<NamedTempFile>,
+    file: WholeFile,
     progress: Progress,
 }
 
 impl PendingFile {
-    fn beside(out: &Path) -> Result<PendingFile> {
-        let create = || {
-            // The rename at the end would replace a device or a pipe, not write to it.
-            ensure!(out.is_file() || !out.exists(), "it is not a regular file");
-            Ok(NamedTempFile::with_prefix_in(".cellsync", folder_of(out)?)?)
-        };
-        let file = create().with_context(|| format!("cannot write {}", out.display()))?;
-        let progress = Progress::counting("downloading", "bytes", None);
-        Ok(PendingFile { file: BufWriter::with_capacity(1 << 20, file), progress })
+    fn create(out: &Path) -> Result<PendingFile> {
+        let file = WholeFile::create(out);
+        let file = file.with_context(|| format!("cannot write {}", out.display()))?;
+        Ok(PendingFile { file, progress: Progress::counting("downloading", "bytes", None) })
     }
 
     fn finish(self, out: &Path) -> Result<()> {
-        let file = self.file.into_inner()?;
-        file.as_file().sync_all()?;
-        let bytes = file.persist(out)?.metadata()?.len();
-        // A USB stick may be pulled as soon as this returns.
-        File::open(folder_of(out)?)?.sync_all()?;
+        let bytes = self.file.finish()?;
         drop(self.progress);
         note(format_args!("wrote {bytes} bytes to {}", out.display()));
         Ok(())
     }
-}
-
-fn folder_of(file: &Path) -> io::Result<PathBuf> {
-    Ok(std::path::absolute(file)?.with_file_name(""))
 }
 
 impl Write for PendingFile {

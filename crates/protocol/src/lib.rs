@@ -8,6 +8,7 @@
 mod collection;
 mod deferred;
 mod envelope;
+mod export;
 mod features;
 mod fetch;
 mod floats;
@@ -28,6 +29,7 @@ pub use deferred::Deferred;
 pub use envelope::{
     FORMAT, HEADER_BYTES, Kind, Message, WireError, open, seal, sealed_len, unseal,
 };
+pub use export::{exported_payload, may_be_object_as_text};
 pub use features::Features;
 pub use fetch::{
     AnchorList, CellMembers, CellRecords, MAX_FETCH_RECORDS, MemberLists, Pick, RecordLists,

@@ -14,6 +14,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use cellsync_protocol::exported_payload;
 use cellsync_replica::Bundle;
 use cellsync_server::{ApiError, Query};
 use futures::stream::{self, BoxStream};
@@ -61,7 +62,9 @@ pub(super) async fn export(
 fn json_lines(records: Vec<RawRecord>) -> Result<Bytes> {
     let mut lines = Vec::new();
     for record in records {
-        serde_json::to_writer(&mut lines, &Record::from(record))
+        let mut record = Record::from(record);
+        record.payload.0 = exported_payload(&record.payload.0).into();
+        serde_json::to_writer(&mut lines, &record)
             .map_err(|error| Error::Damaged(format!("a stored payload is not JSON: {error}")))?;
         lines.push(b'\n');
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use cellsync_codec::Key;
 use cellsync_host::{Host, Lock};
-use cellsync_protocol::capture_id;
+use cellsync_protocol::{capture_id, exported_payload};
 use serde::Serialize;
 
 use super::open::{IDENTITY, lock, logged_regions, space_of};
@@ -31,6 +31,7 @@ fn identify(host: &Host, dir: &Path) -> Result<(Lock, Option<Identity>, Vec<Stri
 
 /// Reads everything, and describes each fault.
 pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
+    let host = &host.read_only();
     let (_lock, identity, mut faults) = identify(host, dir)?;
     let Some(identity) = identity else { return Ok(faults) };
     let (space, folder) = (space_of(&identity.collection)?, Folder(dir.to_owned()));
@@ -51,6 +52,7 @@ struct Line {
 
 /// Writes each capture whose original the folder has, and which wasn't deleted, as a line of JSON.
 pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> {
+    let host = &host.read_only();
     let (_lock, identity, faults) = identify(host, dir)?;
     let Identity { device, regions: assigned, .. } =
         identity.ok_or(Error::Damaged(faults.join("; ")))?;
@@ -64,7 +66,7 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
         let mut write = |Original { key, payload, vector, .. }| {
             let id = capture_id(&device, &key);
             if written.insert(Key::of(&id)) {
-                let payload = Some(payload).filter(|payload| !payload.is_empty());
+                let payload = (!payload.is_empty()).then(|| exported_payload(&payload).into());
                 serde_json::to_writer(&mut *out, &Line { id, vector, payload })
                     .map_err(io::Error::from)?;
                 out.write_all(b"\n")?;

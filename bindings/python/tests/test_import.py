@@ -355,6 +355,143 @@ def test_json_as_python_and_mongodb_write_it(tmp_path: Path) -> None:
     assert imported(path) == labelled(np.eye(2, dtype="f4"), ["65e7", 7], payloads)
 
 
+def test_a_header_may_start_with_the_mark_of_a_comment(tmp_path: Path, vectors: Floats) -> None:
+    path, names = tmp_path / "a.csv", ",".join(f"v{n}" for n in range(16))
+    table = np.column_stack([np.arange(101, 301), vectors])
+    for mark in ("# ", "#"):
+        np.savetxt(path, vectors, delimiter=",", header=names, comments=mark)
+        assert imported(path) == numbered(vectors)
+        np.savetxt(path, table, delimiter=",", header=f"id,{names}", comments=mark)
+        assert imported(path) == labelled(vectors, range(101, 301))
+    np.savetxt(path, table, delimiter=",", header=f"# of poles,{names}", comments="")
+    assert imported(path)["0"][1] == {"# of poles": 101}
+    for header in (f"% {names}", names.replace("v0", "V0"), names.replace("v15", "v_15")):
+        np.savetxt(path, vectors, delimiter=",", header=header, comments="")
+        with pytest.raises(ValueError, match="part of the vector"):
+            imported(path)
+
+
+@pytest.mark.parametrize("form", ["parquet", "csv"])
+def test_numbered_columns_beside_lists_need_a_choice(
+    tmp_path: Path, vectors: Floats, form: str
+) -> None:
+    path = tmp_path / f"a.{form}"
+    volts = {"v1": 230.0, "v2": 231.0, "v3": 229.0}
+    for lists in (vectors.tolist(), list(map(str, vectors.tolist()))):
+        getattr(pd.DataFrame({**volts, "clip": lists}), f"to_{form}")(path)
+        for options in ((), ("--payload-fields",)):
+            with pytest.raises(ValueError, match=r'"clip".*--vector-field'):
+                imported(path, *options)
+        assert imported(path, "--vector-field", "clip") == labelled(
+            vectors, range(200), [volts] * 200
+        )
+    frame = pd.DataFrame(vectors.astype("f8")).add_prefix("x").assign(box=[[1, 2, 3, 4]] * 200)
+    getattr(frame, f"to_{form}")(path)
+    assert imported(path) == labelled(vectors, range(200), [{"box": [1, 2, 3, 4]}] * 200)
+
+
+def test_quotes_are_read_as_written_or_refused(tmp_path: Path) -> None:
+    path = tmp_path / "a.csv"
+    refused = {
+        'v0\tv1\tnote\n1\t2\t"as built\n3\t4\tok\n5\t6\tpipe 12"\n': "line 2.*one row or several",
+        'note,v0,v1\r\n"as built,1,2\r\npipe 12",3,4\r\n': "line 2.*one row or several",
+        'v0\tv1\tnote\n1\t2\tok\n3\t4\t"live" wire\n': "line 3.*after its closing quote",
+        'v0,v1,note\n1,2,"a \\"live\\" wire"\n': "line 2.*Spark",
+        'v0, v1, id\n1, 2, "p1"\n': "line 2.*space before a quote",
+    }
+    for text, cause in refused.items():
+        path.write_bytes(text.encode())
+        with pytest.raises(ValueError, match=cause):
+            imported(path)
+    notes = {'pipe 12"': 'pipe 12"', '"a ""b""\nc" ': 'a "b"\nc', '"C:\\"': "C:\\"}
+    for cell, note in notes.items():
+        path.write_text(f"v0\tv1\tnote\n1\t2\t{cell}")
+        assert imported(path)["0"][1] == {"note": note}
+
+
+def test_ids_that_a_float_may_have_rounded_are_refused(tmp_path: Path, vectors: Floats) -> None:
+    vectors = vectors[:2, :2]
+    np.save(matrix := tmp_path / "a.npy", vectors)
+    for kind, limit in (("f4", 2**24), ("f2", 2**11)):
+        for ids in ([1, limit - 1], [1, limit + 1]):
+            frame = pd.DataFrame({"id": np.array(ids, kind), "vector": list(vectors)})
+            frame.to_parquet(parquet := tmp_path / "a.parquet")
+            np.savez(npz := tmp_path / "a.npz", ids=frame["id"], vector=vectors)
+            np.save(beside := tmp_path / "ids.npy", frame["id"])
+            for path, *options in ((parquet,), (npz,), (matrix, "--ids", str(beside))):
+                if ids[1] < limit:
+                    assert imported(path, *options) == labelled(vectors, ids)
+                    continue
+                with pytest.raises(ValueError, match=r"row 1.*lost digits"):
+                    imported(path, *options)
+    for cell, cause in {"1e+05": "lost digits", "1,2E+11": "lost digits", "NA": "missing"}.items():
+        (path := tmp_path / "a.csv").write_text(f"id;v0;v1\n99999;1;2\n{cell};3;4\n")
+        with pytest.raises(ValueError, match=f"line 3.*{cause}"):
+            imported(path)
+        assert cell in imported(path, "--text-fields", "id")
+
+
+def test_padded_labels_and_missing_values_keep_their_meaning(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"vector": [[1, 0], [0, 1]], "depth": np.nan, "fault": "none"})
+    payloads, vectors = [{"depth": None, "fault": "none"}] * 2, np.eye(2, dtype="f4")
+    for missing, labels in (("NA", ["000", "001"]), ("NULL", ["00.0", "01.0"])):
+        frame.set_axis(labels).to_csv(path := tmp_path / "a.csv", na_rep=missing)
+        assert imported(path) == labelled(vectors, labels, payloads)
+
+
+@pytest.mark.parametrize("form", ["parquet", "csv"])
+def test_a_row_of_totals_is_refused(tmp_path: Path, vectors: Floats, form: str) -> None:
+    def saved(*parts: pd.DataFrame) -> Path:
+        getattr(pd.concat(parts), f"to_{form}")(path := tmp_path / f"a.{form}", index=False)
+        return path
+
+    def row(values: Any, label: str) -> pd.DataFrame:
+        return values.to_frame().T.assign(id=label)
+
+    table = pd.DataFrame(vectors.astype("f8")).add_prefix("v")
+    rows, sums = table.assign(id=list(map(str, range(200)))), table.sum()
+    tables = [
+        (rows, row(sums.round(2), "Total")),
+        (rows, row(sums * 2, "TOTAL")),
+        (rows, row(sums, "Gesamt")),
+        (rows, row(table.mean(), "Average")),
+        (row(sums, "Total"), rows),
+        (rows[:50], row(table[:50].sum(), "Subtotal"), rows[50:]),
+        (table.assign(kind="mast"), sums.to_frame().T.round(1).assign(kind="Total")),
+    ]
+    for parts in tables:
+        with pytest.raises(ValueError, match=r"total.*remove it"):
+            imported(saved(*parts))
+    assert "total" in imported(saved(rows[:50], row(table.iloc[7], "total"), rows[50:]))
+    units = pd.DataFrame(np.vstack([np.eye(16), np.ones(16)])).add_prefix("v")
+    assert len(imported(saved(units))) == 17
+
+
+def test_a_columns_timestamps_sort_as_text(tmp_path: Path) -> None:
+    midnight, folder = datetime.datetime(2024, 3, 5), tmp_path / "parts"
+    folder.mkdir()
+    for number, microseconds in enumerate([0, 500_000, 500_001]):
+        time = midnight.replace(microsecond=microseconds)
+        columns = {"time": [time], "visits": [[{"at": time}]], "day": [midnight]}
+        pq.write_table(pa.table({"vector": [[1.0, 2.0]], **columns}), folder / f"{number}.parquet")
+    times = [f"2024-03-05T00:00:00.{decimals}Z" for decimals in ("000000", "500000", "500001")]
+    assert [payload for _, (_, payload) in sorted(imported(folder).items())] == [
+        {"time": time, "visits": [{"at": time}], "day": "2024-03-05T00:00:00Z"} for time in times
+    ]
+
+
+def test_payloads_that_are_text_may_be_kept_so(tmp_path: Path) -> None:
+    payloads = ['{"kind": "photo"}', "{'kind': 'photo'}"]
+    rows = [{"vector": [1, 0], "payload": payload} for payload in payloads]
+    (path := tmp_path / "a.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    with pytest.raises(
+        ValueError, match=r"(?s)row 0's.*as an object.*row 1.*--text-fields payload"
+    ):
+        imported(path)
+    kept = imported(path, "--text-fields", "payload")
+    assert [kept[row][1] for row in "01"] == payloads
+
+
 def test_parts_shrink_to_fit_a_proxy(tmp_path: Path) -> None:
     node, limit = os.environ["CELLSYNC_URL"].removeprefix("http://"), 1 << 20
 

@@ -138,6 +138,7 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
     within_limit(input.count().unwrap_or(0))?;
     let progress = Progress::counting("checking", "rows", input.count());
     let (mut space, mut size, mut seen) = (None, Size::default(), HashSet::new());
+    let mut has_noted_text = false;
     for row in input.rows()? {
         let row = row?;
         let (number, id) = (row.number, &row.id);
@@ -153,6 +154,12 @@ fn check(input: &Input, collection: &CollectionSettings) -> Result<Size> {
                 space.insert(Space::new(dim, collection.metric, 0).context("row 0")?)
             }
         };
+        if row.was_payload_text && !mem::replace(&mut has_noted_text, true) {
+            note(format!(
+                "row {number}'s payload is JSON text, which is read as an object: \
+                 --text-fields payload keeps such payloads as text"
+            ));
+        }
         row.check(space)?;
         if row.id_source != IdSource::RowNumber && !seen.insert(xxh3_128(id.as_bytes())) {
             bail!("row {number}: the id {id:?} is an earlier row's too");

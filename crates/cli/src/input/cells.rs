@@ -59,7 +59,10 @@ impl CellType {
         let value = cell.trim();
         Ok(match self {
             _ if value.is_empty() => RawValue::NULL.to_owned(),
-            CellType::Text | CellType::Missing => to_raw_value(value)?,
+            // A column of nothing else is likelier to mean the word than Python's None.
+            CellType::Missing if value.eq_ignore_ascii_case("none") => to_raw_value(value)?,
+            CellType::Missing => RawValue::NULL.to_owned(),
+            CellType::Text => to_raw_value(value)?,
             _ if CellType::of(value) == CellType::Missing => RawValue::NULL.to_owned(),
             CellType::Boolean => to_raw_value(&value.eq_ignore_ascii_case("true"))?,
             CellType::Number | CellType::Json => {
@@ -137,25 +140,50 @@ pub fn whole_number(text: &str) -> Option<String> {
     ((value.abs() as u64).to_string().len() <= digits).then(|| (value as i64).to_string())
 }
 
-/// Whether a cell looks like an id that was saved as a float. If all of a column's do, they were.
-pub fn is_float_id(cell: &str) -> bool {
-    cell.contains('.') && whole_number(cell.trim()).is_some()
+/// What a column's ids have been.
+#[derive(Clone, Copy, Default)]
+pub struct IdTally {
+    has_floats: bool,
+    has_numbers: bool,
+    has_text: bool,
 }
 
-/// An id as its author meant it.
-pub fn id(cell: &str, are_floats: bool) -> Result<String> {
-    let cell = cell.trim();
-    let is_scientific =
-        cell.contains('.') && cell.contains(['+', '-']) && cell.contains(['e', 'E']);
-    if are_floats || is_scientific && cell.parse::<f64>().is_ok() {
-        return whole_number(cell).with_context(|| {
-            format!(
-                "the id {cell:.40} was saved as a float, and is not whole or has lost digits: \
-                 save the ids as text or integers"
-            )
-        });
+impl IdTally {
+    pub fn add(&mut self, cell: &str) {
+        let cell = cell.trim();
+        let is_padded = matches!(cell.as_bytes(), [b'0', b'0'..=b'9', ..]);
+        match CellType::of(cell) {
+            CellType::Missing => {}
+            _ if cell.contains('.') && !is_padded && whole_number(cell).is_some() => {
+                self.has_floats = true
+            }
+            CellType::Number => self.has_numbers = true,
+            _ => self.has_text = true,
+        }
     }
-    Ok(cell.to_owned())
+
+    /// One of those ids, as its author meant it.
+    pub fn id(self, cell: &str) -> Result<String> {
+        let cell = cell.trim();
+        let are_numbers = (self.has_floats || self.has_numbers) && !self.has_text;
+        ensure!(
+            !(are_numbers && CellType::of(cell) == CellType::Missing),
+            "the id is missing: among numbers, it is {cell:?}"
+        );
+        // With no point and no plus, as in 4E-12 or 1e5, it is likelier to be a name.
+        let is_scientific = cell.contains(['e', 'E'])
+            && (cell.contains('+') || cell.contains('.') && cell.contains('-'))
+            && cell.replace(',', ".").parse::<f64>().is_ok();
+        if are_numbers && !self.has_numbers || is_scientific {
+            return whole_number(cell).with_context(|| {
+                format!(
+                    "the id {cell:.40} was saved as a float, and is not whole or may have lost \
+                     digits: save the ids as text or integers"
+                )
+            });
+        }
+        Ok(cell.to_owned())
+    }
 }
 
 /// A float32 by its shortest decimal, since no filter asks for 0.10000000149011612. A large one
@@ -189,4 +217,10 @@ pub fn parse_list(text: &str) -> Result<Vec<f32>> {
         false => values.split_whitespace().map(parse_float).collect(),
     };
     parsed.context("the vector must be a list of numbers")
+}
+
+/// How many numbers a cell has in brackets, or 0 if it has anything else.
+pub fn list_len(cell: &str) -> usize {
+    let is_list = cell.trim_start().starts_with(['[', '{', '(']);
+    is_list.then(|| parse_list(cell).ok()).flatten().map_or(0, |list| list.len())
 }

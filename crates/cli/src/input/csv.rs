@@ -8,13 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::cells::{self, CellType, Tally, parse_float, parse_list};
-use super::fields::{UNNAMED_INDEX, check_distinct, numbered_columns};
+use super::cells::{CellType, IdTally, Tally, list_len, parse_float, parse_list};
+use super::fields::{UNNAMED_INDEX, check_distinct, check_rival, numbered_columns};
 use super::parallel::map_ahead;
 use super::{Entry, Fields, Origin, Source, Stream, Text};
 
 /// The first line's start shows the delimiter.
 const SAMPLE_BYTES: u64 = 64 << 10;
+const SAMPLE_ROWS: usize = 1024;
 /// A first line of 0,1,2 and so on could be a vector, if it were shorter than this.
 const SURE_HEADER_COLUMNS: usize = 8;
 const NAME_COLUMNS: &str = "name the columns in its first line, such as id,v0,v1 or v0,v1,v2";
@@ -39,7 +40,7 @@ struct Column {
 }
 
 enum Holds {
-    Ids { are_floats: bool },
+    Ids(IdTally),
     Text,
     Values(Tally),
 }
@@ -48,7 +49,7 @@ impl Column {
     fn add(&mut self, row: &StringRecord, origin: &Origin) {
         let cell = &row[self.position];
         match &mut self.holds {
-            Holds::Ids { are_floats } => *are_floats = *are_floats && cells::is_float_id(cell),
+            Holds::Ids(tally) => tally.add(cell),
             Holds::Text => {}
             Holds::Values(tally) => tally.add(cell, origin),
         }
@@ -57,7 +58,7 @@ impl Column {
     fn json(&self, row: &StringRecord) -> Result<Box<RawValue>> {
         let cell = &row[self.position];
         let json = match &self.holds {
-            Holds::Ids { are_floats } => Ok(to_raw_value(&cells::id(cell, *are_floats)?)?),
+            Holds::Ids(tally) => Ok(to_raw_value(&tally.id(cell)?)?),
             Holds::Text => CellType::Text.json(cell),
             Holds::Values(tally) => tally.kind().json(cell),
         };
@@ -69,13 +70,15 @@ impl Csv {
     pub fn open(text: Text, fields: &Fields) -> Result<Csv> {
         let delimiter = delimiter(&text)?;
         let (_, first) = records(&text, delimiter)?.next().context("it has no rows")??;
-        let names: Vec<&str> = first.iter().map(str::trim).collect();
+        let mut names: Vec<&str> = first.iter().map(str::trim).collect();
         let (width, has_header) = (names.len(), is_header(&names)?);
         let (vector, columns) = Default::default();
         let mut csv =
             Csv { text, delimiter, has_header, width, vector, columns, index: None, rows: 0 };
         if has_header {
+            names[0] = fields.without_comment_mark(&names).unwrap_or(names[0]);
             csv.name_columns(&names, fields)?;
+            csv.check_rivals(&names, fields)?;
         } else {
             let values = width - usize::from(names.last() == Some(&""));
             let unnamed = |position| Column { position, name: String::new(), holds: Holds::Text };
@@ -102,13 +105,26 @@ impl Csv {
             if self.vector.contains(&position) {
                 continue;
             } else if is_index && takes_index {
-                self.index = Some(column(Holds::Ids { are_floats: true }));
+                self.index = Some(column(Holds::Ids(IdTally::default())));
             } else if fields.text_fields().any(|text| text == name) {
                 self.columns.push(column(Holds::Text));
             } else if fields.may_be_id(name) {
-                self.columns.push(column(Holds::Ids { are_floats: true }));
+                self.columns.push(column(Holds::Ids(IdTally::default())));
             } else if fields.wants(name) && !is_index {
                 self.columns.push(column(Holds::Values(Tally::default())));
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks in the first rows for lists that may be the vector, where numbered columns are taken.
+    fn check_rivals(&self, names: &[&str], fields: &Fields) -> Result<()> {
+        if !fields.is_vector_inferred(self.vector.len()) {
+            return Ok(());
+        }
+        for (_, row) in self.rows()?.take(SAMPLE_ROWS).map_while(Result::ok) {
+            for (name, cell) in names.iter().zip(&row).filter(|(_, cell)| list_len(cell) > 0) {
+                check_rival(self.vector.len(), name, list_len(cell))?;
             }
         }
         Ok(())
@@ -128,7 +144,9 @@ impl Csv {
                 ensure!(!is_lost, "{origin}: column {} has no name", column.position + 1);
             }
             let start = number(&row[0]);
-            is_index_counted &= start == Some(self.rows as f64) || row[0].is_empty();
+            // The label 001 is no row's number.
+            let is_plain = CellType::Missing.widened(&row[0]) == CellType::Number;
+            is_index_counted &= is_plain && start == Some(self.rows as f64) || row[0].is_empty();
             starts_whole &= start.is_some_and(|x| x.fract() == 0.0) && start != previous_start;
             has_fractions = has_fractions
                 || starts_whole && row.iter().filter_map(number).any(|x| x.fract() != 0.0);
@@ -173,6 +191,10 @@ impl Csv {
 impl Source for Csv {
     fn count(&self) -> Option<u64> {
         Some(self.rows)
+    }
+
+    fn is_table(&self) -> bool {
+        true
     }
 
     fn entries<'a>(&'a self, _: &'a Fields) -> Result<Stream<'a, Entry>> {

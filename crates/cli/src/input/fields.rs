@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use cellsync_protocol::may_be_object_as_text;
 use cellsync_server::Payload;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -15,6 +16,8 @@ const VECTOR_NAMES: [&str; 5] = ["vector", "embedding", "embeddings", "emb", "va
 const IMPLIED_ID: &str = "_id";
 /// What pandas calls an index that has no name, in Parquet.
 pub const UNNAMED_INDEX: &str = "__index_level_0__";
+const INDEX_GIVES_IDS: &str =
+    "the data frame's index gives the ids, unless --id-field or --first-id is given";
 pub const LEAVE_OUT: &str = "leave it out with --payload-fields";
 
 /// A row's fields, each as JSON text.
@@ -31,7 +34,8 @@ pub struct Fields {
     /// The fields that make up the payload [default: the field `payload`, or else all the others]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', num_args = 0..=1)]
     payload_fields: Option<Vec<String>>,
-    /// Columns of a CSV file to keep as text, even if they look like numbers
+    /// Columns of a CSV file to keep as text, even if they look like numbers; or `payload`, in any
+    /// format, to keep a payload that is text from being read as an object
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     text_fields: Vec<String>,
     /// Whether the usual names will do for a row that lacks `vector_field`.
@@ -89,8 +93,32 @@ impl Fields {
     pub fn vector_columns(&self, names: &[&str]) -> Result<Vec<usize>> {
         match self.vector(names.iter().copied()) {
             Ok(name) => Ok(Vec::from_iter(names.iter().position(|&other| other == name))),
-            Err(error) => numbered_columns(names, self.required_vector()).ok_or(error),
+            Err(error) => {
+                let columns = numbered_columns(names, self.required_vector()).ok_or(error)?;
+                check_ends(names, &columns).map(|()| columns)
+            }
         }
+    }
+
+    /// Whether a table's vector is these columns only because their names are numbered.
+    pub fn is_vector_inferred(&self, columns: usize) -> bool {
+        columns > 1 && self.required_vector().is_none()
+    }
+
+    /// A first column's name, less the `#` that `np.savetxt` puts before a header. Where the name
+    /// is only a payload's, as in "# of poles", the mark may be part of it.
+    pub fn without_comment_mark<'a>(&self, names: &[&'a str]) -> Option<&'a str> {
+        let name = names[0].strip_prefix('#')?.trim_start();
+        let bare = [&[name], &names[1..]].concat();
+        let is_used = |name: &str| {
+            self.may_be_id(name)
+                || name == "payload"
+                || self.vector_field.as_deref() == Some(name)
+                || self.named_for_payload().chain(&self.text_fields).any(|named| named == name)
+        };
+        let is_vector = self.vector_columns(&bare).is_ok_and(|columns| columns.contains(&0));
+        let is_another = names.iter().any(|other| other.eq_ignore_ascii_case(name));
+        (!is_used(names[0]) && !is_another && (is_vector || is_used(name))).then_some(name)
     }
 
     /// Whether a field other than the vector's is read at all.
@@ -112,49 +140,67 @@ impl Fields {
         self.has_implied_ids && !columns.any(|name| self.may_be_id(name))
     }
 
-    /// A row's id, if it has one, and its payload. `fields` are all but its vector.
-    pub fn id_and_payload(
+    /// The id's field, among `names`.
+    pub fn id<'a>(&self, mut names: impl Iterator<Item = &'a str> + Clone) -> Option<&'a str> {
+        // Lower case sorts last, so `id` goes before `ID`.
+        let named = names.clone().filter(|name| self.is_id(name)).max();
+        named.or_else(|| names.find(|name| self.may_be_id(name)))
+    }
+
+    /// A row's id, if it has one, and the fields of its payload. `fields` are all but its vector.
+    pub fn id_and_others(
         &self,
         mut fields: Object,
         index: Option<Box<RawValue>>,
-    ) -> Result<(Option<(String, IdSource)>, String)> {
-        // Lower case sorts last, so `id` goes before `ID`.
-        let named = fields.keys().rfind(|name| self.is_id(name));
-        if let (Some(name), None) = (&self.id_field, named) {
+    ) -> Result<(Option<(String, IdSource)>, Object)> {
+        let id_name = self.id(fields.keys().map(String::as_str)).map(String::from);
+        if let (Some(name), None) = (&self.id_field, &id_name) {
             bail!("it has no field {name:?}");
         }
-        let source = if named.is_some() { IdSource::Named } else { IdSource::Implied };
-        let id_name = named.or_else(|| fields.keys().find(|name| self.may_be_id(name))).cloned();
+        let is_named = id_name.as_ref().is_some_and(|name| self.is_id(name));
+        let source = if is_named { IdSource::Named } else { IdSource::Implied };
         let id = match (&id_name, &index) {
             (Some(name), _) => Some(id_text(&fields[name])?),
-            (None, Some(label)) => Some(id_text(label).context(
-                "the data frame's index gives the ids, unless --id-field or --first-id is given",
-            )?),
+            (None, Some(label)) => Some(id_text(label).context(INDEX_GIVES_IDS)?),
             (None, None) => None,
         };
         match &self.payload_fields {
             Some(kept) => fields.retain(|name, _| kept.contains(name)),
             None => fields.retain(|name, _| Some(name) != id_name.as_ref()),
         }
-        Ok((id.map(|id| (id, source)), payload(fields)?))
+        Ok((id.map(|id| (id, source)), fields))
     }
-}
 
-fn payload(mut fields: Object) -> Result<String> {
-    let json = match fields.remove("payload") {
-        Some(payload) => {
-            let names: Vec<_> = fields.keys().collect();
-            ensure!(names.is_empty(), "it has a payload and also {names:?}: give --payload-fields");
-            // Payloads seldom share one schema, so they are often saved as JSON text.
-            let text = payload.get().starts_with('"').then(|| serde_json::from_str(payload.get()));
-            let object = text.and_then(Result::ok).filter(|text: &String| is_object(text));
-            object.unwrap_or_else(|| payload.get().to_owned())
-        }
-        None if fields.is_empty() => return Ok(String::new()),
-        None => serde_json::to_string(&fields)?,
-    };
-    let payload = serde_json::from_str::<Payload>(&json);
-    Ok(payload.context("its payload is text that starts as an object, but is not JSON")?.0)
+    /// The payload that `fields` make up, and whether it is an object that they hold as text.
+    pub fn payload(&self, mut fields: Object) -> Result<(String, bool)> {
+        let (json, was_text) = match fields.remove("payload") {
+            Some(payload) => {
+                let names: Vec<_> = fields.keys().collect();
+                ensure!(
+                    names.is_empty(),
+                    "it has a payload and also {names:?}: give --payload-fields"
+                );
+                match self.object_as_text(payload.get()) {
+                    Some(object) => (object, true),
+                    None => (payload.get().to_owned(), false),
+                }
+            }
+            None if fields.is_empty() => return Ok((String::new(), false)),
+            None => (serde_json::to_string(&fields)?, false),
+        };
+        let payload = serde_json::from_str::<Payload>(&json).context(
+            "its payload is text that starts as an object, but is not JSON: write it with \
+             json.dumps, or give --text-fields payload to keep it as text",
+        )?;
+        Ok((payload.0, was_text))
+    }
+
+    /// Payloads seldom share one schema, so they are often saved as JSON text.
+    fn object_as_text(&self, json: &str) -> Option<String> {
+        let is_kept = self.text_fields().any(|name| name == "payload");
+        let text = (may_be_object_as_text(json) && !is_kept).then(|| serde_json::from_str(json));
+        text?.ok().filter(|text: &String| is_object(text))
+    }
 }
 
 /// Whether text starts as an object does, in JSON or in Python.
@@ -183,6 +229,33 @@ pub fn id_text(id: &RawValue) -> Result<String> {
     })
 }
 
+/// Refuses an id that was kept in a float of so many `bytes`, if it is too large to be exact there.
+pub fn check_float_id(id: &RawValue, bytes: usize) -> Result<()> {
+    let exact_bits = match bytes {
+        2 => half::f16::MANTISSA_DIGITS,
+        4 => f32::MANTISSA_DIGITS,
+        _ => f64::MANTISSA_DIGITS,
+    };
+    ensure!(
+        !id.get().parse::<f64>().is_ok_and(|id| id.abs() >= f64::from(exact_bits).exp2()),
+        "the id {id} was saved as a float{}, and may have lost digits: save the ids as text or \
+         integers",
+        8 * bytes
+    );
+    Ok(())
+}
+
+/// Refuses to take `numbered` columns as the vector, if another has lists that may be it.
+pub fn check_rival(numbered: usize, name: &str, values: usize) -> Result<()> {
+    let is_named_so = ["emb", "vec"].iter().any(|word| name.to_lowercase().contains(word));
+    ensure!(
+        values < if is_named_so { 2 } else { numbered },
+        "is the vector its {numbered} numbered columns, or the lists in the column {name:?}? Give \
+         --vector-field with that name, or with the start of theirs"
+    );
+    Ok(())
+}
+
 /// Of two columns with one name, one would be lost.
 pub fn check_distinct<'a>(mut columns: impl Iterator<Item = &'a str>) -> Result<()> {
     let mut seen = BTreeSet::new();
@@ -192,12 +265,38 @@ pub fn check_distinct<'a>(mut columns: impl Iterator<Item = &'a str>) -> Result<
     }
 }
 
+/// Refuses a column that would start or continue the `numbered` ones, but for its spelling.
+fn check_ends(names: &[&str], numbered: &[usize]) -> Result<()> {
+    let plain = |name: &str| name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
+    let first = plain(names[numbered[0]]);
+    let Some((stem, start)) = split_number(&first) else { return Ok(()) };
+    let is_next = |name: &&&str| {
+        split_number(&plain(name)).is_some_and(|(other, number)| {
+            other == stem
+                && (number.checked_add(1) == Some(start) || number == start + numbered.len())
+        })
+    };
+    let others = names.iter().enumerate().filter(|(at, _)| !numbered.contains(at));
+    match others.map(|(_, name)| name).find(is_next) {
+        Some(name) => bail!(
+            "is the column {name:?} part of the vector? Name it as {:?} is, or quite unlike that",
+            names[numbered[0]]
+        ),
+        None => Ok(()),
+    }
+}
+
+/// A name's stem, and the number that it ends in.
+fn split_number(name: &str) -> Option<(&str, usize)> {
+    let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
+    Some((stem, name[stem.len()..].parse().ok()?))
+}
+
 /// The one set of columns that are named like `v0`, `v1`, `v2`, with `prefix` if there is one.
 pub fn numbered_columns(names: &[&str], prefix: Option<&str>) -> Option<Vec<usize>> {
     let mut by_stem = BTreeMap::<_, Vec<_>>::new();
     for (position, name) in names.iter().enumerate() {
-        let stem = name.trim_end_matches(|c: char| c.is_ascii_digit());
-        if let Ok(number) = name[stem.len()..].parse::<usize>() {
+        if let Some((stem, number)) = split_number(name) {
             by_stem.entry(stem).or_default().push((number, position));
         }
     }

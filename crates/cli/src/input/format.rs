@@ -90,7 +90,10 @@ pub(super) fn open(path: &Path, given: Option<Format>, fields: &Fields) -> Resul
     }
     let vecs = |element| Vecs::open(seekable(path)?, element);
     let format = Format::by_content(path)?.or(given).map_or_else(|| Format::by_name(path), Ok)?;
-    ensure!(format == Format::Csv || fields.text_fields().count() == 0, "--text-fields is for CSV");
+    ensure!(
+        format == Format::Csv || fields.text_fields().all(|name| name == "payload"),
+        "--text-fields is for CSV, and in other formats only for the field `payload`"
+    );
     Ok(match format {
         Format::Npy => Box::new(Npy::new(Array::open(seekable(path)?)?)?),
         Format::Npz => Box::new(Npz::open(seekable(path)?, fields)?),

@@ -5,10 +5,11 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 
+use super::cells::IdTally;
 use super::fields::id_text;
 use super::format::{Format, extension, seekable};
 use super::npy::Array;
-use super::{Origin, Stream, Text, cells};
+use super::{Origin, Stream, Text};
 
 /// The first lines show how the file was saved.
 const SAMPLE_LINES: usize = 1000;
@@ -16,7 +17,7 @@ const HEADERS: [&str; 4] = ["id", "ids", "_id", "# id"];
 
 pub enum Ids {
     Array(Array),
-    Text { text: Text, layout: Layout, are_floats: bool },
+    Text { text: Text, layout: Layout, tally: IdTally },
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,22 +38,23 @@ impl Ids {
         }
         let text = Text::open(path)?;
         let layout = Layout::of(&text, ["csv", "tsv"].contains(&&extension(path)[..]))?;
-        let mut are_floats = true;
+        let mut tally = IdTally::default();
         for cell in layout.cells(&text)? {
-            are_floats = cells::is_float_id(&cell?.1);
-            if !are_floats {
-                break;
-            }
+            tally.add(&cell?.1);
         }
-        Ok(Ids::Text { text, layout, are_floats })
+        Ok(Ids::Text { text, layout, tally })
     }
 
     pub(super) fn read(&self) -> Result<Stream<'_, String>> {
         Ok(match self {
-            Ids::Array(array) => Box::new(array.column().context("--ids")?.map(|id| id_text(&id?))),
-            Ids::Text { text, layout, are_floats } => Box::new(layout.cells(text)?.map(|cell| {
-                cell.and_then(|(origin, cell)| cells::id(&cell, *are_floats).context(origin))
-            })),
+            Ids::Array(array) => {
+                Box::new(array.id_column().context("--ids")?.map(|id| id_text(&id?)))
+            }
+            Ids::Text { text, layout, tally } => Box::new(
+                layout
+                    .cells(text)?
+                    .map(|cell| cell.and_then(|(origin, cell)| tally.id(&cell).context(origin))),
+            ),
         })
     }
 }

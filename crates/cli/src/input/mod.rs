@@ -13,7 +13,9 @@ mod npy;
 mod npz;
 mod parallel;
 mod parquet;
+mod quotes;
 mod text;
+mod totals;
 mod vecs;
 
 use std::collections::BTreeSet;
@@ -32,6 +34,7 @@ use format::Format;
 use ids::Ids;
 pub use jsonl::JsonValues;
 use text::Text;
+use totals::Totals;
 
 /// How to read a file of vectors.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -69,6 +72,8 @@ pub struct Row {
     pub id_source: IdSource,
     /// JSON text, or empty for none.
     pub payload: String,
+    /// Whether the file has that object as text.
+    pub was_payload_text: bool,
     pub vector: Vec<f32>,
 }
 
@@ -129,6 +134,11 @@ trait Source: Send + Sync {
     /// How many rows there are, if the file says.
     fn count(&self) -> Option<u64>;
 
+    /// Whether it is a table, which may have been given a row of totals.
+    fn is_table(&self) -> bool {
+        false
+    }
+
     /// Reads from the first row. Only one reading may be under way.
     fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>>;
 }
@@ -172,6 +182,7 @@ impl Input {
             ids: self.ids.as_ref().map(Ids::read).transpose()?,
             payloads: self.payloads.as_ref().map(JsonValues::read).transpose()?,
             unseen_fields: self.fields.named_for_payload().cloned().collect(),
+            totals: self.source.is_table().then(Totals::default),
             is_numbered: None,
             number: 0,
         };
@@ -187,6 +198,7 @@ struct Reading<'a> {
     payloads: Option<Stream<'a, Payload>>,
     /// Those of `--payload-fields` that no row has had yet.
     unseen_fields: BTreeSet<String>,
+    totals: Option<Totals>,
     /// Whether the first row had no id. Either all have one or none.
     is_numbered: Option<bool>,
     number: u64,
@@ -206,7 +218,8 @@ impl Reading<'_> {
 
     fn row(&mut self, Entry { vector, fields, index, .. }: Entry) -> Result<Row> {
         self.unseen_fields.retain(|name| !fields.contains_key(name));
-        let (mut id, mut payload) = self.input.fields.id_and_payload(fields, index)?;
+        let (mut id, fields) = self.input.fields.id_and_others(fields, index)?;
+        let (mut payload, was_payload_text) = self.input.fields.payload(fields)?;
         if let Some(ids) = &mut self.ids {
             ensure!(id.is_none(), "it has an id of its own, so --ids can't apply");
             let next = ids.next().context("--ids has too few lines")?;
@@ -224,7 +237,9 @@ impl Reading<'_> {
         ensure!(id.is_none() || first_id == 0, "it has an id, so --first-id can't apply");
         let (id, id_source) =
             id.unwrap_or_else(|| ((first_id + self.number).to_string(), IdSource::RowNumber));
-        Ok(Row { number: self.number, id, id_source, payload, vector })
+        let row = Row { number: self.number, id, id_source, payload, was_payload_text, vector };
+        self.totals.as_mut().map_or(Ok(()), |totals| totals.add(&row))?;
+        Ok(row)
     }
 
     fn check_end(&mut self) -> Result<()> {
@@ -233,6 +248,7 @@ impl Reading<'_> {
             ensure!(rows == count, "it is damaged: it should have {count} rows, but has {rows}");
         }
         ensure!(rows > 0, "it has no rows");
+        self.totals.as_ref().map_or(Ok(()), Totals::check_end)?;
         check_ended("--ids", &mut self.ids, rows)?;
         check_ended("--payloads", &mut self.payloads, rows)?;
         // A mistyped name must not leave every payload short of a field.

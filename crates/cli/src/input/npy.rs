@@ -12,6 +12,7 @@ use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::cells::float32_json;
+use super::fields::check_float_id;
 use super::parallel::flatten;
 use super::{Entry, Fields, Source, Stream};
 
@@ -100,6 +101,15 @@ impl Array {
         Ok(flatten(self.blocks(element.bytes)?.map(move |rows| {
             let json = |value| json(element.kind, value).context(self.unusable("text or numbers"));
             Ok(self.read(rows, element)?.chunks(element.bytes).map(json).collect())
+        })))
+    }
+
+    /// The same, for values that are ids.
+    pub(super) fn id_column(&self) -> Result<Stream<'_, Box<RawValue>>> {
+        let Element { kind, bytes, .. } = self.element()?;
+        Ok(Box::new(self.column()?.map(move |id| match id? {
+            id if kind == TypeChar::Float => check_float_id(&id, bytes).map(|()| id),
+            id => Ok(id),
         })))
     }
 }

@@ -90,9 +90,11 @@ impl Source for Npz {
 
     fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>> {
         let mut entries = self.vectors.entries(fields)?;
+        let id = fields.id(self.columns.iter().map(|(name, _)| &name[..]));
         for (name, array) in &self.columns {
             let whose = move || format!("the array {name:?}: save it otherwise, or {LEAVE_OUT}");
-            let values = array.column().with_context(whose)?;
+            let values = if id == Some(name) { array.id_column() } else { array.column() };
+            let values = values.with_context(whose)?;
             entries = Box::new(entries.zip(values).map(move |(entry, value)| {
                 let mut entry = entry?;
                 entry.fields.insert(name.clone(), value.with_context(whose)?);

@@ -11,13 +11,11 @@ use csv::{ReaderBuilder, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::format::{open_regular, unpacking};
+use super::quotes::{CheckedQuotes, may_be_several_rows};
 use super::{Origin, Stream};
 
 const MAX_LINE_BYTES: u64 = 4 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
-/// Put after a CSV file's last line. A quote that is never closed swallows it, and the parser
-/// gives no other sign of one.
-const END_MARK: &str = "\0end of file\0";
 
 /// Only one reading of it may be under way.
 pub struct Text(File);
@@ -66,35 +64,41 @@ impl Text {
 
     /// Its rows as CSV, but for those whose cells are all blank.
     pub(super) fn records(&self, delimiter: u8) -> Result<Stream<'static, (Origin, StringRecord)>> {
-        let text = self.read()?.chain(&b"\n"[..]).chain(END_MARK.as_bytes()).take(0);
+        let text = CheckedQuotes::new(self.read()?, delimiter).take(0);
         let mut builder = ReaderBuilder::new();
         let mut reader =
             builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
-        let (mut record, mut number, mut has_ended) = (StringRecord::new(), 1, false);
+        let (mut record, mut number) = (StringRecord::new(), 1);
         let mut next = move || {
-            while !has_ended {
+            loop {
                 reader.get_mut().set_limit(MAX_LINE_BYTES);
                 let read = reader.read_record(&mut record);
                 // The parser's own count lags by a line where lines end in CRLF or CR.
                 let origin = Origin::Line(number);
                 number +=
                     1 + record.as_slice().bytes().filter(|&byte| byte == b'\n').count() as u64;
-                match read {
+                let has_read = match read {
                     Err(error) if error.is_io_error() => return Err(error).context(origin),
                     Err(_) => bail!("{origin} is not UTF-8: save the file as UTF-8"),
-                    Ok(_) => has_ended = record.as_slice() == END_MARK,
-                }
-                let is_endless = reader.get_ref().limit() == 0
-                    || record.as_slice().ends_with(END_MARK) && !has_ended;
+                    Ok(has_read) => has_read,
+                };
                 ensure!(
-                    !is_endless,
+                    reader.get_ref().limit() > 0,
                     "{origin} has a quote that is not closed, or is over {MAX_LINE_BYTES} bytes"
                 );
-                if !has_ended && !record.as_slice().trim().is_empty() {
+                if !has_read {
+                    return Ok(None);
+                }
+                ensure!(
+                    !may_be_several_rows(&record, delimiter.into()),
+                    "{origin} opens a quote, and the lines up to its end could be one row or \
+                     several: if the quote marks are text, save the file with quoting, and \
+                     otherwise as Parquet or JSON Lines"
+                );
+                if !record.as_slice().trim().is_empty() {
                     return Ok(Some((origin, record.clone())));
                 }
             }
-            Ok(None)
         };
         Ok(Box::new(iter::from_fn(move || next().transpose())))
     }

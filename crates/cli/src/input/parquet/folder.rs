@@ -34,6 +34,11 @@ pub fn parts(folder: &Path) -> Result<Vec<FolderPart>> {
         let kind = types.entry(field).or_default();
         *kind = kind.widened(&value);
     }
+    // A folder's null has a name of its own, so `country=NA` alone is text.
+    types
+        .values_mut()
+        .filter(|kind| **kind == CellType::Missing)
+        .for_each(|kind| *kind = CellType::Text);
     let part = |name: &PathBuf| {
         let typed =
             |(field, value): (String, String)| Ok((field.clone(), types[&field].json(&value)?));

@@ -1,9 +1,11 @@
 //! Parquet, by way of Arrow: one file, or a folder of parts.
 
 mod folder;
+mod instants;
 mod pandas;
 mod values;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::iter;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -22,7 +24,7 @@ use parquet::schema::types::Type;
 use rayon::prelude::*;
 use serde_json::value::to_raw_value;
 
-use super::fields::{LEAVE_OUT, check_distinct};
+use super::fields::{LEAVE_OUT, check_distinct, check_float_id, check_rival};
 use super::parallel::{flatten, map_ahead};
 use super::{Entry, Fields, Object, Origin, Source, Stream};
 use folder::FolderPart;
@@ -30,11 +32,15 @@ use pandas::Index;
 
 const BATCH_ROWS: usize = 1024;
 
+/// How many decimals the timestamps have, in each column that has any.
+type Decimals = BTreeMap<String, u32>;
+
 pub struct Parquet {
     parts: Vec<Part>,
     rows: u64,
     /// Whether a data frame's index gives the ids.
     takes_index: bool,
+    decimals: Decimals,
 }
 
 enum Part {
@@ -79,28 +85,33 @@ impl Parquet {
     }
 
     fn new(parts: Vec<Part>, fields: &Fields) -> Result<Parquet> {
-        let (mut rows, mut takes_index) = (0u64, false);
+        let (mut rows, mut takes_index, mut decimals) = (0u64, false, Decimals::new());
         for part in &parts {
             let table = part.named(part.open(fields))?;
+            if rows == 0 {
+                part.named(table.check_rivals(fields))?;
+            }
+            part.named(table.widen(&mut decimals))?;
             takes_index |= table.index.as_ref().is_some_and(|index| !index.is_row_numbers(rows));
             rows = rows.saturating_add(table.rows);
         }
-        Ok(Parquet { parts, rows, takes_index })
+        Ok(Parquet { parts, rows, takes_index, decimals })
     }
 
-    fn read<'a>(&self, part: &'a Part, fields: &Fields) -> Result<Stream<'a, Entry>> {
+    fn read<'a>(&'a self, part: &'a Part, fields: &Fields) -> Result<Stream<'a, Entry>> {
         let mut table = part.open(fields)?;
         table.index.take_if(|_| !self.takes_index);
         let bytes_of = |(_, batch): &(u64, RecordBatch)| batch.get_array_memory_size();
-        let blocks = map_ahead(table.batches()?, bytes_of, move |(first, batch)| {
-            let columns = Vec::from_iter(table.vector.iter().map(|name| &batch[&name[..]]));
-            let vectors = values::vectors(&columns)?.into_par_iter().enumerate();
-            let entry = |(row, vector): (_, Result<_>)| {
-                let entry = table.entry(&batch, first, row)?;
-                Ok(Entry { vector: vector?, origin: part.origin(), ..entry })
-            };
-            Ok(vectors.map(entry).collect())
-        });
+        let blocks =
+            map_ahead(table.batches(table.read_columns())?, bytes_of, move |(first, batch)| {
+                let columns = Vec::from_iter(table.vector.iter().map(|name| &batch[&name[..]]));
+                let vectors = values::vectors(&columns)?.into_par_iter().enumerate();
+                let entry = |(row, vector): (_, Result<_>)| {
+                    let entry = table.entry(&batch, first, row, &self.decimals)?;
+                    Ok(Entry { vector: vector?, origin: part.origin(), ..entry })
+                };
+                Ok(vectors.map(entry).collect())
+            });
         Ok(flatten(blocks))
     }
 }
@@ -108,6 +119,10 @@ impl Parquet {
 impl Source for Parquet {
     fn count(&self) -> Option<u64> {
         Some(self.rows)
+    }
+
+    fn is_table(&self) -> bool {
+        true
     }
 
     fn entries<'a>(&'a self, fields: &'a Fields) -> Result<Stream<'a, Entry>> {
@@ -127,6 +142,8 @@ struct Table {
     vector: Vec<String>,
     /// The columns that are fields.
     columns: Vec<FieldRef>,
+    /// The one of those that holds the ids.
+    id: Option<String>,
     /// Fields that its folders' names give to every row.
     partition: Object,
     /// A field that pandas saved as a range.
@@ -175,14 +192,58 @@ impl Table {
         partition.retain(|name, _| wants(name));
         let range = range.flatten().filter(|(name, _)| wants(name));
         let index = index.filter(|_| takes_index);
-        Ok(Table { file, metadata, rows, vector, columns, partition, range, index })
+        let id = fields.id(columns.iter().map(|column| &column.name()[..])).map(String::from);
+        Ok(Table { file, metadata, rows, vector, columns, id, partition, range, index })
     }
 
-    /// Each with the number of its first row.
-    fn batches(&self) -> Result<Stream<'static, (u64, RecordBatch)>> {
+    /// Looks in the first rows for lists that may be the vector, where numbered columns are taken.
+    fn check_rivals(&self, fields: &Fields) -> Result<()> {
+        let all = self.metadata.schema().fields().iter();
+        let rivals = all.filter(|field| values::may_be_lists(field.data_type()));
+        let rivals = Vec::from_iter(rivals.map(|field| &field.name()[..]));
+        if !fields.is_vector_inferred(self.vector.len()) || rivals.is_empty() {
+            return Ok(());
+        }
+        let Some((_, batch)) = self.batches(rivals.iter().copied())?.next().transpose()? else {
+            return Ok(());
+        };
+        rivals.iter().try_for_each(|&name| {
+            check_rival(self.vector.len(), name, values::longest_list(&batch[name])?)
+        })
+    }
+
+    /// Raises `decimals` to what this file's timestamps need.
+    fn widen(&self, decimals: &mut Decimals) -> Result<()> {
+        let has_instants = |name: &&str| {
+            let field = self.metadata.schema().field_with_name(name);
+            field.is_ok_and(|field| instants::are_within(field.data_type()))
+        };
+        let names = Vec::from_iter(self.read_columns().filter(has_instants));
+        if names.is_empty() {
+            return Ok(());
+        }
+        for batch in self.batches(names.iter().copied())? {
+            let (_, batch) = batch?;
+            for &name in &names {
+                let most = decimals.entry(name.to_owned()).or_default();
+                *most = instants::decimals_needed(&batch[name])?.max(*most);
+            }
+        }
+        Ok(())
+    }
+
+    /// The columns that rows are made of.
+    fn read_columns(&self) -> impl Iterator<Item = &str> {
         let index = self.index.as_ref().and_then(Index::column);
         let names = self.columns.iter().map(|column| &column.name()[..]);
-        let names = names.chain(self.vector.iter().map(String::as_str)).chain(index);
+        names.chain(self.vector.iter().map(String::as_str)).chain(index)
+    }
+
+    /// Some columns in batches, each with the number of its first row.
+    fn batches<'a>(
+        &self,
+        names: impl Iterator<Item = &'a str>,
+    ) -> Result<Stream<'static, (u64, RecordBatch)>> {
         let roots = names.map(|name| self.metadata.schema().index_of(name));
         let roots = roots.collect::<Result<Vec<_>, _>>()?;
         let (file, metadata) = (self.file.try_clone()?, self.metadata.clone());
@@ -203,23 +264,42 @@ impl Table {
     }
 
     /// All of a row but its vector. The batch starts at the file's row `first`.
-    fn entry(&self, batch: &RecordBatch, first: u64, row: usize) -> Result<Entry> {
-        let value = |name: &str| {
+    fn entry(
+        &self,
+        batch: &RecordBatch,
+        first: u64,
+        row: usize,
+        decimals: &Decimals,
+    ) -> Result<Entry> {
+        let value = |name: &str, is_id: bool| {
             let (position, field) =
                 batch.schema_ref().column_with_name(name).context("is unread")?;
-            let json = values::json(field, batch.column(position), row);
-            json.with_context(|| format!("the column {name:?}"))
+            let json = || {
+                let column = batch.column(position);
+                // An id mustn't depend on the file's other rows, or a later import would miss it.
+                let decimals = match is_id {
+                    true => instants::decimals_needed(&column.slice(row, 1))?,
+                    false => decimals.get(name).copied().unwrap_or(0),
+                };
+                let json = values::json(field, column, row, decimals)?;
+                match values::float_bytes(field.data_type()).filter(|_| is_id) {
+                    Some(bytes) => check_float_id(&json, bytes).map(|()| json),
+                    None => Ok(json),
+                }
+            };
+            json().with_context(|| format!("the column {name:?}"))
         };
         let label = |range: &pandas::Range| to_raw_value(&range.label(first + row as u64));
         let mut fields = self.partition.clone();
         for column in &self.columns {
-            fields.insert(column.name().clone(), value(column.name())?);
+            let name = column.name();
+            fields.insert(name.clone(), value(name, Some(name) == self.id.as_ref())?);
         }
         if let Some((name, range)) = &self.range {
             fields.entry(name.clone()).or_insert(label(range)?);
         }
         let index = match &self.index {
-            Some(Index::Column(name)) => Some(value(name)?),
+            Some(Index::Column(name)) => Some(value(name, true)?),
             Some(Index::Range(range)) => Some(label(range)?),
             Some(Index::Lost(_)) | None => None,
         };

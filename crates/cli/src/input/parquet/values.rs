@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::cast::AsArray;
 use arrow_array::types::{
-    ArrowTimestampType, Float16Type, Float32Type, Float64Type, Int64Type, TimestampMicrosecondType,
+    Float16Type, Float32Type, Float64Type, Int64Type, TimestampMicrosecondType,
     TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType,
 };
 use arrow_array::{Array, ArrayRef, Float32Array, downcast_dictionary_array};
@@ -19,7 +19,8 @@ use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
 use serde_json::value::{RawValue, to_raw_value};
 use uuid::Uuid;
 
-use crate::input::cells::{float32_json, parse_list};
+use super::instants::{self, decimals_of};
+use crate::input::cells::{float32_json, list_len, parse_list};
 use crate::input::fields::LEAVE_OUT;
 
 const MISSING: &str = "the vector is null or empty, or has a null in it";
@@ -62,8 +63,31 @@ fn lists(column: &ArrayRef) -> Result<Vec<Result<Vec<f32>>>> {
     Ok(cast(column, &floats)?.as_list::<i64>().iter().map(vector).collect())
 }
 
+/// Whether a column of this type could hold vectors.
+pub fn may_be_lists(data_type: &DataType) -> bool {
+    data_type.is_string() || item_of(data_type).is_some_and(|item| item.data_type().is_numeric())
+}
+
+/// The most numbers that any list in such a column has.
+pub fn longest_list(column: &ArrayRef) -> Result<usize> {
+    let longest = if column.data_type().is_string() {
+        cast(column, &DataType::LargeUtf8)?.as_string::<i64>().iter().flatten().map(list_len).max()
+    } else {
+        lists(column)?.iter().flatten().map(Vec::len).max()
+    };
+    Ok(longest.unwrap_or(0))
+}
+
+/// The size of a column's values, if they are floats.
+pub fn float_bytes(data_type: &DataType) -> Option<usize> {
+    match data_type {
+        DataType::Dictionary(_, values) => float_bytes(values),
+        other => other.primitive_width().filter(|_| other.is_floating()),
+    }
+}
+
 /// What any kind of list holds.
-fn item_of(data_type: &DataType) -> Option<&FieldRef> {
+pub fn item_of(data_type: &DataType) -> Option<&FieldRef> {
     use DataType::*;
     match data_type {
         List(item) | LargeList(item) | FixedSizeList(item, _) => Some(item),
@@ -72,12 +96,13 @@ fn item_of(data_type: &DataType) -> Option<&FieldRef> {
     }
 }
 
-/// One value of an array that `field` describes.
-pub fn json(field: &Field, array: &dyn Array, row: usize) -> Result<Box<RawValue>> {
+/// One value of an array that `field` describes. Timestamps in it get so many `decimals`.
+pub fn json(field: &Field, array: &dyn Array, row: usize, decimals: u32) -> Result<Box<RawValue>> {
     use DataType::*;
     if array.is_null(row) {
         return Ok(RawValue::NULL.to_owned());
     }
+    let json = |field: &Field, array: &dyn Array, row| json(field, array, row, decimals);
     let extension = field.extension_type_name().unwrap_or_default();
     ensure!(extension != "pandas.period", "it holds periods: save them as text, or {LEAVE_OUT}");
     let list = |item: &Field, items: ArrayRef| {
@@ -107,13 +132,21 @@ pub fn json(field: &Field, array: &dyn Array, row: usize) -> Result<Box<RawValue
         LargeUtf8 => to_raw_value(array.as_string::<i64>().value(row))?,
         Utf8View | Date32 | Time32(_) | Time64(_) => to_raw_value(&text(array, row)?)?,
         Date64 => json(field, &cast(&array.slice(row, 1), &Date32)?, 0)?,
-        Timestamp(TimeUnit::Second, _) => instant::<TimestampSecondType>(array, row)?,
-        Timestamp(TimeUnit::Millisecond, _) => instant::<TimestampMillisecondType>(array, row)?,
-        Timestamp(TimeUnit::Microsecond, _) => instant::<TimestampMicrosecondType>(array, row)?,
-        Timestamp(TimeUnit::Nanosecond, _) => instant::<TimestampNanosecondType>(array, row)?,
+        Timestamp(TimeUnit::Second, _) => {
+            instants::json::<TimestampSecondType>(array, row, decimals)?
+        }
+        Timestamp(TimeUnit::Millisecond, _) => {
+            instants::json::<TimestampMillisecondType>(array, row, decimals)?
+        }
+        Timestamp(TimeUnit::Microsecond, _) => {
+            instants::json::<TimestampMicrosecondType>(array, row, decimals)?
+        }
+        Timestamp(TimeUnit::Nanosecond, _) => {
+            instants::json::<TimestampNanosecondType>(array, row, decimals)?
+        }
         Duration(unit) => {
             let ticks = cast(&array.slice(row, 1), &Int64)?.as_primitive::<Int64Type>().value(0);
-            to_raw_value(&(ticks as f64 / per_second(*unit)))?
+            to_raw_value(&(ticks as f64 / 10f64.powi(decimals_of(*unit) as i32)))?
         }
         FixedSizeBinary(_) if extension == "arrow.uuid" => {
             let uuid = Uuid::from_slice(array.as_fixed_size_binary().value(row));
@@ -152,13 +185,6 @@ pub fn json(field: &Field, array: &dyn Array, row: usize) -> Result<Box<RawValue
     })
 }
 
-/// Arrow keeps instants in UTC, and one with no zone is taken to be so too.
-fn instant<T: ArrowTimestampType>(array: &dyn Array, row: usize) -> Result<Box<RawValue>> {
-    let time = array.as_primitive::<T>().value_as_datetime(row);
-    let time = time.with_context(|| format!("its year is out of range: {LEAVE_OUT}"))?;
-    Ok(to_raw_value(&format!("{}T{}Z", time.date(), time.time()))?)
-}
-
 fn object(entries: impl Iterator<Item = Result<(String, Box<RawValue>)>>) -> Result<Box<RawValue>> {
     Ok(to_raw_value(&entries.collect::<Result<BTreeMap<_, _>>>()?)?)
 }
@@ -166,13 +192,4 @@ fn object(entries: impl Iterator<Item = Result<(String, Box<RawValue>)>>) -> Res
 /// A value as Arrow prints it, which for dates and times is as RFC 3339 has them.
 fn text(array: &dyn Array, row: usize) -> Result<String> {
     Ok(ArrayFormatter::try_new(array, &FormatOptions::new())?.value(row).try_to_string()?)
-}
-
-fn per_second(unit: TimeUnit) -> f64 {
-    match unit {
-        TimeUnit::Second => 1.0,
-        TimeUnit::Millisecond => 1e3,
-        TimeUnit::Microsecond => 1e6,
-        TimeUnit::Nanosecond => 1e9,
-    }
 }

@@ -1,0 +1,60 @@
+//! Timestamps as text. Filters compare text, where `07:09.500Z` is before `07:09Z`, so all of a
+//! column's have the same number of decimals.
+
+use anyhow::{Context, Result};
+use arrow_array::cast::AsArray;
+use arrow_array::types::{ArrowTimestampType, Int64Type};
+use arrow_array::{Array, make_array};
+use arrow_cast::cast;
+use arrow_schema::{DataType, TimeUnit};
+use serde_json::value::{RawValue, to_raw_value};
+
+use super::values::item_of;
+use crate::input::fields::LEAVE_OUT;
+
+/// How many decimals of a second a unit has.
+pub fn decimals_of(unit: TimeUnit) -> u32 {
+    match unit {
+        TimeUnit::Second => 0,
+        TimeUnit::Millisecond => 3,
+        TimeUnit::Microsecond => 6,
+        TimeUnit::Nanosecond => 9,
+    }
+}
+
+/// Whether a type has timestamps in it, at any depth.
+pub fn are_within(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Timestamp(..) => true,
+        DataType::Struct(fields) => fields.iter().any(|field| are_within(field.data_type())),
+        DataType::Map(entry, _) => are_within(entry.data_type()),
+        DataType::Dictionary(_, values) => are_within(values),
+        other => item_of(other).is_some_and(|item| are_within(item.data_type())),
+    }
+}
+
+/// The fewest decimals, of 0, 3, 6 or 9, that keep every timestamp within an array exact.
+pub fn decimals_needed(array: &dyn Array) -> Result<u32> {
+    let &DataType::Timestamp(unit, _) = array.data_type() else {
+        let data = array.to_data();
+        let mut children = data.child_data().iter().cloned().map(make_array);
+        return children.try_fold(0, |most, child| Ok(decimals_needed(&child)?.max(most)));
+    };
+    let (ticks, most) = (cast(array, &DataType::Int64)?, decimals_of(unit));
+    let ticks = ticks.as_primitive::<Int64Type>();
+    let keeps =
+        |decimals: &u32| ticks.iter().flatten().all(|tick| tick % 10i64.pow(most - decimals) == 0);
+    Ok((0..most).step_by(3).find(keeps).unwrap_or(most))
+}
+
+/// Arrow keeps instants in UTC, and one with no zone is taken to be so too.
+pub fn json<T: ArrowTimestampType>(
+    array: &dyn Array,
+    row: usize,
+    decimals: u32,
+) -> Result<Box<RawValue>> {
+    let time = array.as_primitive::<T>().value_as_datetime(row);
+    let time = time.with_context(|| format!("its year is out of range: {LEAVE_OUT}"))?;
+    let form = ["%T", "%T%.3f", "%T%.6f", "%T%.9f"][decimals as usize / 3];
+    Ok(to_raw_value(&format!("{}T{}Z", time.date(), time.format(form)))?)
+}

@@ -1,6 +1,7 @@
 //! What all of a device's regions share.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arc_swap::ArcSwapOption;
@@ -11,6 +12,7 @@ use rayon::ThreadPool;
 use tokio::sync::Notify;
 
 use crate::Tuning;
+use crate::pools::{WidePool, run_on};
 use crate::reserve::DiskReserve;
 use crate::view::ViewHandle;
 
@@ -28,8 +30,9 @@ pub struct Context {
     pub can_flush: bool,
     pub view: ViewHandle,
     pub reserve: DiskReserve,
-    /// Where heavy computation runs, if not on the caller's thread.
+    /// Where heavy computation runs, if not on `wide_pool`.
     pub pool: ArcSwapOption<ThreadPool>,
+    pub wide_pool: WidePool,
     /// Set by each such computation, which may leave the allocator with much free memory.
     pub has_computed: AtomicBool,
     pub upkeep_is_due: Notify,
@@ -39,8 +42,22 @@ pub struct Context {
 impl Context {
     /// Runs work on an index. Take locks outside it: a pool thread that waits picks up other work.
     pub fn compute<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        let outcome = match self.pool.load_full() {
-            Some(pool) => pool.install(work),
+        self.compute_on(self.pool.load_full(), work)
+    }
+
+    /// The same with every core.
+    pub fn compute_widely<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.compute_on(None, work)
+    }
+
+    fn compute_on<T: Send>(
+        &self,
+        pool: Option<Arc<ThreadPool>>,
+        work: impl FnOnce() -> T + Send,
+    ) -> T {
+        let pool = pool.filter(|_| !self.wide_pool.has_this_thread());
+        let outcome = match pool.or_else(|| self.host.threads.then(|| self.wide_pool.get())?) {
+            Some(pool) => run_on(&pool, work),
             None => work(),
         };
         self.has_computed.store(true, Relaxed);

@@ -1,18 +1,21 @@
 //! A small value that must survive both a crash and a flipped bit, on a disk that may be full.
 //!
 //! It lies in two files that are overwritten in turn, which takes no new space. Each file holds it
-//! twice, so that two copies are intact even while the other file is being written.
+//! twice, in different sectors, so that a copy survives a bad one even while the other file is being
+//! written.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cellsync_host::{Disk, is_unreadable};
+use cellsync_host::{Disk, File, is_unreadable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Result, files, sealed};
+use crate::{Error, Result, files, sealed};
 
 const COPIES: usize = 4;
+/// What one bad sector takes with it.
+const PAGE_BYTES: usize = 4096;
 
 #[derive(Debug)]
 pub struct DoubleWriteFile {
@@ -35,10 +38,13 @@ impl DoubleWriteFile {
     ) -> Result<(DoubleWriteFile, Option<T>)> {
         let mut paths = ["a", "b"].map(|half| dir.join(format!("{name}.{half}")));
         let (mut copies, mut found) = (Vec::new(), 0);
+        let mut are_apart = true;
         for (half, path) in paths.iter().enumerate() {
             let Some(bytes) = files::read(&*disk, path)? else { continue };
-            for start in [0, bytes.len() / 2] {
-                let copy = sealed::unseal::<(u64, T)>(&bytes[start..], 0)?;
+            let at = |start| sealed::unseal::<(u64, T)>(bytes.get(start..).unwrap_or_default(), 0);
+            let second = at((bytes.len() / 2).next_multiple_of(PAGE_BYTES))?;
+            are_apart &= second.is_some();
+            for copy in [at(0)?, second.or(at(bytes.len() / 2)?)] {
                 copies.extend(copy.map(|((serial, value), _)| (serial, half, value)));
                 found += 1;
             }
@@ -49,7 +55,7 @@ impl DoubleWriteFile {
         if 2 * copies.iter().filter(|copy| copy.1 == 0).count() > copies.len() {
             paths.reverse();
         }
-        let (dir, agree) = (dir.to_owned(), copies.len() == COPIES);
+        let (dir, agree) = (dir.to_owned(), copies.len() == COPIES && are_apart);
         let file = DoubleWriteFile {
             disk,
             dir,
@@ -93,15 +99,16 @@ impl DoubleWriteFile {
     pub fn save(&mut self, value: &impl Serialize) -> Result<()> {
         self.serial += 1;
         self.agree = false;
-        let bytes = sealed::seal(&(self.serial, value)).repeat(2);
+        let copy = sealed::seal(&(self.serial, value));
+        let padding = vec![0; copy.len().next_multiple_of(PAGE_BYTES) - copy.len()];
+        let (apart, adjacent) = ([&copy[..], &padding, &copy].concat(), copy.repeat(2));
         for _ in 0..2 {
-            let mut write = || {
-                files::write(&*self.disk, &self.paths[0], &bytes)
-                    .inspect_err(|_| self.names_are_durable = false)
+            // The padding is given up before the value is.
+            let file = match self.write_first(&apart) {
+                Err(Error::DiskFull) => self.write_first(&adjacent),
+                outcome => outcome,
             };
-            write()
-                .or_else(|error| if is_unreadable(&error) { write() } else { Err(error) })?
-                .sync()?;
+            file?.sync()?;
             if !self.names_are_durable {
                 self.disk.sync_dir(&self.dir)?;
             }
@@ -109,5 +116,13 @@ impl DoubleWriteFile {
         }
         (self.agree, self.names_are_durable) = (true, true);
         Ok(())
+    }
+
+    fn write_first(&mut self, bytes: &[u8]) -> Result<Arc<dyn File>> {
+        let mut write = || {
+            files::write(&*self.disk, &self.paths[0], bytes)
+                .inspect_err(|_| self.names_are_durable = false)
+        };
+        Ok(write().or_else(|error| if is_unreadable(&error) { write() } else { Err(error) })?)
     }
 }

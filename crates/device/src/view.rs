@@ -138,11 +138,12 @@ impl View {
         self.regions.iter().map(|region| &**region).find(|region| &*region.name == name)
     }
 
-    /// The lowest estimate, leaving out indexes too small to matter.
+    /// The lowest estimate, leaving out indexes too small to matter. There is none while another
+    /// lacks one.
     pub fn estimated_recall(&self) -> Option<f32> {
         let snapshots = self.regions.iter().flat_map(|region| region.snapshots());
         let large = snapshots.filter(|snapshot| snapshot.count() as u64 * 100 > self.count());
-        large.filter_map(Snapshot::estimated_recall).min_by(f32::total_cmp)
+        large.map(Snapshot::estimated_recall).reduce(|a, b| Some(a?.min(b?)))?
     }
 
     pub fn regions_in(&self, scope: Scope<'_>) -> Result<&[Arc<RegionView>]> {

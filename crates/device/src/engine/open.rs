@@ -17,6 +17,7 @@ use crate::context::{Context, Folder};
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::identity::Identity;
+use crate::postponed::PostponingDisk;
 use crate::region::Region;
 use crate::reserve::DiskReserve;
 use crate::saved_state::{Access, StateFile};
@@ -49,6 +50,8 @@ pub fn open(
     options: &Options,
     pool: Option<ThreadPool>,
 ) -> Result<Core> {
+    // The app may change its working directory.
+    let dir = &std::path::absolute(dir)?;
     let resolve = |stored| {
         let identity = Identity::resolve(stored, token, options, host.clock.unix_ms())?;
         Ok::<_, Error>((space_of(&identity.collection)?, identity))
@@ -82,7 +85,7 @@ pub fn open(
     }
     let context = Arc::new(Context {
         can_flush,
-        host,
+        host: Host { disk: Arc::new(PostponingDisk::new(host.disk.clone())), ..host },
         folder,
         tuning: options.tuning.clone(),
         collection: identity.collection.clone(),
@@ -92,6 +95,7 @@ pub fn open(
         view: Default::default(),
         reserve,
         pool: pool.map(Arc::new).into(),
+        wide_pool: Default::default(),
         has_computed: Default::default(),
         upkeep_is_due: Default::default(),
         upload_is_due: Default::default(),

@@ -181,7 +181,7 @@ impl Region {
 
         host.disk.remove_dir_all(&dir)?;
         host.disk.sync_dir(&folder.indexes(&self.name))?;
-        *index = Index::open(host.disk.clone(), &dir, space.clone())?;
+        *index = self.context.compute(|| Index::open(host.disk.clone(), &dir, space.clone()))?;
         let mut state = self.state();
         state.compare_index(index.snapshot());
         let has_backlog = state.has_backlog();
@@ -225,7 +225,8 @@ impl Region {
         }
         // A plain index that is being filled has no searches to spare, so it gets every core.
         let flushed = if self.context.is_plain {
-            self.flush_here(&mut index)
+            let index = &mut *index;
+            self.context.compute_widely(|| self.flush_here(index))
         } else {
             self.flush(&mut index)
         };
@@ -358,10 +359,10 @@ impl Region {
         let project = |read: Option<log::Original>| {
             read.and_then(|read| self.project(&read.key, &read.payload, &read.vector).ok())
         };
-        let projected =
-            self.read(numbers)?.into_par_iter().with_min_len(THREAD_POINTS).map(project);
+        let read = self.read(numbers)?.into_par_iter().with_min_len(THREAD_POINTS);
+        let projected: Vec<_> = self.context.compute(|| read.map(project).collect());
         let mut originals = Vec::with_capacity(numbers.len());
-        for (&number, original) in numbers.iter().zip(projected.collect::<Vec<_>>()) {
+        for (&number, original) in numbers.iter().zip(projected) {
             match original {
                 Some(original) => originals.push(Unindexed { number, original }),
                 None => self.state().table.lose(number),

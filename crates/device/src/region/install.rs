@@ -56,8 +56,8 @@ impl Region {
             *replica = None;
             remove_replica(&self.context, &self.name)?;
             let (context, dir) = (&self.context, self.context.folder.replica(&self.name));
-            let opened = Replica::open(context.host.disk.clone(), &dir, context.space.clone())?;
-            self.show_replica(replica.insert(opened));
+            let open = || Replica::open(context.host.disk.clone(), &dir, context.space.clone());
+            self.show_replica(replica.insert(context.compute(open)?));
             self.save_ledger()?;
         }
         Ok(())
@@ -65,8 +65,19 @@ impl Region {
 
     /// Stops searching a region that is no longer the device's. Its unconfirmed captures stay.
     pub fn leave(&self) -> Result<()> {
+        self.drop_records(false)
+    }
+
+    /// The same for a region that is still the device's, so answers are incomplete without it.
+    #[allow(dead_code, reason = "wiping is about to use it")]
+    pub fn empty(&self) -> Result<()> {
+        self.drop_records(true)
+    }
+
+    fn drop_records(&self, are_needed: bool) -> Result<()> {
         let mut replica = self.replica.lock();
         let mut state = self.state();
+        state.needs_records = are_needed;
         state.table.evict(u64::MAX, 0);
         state.table.edit_ledger().has_left = true;
         state.records = None;
@@ -131,7 +142,7 @@ impl Region {
             // A pack names the keys that it brings. After any other step, every write is looked up.
             let table = &self.state().table;
             let has_gone_back =
-                from.is_none_or(|from| from.version < table.ledger().receipts_through);
+                from.is_none_or(|from| from.version < table.ledger().acknowledged());
             let is_plain_pack = step.route != Route::Compare && !step.restored && !has_gone_back;
             if is_plain_pack { table.ledger().covered } else { 0 }
         };

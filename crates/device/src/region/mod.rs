@@ -7,6 +7,7 @@
 
 mod flush;
 mod install;
+mod keys;
 mod open;
 mod sync;
 mod trim;
@@ -21,13 +22,14 @@ use cellsync_index::{Index, ReserveHandle, Snapshot};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
+pub use keys::KeyMatch;
 pub use open::{read_captures, verify};
-pub use write::{Content, KeyMatch, Write};
+pub use write::{Content, Write};
 
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
 use crate::log::{Log, Original, Segment};
-use crate::table::{Ledger, Skip, WriteTable};
+use crate::table::{Skip, WriteTable};
 use crate::view::{RegionView, Unindexed};
 use crate::{Error, Result};
 
@@ -68,6 +70,8 @@ pub struct State {
     to_compact: VecDeque<u32>,
     captures: Captures,
     records: Option<ReplicaState>,
+    /// Whether answers are incomplete while there are no `records`.
+    needs_records: bool,
 }
 
 /// How the live captures are searched.
@@ -129,14 +133,14 @@ impl Region {
     /// Shows `state` to searches.
     fn publish(&self, state: &mut State) {
         state.drop_ended();
-        let State { table, captures, records, .. } = state;
+        let State { table, captures, records, needs_records, .. } = state;
         let view = records.as_ref().map(|records| &records.view);
-        let Ledger { receipts_through: through, seeded, .. } = *table.ledger();
+        let through = table.ledger().acknowledged();
         let manifest = view.and_then(|view| view.manifest.as_ref());
         // A version is claimed only with exactly its receipts. With too few, captures that it has
         // deleted are still searched. With too many, captures that it lacks have retired.
-        let manifest = manifest.filter(|m| m.version == through.max(seeded.unwrap_or(0)));
-        let is_whole = view.is_none_or(|view| view.complete && manifest.is_some());
+        let manifest = manifest.filter(|m| m.version == through);
+        let is_whole = view.map_or(!*needs_records, |view| view.complete && manifest.is_some());
         // A replica that has gone back on its own holds records whose deletes were acknowledged.
         let current = records.as_ref().filter(|records| records.version >= through);
         self.context.view.publish(RegionView {

@@ -199,6 +199,7 @@ impl Region {
             to_compact,
             captures,
             records: None,
+            needs_records: false,
         };
         let region = Region {
             name: log.region.clone(),

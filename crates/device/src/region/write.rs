@@ -9,14 +9,11 @@ use cellsync_index::Original;
 use cellsync_protocol::capture_id;
 use parking_lot::MutexGuard;
 
-use super::Region;
+use super::{KeyMatch, Region};
 use crate::log::{Appender, Change, Line};
-use crate::table::{Ledger, WriteState};
 use crate::view::Unindexed;
-use crate::{Error, Result};
+use crate::{Error, Result, payload};
 
-/// A code lies closer than this to its vector, as a share of that vector's squared length.
-const CODE_TOLERANCE: f32 = 0.01;
 /// An open looks up each write that the ledger hasn't seen in the replica, with a read of the disk.
 const MAX_LOOKUPS_AT_OPEN: u64 = 64;
 
@@ -38,16 +35,10 @@ pub struct Content<'a> {
     pub vector: &'a [f32],
 }
 
-impl Content<'_> {
-    fn has_payload(&self, payload: &str) -> bool {
-        let value = |text| serde_json::from_str::<serde_json::Value>(text).unwrap_or_default();
-        self.payload == payload || value(self.payload) == value(payload)
-    }
-}
-
 impl PartialEq for Content<'_> {
     fn eq(&self, other: &Self) -> bool {
-        self.vector == other.vector && self.has_payload(other.payload)
+        let [bits, others] = [self.vector, other.vector].map(bytemuck::cast_slice::<f32, u32>);
+        bits == others && payload::are_same(self.payload, other.payload)
     }
 }
 
@@ -63,14 +54,6 @@ impl<'a> Write<'a> {
     pub fn conflict(&self, device: &str) -> Error {
         Error::Conflict { index: self.index, id: capture_id(device, self.key) }
     }
-}
-
-/// What the device holds under an add's key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum KeyMatch {
-    Nothing,
-    Same,
-    Other,
 }
 
 /// The end of the log, and the calls that are waiting there for a sync.
@@ -169,52 +152,6 @@ impl Region {
     /// Whether the device holds a capture with this key.
     fn has_capture(&self, key: Key) -> bool {
         self.state().table.capture(key).is_some()
-    }
-
-    /// Compares an add with the capture that has its key.
-    pub fn match_key(&self, add: &Write<'_>) -> Result<KeyMatch> {
-        let Some(content) = add.content else { return Ok(KeyMatch::Nothing) };
-        let state = self.state();
-        let Ledger { confirmed, covered, .. } = *state.table.ledger();
-        let may_lack_originals = state.table.may_lack_originals();
-        let (slot, has_replica) = (state.table.newest(add.hash).copied(), state.records.is_some());
-        drop(state);
-        let only_code_is_left = match slot {
-            Some(slot) if slot.is_live() || (slot.state == WriteState::Shared && has_replica) => {
-                match self.read_one(slot.number)? {
-                    Some(held)
-                        if content
-                            == (Content { payload: &held.payload, vector: &held.vector }) =>
-                    {
-                        return Ok(KeyMatch::Same);
-                    }
-                    Some(_) => return Ok(KeyMatch::Other),
-                    None => slot.number <= confirmed && !self.context.is_plain,
-                }
-            }
-            // In a region that is joined again, its record comes before the receipt that says so.
-            Some(slot) => slot.state == WriteState::Evicted && slot.number > covered && has_replica,
-            None => may_lack_originals && has_replica,
-        };
-        if only_code_is_left { self.match_by_code(add.key, content) } else { Ok(KeyMatch::Nothing) }
-    }
-
-    fn match_by_code(&self, key: &str, add: Content<'_>) -> Result<KeyMatch> {
-        let (device, view) = (&self.context.device, self.context.view.load());
-        let snapshots = view.region(&self.name).into_iter().flat_map(|region| region.snapshots());
-        let id = capture_id(device, key);
-        let mut snapshots = snapshots.filter(|snapshot| snapshot.may_have_ids_of(device));
-        let Some((record, anchors)) = snapshots.find_map(|s| Some((s.get(&id)?, s.anchors())))
-        else {
-            return Ok(KeyMatch::Nothing);
-        };
-        let Original { point, .. } = self.project(key, add.payload, add.vector)?;
-        let mut held = vec![0.0; point.len()];
-        let is_alike =
-            add.has_payload(&record.payload) && anchors.decode(record.code, &mut held).is_ok();
-        let error: f32 = held.iter().zip(&point).map(|(a, b)| (a - b) * (a - b)).sum();
-        let is_near = error <= CODE_TOLERANCE * point.iter().map(|x| x * x).sum::<f32>();
-        Ok(if is_alike && is_near { KeyMatch::Same } else { KeyMatch::Other })
     }
 
     pub(super) fn project(&self, key: &str, payload: &str, vector: &[f32]) -> Result<Original> {

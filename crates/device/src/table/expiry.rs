@@ -104,10 +104,7 @@ impl WriteTable {
             !is_spent
         });
         self.index_keys();
-        let is_used = |i: &usize| {
-            !self.within(self.streams[*i].base + 1..self.number_in(*i, u64::MAX) + 1).is_empty()
-        };
-        self.streams = (0..self.streams.len()).filter(is_used).map(|i| self.streams[i]).collect();
+        self.drop_unused_streams();
         (self.states_changed, self.ledger_changed) = (true, true);
     }
 }

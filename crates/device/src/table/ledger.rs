@@ -78,6 +78,11 @@ pub struct Staged {
 }
 
 impl Ledger {
+    /// The newest version that the device may have named.
+    pub fn acknowledged(&self) -> u64 {
+        self.receipts_through.max(self.seeded.unwrap_or(0))
+    }
+
     /// The last write that was durable when this was saved.
     pub fn written(&self) -> u64 {
         self.states.iter().map(|(count, _)| count).sum()

@@ -9,6 +9,7 @@ mod ledger;
 mod receipts;
 mod uploads;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cellsync_codec::{CellSum, Key};
@@ -74,6 +75,8 @@ pub struct WriteTable {
     slots: Vec<Slot>,
     /// The position in `slots` of each key's newest write.
     newest: HashTable<u32>,
+    /// The number of the last delete of each key that has been written again since.
+    replaced_deletes: BTreeMap<Key, u64>,
     /// By rising base.
     streams: Vec<Stream>,
     ledger: Ledger,
@@ -110,6 +113,7 @@ impl WriteTable {
         let missing = table.restore_states();
         table.slots.shrink_to_fit();
         table.index_keys();
+        table.drop_unused_streams();
         table.ended.clear();
         let is_garbage = |slot: &&Slot| slot.state != WriteState::Live;
         table.garbage_bytes =
@@ -119,6 +123,7 @@ impl WriteTable {
 
     fn index_keys(&mut self) {
         self.newest = HashTable::with_capacity(self.slots.len());
+        self.replaced_deletes.clear();
         self.live = CellSum::default();
         self.slots.iter().filter(|slot| slot.is_live()).for_each(|slot| self.live.add(slot.key.0));
         (0..self.slots.len()).for_each(|position| self.make_newest(position));
@@ -129,9 +134,21 @@ impl WriteTable {
         let key_at = |position: &u32| slots[*position as usize].key;
         let entry = self.newest.entry(key.0, |at| key_at(at) == key, |at| key_at(at).0);
         let before = std::mem::replace(entry.or_insert(position as u32).get_mut(), position as u32);
-        if before as usize != position && self.slots[before as usize].state != WriteState::Delete {
-            self.set_state(before as usize, WriteState::Deleted);
+        match self.slots[before as usize] {
+            _ if before as usize == position => {}
+            Slot { state: WriteState::Delete, number, .. } => {
+                self.replaced_deletes.insert(key, number);
+            }
+            _ => self.set_state(before as usize, WriteState::Deleted),
         }
+    }
+
+    /// Drops the streams of which no write is kept.
+    fn drop_unused_streams(&mut self) {
+        let is_used = |i: &usize| {
+            !self.within(self.streams[*i].base + 1..self.number_in(*i, u64::MAX) + 1).is_empty()
+        };
+        self.streams = (0..self.streams.len()).filter(is_used).map(|i| self.streams[i]).collect();
     }
 
     /// Takes in a write that has become durable.
@@ -271,8 +288,7 @@ impl WriteTable {
             WriteState::Delete => slot.number > self.ledger.covered || self.is_refused(slot),
             // A capture that was lost or let go may have come after a delete, which must still hold.
             WriteState::Evicted => {
-                let uncovered = self.after(self.ledger.covered);
-                uncovered.iter().any(|write| write.key == key && write.state == WriteState::Delete)
+                self.replaced_deletes.get(&key).is_some_and(|&delete| delete > self.ledger.covered)
             }
             _ => false,
         })

@@ -1,5 +1,7 @@
 //! Which writes to send, and what the cloud's marks say about them.
 
+use std::iter::successors;
+
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, Position, StreamId};
 
 use super::{Skip, Slot, WriteTable};
@@ -85,12 +87,17 @@ impl WriteTable {
         (self.ledger.confirmed, self.last_confirmed().and_then(|slot| self.name(slot)))
     }
 
-    /// The streams to ask about: that of the last confirmed write, and as many as fit after it.
+    /// The streams to ask about: that of the last confirmed write, and as many as fit of those that
+    /// have writes to send.
     pub fn streams_to_ask(&self) -> Vec<StreamId> {
-        let slot = self.last_confirmed().or_else(|| self.unsent().next());
-        let first = slot.and_then(|slot| self.stream_position(slot.number));
-        let streams = &self.streams[first.unwrap_or(self.streams.len())..];
-        streams.iter().take(MAX_UPLOAD_STREAMS).map(|stream| stream.id).collect()
+        let first = self.last_confirmed().or_else(|| self.unsent().next());
+        let next = |&stream: &usize| {
+            self.stream_position(
+                self.sendable_after(self.number_in(stream, u64::MAX)).next()?.number,
+            )
+        };
+        let streams = successors(first.and_then(|slot| self.stream_position(slot.number)), next);
+        streams.take(MAX_UPLOAD_STREAMS).map(|stream| self.streams[stream].id).collect()
     }
 
     /// Takes the cloud's marks for `asked`. Each write is logged only after the one before it, so

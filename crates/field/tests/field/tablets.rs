@@ -1,5 +1,8 @@
 //! Tablets that die, fill up, lose files or keep bad time.
 
+mod keys;
+mod room;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,8 +15,19 @@ use cellsync_replica::Bundle;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use crate::link::Delivery;
 use crate::site::*;
+
+/// Lets a tablet lie unused until it has forgotten the writes that it no longer searches.
+async fn rest(tablet: &Tablet) {
+    tablet.finish_upkeep();
+    tokio::time::advance(10 * DAY).await;
+    tablet.finish_upkeep();
+}
+
+async fn reassign(site: &Site, tablet: &Tablet, region: &str) {
+    site.call("PUT", "devices/t", json!({"regions": [region]})).await;
+    tablet.sync().await;
+}
 
 #[tokio::test(start_paused = true)]
 async fn adds_before_a_kill_are_found_and_reach_the_cloud_once() {
@@ -195,38 +209,6 @@ async fn originals_stay_for_a_week_after_confirmation_whatever_the_calendar_says
     assert_eq!(tablet.try_add("100", 101).unwrap_err().kind(), ErrorKind::Conflict);
     tablet.restart(|_, _| {}).sync().await;
     assert_eq!(site.feed("r").await, Vec::from_iter(100..301));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_bundle_seeds_a_tablet_with_no_network_and_never_shows_a_deleted_capture_as_current() {
-    let site = Site::with_dim("hold", 64).await;
-    site.insert("r", 50..500).await;
-    let tablet = site.tablet().await;
-    tablet.add(1000..1003);
-    let online = tablet.copy(1);
-    let first_download = online.sync().await.received_bytes;
-    let version = site.delete(&["t/1000"]).await;
-    let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
-
-    tablet.link.intercept(|_| Delivery::Ignored);
-    tablet.engine.seed(&bundle).await.unwrap();
-    let tablet = tablet.restart(|disk, _| disk.lose_power());
-    tablet.engine.seed(&bundle).await.unwrap();
-    let status = tablet.engine.status();
-    assert_eq!((status.versions["r"], status.complete, status.count), (version, true, 503));
-    // This one knows that it has sent captures, and the bundle can't say what became of them.
-    let online = online.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
-    online.engine.seed(&bundle).await.unwrap();
-    assert!(online.engine.status().versions.is_empty() && online.found().is_superset(&set(0..500)));
-
-    tablet.link.heal();
-    site.insert("r", [500]).await;
-    for tablet in [tablet, online] {
-        assert!(tablet.sync().await.received_bytes < first_download / 10);
-        assert_eq!(tablet.found(), set((0..501).chain(1001..1003)));
-    }
-    let stranger = Site::new("hold").await.tablet().await;
-    assert_eq!(stranger.engine.seed(&bundle).await.unwrap_err().kind(), ErrorKind::Invalid);
 }
 
 #[tokio::test(start_paused = true)]
@@ -472,4 +454,70 @@ async fn seeding_shows_its_progress_and_goes_on_from_where_a_crash_stopped_it() 
         "{counts:?}"
     );
     assert!(tablet.engine.status().complete);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_pass_more_forgotten_streams_than_one_request_can_name() {
+    let site = Site::new("hold").await;
+    // One segment has all the writes, and too many are live for it to be compacted.
+    let mut tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    tablet.add(100..500);
+    let promoted = 1000..1001 + cellsync_protocol::MAX_UPLOAD_STREAMS as u64;
+    for number in promoted.clone() {
+        tablet = tablet.restart(|_, _| {});
+        tablet.add([number]);
+    }
+    tablet.sync().await;
+    let ids = Vec::from_iter(promoted.map(|number| format!("t/{number}")));
+    site.call("POST", "regions/r/promote", json!({"ids": ids})).await;
+    tablet.sync().await;
+    rest(&tablet).await;
+
+    let tablet = tablet.restart(|_, _| {});
+    tablet.add([2000]);
+    tablet.try_sync(10 * SECOND).await.unwrap();
+    assert_eq!(site.feed("r").await.last(), Some(&2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_ledger_and_a_bad_sector_in_its_twin_revive_no_deleted_capture() {
+    let site = Site::new("share").await;
+    let original = site.tablet().await;
+    original.add([100]);
+    original.sync().await;
+    let version = site.delete(&["t/100"]).await;
+    original.sync().await;
+    let path = |half| PathBuf::from(format!("/tablet/captures/r/ledger.{half}"));
+    for (torn, bad, offset) in [("a", "b", 0), ("b", "a", 0), ("a", "b", 4096)] {
+        let tablet = original.copy(1).restart(|disk, _| {
+            disk.open(&path(torn)).unwrap().set_size(20).unwrap();
+            disk.break_sector(&path(bad), offset).unwrap();
+        });
+        assert_eq!(tablet.found(), set(0..50));
+        assert_eq!(tablet.engine.status().versions["r"], version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_goes_back_behind_a_bundle_is_not_searched() {
+    let site = Site::new("hold").await;
+    let bundle = async || Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await);
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.engine.seed(&bundle().await.unwrap()).await.unwrap();
+    let old = tablet.disk.copy(1);
+    site.delete(&["r0"]).await;
+    tablet.engine.seed(&bundle().await.unwrap()).await.unwrap();
+
+    let tablet = tablet.restart(|disk, _| {
+        disk.remove_dir_all(Path::new("/tablet/index")).unwrap();
+        for (path, size) in old.files().iter().filter(|file| file.0.starts_with("/tablet/index")) {
+            disk.create_dir_all(path.parent().unwrap()).unwrap();
+            let bytes = old.open(path).unwrap().map(0..*size).unwrap();
+            disk.create(path).unwrap().write_at(0, &bytes).unwrap();
+        }
+    });
+    assert_eq!((tablet.found(), tablet.engine.status().complete), (set([100]), false));
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((1..50).chain([100])));
 }

@@ -112,6 +112,10 @@ impl Inode {
         }
     }
 
+    pub fn mend_pages(&mut self) {
+        self.bad_pages.clear();
+    }
+
     fn bad_pages_in(&self, range: Range<usize>) -> impl Iterator<Item = usize> {
         let pages = self.bad_pages.range(range.start / PAGE_BYTES * PAGE_BYTES..range.end);
         pages.copied().filter(move |_| !range.is_empty())

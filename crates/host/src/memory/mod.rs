@@ -56,6 +56,7 @@ struct State {
     halted: bool,
     locks: BTreeSet<PathBuf>,
     capacity: Option<u64>,
+    names_need_room: bool,
     /// The fault, and the value of `counters.changes` from which it strikes.
     injected: Option<(u64, Fault)>,
     counters: Counters,
@@ -74,6 +75,11 @@ impl State {
 
     fn free_bytes(&self) -> u64 {
         self.capacity.map_or(1 << 40, |capacity| capacity.saturating_sub(self.tree.used_bytes()))
+    }
+
+    fn check_room_for_name(&self) -> io::Result<()> {
+        let is_full = self.names_need_room && self.free_bytes() == 0;
+        if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     /// Counts one change, and carries it out, in part if a fault strikes it.
@@ -129,6 +135,7 @@ impl MemoryDisk {
             halted: false,
             locks: BTreeSet::new(),
             capacity: None,
+            names_need_room: false,
             injected: None,
             counters: Counters::default(),
         }))))
@@ -172,6 +179,11 @@ impl MemoryDisk {
         self.0.lock().capacity = bytes;
     }
 
+    /// Has a full disk refuse new folders and empty files too, as XFS and btrfs do.
+    pub fn need_room_for_names(&self) {
+        self.0.lock().names_need_room = true;
+    }
+
     /// The total size of the files.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().tree.used_bytes()
@@ -207,6 +219,11 @@ impl MemoryDisk {
         self.0.lock().tree.file(path).map(|inode| inode.lock().break_page(offset as usize))
     }
 
+    /// Lets a file's unreadable pages be read again, as when a loose contact closes.
+    pub fn mend_sectors(&self, path: &Path) -> io::Result<()> {
+        self.0.lock().tree.file(path).map(|inode| inode.lock().mend_pages())
+    }
+
     /// The totals since the disk was made.
     pub fn counters(&self) -> Counters {
         self.0.lock().counters
@@ -232,11 +249,15 @@ impl Disk for MemoryDisk {
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.running()?.check_room_for_name()?;
         let inode = self.change_tree(|tree| tree.create(path))?;
         Ok(self.handle(inode))
     }
 
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
+        let state = self.running()?;
+        state.tree.check_folder(dir).or_else(|_| state.check_room_for_name())?;
+        drop(state);
         self.change_tree(|tree| {
             tree.create_folders(dir);
             Ok(())

@@ -1,0 +1,36 @@
+//! Whether two payloads say the same.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+/// Whether two JSON texts differ at most in their spelling. A number counts with all its digits,
+/// since a payload keeps more of them than a float does. An empty text is no payload.
+pub fn are_same(a: &str, b: &str) -> bool {
+    if a == b {
+        true
+    } else if let Some((a, b)) = parse_both::<BTreeMap<String, &RawValue>>(a, b) {
+        a.keys().eq(b.keys()) && are_all_same(a.into_values(), b.into_values())
+    } else if let Some((a, b)) = parse_both::<Vec<&RawValue>>(a, b) {
+        a.len() == b.len() && are_all_same(a, b)
+    } else {
+        parse_both::<Value>(a, b)
+            .is_some_and(|(x, y)| x == y && (!x.is_number() || digits(a) == digits(b)))
+    }
+}
+
+fn are_all_same<'a, I: IntoIterator<Item = &'a RawValue>>(a: I, b: I) -> bool {
+    a.into_iter().zip(b).all(|(a, b)| are_same(a.get(), b.get()))
+}
+
+fn parse_both<'a, T: Deserialize<'a>>(a: &'a str, b: &'a str) -> Option<(T, T)> {
+    Some((serde_json::from_str(a).ok()?, serde_json::from_str(b).ok()?))
+}
+
+/// A number's significant digits.
+fn digits(number: &str) -> String {
+    let mantissa = number.chars().take_while(|c| !c.eq_ignore_ascii_case(&'e'));
+    String::from_iter(mantissa.filter(char::is_ascii_digit)).trim_matches('0').into()
+}

@@ -1,0 +1,45 @@
+//! Keys that are used again, when the tablet no longer has their first captures.
+
+use cellsync::{Capture, ErrorKind};
+use cellsync_host::MemoryDisk;
+use serde_json::Value;
+
+use super::reassign;
+use crate::site::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_that_is_only_near_the_shared_record_is_a_conflict() {
+    let site = Site::with_dim("share", 64).await;
+    let first = site.tablet().await;
+    first.add([100]);
+    first.sync().await;
+    let reimaged = Tablet::on(MemoryDisk::new(2), first.link.clone(), first.options.clone());
+    reimaged.sync().await;
+    reimaged.add([100]);
+    for change in [1e-2, 1e-4, 1e-6] {
+        let mut near = vector(100, 64);
+        near[0] += change;
+        let added = reimaged.engine.add(&[Capture::new(&near).key("100").payload("100")]);
+        assert_eq!(added.unwrap_err().kind(), ErrorKind::Conflict, "{change}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_is_free_again_in_a_region_that_was_deleted_and_made_anew() {
+    for number in [100, 101] {
+        let site = Site::new("share").await;
+        site.insert("s", [60]).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        reassign(&site, &tablet, "s").await;
+        site.call("DELETE", "regions/r", Value::Null).await;
+        site.insert("r", [70]).await;
+        reassign(&site, &tablet, "r").await;
+
+        tablet.try_add("100", number).unwrap();
+        assert_eq!(tablet.found(), set([70, number]));
+        tablet.sync().await;
+        assert_eq!(site.feed("r").await, [number]);
+    }
+}

@@ -1,0 +1,61 @@
+//! Regions that a tablet is given while its disk has no room even for a folder.
+
+use std::path::Path;
+
+use cellsync_host::{Disk, MemoryDisk};
+use serde_json::json;
+
+use crate::site::*;
+
+/// Another app takes all the room, the reserve's too.
+fn fill(disk: &MemoryDisk) {
+    disk.need_room_for_names();
+    disk.set_capacity(Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_is_given_a_region_on_a_full_disk_opens_searches_and_uploads() {
+    for has_new_token in [false, true] {
+        let site = Site::new("hold").await;
+        site.insert("s", 60..70).await;
+        let tablet = site.tablet().await;
+        tablet.sync().await;
+        tablet.add([100]);
+        fill(&tablet.disk);
+        let mut token = tablet.options.token.clone();
+        if has_new_token {
+            token = Some(site.token("t", &["s"]).await);
+        } else {
+            site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+            tablet.try_sync(MINUTE).await.unwrap_err();
+        }
+
+        let tablet = tablet.restart(|_, options| options.token = token);
+        assert_eq!(tablet.found(), set((0..50).chain([100])));
+        assert!(!tablet.engine.status().complete);
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        assert_eq!(site.feed("r").await, [100]);
+
+        tablet.disk.set_capacity(None);
+        tablet.add([101]);
+        tablet.sync().await;
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        assert_eq!(tablet.found(), set((60..70).chain([101])));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_has_lost_its_indexes_opens_on_a_full_disk() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.add(100..120);
+    let tablet = tablet.restart(|disk, _| {
+        disk.remove_dir_all(Path::new("/tablet/index")).unwrap();
+        fill(disk);
+    });
+    assert_eq!(tablet.found(), set(100..120));
+    tablet.disk.set_capacity(None);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain(100..120)));
+}

@@ -6,11 +6,13 @@ SHELL := bash
 # Or cargo's build scripts would take make's flags for their own.
 unexport MAKEFLAGS MFLAGS
 
-CHECKS := lint tests simulator ceph nginx arm android python kotlin swift demo
-SET_UP := packages debug-build release-build ceph-install kotlin-install swift-install
+CHECKS := lint tests simulator ceph nginx releases arm android python kotlin swift demo
+SET_UP := packages debug-build release-build earlier-builds ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
 
+# The commits that count as released. The first is 0.1.0.
+RELEASES := 5c0836a c35b7ec
 target := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
 # Heads a step's log, and adds its outcome and time to the summary.
@@ -68,6 +70,24 @@ ceph: debug-build ceph-install
 nginx: debug-build packages
 	$(begin)
 	cargo test --locked --workspace --test commands -- --ignored nginx
+
+# Each from the history, so the clone must not be shallow.
+earlier-builds:
+	$(begin)
+	for commit in $(RELEASES); do
+	    mkdir -p $(target)/releases/$$commit
+	    git archive $$commit | tar -x -C $(target)/releases/$$commit
+	    nice cargo build --locked --manifest-path $(target)/releases/$$commit/Cargo.toml \
+	        --target-dir $(target)/releases/target -p cellsync-cli
+	    cp $(target)/releases/target/debug/cellsync $(target)/releases/cellsync-$$commit
+	done
+
+releases: debug-build earlier-builds
+	$(begin)
+	for commit in $(RELEASES); do
+	    CELLSYNC_EARLIER=$(target)/releases/cellsync-$$commit \
+	        cargo test --locked --workspace --test commands -- --ignored releases
+	done
 
 android: packages
 	$(begin)

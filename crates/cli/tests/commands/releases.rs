@@ -1,7 +1,8 @@
-//! This build together with the real binary of release 0.1.0, which `CELLSYNC_0_1_0` must name:
+//! This build together with the real binary of an earlier release, which `CELLSYNC_EARLIER` must
+//! name. CI builds each release, and runs this:
 //!
 //! ```text
-//! CELLSYNC_0_1_0=PATH cargo test -p cellsync-cli --test commands -- --ignored releases
+//! CELLSYNC_EARLIER=PATH cargo test -p cellsync-cli --test commands -- --ignored releases
 //! ```
 
 use std::process::Command;
@@ -25,7 +26,7 @@ impl Release {
         if self == Release::New {
             return new;
         }
-        let mut old = Command::new(std::env::var_os("CELLSYNC_0_1_0").expect("it is not set"));
+        let mut old = Command::new(std::env::var_os("CELLSYNC_EARLIER").expect("it is not set"));
         old.args(new.get_args()).current_dir(site.path("")).env_clear();
         old.envs(new.get_envs().filter_map(|(name, value)| Some((name, value?))));
         old
@@ -80,7 +81,7 @@ impl Cloud<'_> {
 }
 
 #[test]
-#[ignore = "it needs the binary of release 0.1.0"]
+#[ignore = "it needs the binary of an earlier release"]
 fn tablets_of_both_releases_sync_with_an_old_cloud_and_after_its_upgrade() {
     let (site, rows, more) = (Site::offline(), vectors(ROWS, 1), vectors(8, 2));
     let queries = [&rows[..4], &more].concat();

@@ -1,5 +1,7 @@
 //! `cellsync cloud` and `cluster` as processes, and the commands that administer them.
 
+mod folders;
+
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 

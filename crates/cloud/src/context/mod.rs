@@ -1,5 +1,6 @@
 //! What every part of a node shares.
 
+mod clock;
 mod metrics;
 mod tuning;
 
@@ -15,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::{JobLimits, RateLimiter};
 use crate::store::Store;
 use crate::{Error, Result};
+pub(crate) use clock::{Mark, StoreClock};
 pub(crate) use metrics::Metrics;
 pub use tuning::Tuning;
 
@@ -25,13 +27,13 @@ pub(crate) struct Context {
     pub name: String,
     pub host: Host,
     pub store: Store,
+    pub clock: StoreClock,
     pub tuning: Tuning,
     pub metrics: Arc<Metrics>,
     pub jobs: JobLimits,
     pub poll_rate: RateLimiter,
     pub commit_rate: RateLimiter,
-    /// When the node started, by the runtime's clock and by the calendar.
-    started: (Instant, u64),
+    started: Instant,
     killed: CancellationToken,
 }
 
@@ -44,7 +46,8 @@ impl Context {
             jobs: JobLimits::default(),
             poll_rate: RateLimiter::for_store_calls(tuning.pace),
             commit_rate: RateLimiter::for_store_calls(tuning.pace),
-            started: (Instant::now(), host.clock.unix_ms()),
+            clock: StoreClock::new(host.clock.unix_ms()),
+            started: Instant::now(),
             killed: CancellationToken::new(),
             host,
             tuning,
@@ -52,15 +55,20 @@ impl Context {
         })
     }
 
-    /// The calendar, less any jump ahead since the node started. Such a jump must erase nothing.
+    /// The [store's time](StoreClock). Whatever can expire is dated by this, and not by the calendar.
     pub fn steady_unix_ms(&self) -> u64 {
-        let (instant, unix_ms) = self.started;
-        self.host.clock.unix_ms().min(unix_ms + instant.elapsed().as_millis() as u64)
+        self.clock.now_ms()
+    }
+
+    /// Whether a date is too far ahead to be of the store's time. Earlier releases dated all by
+    /// their own calendars, and such a date says nothing of an age.
+    pub fn is_in_future(&self, ms: u64) -> bool {
+        ms > self.steady_unix_ms() + self.tuning.collect_interval.as_millis() as u64
     }
 
     /// How long the node has run.
     pub fn uptime(&self) -> Duration {
-        self.started.0.elapsed()
+        self.started.elapsed()
     }
 
     /// What was logged before this time has passed its retention.

@@ -17,6 +17,8 @@ pub struct Tuning {
     pub allow_versioning: bool,
     /// How often the store is swept for what has passed its retention.
     pub collect_interval: Duration,
+    /// How often a node saves the store's time. Of a time in which no node ran, twice this counts.
+    pub clock_interval: Duration,
     /// How often a node publishes what nobody has asked for yet.
     pub publish_interval: Duration,
     /// How often new centroids are trained.
@@ -67,6 +69,7 @@ impl Default for Tuning {
             retention: Duration::from_secs(30 * 24 * 3600),
             allow_versioning: false,
             collect_interval: Duration::from_secs(6 * 3600),
+            clock_interval: Duration::from_secs(1800),
             publish_interval: Duration::from_secs(5),
             retrain_interval: Duration::from_secs(7 * 24 * 3600),
             heartbeat_interval: Duration::from_millis(500),
@@ -98,6 +101,7 @@ impl Tuning {
             checkpoint_slots: 4,
             retention: Duration::from_secs(120),
             collect_interval: Duration::from_secs(30),
+            clock_interval: Duration::from_secs(5),
             publish_interval: Duration::from_secs(2),
             recent_streams: 1,
             recent_requests: 16,

@@ -12,6 +12,7 @@
 //! FOLDER/floors/K       the first slot that the Kth collection kept
 //! ```
 
+mod age;
 mod body;
 mod checkpoint;
 mod coalesce;
@@ -21,7 +22,7 @@ mod slot;
 mod verify;
 mod watch;
 
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 
 use cellsync_protocol::Digest;
@@ -39,11 +40,13 @@ use crate::{Error, Result};
 pub(crate) use body::{Body, Piece};
 pub(crate) use coalesce::Coalesced;
 pub(crate) use floor::Floor;
-pub(crate) use slot::Slot;
 use slot::Slots;
+pub(crate) use slot::{Slot, Written};
 
 /// How often a read, or a write that keeps losing its slot, starts again before it gives up.
 pub(crate) const ATTEMPTS: usize = 32;
+/// The most reads of a log that go on with no caller.
+const ABANDONED_READS: usize = 2;
 /// The most slots that are requested at once.
 const READ_AHEAD: u64 = 16;
 
@@ -80,7 +83,18 @@ impl<S: State> Tip<S> {
 }
 
 /// One node's view of one log.
-pub(crate) struct Log<S: State> {
+pub(crate) struct Log<S: State>(Arc<View<S>>);
+
+impl<S: State> Deref for Log<S> {
+    type Target = View<S>;
+
+    fn deref(&self) -> &View<S> {
+        &self.0
+    }
+}
+
+/// What a [`Log`] shares with the reads that have outlasted their callers.
+pub(crate) struct View<S: State> {
     context: Arc<Context>,
     folder: Path,
     slots: Slots<S::Entry>,
@@ -101,8 +115,8 @@ pub(crate) struct Log<S: State> {
 impl<S: State> Log<S> {
     /// Reads nothing yet.
     pub fn new(context: Arc<Context>, folder: Path) -> Log<S> {
-        Log {
-            slots: Slots::new(context.store.clone(), &folder),
+        Log(Arc::new(View {
+            slots: Slots::new(context.clone(), &folder),
             floor: Floor::new(context.store.clone(), &folder),
             context,
             folder,
@@ -112,7 +126,7 @@ impl<S: State> Log<S> {
             news: Notify::new(),
             advanced: Notify::new(),
             next_look: Instant::now().into(),
-        }
+        }))
     }
 
     /// The newest tip that this node has seen. It may be stale.
@@ -122,7 +136,17 @@ impl<S: State> Log<S> {
 
     /// A tip that covers every append that returned before this call, on any node.
     pub async fn refresh(&self) -> Result<Arc<Tip<S>>> {
-        self.refreshes.run(|| self.read_to_end()).await
+        self.refreshes.run(|| self.catch_up()).await
+    }
+
+    /// Reads to the end even if its caller gives up, or else a node that is further behind than any
+    /// caller will wait for would never get there.
+    async fn catch_up(&self) -> Result<Arc<Tip<S>>> {
+        if Arc::strong_count(&self.0) > ABANDONED_READS {
+            return self.read_to_end().await;
+        }
+        let log = Log(self.0.clone());
+        self.context.detach(async move { log.read_to_end().await }).await?
     }
 
     /// Appends `entry` directly after `tip`. There is no new tip if another writer took that slot:
@@ -145,7 +169,7 @@ impl<S: State> Log<S> {
     pub async fn switch_to(&self, format: Format, empty: impl Fn() -> S::Entry) -> Result<()> {
         for _ in 0..ATTEMPTS {
             let tip = self.refresh().await?;
-            if self.context.store.format() as u8 >= format as u8 {
+            if self.context.store.format() >= format {
                 return Ok(());
             }
             self.append_as(format, &tip, empty(), Body::default()).await?;
@@ -244,24 +268,6 @@ impl<S: State> Log<S> {
         self.floor.read().await
     }
 
-    /// The first kept slot up to `last` that was written at `unix_ms` or later, or whose entry
-    /// `is_needed`, or else `last + 1`.
-    ///
-    /// It reads each slot before that one. A bisection would be quicker, but one writer with a
-    /// calendar in the past could then make every slot before its own look old.
-    pub async fn first_since(
-        &self,
-        unix_ms: u64,
-        last: u64,
-        is_needed: impl Fn(&S::Entry) -> bool,
-    ) -> Result<u64> {
-        let is_kept = |slot: &Slot<S::Entry>| slot.unix_ms >= unix_ms || is_needed(&slot.entry);
-        match self.find(1..=last, is_kept).await? {
-            Some(number) => Ok(number),
-            None => Ok(self.floor().await?.max(last + 1)),
-        }
-    }
-
     /// The number of the first kept slot `among` these that is `wanted`.
     pub async fn find(
         &self,
@@ -314,6 +320,7 @@ impl<S: State> Log<S> {
             let (floor, rooted) = tokio::try_join!(biased; self.floor.read(), rooted)?;
             if rooted && floor <= start.slot.max(1) {
                 if !resumed {
+                    self.context.store.check_identity().await?;
                     self.tip.lock().take();
                 }
                 slots.into_iter().for_each(|slot| self.slots.remember(slot));
@@ -346,7 +353,10 @@ impl<S: State> Log<S> {
 
     /// Whether the store still has the slot that `tip` ends with.
     async fn is_stored(&self, tip: &Tip<S>) -> Result<bool> {
-        Ok(tip.slot == 0 || self.slots.has(tip.slot, tip.digest).await?)
+        match tip.slot {
+            0 => self.context.store.check_identity().await.map(|()| true),
+            slot => self.slots.has(slot, tip.digest).await,
+        }
     }
 
     fn install(&self, tip: Arc<Tip<S>>) -> Arc<Tip<S>> {

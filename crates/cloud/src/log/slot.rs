@@ -40,18 +40,40 @@ pub(crate) struct Slot<E> {
     pub parent: Digest,
     /// The node that wrote it.
     pub writer: String,
-    /// When, by that node's clock.
+    /// When, by that node's calendar. It is only for people to read.
     pub unix_ms: u64,
     /// Tells a writer its own slot from an equal one.
     nonce: u64,
     /// The length of its body's stripes. Without any, the body follows in the same object.
     stripe_bytes: Option<NonZero<u64>>,
     pub entry: E,
+    /// When, by the store's time. Earlier releases neither write nor read it. As it follows the
+    /// entry, an entry can gain no further field at its end without a new format.
+    #[serde(deserialize_with = "stored::appended")]
+    store_ms: Option<u64>,
     /// Covers all of the above, and the body through the entry's [`Piece`]s.
     #[serde(skip)]
     pub digest: Digest,
     #[serde(skip)]
     sealed_bytes: u64,
+}
+
+/// When a slot was written.
+#[derive(Clone, Copy)]
+pub(crate) struct Written {
+    pub unix_ms: u64,
+    pub store_ms: Option<u64>,
+}
+
+impl<E> Slot<E> {
+    pub(super) fn written(&self) -> Written {
+        Written { unix_ms: self.unix_ms, store_ms: self.store_ms }
+    }
+
+    /// The date that its age counts from.
+    pub fn steady_unix_ms(&self) -> u64 {
+        self.store_ms.unwrap_or(self.unix_ms)
+    }
 }
 
 impl<E: Serialize> Slot<E> {
@@ -72,6 +94,7 @@ impl<E: Serialize> Slot<E> {
             nonce: u64::from_le_bytes(context.host.random()),
             stripe_bytes: NonZero::new(stripe_bytes).filter(|_| body.len > stripe_bytes),
             entry,
+            store_ms: Some(context.steady_unix_ms()),
             digest: Digest::default(),
             sealed_bytes: 0,
         };
@@ -86,6 +109,7 @@ impl<E: Serialize> Slot<E> {
 
 /// The slots of one log. Nothing here checks the floor.
 pub(super) struct Slots<E> {
+    context: Arc<Context>,
     store: Store,
     folder: Path,
     stripes: Path,
@@ -93,9 +117,9 @@ pub(super) struct Slots<E> {
 }
 
 impl<E: DeserializeOwned> Slots<E> {
-    pub fn new(store: Store, log: &Path) -> Slots<E> {
+    pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
-        Slots { store, folder, stripes, newest: Mutex::default() }
+        Slots { store: context.store.clone(), context, folder, stripes, newest: Mutex::default() }
     }
 
     /// Whether `slot` got its number.
@@ -156,6 +180,7 @@ impl<E: DeserializeOwned> Slots<E> {
             return Err(stored::damaged(&path, "belongs under another name"));
         }
         self.store.note_format(format);
+        self.context.clock.reach(slot.store_ms.unwrap_or(0));
         Ok(Some((Slot { digest, sealed_bytes, ..slot }, bytes.split_off(sealed_bytes as usize))))
     }
 

@@ -2,7 +2,9 @@
 
 mod audit;
 mod backup;
+mod cache;
 mod changes;
+mod clock;
 mod cloud;
 pub(crate) mod health;
 mod import;
@@ -16,7 +18,6 @@ mod upkeep;
 mod vectors;
 mod verify;
 
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -28,8 +29,9 @@ use object_store::ObjectStore;
 use crate::api::{Restore, Restored};
 use crate::context::Context;
 use crate::store::probe;
-use crate::{Error, Peers, Result, Tuning};
+use crate::{Peers, Result, Tuning};
 pub(crate) use backup::{back_up, check_not_unfinished, with_retries};
+pub(crate) use cache::work_dir;
 pub(crate) use cloud::Cloud;
 pub(crate) use jobs::Command;
 pub(crate) use served::Served;
@@ -65,17 +67,14 @@ impl Node {
     /// Claims the cache, checks that the store keeps its promises, and joins the cluster.
     pub async fn start(parts: NodeParts) -> Result<Node> {
         let NodeParts { store, host, cache, url, admin_key, peers, tuning } = parts;
-        host.disk.create_dir_all(&cache)?;
-        let lock = host.disk.lock(&cache).map_err(|error| match error.kind() {
-            ErrorKind::WouldBlock => {
-                Error::Conflict(format!("another node is using the cache {}", cache.display()))
-            }
-            _ => error.into(),
-        })?;
+        let lock = cache::claim(&*host.disk, &cache)?;
         let context = Context::new(&url, host, store, tuning);
         probe(&context).await?;
         check_not_unfinished(&context.store).await?;
-        let cloud = Arc::new(Cloud::new(context, cache.join("regions"), &admin_key, peers));
+        let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
+        cloud.context.store.bind(cloud.context.host.random()).await?;
+        cloud.read_clock().await?;
+        cloud.save_clock().await?;
         cloud.control.refresh().await?;
         cloud.cluster.beat().await?;
         cloud.start_new_store_in_current_format().await?;
@@ -112,6 +111,7 @@ impl Node {
         let Context { host, tuning, .. } = &*self.cloud.context;
         let context = Context::new("lost", host.clone(), lost, tuning.clone());
         let lost = Cloud::alone(context, self.cloud.cache.with_file_name("lost"));
+        lost.read_clock().await?;
         self.cloud.restore_without_key(restore, Some(&lost)).await
     }
 

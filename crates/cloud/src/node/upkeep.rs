@@ -39,6 +39,7 @@ impl Cloud {
             self.cluster.keep_pinging(),
             self.every(heartbeat, "tell writers of commits", || self.tell_writers()),
             self.every(tuning.health_interval, "save devices' health", || self.health.save()),
+            self.every(tuning.clock_interval, "save the store's time", || self.save_clock()),
             self.every(publish, "publish", || self.publish_own()),
             self.every(publish * ROUNDS_TO_FULL_PUBLISH, "keep up epochs", || self.keep_up_epochs()),
             self.every(publish * ROUNDS_TO_AUDIT, "update the audit", || async {
@@ -89,8 +90,8 @@ impl Cloud {
         });
         let outgrown = outgrown.await.contains(&true);
         let interval_ms = self.context.tuning.retrain_interval.as_millis() as u64;
-        let due_ms = newest.map(|epoch| epoch.trained_unix_ms.saturating_add(interval_ms));
-        let due = due_ms.is_some_and(|due_ms| due_ms <= self.context.steady_unix_ms());
+        let now_ms = self.context.steady_unix_ms();
+        let due = newest.is_some_and(|epoch| now_ms.abs_diff(epoch.trained_unix_ms) >= interval_ms);
         if (outgrown || (due && self.cluster.writer(CLOUD_WIDE).is_none())) && self.may_retrain() {
             let outcome = self.retrain(control).await?;
             tracing::info!(?outcome, outgrown, "retrained");
@@ -166,7 +167,7 @@ impl Cloud {
         F: Future<Output = Result<()>>,
     {
         // At a random point, so that even a node that is often restarted gets round to it. But not
-        // at once: a calendar that was wrong at boot is put right before anything expires by it.
+        // at once, when it has the most to catch up on.
         let [phase] = self.context.host.random();
         sleep(pause * u32::from(phase.max(32)) / 256).await;
         loop {

@@ -39,6 +39,11 @@ impl Publication {
         u128::from(now.saturating_sub(since_unix_ms)) >= span.as_millis()
     }
 
+    /// The same for what costs only time if it is done early, and so needs no date that makes sense.
+    fn is_due(&self, since_unix_ms: u64, span: Duration) -> bool {
+        self.has_lasted(since_unix_ms, span) || self.shared.context.is_in_future(since_unix_ms)
+    }
+
     /// The snapshot that was the newest one retention ago, or else the oldest that is left.
     async fn oldest_to_keep(&self, newest: &Snapshot) -> Result<Snapshot> {
         let retention = self.shared.tuning.version_retention;
@@ -47,7 +52,9 @@ impl Publication {
         let (mut low, mut high) = (if floor > 1 { floor } else { 0 }, newest.number);
         while low < high {
             let middle = (low + high).div_ceil(2);
-            if self.has_lasted(self.chain.read(middle, middle).await?[0].unix_ms, retention) {
+            if self
+                .has_lasted(self.chain.read(middle, middle).await?[0].steady_unix_ms(), retention)
+            {
                 low = middle;
             } else {
                 high = middle - 1;
@@ -159,7 +166,7 @@ impl Publication {
     async fn erase(&self, oldest: &Snapshot) -> Result<()> {
         let (shared, earlier) = (&self.shared, self.refresh().await?);
         if earlier.unerased.is_none()
-            || !self.has_lasted(earlier.rewritten_unix_ms, shared.tuning.erase_every)
+            || !self.is_due(earlier.rewritten_unix_ms, shared.tuning.erase_every)
         {
             return Ok(());
         }
@@ -195,7 +202,7 @@ impl Publication {
         let mut scan = snapshot.trees.links.scan(snapshot.versions_from.into(), tuning.block_bytes);
         while let Some(links) = scan.next(&self.blobs).await? {
             for (from, link) in links {
-                if !self.has_lasted(decode::<Link>(&link)?.target.unix_ms, tuning.pack_retention) {
+                if !self.is_due(decode::<Link>(&link)?.target.unix_ms, tuning.pack_retention) {
                     return Ok(from as u64);
                 }
             }

@@ -200,7 +200,7 @@ impl Publisher {
         let mut body = Body::default();
         let epoch = Epoch {
             number: last.slot as u32 + 1,
-            trained_unix_ms: shared.context.host.clock.unix_ms(),
+            trained_unix_ms: shared.context.steady_unix_ms(),
             canary: canary.region.clone(),
             records,
             centres: body.push([Bytes::copy_from_slice(bytemuck::cast_slice(new.centres()))]),

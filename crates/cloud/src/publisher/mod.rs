@@ -60,6 +60,13 @@ use crate::log::Log;
 use crate::{Error, Result};
 
 const FOLDER: &str = "published";
+/// Where in a publisher's folder the search replicas lie.
+pub(crate) const SEARCH_DIR: &str = "search";
+
+/// Whether a publisher that was killed may have left a file with this name in its folder.
+pub(crate) fn is_scratch_file(name: &str) -> bool {
+    name.len() == 16 && name.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
 
 /// One for each node.
 pub(crate) struct Publisher {
@@ -96,14 +103,13 @@ pub(crate) struct Publication {
 }
 
 impl Publisher {
-    /// Empties `dir`, which is its alone.
+    /// `dir` must have nothing of an earlier publisher's.
     pub fn new(
         context: Arc<Context>,
         dir: PathBuf,
         collection: &Collection,
         tuning: PublishTuning,
     ) -> Result<Publisher> {
-        context.host.disk.remove_dir_all(&dir)?;
         let shared = Shared {
             space: collection.space().map_err(Error::invalid)?,
             dir,

@@ -1,14 +1,18 @@
 //! A local folder as a store.
 //!
-//! `LocalFileSystem` writes `NAME#N`, syncs it, links it as `NAME`, syncs the folder, and unlinks
-//! `NAME#N`. That leaves two gaps, which this closes: an object can be read before it is durable,
-//! and a writer that is killed leaves a copy that no listing shows.
+//! `LocalFileSystem` reads and lists. Writing is done here, since it lets an object be read before
+//! that is durable, even after its sync has failed. It also makes no removal durable, takes a folder
+//! that has gone for an empty one, and leaves behind what a killed writer had begun.
 
 #![allow(clippy::disallowed_methods, reason = "this is the real file system")]
 
-use std::fs::{self, File, Permissions};
+mod disk;
+
+use std::collections::BTreeSet;
+use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::time::Duration;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::{fmt, io};
 
 use cellsync_host::Host;
@@ -18,75 +22,98 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
-    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result,
 };
 use tokio::task::spawn_blocking;
 
-/// No write takes this long.
-const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
+use disk::Root;
 
-#[derive(Debug)]
-pub(super) struct Folder(LocalFileSystem);
-
-impl Folder {
-    /// A new store is for its owner alone, as it will hold the records and the authority's key.
-    pub fn open(path: &std::path::Path) -> Result<Folder> {
-        Host::real().disk.create_dir_all(path).map_err(failed)?;
-        if fs::read_dir(path).map_err(failed)?.next().is_none()
-            && let Err(error) = fs::set_permissions(path, Permissions::from_mode(0o700))
-        {
-            tracing::warn!(%error, "couldn't close the store's folder to other users");
-        }
-        // By default it doesn't sync, and a power cut would lose confirmed writes.
-        Ok(Folder(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
-    }
+#[derive(Clone, Debug)]
+pub(super) struct Folder {
+    files: LocalFileSystem,
+    root: Arc<Root>,
 }
 
-/// Removes the files that writers have left unfinished.
-fn sweep(folder: &std::path::Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let is_draft = entry.file_name().as_encoded_bytes().contains(&b'#');
-        let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if is_draft && age().is_some_and(|age| age > ABANDONED_AFTER) {
-            fs::remove_file(entry.path())?;
+impl Folder {
+    /// A store is for its owner alone, as it holds the records and the authority's key.
+    pub fn open(path: &std::path::Path) -> Result<Folder> {
+        Host::real().disk.create_dir_all(path).map_err(failed)?;
+        let root = Arc::new(Root::new(path.canonicalize().map_err(failed)?));
+        let closed = match fs::read_dir(path).map_err(failed)?.next() {
+            None => fs::set_permissions(path, Permissions::from_mode(0o700)),
+            Some(_) => root.close_to_others(),
+        };
+        if let Err(error) = closed {
+            tracing::warn!(%error, "couldn't close the store's folder to other users");
         }
+        root.check_present().map_err(failed)?;
+        Ok(Folder { files: LocalFileSystem::new_with_prefix(path)?, root })
     }
-    Ok(())
+
+    /// What a read found, unless it may have been of whatever shows while the store is away.
+    fn if_present<T>(&self, outcome: Result<T>) -> Result<T> {
+        self.root.check_present().map_err(failed).and(outcome)
+    }
+
+    async fn sync(&self, folder: PathBuf) -> Result<()> {
+        let sync = self.root.sync;
+        spawn_blocking(move || sync(&folder)).await?.map_err(failed)
+    }
+
+    /// Removes objects, and then syncs their folders.
+    async fn delete_durably(self, paths: Vec<Path>) -> Result<Vec<Result<Path>>> {
+        let files = paths.iter().map(|path| self.files.path_to_filesystem(path));
+        let folders: BTreeSet<_> =
+            files.map(|file| Ok(file?.with_file_name(""))).collect::<Result<_>>()?;
+        let deletions = self.files.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let outcomes = deletions.collect().await;
+        for folder in folders.into_iter().filter(|folder| folder.exists()) {
+            self.sync(folder).await?;
+        }
+        self.if_present(Ok(outcomes))
+    }
 }
 
 fn failed(error: io::Error) -> Error {
     Error::Generic { store: "folder", source: error.into() }
 }
 
+fn unused() -> Error {
+    Error::NotSupported { source: "a folder store only creates and replaces whole objects".into() }
+}
+
 impl fmt::Display for Folder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        self.files.fmt(f)
     }
 }
 
 #[async_trait::async_trait]
 impl ObjectStore for Folder {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let found = self.0.get_opts(path, options).await?;
+        let found =
+            self.files.get_opts(path, options).await.or_else(|e| self.if_present(Err(e)))?;
         // With a second link its writer hasn't finished, and a power cut could still take it back.
         if let GetResultPayload::File(file, path) = &found.payload
             && file.metadata().map_err(failed)?.nlink() > 1
         {
-            let folder = path.with_file_name("");
-            spawn_blocking(|| File::open(folder)?.sync_all()).await?.map_err(failed)?;
+            self.sync(path.with_file_name("")).await?;
         }
         Ok(found)
     }
 
     /// Collection lists each folder that has records, so this is when they are swept.
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let folder = prefix.and_then(|prefix| self.0.path_to_filesystem(prefix).ok());
-        let listing = self.0.list(prefix);
+        let folder = prefix.and_then(|prefix| self.files.path_to_filesystem(prefix).ok());
+        let (listing, store) = (self.files.list(prefix), self.clone());
         let swept = async move {
+            store.if_present(Ok(()))?;
             // A folder may be missing, or a backup that is read-only.
-            _ = spawn_blocking(move || folder.as_deref().map(sweep)).await?;
-            Ok::<_, Error>(listing)
+            let root = store.root.clone();
+            _ = spawn_blocking(move || folder.map(|folder| root.sweep(&folder))).await?;
+            let end = stream::once(async move { store.if_present(Ok(stream::empty())) });
+            Ok::<_, Error>(listing.chain(end.try_flatten()))
         };
         stream::once(swept).try_flatten().boxed()
     }
@@ -97,36 +124,49 @@ impl ObjectStore for Folder {
         bytes: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        self.0.put_opts(path, bytes, options).await
+        let replace = match options.mode {
+            PutMode::Overwrite => true,
+            PutMode::Create => false,
+            PutMode::Update(_) => return Err(unused()),
+        };
+        let (root, file) = (self.root.clone(), self.files.path_to_filesystem(path)?);
+        match spawn_blocking(move || root.put(&file, &bytes, replace)).await?.map_err(failed)? {
+            true => Ok(PutResult { e_tag: None, version: None, extensions: Default::default() }),
+            false => Err(Error::AlreadyExists { path: path.to_string(), source: "taken".into() }),
+        }
     }
 
     fn delete_stream(
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.0.delete_stream(paths)
+        let store = self.clone();
+        let deleted =
+            async move { store.delete_durably(paths.try_collect().await?).await.map(stream::iter) };
+        stream::once(deleted).try_flatten().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.0.list_with_delimiter(prefix).await
+        self.if_present(self.files.list_with_delimiter(prefix).await)
     }
 
     async fn put_multipart_opts(
         &self,
-        path: &Path,
-        options: PutMultipartOptions,
+        _: &Path,
+        _: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.0.put_multipart_opts(path, options).await
+        Err(unused())
     }
 
-    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
-        self.0.copy_opts(from, to, options).await
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        Err(unused())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::SystemTime;
+    use std::fs::File;
+    use std::time::{Duration, SystemTime};
 
     use object_store::ObjectStoreExt;
 
@@ -144,11 +184,50 @@ mod tests {
         let read = async || folder.get(&"slots/1".into()).await.unwrap().bytes().await.unwrap();
         assert_eq!(read().await, "linked");
 
-        let old = SystemTime::now() - 2 * ABANDONED_AFTER;
+        let old = SystemTime::now() - Duration::from_hours(48);
         File::open(slots.join("1#1")).unwrap().set_modified(old).unwrap();
         fs::write(slots.join("2#1"), "under way").unwrap();
         assert_eq!(folder.list(Some(&"slots".into())).count().await, 1);
         assert!(!slots.join("1#1").exists() && slots.join("2#1").exists());
         assert_eq!(read().await, "linked");
+    }
+
+    /// A store in which the sync of a folder fails while that has a file named `broken`.
+    fn fragile(dir: &std::path::Path) -> Folder {
+        let mut folder = Folder::open(dir).unwrap();
+        Arc::get_mut(&mut folder.root).unwrap().sync = |folder| match folder.join("broken").exists()
+        {
+            true => Err(io::Error::other("a bad sector")),
+            false => Ok(()),
+        };
+        folder
+    }
+
+    #[tokio::test]
+    async fn no_process_reads_an_object_until_every_folder_above_it_is_synced() {
+        for broken in ["", "log", "log/slots"] {
+            let (dir, path) = (tempfile::tempdir().unwrap(), Path::from("log/slots/1"));
+            let (writer, reader) = (fragile(dir.path()), fragile(dir.path()));
+            let fault = dir.path().join(broken).join("broken");
+            fs::create_dir_all(dir.path().join(broken)).unwrap();
+            fs::write(&fault, "").unwrap();
+            let create = || writer.put_opts(&path, "a write".into(), PutMode::Create.into());
+            for _ in 0..2 {
+                assert!(create().await.is_err(), "{broken}");
+                assert!(writer.get(&path).await.is_err() && reader.get(&path).await.is_err());
+            }
+            fs::remove_file(fault).unwrap();
+            _ = create().await;
+            assert_eq!(reader.get(&path).await.unwrap().bytes().await.unwrap(), "a write");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_removal_counts_only_once_its_folder_is_synced() {
+        let (dir, path) = (tempfile::tempdir().unwrap(), Path::from("unfinished-backup"));
+        let folder = fragile(dir.path());
+        folder.put(&path, "".into()).await.unwrap();
+        fs::write(dir.path().join("broken"), "").unwrap();
+        assert!(folder.delete(&path).await.unwrap_err().to_string().contains("a bad sector"));
     }
 }

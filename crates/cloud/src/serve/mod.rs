@@ -1,5 +1,6 @@
 //! A node as a process: a real store, real sockets and TLS.
 
+mod cache;
 mod folder;
 mod offline;
 mod sockets;
@@ -92,10 +93,12 @@ pub async fn serve(
     cellsync_host::return_freed_memory();
     let host = Host::real();
     if host.clock.unix_ms() < EARLIEST_UNIX_MS {
-        // What it logged would seem to have passed its retention as soon as the clock was set.
+        // The feed and the audit would show its dates.
         return Err(Error::invalid("this machine's clock is not set"));
     }
-    let store = stores::open(&store, instance_credentials)?;
+    let (location, store) = (&store, stores::open(&store, instance_credentials)?);
+    let before_start = Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::new()));
+    cache::check(&cache, location, &before_start).await?;
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;
@@ -108,9 +111,7 @@ pub async fn serve(
     let private = async |mut names: Vec<String>| {
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
         names.extend([host, "localhost", "127.0.0.1", "::1"].map(String::from));
-        let store = Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::new()));
-        let identity = Identity::private(&store, names).await?;
-        std::fs::create_dir_all(&cache)?;
+        let identity = Identity::private(&before_start, names).await?;
         std::fs::write(cache.join("ca.pem"), identity.ca_pem.as_deref().unwrap_or_default())?;
         Ok::<_, Error>(identity)
     };
@@ -126,8 +127,10 @@ pub async fn serve(
     let peers = Arc::new(HttpPeers::new(ca_pem).map_err(Error::invalid)?);
 
     let url = url.as_str().trim_end_matches('/').to_owned();
-    let parts = NodeParts { store, host, cache, url: url.clone(), admin_key, peers, tuning };
+    let parts =
+        NodeParts { store, host, cache: cache.clone(), url: url.clone(), admin_key, peers, tuning };
     let node = Node::start(parts).await?;
+    cache::remember(&cache, location);
     tracing::info!(url, "serving");
     ready(&url);
 

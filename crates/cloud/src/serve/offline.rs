@@ -50,7 +50,9 @@ impl StoreAt<'_> {
 
     async fn as_lone_node<T>(self, work: impl AsyncFnOnce(&Cloud) -> Result<T>) -> Result<T> {
         let (context, cache) = (self.context().await?, tempfile::tempdir()?);
-        work(&Cloud::alone(context, cache.path().into())).await
+        let cloud = Cloud::alone(context, cache.path().into());
+        cloud.read_clock().await?;
+        work(&cloud).await
     }
 
     async fn context(self) -> Result<Arc<Context>> {

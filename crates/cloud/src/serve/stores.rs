@@ -1,5 +1,6 @@
 //! Opening the store that an operator names.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,17 @@ pub(super) fn open(location: &str, instance_credentials: bool) -> Result<Arc<dyn
         Some(_) => Err("it must be a folder or s3://BUCKET/PREFIX".into()),
     }
     .map_err(|cause| unusable(cause.to_string()))
+}
+
+/// The canonical path of a store that has been opened, if it is a folder.
+pub(super) fn folder_at(location: &str) -> Option<PathBuf> {
+    let path = match location.contains("://") {
+        true => {
+            Url::parse(location).ok().filter(|url| url.scheme() == "file")?.to_file_path().ok()?
+        }
+        false => location.into(),
+    };
+    path.canonicalize().ok()
 }
 
 type Opened = std::result::Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;

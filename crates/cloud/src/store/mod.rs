@@ -5,12 +5,13 @@
 
 mod format;
 mod hedge;
+mod identity;
 mod probe;
 mod progress;
 pub(crate) mod stored;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +28,8 @@ use crate::{Error, Result};
 pub(crate) use format::Format;
 use format::NewestFormat;
 use hedge::Hedger;
+pub(crate) use identity::IDENTITY;
+use identity::Identity;
 pub(crate) use probe::probe;
 use progress::Progress;
 
@@ -52,6 +55,7 @@ pub(crate) struct Store {
     progress: Arc<Progress>,
     hedger: Arc<Hedger>,
     format: Arc<NewestFormat>,
+    identity: Arc<OnceLock<Identity>>,
     /// When it was last checked for being reachable, and whether it answered.
     last_check: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
     /// For short calls, and for long ones.
@@ -69,6 +73,7 @@ impl Store {
             progress,
             hedger,
             format,
+            identity: Arc::default(),
             last_check: Arc::default(),
             turns: turns(),
         }
@@ -102,8 +107,7 @@ impl Store {
             if let Some((_, has_answered)) = last.filter(is_recent) {
                 return has_answered;
             }
-            let (store, path) = (self.with_own_queue(), Path::from("probes/absent"));
-            let answer = timeout(CHECK_PATIENCE, store.get(&path)).await;
+            let answer = timeout(CHECK_PATIENCE, self.with_own_queue().check_identity()).await;
             last.insert((Instant::now(), answer.is_ok_and(|found| found.is_ok()))).1
         };
         ask.await && !self.progress.has_failed_for(CHECK_PATIENCE)
@@ -119,11 +123,16 @@ impl Store {
         self.read(path, Some(range)).await
     }
 
-    /// Whether the store has made an object a version, which deleting it would only hide.
-    async fn is_versioned(&self, path: &Path) -> Result<bool> {
+    /// The id of an object's version, if the store has versioning or once had.
+    async fn version(&self, path: &Path) -> Result<Option<String>> {
         let object = self.call("get", 0, || self.objects.head(path).map(found)).await?;
-        // S3 gives this id while versioning is suspended.
-        Ok(object.and_then(|object| object.version).is_some_and(|version| version != "null"))
+        Ok(object.and_then(|object| object.version))
+    }
+
+    /// The names of the first `count` objects that a listing of a folder gives.
+    async fn list_first(&self, folder: &Path, count: usize) -> Result<Vec<Path>> {
+        let names = || self.objects.list(Some(folder)).map_ok(|object| object.location);
+        self.call("list", 0, || names().take(count).try_collect()).await
     }
 
     /// A value that [`Store::put_value`] wrote, if it exists.

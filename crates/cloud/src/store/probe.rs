@@ -6,10 +6,15 @@ use cellsync_protocol::Digest;
 use futures::future::try_join_all;
 use object_store::path::Path;
 
+use super::Store;
 use crate::context::Context;
 use crate::{Error, Result};
 
 const RACERS: u8 = 4;
+/// The id that S3 gives what is written while versioning is suspended. A delete erases that.
+const UNVERSIONED: &str = "null";
+/// The objects of each folder that are looked at in such a bucket.
+const SAMPLE: usize = 200;
 
 /// Races for one name, then tries it once more. The first winner's bytes must be what is read.
 pub(crate) async fn probe(context: &Context) -> Result<()> {
@@ -19,12 +24,15 @@ pub(crate) async fn probe(context: &Context) -> Result<()> {
     let mut won = try_join_all((0..RACERS).map(create)).await?;
     won.push(create(RACERS).await?);
     let read = store.get(&path).await?;
-    let is_versioned = store.is_versioned(&path).await?;
+    let version = store.version(&path).await?;
     store.delete(&path).await?;
-    if is_versioned && !context.tuning.allow_versioning {
+    if let Some(version) = version.filter(|_| !context.tuning.allow_versioning)
+        && (version != UNVERSIONED || has_versions(store).await?)
+    {
         return Err(Error::invalid(
-            "the bucket has versioning on, so it would keep the records that are erased: suspend \
-             versioning, or add a lifecycle rule that expires old versions and pass \
+            "the bucket has versioning on, or had when some of the store was written, so it would \
+             keep the records that are erased: copy the store with `cellsync backup` to a bucket \
+             without versioning, or add a lifecycle rule that expires old versions and pass \
              --allow-versioning",
         ));
     }
@@ -37,4 +45,16 @@ pub(crate) async fn probe(context: &Context) -> Result<()> {
     Err(Error::invalid(
         "the store doesn't honour create-if-absent (If-None-Match: *), so it would lose writes",
     ))
+}
+
+/// Whether objects are left from before versioning was suspended, which a delete only hides.
+async fn has_versions(store: &Store) -> Result<bool> {
+    for folder in store.list_folders(&Path::default()).await? {
+        let sample = store.list_first(&folder.into(), SAMPLE).await?;
+        let versions = try_join_all(sample.iter().map(|path| store.version(path))).await?;
+        if versions.iter().flatten().any(|version| version != UNVERSIONED) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -1,5 +1,8 @@
 //! The store over time: collection, damage, and backups that are put back.
 
+mod absence;
+mod calendars;
+
 use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::{Next, Poll};
 use object_store::ObjectStoreExt;

@@ -1,5 +1,6 @@
 //! A cluster in memory, and ways to talk to it.
 
+mod calendar;
 mod store;
 mod tablet;
 
@@ -11,6 +12,7 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, Response, request};
 use bytes::Bytes;
+pub use calendar::Calendar;
 use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use futures::TryStreamExt;
@@ -21,6 +23,7 @@ use serde_json::{Value, json};
 pub use store::{Link, Mishap, Tail};
 pub use tablet::{Tablet, add, delete, vector};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tower::ServiceExt;
 
 pub const KEY: &str = "the admin key";
@@ -41,6 +44,8 @@ pub struct Cluster {
     network: Arc<Network>,
     /// Seeds the next node.
     started: Mutex<u64>,
+    /// What its machines' calendars count from.
+    began: Instant,
 }
 
 #[derive(Default)]
@@ -52,6 +57,7 @@ pub struct Member {
     pub url: String,
     pub node: Node,
     pub link: Arc<Link>,
+    pub calendar: Arc<Calendar>,
     /// Requests from other nodes wait while it is true.
     pub deaf: watch::Sender<bool>,
     router: Router,
@@ -74,7 +80,8 @@ impl Peers for Network {
 
 impl Cluster {
     pub fn new(tuning: Tuning) -> Cluster {
-        Cluster { objects: Arc::default(), tuning, network: Arc::default(), started: Mutex::new(0) }
+        let (objects, network, started) = Default::default();
+        Cluster { objects, tuning, network, started, began: Instant::now() }
     }
 
     /// One node with the default tuning.
@@ -88,13 +95,20 @@ impl Cluster {
         Cluster {
             objects: Arc::new(self.objects.fork()),
             started,
+            began: self.began,
             ..Cluster::new(self.tuning.clone())
         }
     }
 
     /// Starts a node that knows the others, and does its upkeep.
     pub async fn start(&self) -> Member {
-        let member = self.start_idle().await;
+        self.start_misdated(0).await
+    }
+
+    /// The same, with a calendar that is this many days ahead.
+    pub async fn start_misdated(&self, error_days: i64) -> Member {
+        let link = Link { objects: self.objects.clone(), ..Link::default() };
+        let member = self.start_with(link, error_days).await.unwrap();
         tokio::spawn(member.node.background());
         wait(1).await;
         member
@@ -107,12 +121,17 @@ impl Cluster {
     }
 
     pub async fn start_on(&self, link: Link) -> cellsync_cloud::Result<Member> {
+        self.start_with(link, 0).await
+    }
+
+    async fn start_with(&self, link: Link, error_days: i64) -> cellsync_cloud::Result<Member> {
+        let calendar = Arc::new(Calendar::new(self.began, error_days));
         *self.started.lock() += 1;
         let (seed, link) = (*self.started.lock(), Arc::new(link));
         let url = format!("http://node-{seed}");
         let parts = NodeParts {
             store: link.clone(),
-            host: Host::simulated(MemoryDisk::new(seed), seed),
+            host: Host { clock: calendar.clone(), ..Host::simulated(MemoryDisk::new(seed), seed) },
             cache: "/cache".into(),
             url: url.clone(),
             admin_key: KEY.parse().unwrap(),
@@ -121,7 +140,8 @@ impl Cluster {
         };
         let node = Node::start(parts).await?;
         let (router, deaf) = (node.router(), watch::Sender::new(false));
-        let member = Member { url: url.clone(), node, link, deaf, router, key: KEY.into() };
+        let member =
+            Member { url: url.clone(), node, link, calendar, deaf, router, key: KEY.into() };
         self.network.0.lock().insert(url, member.clone());
         Ok(member)
     }

@@ -66,6 +66,8 @@ pub struct Link {
     pub ignores_conditions: bool,
     /// What it says is the version of every object.
     pub version: Option<&'static str>,
+    /// Objects whose names have this text have a version of their own instead.
+    pub versioned: Option<&'static str>,
     /// The name that a [`Mishap::Contended`] write is busy with.
     pub contended: Mutex<Option<Path>>,
     /// How long 500 bytes take to write. Writes under way share that fairly.
@@ -140,7 +142,8 @@ impl ObjectStore for Link {
             return Err(Error::Generic { store: "test", source: text.into() });
         }
         let mut found = self.objects.get_opts(path, options).await?;
-        found.meta.version = self.version.map(String::from);
+        let own = self.versioned.filter(|text| path.as_ref().contains(text));
+        found.meta.version = own.or(self.version).map(String::from);
         Ok(found)
     }
 

@@ -1,0 +1,97 @@
+//! A node's store folder and cache folder.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::json;
+
+use crate::harness::{Server, Site};
+
+const CHANGES: &str = "POST /v1/regions/north/changes";
+const NODE: &str = "cloud --listen 127.0.0.1:0 --store store --cache cache";
+
+fn upsert(id: &str) -> serde_json::Value {
+    json!({"upsert": [{"id": id, "vector": [1, 2]}]})
+}
+
+/// Starts a node, and says whether it printed a URL or else why not.
+fn try_start(site: &Site, line: &str) -> Result<(), String> {
+    use std::io::{BufRead, BufReader};
+    use std::process::Stdio;
+
+    let mut command = site.command(line);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let url = BufReader::new(child.stdout.take().unwrap()).lines().next();
+    if url.is_some() {
+        child.kill().unwrap();
+    }
+    let complaint = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+    url.map(drop).ok_or(complaint)
+}
+
+#[test]
+fn a_cache_that_is_a_store_or_has_the_operators_files_is_refused() {
+    let site = Site::offline();
+    Server::start(&mut site.command(NODE)).call(CHANGES, upsert("a"));
+    fs::create_dir_all(site.path("work/regions")).unwrap();
+    site.write("work/regions/north.npy", "the operator's");
+    for (store, cache) in
+        [("new", "new/."), ("own/regions/s", "own"), ("other", "store"), ("store", "work")]
+    {
+        let line = format!("cloud --listen 127.0.0.1:0 --store {store} --cache {cache}");
+        assert!(try_start(&site, &line).unwrap_err().contains("--cache"), "{line}");
+    }
+    assert!(site.path("work/regions/north.npy").exists());
+    Server::start(&mut site.command(NODE)).get("/v1/regions/north/records/a");
+}
+
+#[test]
+fn nothing_is_written_where_the_store_was_while_its_volume_is_away() {
+    let site = Site::offline();
+    let node = Server::start(&mut site.command(NODE));
+    node.call(CHANGES, upsert("a"));
+    node.get("/v1/regions/north");
+    let take_away = || {
+        fs::rename(site.path("store"), site.path("away")).unwrap();
+        fs::create_dir(site.path("store")).unwrap();
+    };
+    let bring_back = || fs::rename(site.path("away"), site.path("store")).unwrap();
+
+    take_away();
+    node.refuses(CHANGES, upsert("b"), 503, &["store"]);
+    node.refuses("GET /v1/regions/north/records/a", "", 503, &["store"]);
+    bring_back();
+    node.call(CHANGES, upsert("b"));
+    drop(node);
+
+    take_away();
+    assert!(try_start(&site, NODE).unwrap_err().contains("mounted"));
+    bring_back();
+    assert_eq!(Server::start(&mut site.command(NODE)).get("/v1/regions/north")["count"], 2);
+}
+
+#[test]
+fn a_store_is_closed_to_other_users_in_a_folder_that_is_not() {
+    let site = Site::offline();
+    let open_entries = |store: &str| {
+        let entries = fs::read_dir(site.path(store)).unwrap().map(Result::unwrap);
+        let open = entries.filter(|e| e.metadata().unwrap().permissions().mode() & 0o077 != 0);
+        Vec::from_iter(open.map(|entry| entry.file_name()))
+    };
+    let open_up = |name: &str| {
+        fs::create_dir_all(site.path(name)).unwrap();
+        fs::set_permissions(site.path(name), Permissions::from_mode(0o755)).unwrap();
+    };
+    ["store/lost+found", "copy/lost+found"].into_iter().for_each(open_up);
+    let node = Server::start(&mut site.command(NODE));
+    node.call(CHANGES, upsert("a"));
+    node.call("POST /v1/keys", json!({"role": "read_only"}));
+    assert!(node.terminate().success());
+    site.run("backup --store store copy");
+    assert_eq!([open_entries("store"), open_entries("copy")], [["lost+found"]; 2]);
+
+    // As an earlier release left it.
+    ["store/regions", "store/nodes"].into_iter().for_each(open_up);
+    try_start(&site, NODE).unwrap();
+    assert_eq!(open_entries("store"), ["lost+found"]);
+}

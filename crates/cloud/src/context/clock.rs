@@ -1,0 +1,63 @@
+//! The store's time, by which all that it keeps ages.
+//!
+//! Any one calendar may be wrong, so none decides what expires. The store's time begins as the
+//! calendar of its first node, and from then on counts the time that nodes run. Nodes keep each
+//! other in step through the slots that they read, and through a [`Mark`] that outlasts them.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// The store's time at some moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub store_ms: u64,
+    /// The latest date that any node had shown by then. Only dates after it count as time in which
+    /// no node ran, so a calendar that swings is believed once.
+    pub latest_unix_ms: u64,
+}
+
+/// One node's copy of the store's time. It never goes back once it is set.
+#[derive(Debug)]
+pub(crate) struct StoreClock(Mutex<Reading>);
+
+#[derive(Debug)]
+struct Reading {
+    at: Instant,
+    store_ms: u64,
+    /// Until it is, it runs on from the calendar.
+    is_set: bool,
+}
+
+impl Reading {
+    fn now_ms(&self) -> u64 {
+        self.store_ms + self.at.elapsed().as_millis() as u64
+    }
+}
+
+impl StoreClock {
+    pub fn new(unix_ms: u64) -> StoreClock {
+        StoreClock(Mutex::new(Reading { at: Instant::now(), store_ms: unix_ms, is_set: false }))
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.0.lock().now_ms()
+    }
+
+    /// Goes on from `mark`. The calendar says how long ago that was, and is believed for `most`.
+    pub fn set(&self, mark: Mark, unix_ms: u64, most: Duration) {
+        let since_ms = unix_ms.saturating_sub(mark.latest_unix_ms).min(most.as_millis() as u64);
+        let store_ms = mark.store_ms + since_ms;
+        *self.0.lock() = Reading { at: Instant::now(), store_ms, is_set: true };
+    }
+
+    /// Notes that some node's copy has shown `store_ms`.
+    pub fn reach(&self, store_ms: u64) {
+        let mut reading = self.0.lock();
+        if reading.is_set && reading.now_ms() < store_ms {
+            (reading.at, reading.store_ms) = (Instant::now(), store_ms);
+        }
+    }
+}

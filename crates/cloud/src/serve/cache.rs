@@ -1,0 +1,50 @@
+//! Checks that a node's cache folder and its store fit together.
+
+use std::fs;
+use std::path::Path;
+
+use cellsync_host::files::if_found;
+
+use super::stores;
+use crate::node::work_dir;
+use crate::store::Store;
+use crate::{Error, Result};
+
+/// Names the store that the last node with this cache served.
+const LAST_STORE: &str = "last-store";
+
+/// Refuses a cache that would be mixed up with the store, or that shows the store to be missing.
+pub(super) async fn check(cache: &Path, location: &str, store: &Store) -> Result<()> {
+    fs::create_dir_all(cache)?;
+    let own = cache.canonicalize()?;
+    if let Some(folder) = stores::folder_at(location)
+        && (folder == own || folder.starts_with(work_dir(&own)))
+    {
+        return Err(Error::Invalid(format!(
+            "the store {location} is in the way of the cache: give --cache a folder of its own"
+        )));
+    }
+    let note = cache.join(LAST_STORE);
+    let has_served_it = if_found(fs::read(&note))?.is_some_and(|last| last == name(location));
+    if has_served_it && store.is_empty(&"control".into()).await? {
+        return Err(Error::Conflict(format!(
+            "the store {location} is empty, though this node has served a cloud from it. Is its \
+             volume mounted? To start a new cloud there, remove {}",
+            note.display()
+        )));
+    }
+    Ok(())
+}
+
+/// Notes that the store holds a cloud.
+pub(super) fn remember(cache: &Path, location: &str) {
+    if let Err(error) = fs::write(cache.join(LAST_STORE), name(location)) {
+        tracing::warn!(%error, "couldn't note the store in the cache folder");
+    }
+}
+
+/// The same for each spelling of a folder's path.
+fn name(location: &str) -> Vec<u8> {
+    stores::folder_at(location)
+        .map_or_else(|| location.into(), |path| path.into_os_string().into_encoded_bytes())
+}

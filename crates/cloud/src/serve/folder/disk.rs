@@ -1,0 +1,151 @@
+//! The folder store's calls of the file system. They all block.
+
+use std::collections::HashSet;
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use object_store::PutPayload;
+use parking_lot::Mutex;
+
+use crate::store::IDENTITY;
+
+/// No write takes this long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// What earlier releases stored at the top of the folder, open to all users.
+const ONCE_OPEN: [&str; 12] = [
+    "audit",
+    "control",
+    "epochs",
+    "health",
+    "jobs",
+    "nodes",
+    "probes",
+    "published",
+    "regions",
+    "salt",
+    "tls",
+    "uploads",
+];
+
+/// The folder that a store lies in. It may have other things, such as `lost+found`, so its own
+/// mode is left alone, and each of the store's entries in it is for its owner alone.
+#[derive(Debug)]
+pub(super) struct Root {
+    path: PathBuf,
+    has_had_identity: AtomicBool,
+    /// The folders whose names this process has synced.
+    durable: Mutex<HashSet<PathBuf>>,
+    /// How a folder is synced. No real disk fails on demand, so tests put their own here.
+    pub(super) sync: fn(&Path) -> io::Result<()>,
+}
+
+impl Root {
+    /// `path` must be canonical.
+    pub fn new(path: PathBuf) -> Root {
+        let (has_had_identity, durable) = Default::default();
+        Root { path, has_had_identity, durable, sync: |folder| File::open(folder)?.sync_all() }
+    }
+
+    /// Closes what an earlier release left open.
+    pub fn close_to_others(&self) -> io::Result<()> {
+        if !["control", "tls"].iter().any(|name| self.path.join(name).is_dir()) {
+            return Ok(());
+        }
+        for path in ONCE_OPEN.map(|name| self.path.join(name)).iter().filter(|path| path.exists()) {
+            let mode = path.metadata()?.permissions().mode();
+            if mode & 0o077 != 0 {
+                fs::set_permissions(path, Permissions::from_mode(mode & !0o077))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails while the store is away, as when its volume is unmounted and an empty folder shows.
+    pub fn check_present(&self) -> io::Result<()> {
+        let has_identity = self.path.join(IDENTITY).try_exists()?;
+        let had_identity = self.has_had_identity.fetch_or(has_identity, Relaxed);
+        match has_identity || (!had_identity && self.path.is_dir()) {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("the store in {:?} has gone", self.path))),
+        }
+    }
+
+    /// Stores an object durably, and says whether it did: without `replace` the name must be free.
+    ///
+    /// A new name keeps its draft as a second link until its folder is synced. That tells a reader
+    /// to make the sync itself, whether the writer is slow, was killed or met an error.
+    pub fn put(&self, path: &Path, bytes: &PutPayload, replace: bool) -> io::Result<bool> {
+        let folder = path.parent().unwrap_or(&self.path);
+        self.check_present()?;
+        self.create_folder(folder)?;
+        let (mut file, draft) = self.create_draft(path)?;
+        let written = bytes.iter().try_for_each(|chunk| file.write_all(chunk));
+        let named = written.and_then(|()| file.sync_all()).and_then(|()| match replace {
+            true => fs::rename(&draft, path),
+            false => fs::hard_link(&draft, path),
+        });
+        if let Err(error) = named {
+            _ = fs::remove_file(&draft);
+            return if error.kind() == ErrorKind::AlreadyExists { Ok(false) } else { Err(error) };
+        }
+        (self.sync)(folder)?;
+        if !replace {
+            // One that stays is swept.
+            _ = fs::remove_file(&draft);
+        }
+        self.check_present().map(|()| true)
+    }
+
+    /// One that exists may still lack its sync, as whoever made it may have failed just then.
+    fn create_folder(&self, folder: &Path) -> io::Result<()> {
+        let Some(parent) = folder.parent().filter(|_| folder != self.path) else { return Ok(()) };
+        if self.durable.lock().contains(folder) && folder.is_dir() {
+            return Ok(());
+        }
+        self.create_folder(parent)?;
+        match DirBuilder::new().mode(self.mode_in(parent, 0o777)).create(folder) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists && folder.is_dir() => {}
+            created => created?,
+        }
+        (self.sync)(parent)?;
+        self.durable.lock().insert(folder.into());
+        Ok(())
+    }
+
+    /// A new file `NAME#N`, which no listing of the store shows.
+    fn create_draft(&self, path: &Path) -> io::Result<(File, PathBuf)> {
+        let mode = self.mode_in(path.parent().unwrap_or(&self.path), 0o666);
+        let mut number = 0_u64;
+        loop {
+            number += 1;
+            let mut draft = path.as_os_str().to_owned();
+            draft.push(format!("#{number}"));
+            match File::options().write(true).create_new(true).mode(mode).open(&draft) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                file => return Ok((file?, draft.into())),
+            }
+        }
+    }
+
+    fn mode_in(&self, folder: &Path, usual: u32) -> u32 {
+        if folder == self.path { usual & 0o700 } else { usual }
+    }
+
+    /// Removes the files that writers have left unfinished.
+    pub fn sweep(&self, folder: &Path) -> io::Result<()> {
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            let is_draft = entry.file_name().as_encoded_bytes().contains(&b'#');
+            let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+            if is_draft && age().is_some_and(|age| age > ABANDONED_AFTER) {
+                (self.sync)(folder)?;
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+}

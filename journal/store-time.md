@@ -1,0 +1,42 @@
+# A wrong calendar expired data early, or never
+
+## How it showed
+
+Every age was one node's calendar less a date from another's, so one wrong calendar was enough:
+
+- A write dated 60 days back left the feed at the next sweep, unread.
+- A version superseded by such a write could not be rolled back to (410).
+- A write dated a year ahead stopped the erasure of everything logged after it. So did a node that had started a year behind, as it never
+  believed a later jump.
+- A node that started 40 days ahead erased captures that were minutes old.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Clamp each date between its neighbours' | It can't tell 29 idle days from a date that is 29 days out, nor help a node that starts ahead. |
+| Note at each sweep how far each log has got, and age slots by those notes | It needs a time that runs across restarts anyway, adds six hours to each of three stages of erasure, and makes the rollback window inexact. |
+| Date everything by a time of the store's own, the feed and the audit too | After a long outage, or a wrong first calendar, people would read wrong dates for good. |
+| Believe a long gap if a second node agrees | Nodes on a folder store share one machine, and so one calendar. |
+| **Two dates in each slot** | Chosen. |
+
+## The fix
+
+The store has a time of its own (`context/clock.rs`). It begins as the first node's calendar, and then counts running time. A slot has that
+time beside the calendar's, which is now only shown to people. Manifests, epochs, objects of uploads and jobs have only the store's time.
+Nodes follow the latest time that they read in a slot, and save it in `clock` every half hour. A starting node believes its calendar for at
+most an hour past that mark, and only for dates that no node has shown before, so restarting in a loop gains nothing.
+
+A store without a mark takes one from its logs' last slots. A date that an earlier release left in the future no longer holds up erasure: its slot
+goes with the next one that expires.
+
+## Tests
+
+`storage::calendars` in `cellsync-cloud` plays errors of 40 and 365 days each way, from the start, for one write and after a restart. Four of its
+five tests failed before. The fifth, of a node that restarts 800 times, guards the new mechanism.
+
+## Cost
+
+Time in which no node runs counts for an hour at most, so an outage of the whole cloud, or the age of a restored backup, puts erasure off by that long. One
+machine can't tell such a gap from a wrong calendar, and keeping is the safe side. A slot is 7 bytes longer, which earlier releases ignore. Each node makes one more read and
+write each half hour. The first start on a store without a mark reads the end of every region's log. A node of an earlier release still sweeps by its own calendar.

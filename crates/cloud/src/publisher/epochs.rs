@@ -14,6 +14,7 @@ use super::publish::OUTGROWN;
 use super::snapshot::floats;
 use super::storage::{Blobs, Tree};
 use super::{Publisher, Shared};
+use crate::admission::Caller;
 use crate::log::{Body, Piece, State, Tip};
 use crate::{Error, Result};
 
@@ -206,6 +207,7 @@ impl Publisher {
             centres: body.push([Bytes::copy_from_slice(bytemuck::cast_slice(new.centres()))]),
         };
         // If another node has just trained one, that does as well.
+        Caller::confirm_current().await?;
         let newest = match shared.epochs.append(last, epoch, body).await? {
             Some(tip) => tip,
             None => shared.epochs.refresh().await?,

@@ -118,16 +118,14 @@ pub struct Refused {
 
 /// Keeps a payload as text in Rust, and embeds it as it is in JSON.
 pub(crate) mod json_text {
-    use serde::ser::Error;
+    use cellsync_index::RawJson;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
-    use serde_json::value::RawValue;
 
     pub fn serialize<S: Serializer>(text: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
-        let raw = text.as_deref().map(serde_json::from_str::<&RawValue>);
-        raw.transpose().map_err(S::Error::custom)?.serialize(to)
+        text.as_deref().map(|text| RawJson(text.into())).serialize(to)
     }
 
     pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<String>, D::Error> {
-        Ok(Option::<Box<RawValue>>::deserialize(from)?.map(|raw| raw.get().to_owned()))
+        Ok(Option::<RawJson<'a>>::deserialize(from)?.map(|raw| raw.0.into_owned()))
     }
 }

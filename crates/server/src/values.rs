@@ -1,12 +1,12 @@
 //! A record's vector and payload as they travel in JSON.
 
+use cellsync_index::RawJson;
 use lexical_parse_float::FromLexicalWithOptions;
 use lexical_parse_float::format::JSON;
 use lexical_parse_float::options::JSON as NUMBERS;
 use serde::de::{self, SeqAccess, Visitor};
-use serde::ser::{self, SerializeSeq};
+use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_json::value::RawValue;
 
 use crate::json::outside_strings;
 
@@ -91,15 +91,14 @@ impl Serialize for Payload {
         if self.0.is_empty() {
             return serializer.serialize_none();
         }
-        let raw: &RawValue = serde_json::from_str(&self.0).map_err(ser::Error::custom)?;
-        raw.serialize(serializer)
+        RawJson(self.0.as_str().into()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Payload {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Payload, D::Error> {
-        let raw = Option::<Box<RawValue>>::deserialize(deserializer)?;
-        let text = raw.as_deref().map_or("", RawValue::get);
+        let raw = Option::<RawJson<'de>>::deserialize(deserializer)?;
+        let text = raw.as_ref().map_or("", |raw| &raw.0);
         Ok(Payload(outside_strings(text, |bare, out| out.extend(bare.split_ascii_whitespace()))))
     }
 }

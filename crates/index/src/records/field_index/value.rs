@@ -1,10 +1,10 @@
 //! The values in a payload that a filter can test, as keys that sort by their bytes.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+
+use crate::raw_json::{RawJson, Text};
 
 /// The type of a value. Each field has a column for each. The order is part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,12 +32,9 @@ pub(crate) struct Place {
     pub lon: f64,
 }
 
-#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
-
 /// A payload's top-level fields. Of two with one name, the last counts.
 #[derive(Default)]
-pub(crate) struct Payload<'a>(BTreeMap<Text<'a>, &'a RawValue>);
+pub(crate) struct Payload<'a>(BTreeMap<Text<'a>, RawJson<'a>>);
 
 impl<'a> Payload<'a> {
     /// Anything but an object has no fields.
@@ -47,21 +44,21 @@ impl<'a> Payload<'a> {
     }
 
     /// Each field's name and JSON text.
-    pub fn fields(&self) -> impl Iterator<Item = (&str, &'a str)> {
-        self.0.iter().map(|(Text(name), json)| (&name[..], json.get()))
+    pub fn fields(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.iter().map(|(Text(name), json)| (&name[..], &json.0[..]))
     }
 
     /// A field's JSON text.
-    pub fn get(&self, name: &'a str) -> Option<&'a str> {
-        self.0.get(&Text(name.into())).map(|json| json.get())
+    pub fn get(&self, name: &'a str) -> Option<&str> {
+        self.0.get(&Text(name.into())).map(|json| &json.0[..])
     }
 }
 
 /// Visits the value that `json` is, or each that it lists. A list inside a list holds none.
 pub(crate) fn for_each_value(json: &str, mut visit: impl FnMut(Value<'_>)) {
     if json.starts_with('[') {
-        let items: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
-        items.iter().for_each(|item| _ = visit_one(item.get(), &mut visit));
+        let items: Vec<RawJson<'_>> = serde_json::from_str(json).unwrap_or_default();
+        items.iter().for_each(|item| _ = visit_one(&item.0, &mut visit));
     } else {
         visit_one(json, &mut visit);
     }

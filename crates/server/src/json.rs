@@ -6,11 +6,12 @@ use axum::extract::{FromRequest, Request};
 use axum::http::HeaderValue;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use cellsync_index::RawJson;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use serde_path_to_error::{Path, Segment};
 
+use crate::lists::{Counted, TOO_MANY};
 use crate::{ApiError, MAX_BODY_BYTES, read_body};
 
 /// What Python and JavaScript write for numbers that JSON doesn't have.
@@ -60,6 +61,9 @@ pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
         _ => return Err(ApiError::invalid("the body must be a JSON object")),
     };
     serde_json::from_str(text).map_err(|error| {
+        if error.to_string().starts_with(TOO_MANY) {
+            return ApiError::too_large(error);
+        }
         let message = explain::<T>(text, &error);
         ApiError::invalid(message.chars().take(MAX_MESSAGE_CHARS).collect::<String>())
     })
@@ -86,7 +90,7 @@ fn explain<'a, T: Deserialize<'a>>(text: &'a str, error: &serde_json::Error) -> 
 
 /// The id or key of the record that a path such as `upsert[3].vector[17]` leads into.
 fn record_name(text: &str, path: &Path) -> Option<String> {
-    type Fields<'a> = BTreeMap<String, &'a RawValue>;
+    type Fields<'a> = BTreeMap<String, RawJson<'a>>;
     let mut steps = path.iter();
     let (Segment::Map { key: list }, Segment::Seq { index }) = (steps.next()?, steps.next()?)
     else {
@@ -96,11 +100,11 @@ fn record_name(text: &str, path: &Path) -> Option<String> {
         out.push_str(&NON_FINITE.iter().fold(bare.to_owned(), |s, token| s.replace(token, "0")));
     });
     let lists: Fields = serde_json::from_str(&text).ok()?;
-    let records: Vec<&RawValue> = serde_json::from_str(lists.get(list)?.get()).ok()?;
-    let record: Fields = serde_json::from_str(records.get(*index)?.get()).ok()?;
+    let Counted::<RawJson>(records) = serde_json::from_str(&lists.get(list)?.0).ok()?;
+    let record: Fields = serde_json::from_str(&records.get(*index)?.0).ok()?;
     ["id", "key"]
         .iter()
-        .find_map(|field| Some(format!(" ({field} {:.130})", record.get(*field)?.get())))
+        .find_map(|field| Some(format!(" ({field} {:.130})", record.get(*field)?.0)))
 }
 
 /// Copies JSON text, with each stretch between string literals written by `rewrite`. Needless

@@ -1,12 +1,16 @@
 //! The conventions that both APIs share, without a socket.
 
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use cellsync_host::Host;
-use cellsync_server::{ApiError, Key, Payload, SearchRequest, Vector, parse, read_body};
+use cellsync_server::{
+    ApiError, Key, MAX_RECORDS, Payload, SearchRequest, Vector, parse, read_body,
+};
+use futures::StreamExt;
 use proptest::prelude::*;
 use serde::Deserialize;
 
@@ -150,4 +154,47 @@ fn a_generated_key_is_kept_for_its_owner_alone() {
     assert!(!key.matches("") && !key.matches(Key::generate(&Host::real()).expose()));
     assert!(!format!("{key:?}").contains(key.expose()));
     assert!(" ".parse::<Key>().is_err());
+}
+
+#[test]
+fn a_payload_may_have_the_key_by_which_serde_json_marks_raw_text() {
+    for text in [
+        r#"{"$serde_json::private::RawValue":"1"}"#,
+        r#"[{"$serde_json::private::RawValue":"1"},1.10]"#,
+    ] {
+        let body = format!(r#"{{"id": "a", "vector": [], "payload": {text}}}"#);
+        let record: Record = parse(body.as_bytes()).unwrap();
+        assert_eq!(serde_json::to_string(&record.payload).unwrap(), text);
+    }
+    assert!(serde_json::to_string(&Payload("{".into())).is_err());
+}
+
+#[test]
+fn a_list_is_refused_without_making_the_items_past_its_limit() {
+    #[derive(Debug, Deserialize)]
+    struct Delete {
+        #[serde(deserialize_with = "cellsync_server::counted")]
+        ids: Vec<String>,
+    }
+    let delete = |rest| {
+        parse::<Delete>(
+            format!(r#"{{"ids": [{}{rest}]}}"#, r#""a","#.repeat(MAX_RECORDS - 1)).as_bytes(),
+        )
+    };
+    assert_eq!(delete(r#""b""#).unwrap().ids.len(), MAX_RECORDS);
+    // Numbers would get 400 if they were read as ids.
+    let error = delete(r#""b", 1, 2"#).unwrap_err();
+    assert!(error.status == 413 && error.message.contains("has 10002 records"), "{error:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_trickles_is_ended_and_one_on_a_slow_link_is_not() {
+    let each_ten_seconds = |bytes| {
+        Body::from_stream(futures::stream::iter(0..100).then(move |_| async move {
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            Ok::<_, std::io::Error>(vec![0; bytes])
+        }))
+    };
+    assert_eq!(read_body(each_ten_seconds(10_000), 1 << 20).await.unwrap().len(), 1_000_000);
+    assert_eq!(read_body(each_ten_seconds(10), 1 << 20).await.unwrap_err().status, 408);
 }

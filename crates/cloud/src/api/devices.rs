@@ -1,6 +1,12 @@
 //! Enrolling and reassigning devices.
 
-use serde::{Deserialize, Serialize};
+use cellsync_server::{Counted, counted};
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// It bounds the parsing alone. A device may have far fewer regions.
+fn region_names<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    Counted::<String, 256>::deserialize(deserializer).map(|names| names.0)
+}
 
 /// Asks for a device's token.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,7 +15,7 @@ pub struct Enrolment {
     /// The device's name.
     pub name: String,
     /// What it searches. It writes to the first. A replacement without any keeps those it has.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "region_names")]
     pub regions: Vec<String>,
     /// Whether to replace the token of a device that is enrolled already.
     #[serde(default)]
@@ -21,6 +27,7 @@ pub struct Enrolment {
 #[serde(deny_unknown_fields)]
 pub struct Enrolments {
     /// Each has its own name.
+    #[serde(deserialize_with = "counted")]
     pub devices: Vec<Enrolment>,
 }
 
@@ -36,6 +43,7 @@ pub struct Tokens {
 #[serde(deny_unknown_fields)]
 pub struct Assignment {
     /// What it searches. It writes to the first.
+    #[serde(deserialize_with = "region_names")]
     pub regions: Vec<String>,
 }
 

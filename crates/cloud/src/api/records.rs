@@ -1,6 +1,6 @@
 //! Records, and the back office's changes to them.
 
-use cellsync_server::{Payload, Vector};
+use cellsync_server::{Counted, Payload, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::Capture;
@@ -74,7 +74,7 @@ where
     D: serde::Deserializer<'de>,
     T: Deserialize<'de>,
 {
-    Option::deserialize(deserializer).map(Option::unwrap_or_default)
+    Ok(Option::<Counted<T>>::deserialize(deserializer)?.map_or_else(Vec::new, |list| list.0))
 }
 
 /// The answer to a write, once it is durable.

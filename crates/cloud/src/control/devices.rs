@@ -9,8 +9,10 @@ use crate::{Error, Result};
 
 /// The most regions that one device searches.
 const MAX_DEVICE_REGIONS: usize = 64;
-/// How many of a device's former tokens are remembered, besides any that are to be wiped.
-const RETIRED_TOKENS: usize = 4;
+/// Ends the secret of a token that every node will remember once it is retired.
+const REMEMBERED: &[u8; 4] = b"kept";
+/// Stands for a device's tokens that older releases forgot: 0.1.0 kept none, and the next only four.
+const FORGOTTEN: Digest = Digest([0; 16]);
 
 /// An enrolled device.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,10 +82,38 @@ impl Control {
         self.retired(name).iter().any(|retired| retired.secret == secret)
     }
 
+    /// How many tokens have been revoked or replaced.
+    pub fn count_retired_tokens(&self) -> usize {
+        self.retired_tokens.values().map(Vec::len).sum()
+    }
+
     /// Whether a tablet that shows `token` is to erase its records.
     pub fn orders_wipe(&self, token: &Token) -> bool {
-        let secret = Digest::of(&token.secret);
-        self.retired(&token.device).contains(&RetiredToken { secret, wipe: true })
+        let retired = |secret| self.retired(&token.device).iter().find(|old| old.secret == secret);
+        // Any other that is unknown was issued after the backup that this store was restored from.
+        // Its tablet may have the only copy of captures that were confirmed since.
+        let may_be_forgotten = !token.secret.ends_with(REMEMBERED)
+            && self.holder(token).is_none()
+            && self.collection_id == Some(token.collection.id);
+        let forgotten = || retired(FORGOTTEN).filter(|_| may_be_forgotten);
+        retired(Digest::of(&token.secret)).or_else(forgotten).is_some_and(|old| old.wipe)
+    }
+
+    /// The hash of the secret that a revoked device had last, if that is known.
+    pub fn last_secret(&self, name: &str) -> Option<Digest> {
+        self.retired(name).last().map(|last| last.secret).filter(|&secret| secret != FORGOTTEN)
+    }
+
+    /// The secret of a new token, made of one that was `derived` from its request. It is marked if
+    /// no node `may_forget` it, unless an earlier copy of the request has issued it as it is.
+    #[allow(dead_code, reason = "enrolment takes it up next")]
+    pub fn secret_to_issue(&self, name: &str, mut derived: [u8; 32], may_forget: bool) -> [u8; 32] {
+        let plain = Digest::of(&derived);
+        let is_issued = self.devices.get(name).is_some_and(|device| device.secret == Some(plain));
+        if !may_forget && !is_issued && !self.has_retired(name, plain) {
+            *derived.last_chunk_mut().expect("it is longer") = *REMEMBERED;
+        }
+        derived
     }
 
     /// Whether the device's last token was revoked with an order to wipe.
@@ -135,13 +165,9 @@ impl Control {
         if !wipe {
             return Ok(self.device_edit(name, revoked).into_iter().collect());
         }
-        let secrets = self.retired(name).iter().map(|retired| retired.secret).chain(device.secret);
+        let known = self.tokens(name).into_iter().map(|token| token.secret);
+        let secrets = [FORGOTTEN].into_iter().chain(known.filter(|&secret| secret != FORGOTTEN));
         let wiped: Vec<_> = secrets.map(|secret| RetiredToken { secret, wipe }).collect();
-        if wiped.is_empty() {
-            return Err(Error::Conflict(format!(
-                "release 0.1.0 revoked {name} and kept no trace of its token, so it can't be wiped"
-            )));
-        }
         if wiped == self.retired(name) {
             return Ok(Vec::new());
         }
@@ -150,36 +176,55 @@ impl Control {
 
     /// The edits that give a device the token and regions that it has in a `lost` history. One that
     /// `was_edited` in this history since the two parted keeps its own, unless `lost` has ended them.
+    /// Either way it has had the tokens of both histories, and may upload where either let it.
     pub(super) fn adopt_device(&self, lost: &Control, name: &str, was_edited: bool) -> Vec<Edit> {
-        let theirs = &lost.devices[name];
-        let device = match self.devices.get(name).filter(|_| was_edited) {
-            Some(own) if own.secret.is_some_and(|secret| lost.has_retired(name, secret)) => {
-                theirs.clone()
-            }
-            Some(own) if own.issued_by == theirs.issued_by && theirs.is_revoked() => {
-                Device { secret: None, ..own.clone() }
-            }
-            Some(own) => own.clone(),
-            None => theirs.clone(),
-        };
-        let is_new_wipe = |token: &&RetiredToken| token.wipe && !self.retired(name).contains(token);
-        let wipes: Vec<_> = lost.retired(name).iter().filter(is_new_wipe).copied().collect();
-        if wipes.is_empty() {
-            return self.device_edit(name, device).into_iter().collect();
+        let (own, theirs) = (self.devices.get(name), &lost.devices[name]);
+        let is_ended =
+            |own: &Device| own.secret.is_some_and(|secret| lost.has_retired(name, secret));
+        let kept = own.filter(|own| was_edited && !is_ended(own));
+        let mut device = kept.unwrap_or(theirs).clone();
+        if device.issued_by == theirs.issued_by && theirs.is_revoked() {
+            device.secret = None;
         }
-        let tokens = [self.retired(name), &wipes].concat();
-        vec![Edit::Device(name.into(), device), Edit::RetiredTokens(name.into(), tokens)]
+        for region in own.into_iter().chain([theirs]).flat_map(|either| &either.write_regions) {
+            if !device.writes(region) {
+                device.write_regions.push(region.clone());
+            }
+        }
+
+        // The history whose device it keeps has the latest token, which goes last.
+        let (earlier, later) = if kept.is_some() { (lost, self) } else { (self, lost) };
+        let (mut tokens, wipes_all) = (earlier.tokens(name), later.is_to_be_wiped(name));
+        for mut token in later.tokens(name) {
+            token.wipe |= tokens.extract_if(.., |same| same.secret == token.secret).any(|t| t.wipe);
+            tokens.push(token);
+        }
+        tokens.retain(|token| Some(token.secret) != device.secret);
+        tokens.iter_mut().for_each(|token| token.wipe |= wipes_all);
+
+        let mut after = self.clone();
+        after.replace_device(name, &device);
+        match after.retired(name) == tokens {
+            true => self.device_edit(name, device).into_iter().collect(),
+            false => {
+                vec![Edit::Device(name.into(), device), Edit::RetiredTokens(name.into(), tokens)]
+            }
+        }
     }
 
     pub(super) fn replace_device(&mut self, name: &str, device: &Device) {
         let old = self.devices.insert(name.into(), device.clone()).and_then(|old| old.secret);
-        let Some(secret) = old.filter(|_| old != device.secret) else { return };
-        let retired = self.retired_tokens.entry(name.into()).or_default();
-        retired.push(RetiredToken { secret, wipe: false });
-        if retired.iter().filter(|token| !token.wipe).count() > RETIRED_TOKENS {
-            let oldest = retired.iter().position(|token| !token.wipe);
-            retired.remove(oldest.expect("they were counted"));
+        if let Some(secret) = old.filter(|_| old != device.secret) {
+            let retired = self.retired_tokens.entry(name.into()).or_default();
+            retired.push(RetiredToken { secret, wipe: false });
         }
+    }
+
+    /// Every token that a device has had, oldest first, as if the working one were retired too.
+    fn tokens(&self, name: &str) -> Vec<RetiredToken> {
+        let working = self.devices.get(name).and_then(|device| device.secret);
+        let working = working.map(|secret| RetiredToken { secret, wipe: false });
+        self.retired(name).iter().copied().chain(working).collect()
     }
 
     fn device_edit(&self, name: &str, device: Device) -> Option<Edit> {

@@ -3,7 +3,7 @@
 use axum::http::Response;
 use bytes::Bytes;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Health, Poll, routes, seal};
+use cellsync_protocol::{Health, Poll, Token, routes, seal};
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -127,4 +127,45 @@ async fn two_tablets_with_one_token_get_a_warning_until_it_is_replaced() {
     assert!(warnings().await.contains("share the token of t."));
     replace(&nodes[0], &tablet).await;
     assert_eq!(warnings().await, "[]");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_reaches_every_earlier_token_and_the_status_speaks_of_the_last() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start().await;
+    let mut tablets = vec![Tablet::enroll(&node, "t", "north").await];
+    for at in 0..7 {
+        tablets.push(replace(&node, &tablets[at]).await);
+    }
+    let last = tablets.pop().unwrap();
+    catch_up(&last, &node).await;
+    node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+    let fresh = cluster.start().await;
+    for earlier in &tablets {
+        assert!(is_ordered_to_wipe(earlier, &fresh).await);
+    }
+    assert!(condition(&node).await.starts_with("revoked: will be wiped at its next contact; only"));
+    for tablet in [&last, &tablets[0]] {
+        wait(30).await;
+        assert!(is_ordered_to_wipe(tablet, &fresh).await);
+        assert_eq!(condition(&node).await, "revoked: was sent the order to wipe");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_reaches_a_token_that_an_older_release_forgot() {
+    let node = Cluster::lone().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    // The cloud has no trace of such a token, so any secret stands for one.
+    let mut token: Token = tablet.token.parse().unwrap();
+    token.secret = [7; 32];
+    let forgotten = Tablet { token: token.expose(), ..tablet.clone() };
+    token.collection.id += 1;
+    let strangers = Tablet { token: token.expose(), ..tablet.clone() };
+    assert!(!is_ordered_to_wipe(&forgotten, &node).await);
+    node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+    let heir = replace(&node, &tablet).await;
+    assert!(is_ordered_to_wipe(&forgotten, &node).await);
+    assert!(!is_ordered_to_wipe(&strangers, &node).await);
+    heir.poll(&node, &Poll::default()).await.unwrap();
 }

@@ -22,6 +22,8 @@ use crate::{Error, Result};
 use sessions::Sessions;
 
 const FOLDER: &str = "health";
+/// A name seldom has more than two tablets.
+const WIPED_TOKENS: usize = 8;
 /// Where a node gives the others [`HealthRecords::unsaved`].
 pub(crate) const UNSAVED_PATH: &str = "/peer/v1/health";
 
@@ -63,6 +65,9 @@ pub(crate) struct DeviceReports {
     /// By device.
     #[serde(deserialize_with = "stored::appended")]
     pub tokens: BTreeMap<String, TokenUses>,
+    /// By device, the last few of its tokens that were answered with an order to wipe.
+    #[serde(deserialize_with = "stored::appended")]
+    pub wiped: BTreeMap<String, Vec<TokenUse>>,
 }
 
 impl TokenUses {
@@ -87,13 +92,26 @@ impl DeviceReports {
             let known = self.tokens.entry(device).or_default();
             *known = known.newest(uses);
         }
+        for (device, orders) in other.wiped {
+            orders.into_iter().for_each(|order| self.note_wiped(&device, order));
+        }
         self
+    }
+
+    fn note_wiped(&mut self, device: &str, order: TokenUse) {
+        let orders = self.wiped.entry(device.into()).or_default();
+        if orders.iter().all(|known| known.secret != order.secret) {
+            orders.push(order);
+            orders.sort();
+            orders.drain(..orders.len().saturating_sub(WIPED_TOKENS));
+        }
     }
 
     /// Whether `all`, which this is part of, has something later in place of each of its items.
     fn is_superseded_in(&self, all: &DeviceReports) -> bool {
         let is_older = |own: Option<TokenUse>, newest| own.is_none() || own < newest;
-        self.reports.iter().all(|(key, report)| report.unix_ms < all.reports[key].unix_ms)
+        self.wiped.is_empty()
+            && self.reports.iter().all(|(key, report)| report.unix_ms < all.reports[key].unix_ms)
             && self.tokens.iter().all(|(device, own)| {
                 let newest = all.tokens[device];
                 is_older(own.accepted, newest.accepted)
@@ -140,6 +158,9 @@ impl HealthRecords {
     /// Notes a poll whose token doesn't work, and whether it was ordered to wipe.
     pub fn token_refused(&self, token: &Token, wiped: bool) {
         let now = self.use_of(token);
+        if wiped {
+            self.unsaved.lock().note_wiped(&token.device, now);
+        }
         let wiped = wiped.then_some(now);
         self.note(token, TokenUses { refused: Some(now), wiped, ..TokenUses::default() });
     }
@@ -147,14 +168,15 @@ impl HealthRecords {
     /// Adds what this node has heard since it last saved to its object.
     pub async fn save(&self) -> Result<()> {
         let saved = self.unsaved.lock().clone();
-        if saved.reports.is_empty() && saved.tokens.is_empty() {
+        if saved.reports.is_empty() && saved.tokens.is_empty() && saved.wiped.is_empty() {
             return Ok(());
         }
         let all = self.load(&self.path).await?.merge(saved.clone());
         self.context.store.put_value(&self.path, &all).await?;
-        let DeviceReports { reports, tokens } = &mut *self.unsaved.lock();
+        let DeviceReports { reports, tokens, wiped } = &mut *self.unsaved.lock();
         reports.retain(|key, now| saved.reports.get(key).is_none_or(|r| r.unix_ms != now.unix_ms));
         tokens.retain(|device, now| saved.tokens.get(device) != Some(now));
+        wiped.retain(|device, now| saved.wiped.get(device) != Some(now));
         Ok(())
     }
 

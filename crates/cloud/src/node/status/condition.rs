@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::download_size;
 use crate::api::{Condition, DeviceStatus};
 use crate::control::{Control, Device};
-use crate::node::health::{DeviceReports, Report, TokenUses};
+use crate::node::health::{DeviceReports, Report, TokenUse, TokenUses};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// Tablets are often offline for three days.
@@ -82,16 +82,8 @@ impl Evidence<'_> {
     ) -> Option<(Condition, String)> {
         let is_retired = |secret| self.control.has_retired(name, secret);
         if device.is_revoked() {
-            // An earlier token of the same name may have had an order of its own.
-            let is_told = uses.wiped.is_some_and(|wiped| Some(wiped) >= uses.accepted);
-            let reason = match (self.control.is_to_be_wiped(name), uses.refused) {
-                (false, _) => "",
-                (true, _) if is_told => "was sent the order to wipe",
-                (true, Some(refused)) if Some(refused) > uses.accepted => {
-                    "is to be wiped, but was only refused: its release may be too old for that"
-                }
-                (true, _) => "will be wiped at its next contact",
-            };
+            let is_wipe = self.control.is_to_be_wiped(name);
+            let reason = if is_wipe { self.progress_of_wipe(name, uses) } else { "" };
             return Some((Condition::Revoked, reason.into()));
         }
         let accepted = uses.accepted.filter(|accepted| Some(accepted.secret) == device.secret);
@@ -109,6 +101,23 @@ impl Evidence<'_> {
             _ => return None,
         };
         Some((Condition::Refused, reason.into()))
+    }
+
+    /// It speaks of the tablet with the name's last token. Others may have had earlier ones.
+    fn progress_of_wipe(&self, name: &str, uses: TokenUses) -> &'static str {
+        let last = self.control.last_secret(name);
+        let is_last = |used: &TokenUse| last.is_none_or(|last| last == used.secret);
+        // A node of an older release notes only the latest order.
+        let mut orders = self.heard.wiped.get(name).into_iter().flatten().chain(&uses.wiped);
+        if orders.any(is_last) {
+            "was sent the order to wipe"
+        } else if uses.refused.filter(is_last) > uses.accepted {
+            "is to be wiped, but was only refused: its release may be too old for that"
+        } else if uses.wiped.is_some() {
+            "will be wiped at its next contact; only an earlier token has had the order"
+        } else {
+            "will be wiped at its next contact"
+        }
     }
 
     /// The condition of a device whose token works, by its polls.

@@ -16,6 +16,8 @@ pub(crate) struct JobLimits {
     pub large_publishes: Semaphore,
     /// Logging such a change, and waiting until it is published.
     pub rollouts: Semaphore,
+    /// Holding what was read of a log until it is published, which takes tens of megabytes.
+    pub unpublished_reads: Semaphore,
     /// Publishing anything less.
     pub small_publishes: Semaphore,
     /// Making small merged packs. One of a full step counts as eight.
@@ -39,6 +41,7 @@ impl Default for JobLimits {
             pages: Semaphore::new(8),
             large_publishes: Semaphore::new(1),
             rollouts: Semaphore::new(1),
+            unpublished_reads: Semaphore::new(8),
             small_publishes: Semaphore::new(4),
             merges: Semaphore::new(64),
             downloads: Semaphore::new(16),

@@ -133,6 +133,7 @@ impl Publication {
         goal: Goal,
     ) -> Result<Option<Latest>> {
         let (shared, mut snapshot) = (&self.shared, snapshot.clone());
+        let reading = shared.context.jobs.unpublished_reads.acquire().await;
         let mut commits = Vec::<Commit>::new();
         // Held captures make no version, and may come faster than this reads.
         for _ in 0..MOST_READS {
@@ -153,29 +154,43 @@ impl Publication {
 
         let mut rest = commits.as_slice();
         while !rest.is_empty() && !goal.is_met_by(&snapshot) {
-            let commits = rest.split_off(..self.one_snapshots_worth(rest)).expect("it is within");
-            let is_large = match &commits[0].changes[..] {
+            let next = rest.split_off(..self.one_snapshots_worth(rest)).expect("it is within");
+            let is_large = match &next[0].changes[..] {
                 [(_, Change::Import { parts })] => is_large_import(parts),
                 [(_, Change::Epoch(_) | Change::Rollback { .. } | Change::LateRollback { .. })] => {
                     self.is_large(&snapshot)
                 }
                 _ => false,
             };
-            let _turn = if is_large {
-                &shared.context.jobs.large_publishes
-            } else {
-                &shared.context.jobs.small_publishes
+            if is_large {
+                // Its turn may be minutes away. What follows it is read again afterwards.
+                let next = next.to_vec();
+                drop((commits, reading));
+                let _turn = shared.context.jobs.large_publishes.acquire().await;
+                return match self.publish_once(history, &snapshot, &next).await? {
+                    Some(next) => Ok(Some(next)),
+                    None => self.refresh().await.map(Some),
+                };
             }
-            .acquire()
-            .await;
-            let mut draft = Draft::new(self, &snapshot, commits[commits.len() - 1].version).await?;
-            draft.apply(commits, history).await?;
-            match self.commit(&snapshot, draft).await? {
+            let _turn = shared.context.jobs.small_publishes.acquire().await;
+            match self.publish_once(history, &snapshot, next).await? {
                 Some(next) => snapshot = next,
                 None => return self.refresh().await.map(Some),
             }
         }
         Ok(Some(snapshot))
+    }
+
+    /// Makes one snapshot of `commits`, unless another node has made one after `parent`.
+    async fn publish_once(
+        &self,
+        history: &dyn History,
+        parent: &Latest,
+        commits: &[Commit],
+    ) -> Result<Option<Latest>> {
+        let mut draft = Draft::new(self, parent, commits[commits.len() - 1].version).await?;
+        draft.apply(commits, history).await?;
+        self.commit(parent, draft).await
     }
 
     /// How many of the first `commits` go into one snapshot, so that its pack is about one step.

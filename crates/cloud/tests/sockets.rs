@@ -3,6 +3,9 @@
 
 #![allow(clippy::disallowed_methods, reason = "it runs on real sockets and threads")]
 
+#[path = "sockets/hostile.rs"]
+mod hostile;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;

@@ -1,7 +1,8 @@
 //! The memory that writes, or downloads, may hold on a node, shared fairly between regions.
 //!
 //! A region may take more only while it holds less than is still free. So one busy region can use
-//! half, two a third each, and there is always room for the next.
+//! half, two a third each, and there is always room for the next. What its caller holds counts against
+//! a request once more, so that no one caller takes all of a region's share, or of many regions'.
 //!
 //! A slow store makes even a queue that fits too long: devices give up before they are answered.
 //! So the limit halves while most confirmations are slow, and doubles while most are quick. A few
@@ -29,6 +30,8 @@ const DEEPEST_CUT: usize = 16;
 
 pub(crate) struct Budget {
     capacity: usize,
+    /// How many times over a caller's bytes count against it.
+    caller_weight: usize,
     held: Mutex<Held>,
 }
 
@@ -36,6 +39,7 @@ pub(crate) struct Budget {
 struct Held {
     bytes: usize,
     by_region: Counts,
+    by_caller: Counts,
     /// When the limit was last set, and to what.
     limit: Option<(Instant, usize)>,
     round: Option<Round>,
@@ -52,6 +56,8 @@ struct Round {
 /// The memory that one request holds. It is given back when this is dropped.
 pub(crate) struct Reservation {
     budget: Arc<Budget>,
+    /// It may be empty, for none.
+    caller: String,
     region: String,
     /// What it was let in with, and keeps to the end.
     reserved: usize,
@@ -60,21 +66,38 @@ pub(crate) struct Reservation {
 
 impl Budget {
     pub fn new(capacity: usize) -> Arc<Budget> {
-        Arc::new(Budget { capacity, held: Mutex::default() })
+        Budget::with_caller_weight(capacity, 1)
     }
 
-    /// Lets in a request that expects to hold `bytes`, if its region has room.
+    /// One caller can take a part in `caller_weight + 2` for a region.
+    pub fn with_caller_weight(capacity: usize, caller_weight: usize) -> Arc<Budget> {
+        Arc::new(Budget { capacity, caller_weight, held: Mutex::default() })
+    }
+
+    /// Lets in a request that expects to hold `bytes`, if its region has room. Something else must
+    /// bound what its caller holds.
     pub fn admit(self: &Arc<Self>, region: &str, bytes: usize) -> Option<Reservation> {
+        self.admit_for("", region, bytes)
+    }
+
+    /// The same, if its `caller` has room too.
+    pub fn admit_for(
+        self: &Arc<Self>,
+        caller: &str,
+        region: &str,
+        bytes: usize,
+    ) -> Option<Reservation> {
         let mut held = self.held.lock();
-        (bytes <= QUERY_BYTES || self.has_room(&held, region)).then(|| {
-            held.change(region, 0, bytes);
-            Reservation { budget: self.clone(), region: region.into(), reserved: bytes, bytes }
+        (bytes <= QUERY_BYTES || self.has_room(&held, caller, region)).then(|| {
+            held.change(caller, region, 0, bytes);
+            let (caller, region) = (caller.into(), region.into());
+            Reservation { budget: self.clone(), caller, region, reserved: bytes, bytes }
         })
     }
 
-    /// Whether a request of `region` would be let in now.
-    pub fn has_room_for(&self, region: &str) -> bool {
-        self.has_room(&self.held.lock(), region)
+    /// Whether such a request would be let in now.
+    pub fn has_room_for(&self, caller: &str, region: &str) -> bool {
+        self.has_room(&self.held.lock(), caller, region)
     }
 
     /// Notes how long a write waited to be confirmed.
@@ -101,8 +124,9 @@ impl Budget {
         self.held.lock().bytes
     }
 
-    fn has_room(&self, held: &Held, region: &str) -> bool {
-        held.by_region.get(region) + held.bytes < self.limit(held)
+    fn has_room(&self, held: &Held, caller: &str, region: &str) -> bool {
+        let own = self.caller_weight * held.by_caller.get(caller) + held.by_region.get(region);
+        own + held.bytes < self.limit(held)
     }
 
     fn limit(&self, held: &Held) -> usize {
@@ -114,9 +138,12 @@ impl Budget {
 }
 
 impl Held {
-    fn change(&mut self, region: &str, from: usize, to: usize) {
+    fn change(&mut self, caller: &str, region: &str, from: usize, to: usize) {
         self.bytes = self.bytes - from + to;
         self.by_region.adjust(region, from, to);
+        if !caller.is_empty() {
+            self.by_caller.adjust(caller, from, to);
+        }
     }
 }
 
@@ -124,14 +151,19 @@ impl Reservation {
     /// Records that the request now holds `bytes`, and says whether there is room for more.
     pub fn hold(&mut self, bytes: usize) -> bool {
         let (mut held, counted) = (self.budget.held.lock(), bytes.max(self.reserved));
-        held.change(&self.region, std::mem::replace(&mut self.bytes, counted), counted);
-        bytes < self.reserved || self.budget.has_room(&held, &self.region)
+        held.change(
+            &self.caller,
+            &self.region,
+            std::mem::replace(&mut self.bytes, counted),
+            counted,
+        );
+        bytes < self.reserved || self.budget.has_room(&held, &self.caller, &self.region)
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.held.lock().change(&self.region, self.bytes, 0);
+        self.budget.held.lock().change(&self.caller, &self.region, self.bytes, 0);
     }
 }
 

@@ -14,6 +14,8 @@ use super::{Budget, Reservation};
 
 /// A connection buffers as much anyway. So a small step, such as a delete, is never refused.
 const SMALL_BYTES: usize = 64 << 10;
+/// One device may hold a tenth of the budget, which is many times what a tablet asks for at once.
+const DEVICE_WEIGHT: usize = 8;
 
 pub(crate) struct DownloadCache {
     pub budget: Arc<Budget>,
@@ -36,7 +38,8 @@ impl AsRef<[u8]> for Reader {
 
 impl DownloadCache {
     pub fn new(capacity: usize) -> DownloadCache {
-        DownloadCache { budget: Budget::new(capacity), downloads: Mutex::default() }
+        let budget = Budget::with_caller_weight(capacity, DEVICE_WEIGHT);
+        DownloadCache { budget, downloads: Mutex::default() }
     }
 
     /// The download with this name, if it is on its way to someone.
@@ -44,13 +47,13 @@ impl DownloadCache {
         Some(Bytes::from_owner(Reader(self.downloads.lock().get(&name)?.upgrade()?)))
     }
 
-    /// The same bytes, counted for as long as they live, unless `region` has no room.
-    pub fn hold(&self, region: &str, name: Digest, bytes: Bytes) -> Option<Bytes> {
+    /// The same bytes, counted for as long as they live, unless `device` or `region` has no room.
+    pub fn hold(&self, device: &str, region: &str, name: Digest, bytes: Bytes) -> Option<Bytes> {
         if bytes.len() <= SMALL_BYTES {
             return Some(bytes);
         }
         self.get(name).or_else(|| {
-            let _reservation = self.budget.admit(region, bytes.len())?;
+            let _reservation = self.budget.admit_for(device, region, bytes.len())?;
             let (download, mut downloads) =
                 (Arc::new(Download { bytes, _reservation }), self.downloads.lock());
             downloads.retain(|_, download| download.strong_count() > 0);

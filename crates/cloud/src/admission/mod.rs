@@ -4,25 +4,26 @@
 //! | --- | --- | --- |
 //! | memory for writes and downloads | [`Budget`], [`DownloadCache`] | is refused |
 //! | one caller's requests at once | [`ConcurrencyLimit`] | is refused |
+//! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | one device's requests a second | [`DeviceRateLimiter`] | is refused |
 //! | processor time | [`LoadShedder`] | is refused |
 //! | calls of the store a second | [`RateLimiter`] | waits |
 //! | jobs of one kind at once | [`JobLimits`] | waits |
 
 mod budget;
-#[allow(dead_code, reason = "the commit path takes it up next")]
 mod caller;
 mod concurrency;
 mod download_cache;
+mod exchange;
 mod jobs;
 mod rate;
 mod shedder;
 
 pub(crate) use budget::{Budget, QUERY_BYTES, Reservation};
-#[allow(unused_imports, reason = "the commit path takes it up next")]
 pub(crate) use caller::{Caller, Credential, LEASE, Reply};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use download_cache::DownloadCache;
+pub(crate) use exchange::{Connection, Exchange};
 pub(crate) use jobs::JobLimits;
 pub(crate) use rate::{DeviceRateLimiter, RateLimiter};
 pub(crate) use shedder::{LoadShedder, Urgency};

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, Method};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use cellsync_protocol::{Digest, Token};
 use cellsync_server::{ApiError, bearer};
 
-use super::{Answer, refuse};
-use crate::admission::{ConcurrencyLimit, DeviceRateLimiter, Permit};
+use super::{Answer, Shared, refuse};
+use crate::admission::{Caller, ConcurrencyLimit, Credential, DeviceRateLimiter, LEASE, Permit};
 use crate::api::{Action, Role};
 use crate::audit::{Author, KeyId};
 use crate::cluster::PEER_KEY;
@@ -21,7 +22,7 @@ use crate::node::Cloud;
 
 /// A node that is cut off from the store says so after this long, and its clients try another.
 const STORE_PATIENCE: Duration = Duration::from_secs(4);
-/// The most requests that a node works on at once for one device, and for all keys together.
+/// The most requests that a node has under way for one device, and for one key.
 const MAX_DEVICE_REQUESTS: usize = 32;
 const MAX_KEY_REQUESTS: usize = 2048;
 
@@ -34,6 +35,13 @@ pub(super) enum Need {
     Token,
     /// This node's peer key.
     Peer,
+}
+
+impl Need {
+    /// How many requests one such caller may have under way.
+    pub fn most_requests(self) -> usize {
+        if matches!(self, Need::Token) { MAX_DEVICE_REQUESTS } else { MAX_KEY_REQUESTS }
+    }
 }
 
 /// A request's right to be served. Handlers take it as an extension.
@@ -61,6 +69,20 @@ impl Access {
         &self.control().devices[&self.device]
     }
 
+    /// The name under which its caller's requests and memory are counted.
+    pub fn account(&self) -> String {
+        if self.device.is_empty() { format!("key {}", self.key) } else { self.device.clone() }
+    }
+
+    /// The holder of the key or token in the `headers` that were checked. A peer has none.
+    pub fn caller(&self, cloud: &Arc<Cloud>, headers: &HeaderMap) -> Option<Caller> {
+        let credential = match self.device.is_empty() {
+            true => Credential::Key(key_hash(headers).ok()?),
+            false => Credential::Token(bearer(headers).ok()?.parse().ok()?),
+        };
+        Some(Caller::new(cloud.clone(), credential))
+    }
+
     /// Counts the request among those `open`, unless its caller has `limit` there already, or is a device
     /// that asks too often.
     pub fn permit(&self, cloud: &Cloud, open: &ConcurrencyLimit, limit: usize) -> Answer<Permit> {
@@ -70,8 +92,7 @@ impl Access {
                 "a device may make {rate} requests a second"
             )));
         }
-        let busy = || ApiError::overloaded(format!("{limit} such requests are under way already"));
-        open.enter(&self.device, limit).ok_or_else(busy)
+        open.enter(&self.account(), limit).ok_or_else(|| busy(limit))
     }
 
     /// Checks a request against everything that was revoked before it arrived.
@@ -113,21 +134,60 @@ impl Access {
     }
 }
 
-/// Lets through only the requests that meet a route's need.
+/// Lets through only the requests that meet a route's need, and only the records that were read
+/// while they did. Their bodies have arrived by now.
 pub(super) async fn guard(
     State((cloud, need)): State<(Arc<Cloud>, Need)>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let limit = if matches!(need, Need::Token) { MAX_DEVICE_REQUESTS } else { MAX_KEY_REQUESTS };
     let access = Access::fresh(&cloud, need, request.headers()).await;
-    match access.and_then(|access| Ok((access.permit(&cloud, &cloud.requests, limit)?, access))) {
-        Ok((_permit, access)) => {
-            request.extensions_mut().insert(access);
-            next.run(request).await
-        }
-        Err(error) => refuse(request, error).await,
+    let permit = |access: &Access| access.permit(&cloud, &cloud.requests, need.most_requests());
+    let (_permit, access) = match access.and_then(|access| Ok((permit(&access)?, access))) {
+        Ok(admitted) => admitted,
+        Err(error) => return refuse(request, error).await,
+    };
+    let caller = access.caller(&cloud, request.headers()).filter(|_| !matches!(need, Need::Peer));
+    let may_write = matches!(need, Need::Role(Role::Admin)) && !request.method().is_safe();
+    request.extensions_mut().insert(access);
+    let Some(caller) = caller else { return next.run(request).await };
+    let response = caller.asks_for(next.run(request)).await;
+    if may_write || response.status().is_server_error() {
+        return response;
     }
+    match promptly(caller.has_access()).await {
+        Ok(true) => response,
+        Ok(false) => revoked().into_response(),
+        Err(error) => error.into_response(),
+    }
+}
+
+/// Holds back the answer to a request that ends a key or a token, until no node trusts that.
+pub(super) async fn outlast_lease(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_revocation = request.method() == Method::DELETE;
+    let response = next.run(request).await;
+    let has_replaced = |tip: Arc<Tip<Control>>| {
+        tip.state.count_retired_tokens() != access.control().count_retired_tokens()
+    };
+    if response.status().is_success()
+        && (is_revocation || cloud.control.seen().is_none_or(has_replaced))
+    {
+        tokio::time::sleep(LEASE).await;
+    }
+    response
+}
+
+pub(super) fn revoked() -> ApiError {
+    ApiError::unauthorized("the key or token was revoked while its request was under way")
+}
+
+pub(super) fn busy(limit: usize) -> ApiError {
+    ApiError::overloaded(format!("{limit} such requests are under way already"))
 }
 
 /// Bounds a request's first read of the store.

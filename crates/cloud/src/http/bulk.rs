@@ -1,17 +1,16 @@
 //! Changes to a whole region: imports and rollbacks.
 
 use axum::Extension;
-use axum::body::{Body, HttpBody};
-use axum::extract::{Request, State};
+use axum::body::Body;
+use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::response::{IntoResponse, Response};
 use cellsync_protocol::Digest;
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Path, parse, read_body};
 
 use super::auth::Access;
 use super::regions::existing;
-use super::relay::{admit, ticket};
-use super::{Answer, RegionName, Shared, refuse};
+use super::relay::ticket;
+use super::{Answer, RegionName, Shared};
 use crate::ImportPart;
 use crate::api::{Action, Import, ImportPreview, Imported, Rollback, Staged, Written};
 use crate::control::Control;
@@ -44,14 +43,9 @@ pub(super) async fn stage(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    request: Request,
-) -> Answer<Response> {
-    let declared = request.body().size_hint().upper().unwrap_or(u64::MAX);
-    let _share = match admit(&cloud, &region, declared.min(ImportPart::MAX_BYTES as u64) as usize) {
-        Ok(share) => share,
-        Err(error) => return Ok(refuse(request, error).await),
-    };
-    let body = read_body(request.into_body(), ImportPart::MAX_BYTES).await?;
+    body: Body,
+) -> Answer<Json<Staged>> {
+    let body = read_body(body, ImportPart::MAX_BYTES).await?;
     let mut control = access.control().clone();
     if control.collection().is_none() {
         let draft = cloud
@@ -62,7 +56,7 @@ pub(super) async fn stage(
         control = cloud.edit(None, fix).await?;
     }
     let digest = cloud.served(&control, &region)?.stage(body).await?;
-    Ok(Json(Staged { part: digest.to_string() }).into_response())
+    Ok(Json(Staged { part: digest.to_string() }))
 }
 
 pub(super) async fn import(

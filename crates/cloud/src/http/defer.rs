@@ -16,9 +16,9 @@ use futures::{Stream, StreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::Shared;
 use super::relay::MAX_SYNC_BYTES;
 use super::sync::{features, reply};
+use super::{Shared, apart};
 use crate::cluster::PEER_KEY;
 use crate::node::Cloud;
 
@@ -53,7 +53,7 @@ pub(super) async fn defer(State(cloud): Shared, mut request: Request, next: Next
         response = &mut answering => return response,
         () = is_slow, if understands => {}
     }
-    let answering = cloud.context.until_killed(answering);
+    let answering = apart(&cloud, answering);
     let message = async { seal_response(answering.await?).await };
     let body = zeros_until(cloud, message).map(Ok::<_, Infallible>);
     ([UNBUFFERED, (Deferred::HEADER, "1")], reply(Body::from_stream(body))).into_response()

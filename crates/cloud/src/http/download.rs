@@ -159,7 +159,7 @@ async fn read(
     let full = || no_room(cloud, "downloads of", region);
     // These take work to put together, so they are refused before that.
     if matches!(resource, Resource::Members { .. } | Resource::Records { .. })
-        && !download_cache.budget.has_room_for(region)
+        && !download_cache.budget.has_room_for(&access.device, region)
     {
         return Err(full());
     }
@@ -170,5 +170,5 @@ async fn read(
             served.publication.resource(&access.device, resource).await?
         }
     };
-    download_cache.hold(region, name, bytes).ok_or_else(full)
+    download_cache.hold(&access.device, region, name, bytes).ok_or_else(full)
 }

@@ -22,7 +22,7 @@ use super::auth::{Access, Need};
 use super::defer::UNBUFFERED;
 use super::relay::MAX_SYNC_BYTES;
 use super::sync::{Freshness, answer, features, reply};
-use super::{Answer, RegionName, Shared};
+use super::{Answer, RegionName, Shared, apart};
 use crate::cluster::PEER_KEY;
 use crate::control::Control;
 use crate::node::Cloud;
@@ -30,10 +30,10 @@ use crate::region::RegionState;
 
 /// How many of one device's polls a node holds at once: one for each of its regions, and those that
 /// it lost to a cut.
-const MAX_HELD_POLLS: usize = 64;
+pub(super) const MAX_HELD_POLLS: usize = 64;
 
 /// For how long a poll asks to be held.
-fn asked_hold(headers: &HeaderMap) -> Option<Duration> {
+pub(super) fn asked_hold(headers: &HeaderMap) -> Option<Duration> {
     let seconds: u64 = headers.get(routes::HOLD_HEADER)?.to_str().ok()?.parse().ok()?;
     features(headers).hold.then(|| Duration::from_secs(seconds.min(routes::MAX_HOLD_SECONDS)))
 }
@@ -97,17 +97,14 @@ pub(super) async fn keep_alive(State(cloud): Shared, request: Request, next: Nex
         return response;
     }
     let zero = || Bytes::from_static(&[0]);
-    let rest = stream::unfold(
-        Some(Box::pin(cloud.context.until_killed(answering))),
-        move |answering| async move {
-            let mut answering = answering?;
-            let Ok(response) = timeout(KEEP_ALIVE_INTERVAL, &mut answering).await else {
-                return Some((zero(), Some(answering)));
-            };
-            let message = response.filter(|response| response.status().is_success())?.into_body();
-            Some((to_bytes(message, MAX_SYNC_BYTES).await.ok()?, None))
-        },
-    );
+    let rest = stream::unfold(Some(apart(&cloud, answering)), move |answering| async move {
+        let mut answering = answering?;
+        let Ok(response) = timeout(KEEP_ALIVE_INTERVAL, &mut answering).await else {
+            return Some((zero(), Some(answering)));
+        };
+        let message = response.filter(|response| response.status().is_success())?.into_body();
+        Some((to_bytes(message, MAX_SYNC_BYTES).await.ok()?, None))
+    });
     let body = stream::iter([zero()]).chain(rest).map(Ok::<_, Infallible>);
     ([UNBUFFERED], reply(Body::from_stream(body))).into_response()
 }

@@ -1,6 +1,6 @@
 //! A node's HTTP interface.
 //!
-//! A request passes [`relay`], which may hand it to its region's writer, and then [`auth`].
+//! A request passes [`intake`], then [`relay`], which may hand it to its region's writer, and then [`auth`].
 
 mod auth;
 mod bulk;
@@ -9,6 +9,7 @@ mod devices;
 mod download;
 mod feed;
 mod hold;
+mod intake;
 mod jobs;
 mod keys;
 mod operate;
@@ -34,9 +35,10 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use cellsync_protocol::{Digest, check_name};
 use cellsync_server::{ApiError, MAX_RECORDS, bearer, discard, with_json_errors};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::admission::{QUERY_BYTES, Urgency};
+use crate::admission::{Exchange, QUERY_BYTES, Urgency};
 use crate::cluster::PEER_KEY;
 use crate::context::stopped;
 use crate::node::Cloud;
@@ -66,6 +68,9 @@ async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
     if peer_key.as_ref().is_some_and(|key| !cloud.cluster.is_own_key(key)) {
         let error = ApiError::new(StatusCode::MISDIRECTED_REQUEST, "misdirected", "wrong node");
         return refuse(request, error).await;
+    }
+    if let Some(exchange) = peer_key.as_ref().and(request.extensions().get::<Exchange>()) {
+        exchange.connection().exempt();
     }
     let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
     let started = Instant::now();
@@ -106,6 +111,25 @@ fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
     let under_way = cloud.uploads.callers() + cloud.requests.callers();
     let wait_s = cloud.shedder.turns_away(urgency, under_way)?;
     Some(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))
+}
+
+/// Starts `work` as a task, which ends with the future that is returned or with the node.
+///
+/// Work that goes on behind a reply's first bytes needs this. A reply's body is advanced only while
+/// its client reads, and the work may be leading a read of the store that others wait for.
+fn apart<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    cloud: &Cloud,
+    work: F,
+) -> impl Future<Output = Option<T>> + Unpin + use<T, F> {
+    let (mut sender, outcome) = oneshot::channel();
+    cloud.context.spawn(async move {
+        tokio::select! {
+            biased;
+            () = sender.closed() => {}
+            done = work => drop(sender.send(done)),
+        }
+    });
+    futures::FutureExt::map(outcome, Result::ok)
 }
 
 /// Answers with `error` before the body has been read.

@@ -11,9 +11,10 @@ use bytes::Bytes;
 use cellsync_server::ApiError;
 
 use super::Answer;
+use super::intake::Account;
 use crate::admission::{Budget, Reservation};
 
-/// The memory of all such replies. One route gets at most as much as is left free.
+/// The memory of all such replies. No one route or key can take it all.
 pub(super) const CAPACITY_BYTES: usize = 512 << 20;
 /// A connection buffers as much anyway, so a reply of this size is never refused.
 pub(super) const SMALL_BYTES: usize = 64 << 10;
@@ -23,6 +24,7 @@ pub(super) const SMALL_BYTES: usize = 64 << 10;
 pub(super) struct ReplyRoom {
     pub budget: Arc<Budget>,
     pub route: &'static str,
+    pub account: Account,
 }
 
 /// A reply's bytes, which count until the server drops them.
@@ -40,16 +42,17 @@ impl AsRef<[u8]> for Counted {
 impl ReplyRoom {
     /// Whether a large reply would be refused now.
     pub fn is_full(&self) -> bool {
-        !self.budget.has_room_for(self.route)
+        !self.budget.has_room_for(&self.account.0, self.route)
     }
 }
 
 /// Counts the reply of a request that changes nothing, or refuses it if there is no room.
 pub(super) async fn count(
-    State(room): State<ReplyRoom>,
+    State(mut room): State<ReplyRoom>,
     mut request: Request,
     next: Next,
 ) -> Answer<Response> {
+    room.account = request.extensions().get().cloned().unwrap_or_default();
     request.extensions_mut().insert(room.clone());
     let response = next.run(request).await;
     let bytes = response.body().size_hint().exact().map_or(0, |bytes| bytes as usize);
@@ -57,7 +60,8 @@ pub(super) async fn count(
         return Ok(response);
     }
     let full = || ApiError::overloaded("too many large replies are waiting for their readers");
-    let _reservation = room.budget.admit(room.route, bytes).ok_or_else(full)?;
+    let _reservation =
+        room.budget.admit_for(&room.account.0, room.route, bytes).ok_or_else(full)?;
     let (parts, body) = response.into_parts();
     let bytes = to_bytes(body, bytes).await.map_err(ApiError::internal)?;
     Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(Counted { bytes, _reservation }))))

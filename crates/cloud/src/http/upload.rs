@@ -27,11 +27,12 @@ use super::defer::BodyEnd;
 use super::relay::{admit, forward, relayed, unknown_outcome};
 use super::sync::{features, reply};
 use super::{Answer, RegionName, Shared, refuse};
-use crate::admission::Permit;
+use crate::admission::{Exchange, Permit};
 use crate::cluster::Forwarded;
 use crate::node::Cloud;
 use crate::region::{Checked, Upload};
-use envelopes::Envelopes;
+use crate::store::Format;
+use envelopes::{Envelopes, weight};
 use referral::Referral;
 pub(super) use referral::log_reference;
 
@@ -46,32 +47,38 @@ pub(super) async fn upload(
     State(cloud): Shared,
     RegionName(region): RegionName,
     Extension(body_end): Extension<BodyEnd>,
-    request: Request,
+    mut request: Request,
 ) -> Answer<Response> {
     // Uploads that were let in with nothing would all want their memory a few seconds later.
     let declared = request.body().size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
     let reserve = declared.min(cloud.context.tuning.upload_reserve_bytes);
     let admitted =
         Access::likely(&cloud, Need::Token, request.headers()).await.and_then(|access| {
-            let permit = access.permit(&cloud, &cloud.uploads, MAX_OPEN)?;
-            Ok((permit, admit(&cloud, &region, reserve)?, access.device))
+            let permit = Arc::new(access.permit(&cloud, &cloud.uploads, MAX_OPEN)?);
+            Ok((permit, admit(&cloud, &region, reserve)?, access))
         });
-    let (permit, reservation, device) = match admitted {
+    let (permit, reservation, access) = match admitted {
         Ok(admitted) => admitted,
         Err(error) => return Ok(refuse(request, error).await),
     };
+    if let Some(exchange) = request.extensions_mut().remove::<Exchange>() {
+        exchange.claim(permit.clone(), None);
+    }
+    let caller = access.caller(&cloud, request.headers()).expect("its token was checked");
+    let dim = access.control().collection().map_or(0, |collection| collection.dim);
+    let device = { access }.device;
     let (parts, body) = request.into_parts();
     let spreads = features(&parts.headers).spread;
     let receiver = Receiver { cloud: cloud.clone(), region, parts, body_end, _permit: permit };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
-    let received =
-        cloud.context.detach(Box::pin(receiver.receive(Envelopes::new(body, reservation))));
+    let receive = Box::pin(receiver.receive(Envelopes::new(body, reservation, dim)));
+    let received = cloud.context.detach(caller.asks_for(receive));
     let (answer, last_read) = received.await??;
 
     let logging_ms =
         spreads.then(|| [(routes::LOGGING_HEADER, last_read.elapsed().as_millis().to_string())]);
     // Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
-    let upload_to = (spreads && cloud.context.store.format().is_current())
+    let upload_to = (spreads && cloud.has_format(Format::Second))
         .then(|| [(routes::UPLOAD_TO_HEADER, cloud.cluster.writer_url(&device))]);
     Ok((logging_ms, upload_to, reply(seal(&answer))).into_response())
 }
@@ -81,7 +88,7 @@ struct Receiver {
     region: String,
     parts: Parts,
     body_end: BodyEnd,
-    _permit: Permit,
+    _permit: Arc<Permit>,
 }
 
 impl Receiver {
@@ -169,7 +176,7 @@ impl Receiver {
         let (reference, _) = tokio::try_join!(biased; store, self.authorize())?;
 
         let referral = Referral { reference, streams };
-        let Forwarded { answer, in_doubt } = referral.forward(cloud, region).await;
+        let Forwarded { answer, in_doubt } = referral.forward(cloud, region, headers).await;
         let marks = match answer {
             None => referral.log(cloud, region).await,
             Some(answer) => relayed(answer)
@@ -210,7 +217,9 @@ impl Receiver {
         frames: Vec<Bytes>,
     ) -> Answer<(Checked, Option<Refusal>)> {
         let (vectors, device) = (self.cloud.vectors(access.control())?, access.device.clone());
-        let is_short = total_bytes(&frames) <= SHORT_CHUNK_BYTES;
+        let weights = frames.iter().map(|frame| weight(frame, vectors.collection.dim));
+        let is_short = total_bytes(&frames) <= SHORT_CHUNK_BYTES
+            && weights.sum::<usize>() <= SHORT_CHUNK_BYTES;
         let check = move || Checked::new(&device, frames, &vectors.collection, &vectors.space);
         Ok(if is_short { check() } else { self.cloud.compute(check).await }?)
     }

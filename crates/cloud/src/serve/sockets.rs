@@ -1,21 +1,24 @@
 //! A node's sockets, set up for thousands of slow links that vanish without a word.
 
+mod connection;
+mod delivery;
+mod peers;
+
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{Request, Response};
 use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use bytes::Bytes;
 use hyper_util::rt::TokioTimer;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
-use crate::Peers;
+use connection::Limit;
+pub(super) use peers::HttpPeers;
 
 /// Room for a fleet that reconnects at once. The kernel may cap it.
 const BACKLOG: i32 = 8192;
@@ -27,10 +30,6 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 /// The requests that another node may have under way on one connection. Most are held polls.
 const PEER_STREAMS: u32 = 1 << 14;
-/// A longer body would hold up the other requests on a shared connection.
-const SHORT_BODY_BYTES: usize = 32 << 10;
-/// A shared connection is replaced once it has been silent for twice this long.
-const PEER_SILENCE: Duration = Duration::from_secs(3);
 
 /// Listens on `HOST:PORT`.
 pub(super) fn bind(listen: &str) -> io::Result<TcpListener> {
@@ -76,9 +75,9 @@ pub(super) async fn serve(
     let service = router.into_make_service();
     match tls {
         Some(tls) => {
-            server.map(|plain| RustlsAcceptor::new(tls).acceptor(plain)).serve(service).await
+            server.map(|plain| Limit(RustlsAcceptor::new(tls).acceptor(plain))).serve(service).await
         }
-        None => server.serve(service).await,
+        None => server.map(Limit).serve(service).await,
     }
 }
 
@@ -104,50 +103,4 @@ fn client_builder(ca_pem: Option<&[u8]>) -> reqwest::Result<reqwest::ClientBuild
         Some(pem) => builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?),
         None => builder,
     })
-}
-
-/// The other nodes, over HTTP.
-///
-/// In a shift change a node has thousands of polls and references under way to each other node. A
-/// connection for each would take as many files and handshakes as the devices do, so they share one.
-pub(super) struct HttpPeers {
-    shared: reqwest::Client,
-    separate: reqwest::Client,
-}
-
-impl HttpPeers {
-    pub fn new(ca_pem: Option<&[u8]>) -> reqwest::Result<HttpPeers> {
-        let shared = client_builder(ca_pem)?
-            .http2_prior_knowledge()
-            .http2_keep_alive_interval(PEER_SILENCE)
-            .http2_keep_alive_timeout(PEER_SILENCE);
-        let separate = http_client(ca_pem)?.no_proxy().build()?;
-        Ok(HttpPeers { shared: shared.no_proxy().build()?, separate })
-    }
-}
-
-#[async_trait::async_trait]
-impl Peers for HttpPeers {
-    async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
-        let (parts, body) = request.into_parts();
-        // Pings go apart, so that one lost packet on a full link doesn't silence a node.
-        let is_short = body.len() <= SHORT_BODY_BYTES
-            && ["/poll", "/upload"].iter().any(|end| parts.uri.path().ends_with(end));
-        let client = if is_short { &self.shared } else { &self.separate };
-        let request = client.request(parts.method, format!("{url}{}", parts.uri));
-        let sent = request.headers(parts.headers).body(body).send();
-        let answer = sent.await.map_err(io_error)?;
-        let (status, headers) = (answer.status(), answer.headers().clone());
-        let mut response = Response::new(answer.bytes().await.map_err(io_error)?);
-        (*response.status_mut(), *response.headers_mut()) = (status, headers);
-        Ok(response)
-    }
-}
-
-/// Keeps the kind of the error at the bottom.
-fn io_error(error: reqwest::Error) -> io::Error {
-    let causes =
-        std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    let kind = causes.filter_map(|cause| cause.downcast_ref().map(io::Error::kind)).last();
-    io::Error::new(kind.unwrap_or(io::ErrorKind::Other), error)
 }

@@ -1,5 +1,7 @@
 //! Keys and tokens.
 
+mod under_way;
+
 use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::{Digest, Poll};

@@ -1,5 +1,7 @@
 //! More writes than a node can hold.
 
+mod one_client;
+
 use std::cell::Cell;
 
 use axum::body::Body;

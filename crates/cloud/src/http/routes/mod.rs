@@ -9,14 +9,17 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Request, State};
+use axum::http::Method;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::MethodRouter;
+use url::Url;
 
 use super::auth::{self, Need};
+use super::intake::{self, Intake};
 use super::jobs::{self, Jobs};
 use super::replies::{self, ReplyRoom};
-use super::{refuse, relay};
+use super::{Answer, RegionName, refuse, relay};
 use crate::admission::Budget;
 use crate::api::Role;
 use crate::node::Cloud;
@@ -29,16 +32,46 @@ const READ: Need = Need::Role(Role::ReadOnly);
 const ADMIN: Need = Need::Role(Role::Admin);
 
 pub(super) fn all(cloud: &Arc<Cloud>) -> Router<Arc<Cloud>> {
-    let serve = RouteBuilder(cloud, Budget::new(replies::CAPACITY_BYTES));
+    let serve =
+        RouteBuilder(cloud, Budget::new(replies::CAPACITY_BYTES), Intake::new(cloud.clone()));
     let tables = [admin::table, bulk::table, sync::table, peer::table];
     let routes = tables.into_iter().flat_map(|table| table(&serve));
     routes.fold(Router::new(), |all, (entry, route)| {
         let (path, parameters) = entry.split_once('?').unwrap_or((entry, ""));
+        let with_key = from_fn_with_state(serve.2.clone(), take_in_with_key);
+        let has_key = path.starts_with("/v1/") || path == "/metrics";
+        let route = if has_key { route.route_layer(with_key) } else { route };
         match path.starts_with("/v1/") {
             true => all.route(path, route.route_layer(from_fn_with_state(parameters, check_query))),
             false => all.route(path, route),
         }
     })
+}
+
+/// A read needs any key to be taken in. Its route may yet ask for more.
+async fn take_in_with_key(
+    State(intake): State<Intake>,
+    request: Request,
+    next: Next,
+) -> Answer<Response> {
+    let is_search = request.method() == Method::POST && request.uri().path().ends_with("/search");
+    let need = if request.method().is_safe() || is_search { READ } else { ADMIN };
+    intake::take_in(State((intake, need)), request, next).await
+}
+
+/// HTTP clients resolve the dot segments of a path, in which an id may have any. So a request that
+/// would reach the writer as another one is served here.
+async fn relay_unchanged(
+    state: State<(Arc<Cloud>, Need)>,
+    region: RegionName,
+    request: Request,
+    next: Next,
+) -> Answer<Response> {
+    let path = request.uri().path();
+    match Url::parse(&format!("http://node{path}")).is_ok_and(|url| url.path() == path) {
+        true => relay::relay(state, region, request, next).await,
+        false => Ok(next.run(request).await),
+    }
 }
 
 async fn check_query(State(known): State<&str>, request: Request, next: Next) -> Response {
@@ -49,7 +82,7 @@ async fn check_query(State(known): State<&str>, request: Request, next: Next) ->
 }
 
 /// Wraps a handler in the steps that come before it.
-struct RouteBuilder<'a>(&'a Arc<Cloud>, Arc<Budget>);
+struct RouteBuilder<'a>(&'a Arc<Cloud>, Arc<Budget>, Intake);
 
 impl RouteBuilder<'_> {
     /// On the node that receives the request.
@@ -57,9 +90,20 @@ impl RouteBuilder<'_> {
         route.route_layer(from_fn_with_state((self.0.clone(), need), auth::guard))
     }
 
+    /// The first step of a device's request, unless that is an upload.
+    fn taking_in(&self, route: Route) -> Route {
+        route.route_layer(from_fn_with_state((self.2.clone(), Need::Token), intake::take_in))
+    }
+
+    /// An admin's write that may end a key or a token.
+    fn ending_access(&self, route: Route) -> Route {
+        self.here(ADMIN, route.route_layer(from_fn_with_state(self.0.clone(), auth::outlast_lease)))
+    }
+
     /// On the region's writer, if that can be reached.
     fn at_writer(&self, need: Need, route: Route) -> Route {
-        self.here(need, route).route_layer(from_fn_with_state((self.0.clone(), need), relay::relay))
+        self.here(need, route)
+            .route_layer(from_fn_with_state((self.0.clone(), need), relay_unchanged))
     }
 
     /// A write to a region, which takes effect once however often it is sent.
@@ -80,7 +124,7 @@ impl RouteBuilder<'_> {
 
     /// A read whose reply may be large. Those of one `kind` can't crowd out the others.
     fn large(&self, kind: &'static str, route: Route) -> Route {
-        let room = ReplyRoom { budget: self.1.clone(), route: kind };
+        let room = ReplyRoom { budget: self.1.clone(), route: kind, account: Default::default() };
         route.route_layer(from_fn_with_state(room, replies::count))
     }
 }

@@ -14,15 +14,12 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         .route_layer(from_fn_with_state((cloud(), Need::Token), relay::relay))
         .route_layer(from_fn_with_state(cloud(), devices::watch_poll))
         .route_layer(from_fn_with_state(cloud(), hold::keep_alive));
-    let fetch = serve.here(Need::Token, post(download::fetch));
+    let download = |route| serve.taking_in(serve.here(Need::Token, route));
     let routes = [
-        ("/sync/v1/regions/{region}/poll", serve.naming_writer(poll)),
-        ("/sync/v1/regions/{region}/fetch", serve.naming_writer(fetch)),
-        ("/sync/v1/regions/{region}/packs/{digest}", serve.here(Need::Token, get(download::pack))),
-        (
-            "/sync/v1/regions/{region}/records/{name}",
-            serve.here(Need::Token, get(download::records)),
-        ),
+        ("/sync/v1/regions/{region}/poll", serve.naming_writer(serve.taking_in(poll))),
+        ("/sync/v1/regions/{region}/fetch", serve.naming_writer(download(post(download::fetch)))),
+        ("/sync/v1/regions/{region}/packs/{digest}", download(get(download::pack))),
+        ("/sync/v1/regions/{region}/records/{name}", download(get(download::records))),
     ];
     routes.map(|(path, route)| (path, route.route_layer(from_fn(sync::name_features)))).into()
 }

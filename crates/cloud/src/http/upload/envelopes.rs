@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use bytes::{Bytes, BytesMut};
-use cellsync_protocol::{MAX_UPLOAD_BYTES, WireError, sealed_len, unseal};
+use cellsync_protocol::{Action, Frame, MAX_UPLOAD_BYTES, WireError, open, sealed_len, unseal};
 use cellsync_server::discard;
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
@@ -16,6 +16,20 @@ use crate::node::Cloud;
 const STALL: Duration = Duration::from_secs(30);
 /// So does one that takes this long, however it trickles.
 const MAX_DURATION: Duration = Duration::from_secs(600);
+/// An upload ends after frames of this [`weight`]. Its reply says so, and its device sends the rest.
+const MAX_WEIGHT: usize = 4 * MAX_UPLOAD_BYTES;
+/// Real vectors unpack to less than this many times their bytes, even from half precision.
+const USUAL_EXPANSION: usize = 4;
+/// About what a write takes in memory besides its vector and its text.
+const WRITE_BYTES: usize = 64;
+
+/// What an envelope counts as. That is its length, unless it unpacks to far more.
+pub(super) fn weight(sealed: &[u8], dim: usize) -> usize {
+    let writes = open::<Frame>(sealed).map(|frame| frame.writes).unwrap_or_default();
+    let adds = writes.iter().filter(|write| write.action != Action::Delete).count();
+    let unpacked = adds.saturating_mul(dim * size_of::<f32>()) + writes.len() * WRITE_BYTES;
+    sealed.len().max(unpacked / USUAL_EXPANSION)
+}
 
 /// Cuts a body into whole envelopes.
 pub(super) struct Envelopes {
@@ -23,6 +37,8 @@ pub(super) struct Envelopes {
     reservation: Reservation,
     unsplit: BytesMut,
     received: usize,
+    dim: usize,
+    weight: usize,
     started: Instant,
     pub last_read: Instant,
     /// Why no more will come. A body that ends properly is [`WireError::Cut`] too.
@@ -30,13 +46,15 @@ pub(super) struct Envelopes {
 }
 
 impl Envelopes {
-    pub fn new(body: Body, reservation: Reservation) -> Envelopes {
+    pub fn new(body: Body, reservation: Reservation, dim: usize) -> Envelopes {
         let (body, started) = (body.into_data_stream(), Instant::now());
         Envelopes {
             body,
             reservation,
             unsplit: BytesMut::new(),
             received: 0,
+            dim,
+            weight: 0,
             started,
             last_read: started,
             end: None,
@@ -49,8 +67,16 @@ impl Envelopes {
         let (mut chunk, mut bytes) = (Vec::new(), 0);
         let due = Instant::now() + tuning.upload_chunk_delay;
         while self.end.is_none() {
+            // One read of the body may weigh more than an upload.
+            while bytes < MAX_UPLOAD_BYTES
+                && let Some((envelope, weight)) = self.split()
+            {
+                bytes += weight;
+                chunk.push(envelope);
+            }
             let has_room = self.reservation.hold(bytes + self.unsplit.len());
-            if !chunk.is_empty() && (bytes >= tuning.upload_chunk_bytes || !has_room) {
+            let is_full = bytes >= tuning.upload_chunk_bytes || !has_room;
+            if self.end.is_some() || (is_full && !chunk.is_empty()) {
                 break;
             }
             let stalled = (Instant::now() + STALL).min(self.started + MAX_DURATION);
@@ -62,26 +88,25 @@ impl Envelopes {
                 Err(_) if !chunk.is_empty() => break,
                 _ => self.end = Some(WireError::Cut),
             }
-            while let Some(envelope) = self.split() {
-                bytes += envelope.len();
-                chunk.push(envelope);
-            }
         }
         self.reservation.hold(bytes + self.unsplit.len());
         chunk
     }
 
-    fn split(&mut self) -> Option<Bytes> {
+    /// The next whole envelope, with its weight.
+    fn split(&mut self) -> Option<(Bytes, usize)> {
         let checked = sealed_len(&self.unsplit).and_then(|len| {
-            if self.received + len > MAX_UPLOAD_BYTES {
+            if self.received + len > MAX_UPLOAD_BYTES || self.weight >= MAX_WEIGHT {
                 return Err(WireError::Malformed("it is longer than an upload may be"));
             }
             unseal(self.unsplit.get(..len).ok_or(WireError::Cut)?).map(|_| len)
         });
         match checked {
             Ok(len) => {
-                self.received += len;
-                return Some(self.unsplit.split_to(len).freeze());
+                let envelope = self.unsplit.split_to(len).freeze();
+                let weight = weight(&envelope, self.dim);
+                (self.received, self.weight) = (self.received + len, self.weight + weight);
+                return Some((envelope, weight));
             }
             Err(WireError::Cut) => {}
             Err(error) => self.end = Some(error),

@@ -2,11 +2,13 @@
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Request};
 use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId};
-use cellsync_server::{ApiError, read_body};
+use cellsync_server::{ApiError, bearer, read_body};
 use serde::{Deserialize, Serialize};
 
+use crate::admission::{Caller, Credential};
 use crate::cluster::Forwarded;
 use crate::http::auth::check_peer;
 use crate::http::{Answer, RegionName, Shared};
@@ -23,11 +25,12 @@ pub(super) struct Referral {
 
 impl Referral {
     /// The writer's answer, unless this node should log it.
-    pub async fn forward(&self, cloud: &Cloud, region: &str) -> Forwarded {
+    pub async fn forward(&self, cloud: &Cloud, region: &str, asked: &HeaderMap) -> Forwarded {
         if cloud.cluster.writer(region).is_none() {
             return Forwarded::default();
         }
-        let request = Request::post(format!("/peer/v1/regions/{region}/upload"));
+        let request = Request::post(format!("/peer/v1/regions/{region}/upload"))
+            .header(AUTHORIZATION, &asked[AUTHORIZATION]);
         let request = request.body(encode(self).into()).expect("a region's name is safe in a path");
         cloud.cluster.forward(region, &request).await
     }
@@ -42,7 +45,8 @@ impl Referral {
     }
 }
 
-/// The node that asks has checked the device's token and its frames.
+/// The node that asks has checked the device's token and its frames. Unless it is of an older release,
+/// it sends the token along, which may be revoked while the reference waits for its commit.
 pub(in crate::http) async fn log_reference(
     State(cloud): Shared,
     RegionName(region): RegionName,
@@ -52,7 +56,12 @@ pub(in crate::http) async fn log_reference(
     check_peer(&headers)?;
     let body = read_body(body, 2 * MAX_UPLOAD_BYTES).await?;
     let referral: Referral = postcard::from_bytes(&body).map_err(ApiError::invalid)?;
-    Ok(encode(&referral.log(&cloud, &region).await?))
+    let log = referral.log(&cloud, &region);
+    let marks = match bearer(&headers).ok().and_then(|token| token.parse().ok()) {
+        Some(token) => Caller::new(cloud.clone(), Credential::Token(token)).asks_for(log).await,
+        None => log.await,
+    };
+    Ok(encode(&marks?))
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -1,0 +1,114 @@
+//! The first step of a request that has a caller: counting it, and reading its whole body.
+//!
+//! A client decides when its body arrives. So no later step waits for that, and the check that
+//! counts is made only once it is here.
+
+use std::sync::Arc;
+
+use axum::body::HttpBody;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::Response;
+use cellsync_server::{MAX_BODY_BYTES, MAX_SEARCH_BYTES, read_body_while};
+
+use super::auth::{Access, Need, busy, revoked};
+use super::hold::{MAX_HELD_POLLS, asked_hold};
+use super::relay::{MAX_SYNC_BYTES, no_room};
+use super::{Answer, refuse};
+use crate::ImportPart;
+use crate::admission::{ConcurrencyLimit, Exchange};
+use crate::api::Role;
+use crate::node::Cloud;
+
+/// A body up to this long is let in whatever the load, so that large writes never crowd out reads.
+const SMALL_BYTES: usize = 16 << 10;
+
+/// What all routes share.
+#[derive(Clone)]
+pub(super) struct Intake {
+    cloud: Arc<Cloud>,
+    open: ConcurrencyLimit,
+    /// Apart, so that a device's idle regions leave it room to download.
+    long_polls: ConcurrencyLimit,
+}
+
+/// An extension that names who a request's memory is counted against.
+#[derive(Clone, Default)]
+pub(super) struct Account(pub String);
+
+impl Intake {
+    pub fn new(cloud: Arc<Cloud>) -> Intake {
+        Intake { cloud, open: Default::default(), long_polls: Default::default() }
+    }
+}
+
+pub(super) async fn take_in(
+    State((intake, need)): State<(Intake, Need)>,
+    mut request: Request,
+    next: Next,
+) -> Answer<Response> {
+    let Intake { cloud, open, long_polls } = &intake;
+    // A poll's answer may be the order to wipe, so a revoked device's goes on to the end.
+    let is_poll = matches!(need, Need::Token) && request.uri().path().ends_with("/poll");
+    let (account, caller) = match Box::pin(Access::likely(cloud, need, request.headers())).await {
+        Ok(access) => (access.account(), access.caller(cloud, request.headers())),
+        Err(error) if is_poll && error.status == StatusCode::UNAUTHORIZED => {
+            return Ok(next.run(request).await);
+        }
+        Err(error) => return Ok(refuse(request, error).await),
+    };
+    let (open, limit) = match asked_hold(request.headers()).filter(|_| is_poll) {
+        Some(_) => (long_polls, MAX_HELD_POLLS + need.most_requests()),
+        None => (open, need.most_requests()),
+    };
+    let Some(permit) = open.enter(&account, limit).map(Arc::new) else {
+        return Ok(refuse(request, busy(limit)).await);
+    };
+
+    let (limit, region) = body_terms(need, request.uri().path());
+    let full = || no_room(cloud, "requests to", if region.is_empty() { "it" } else { &region });
+    // A device's are short, and it has few. One that is too long is refused unread.
+    let is_counted =
+        |bytes| !matches!(need, Need::Token) && (SMALL_BYTES + 1..=limit).contains(&bytes);
+    let declared = request.body().size_hint().lower().try_into().unwrap_or(usize::MAX);
+    let admit = |bytes| cloud.budget.admit_for(&account, &region, bytes).ok_or_else(full);
+    let mut reservation = match is_counted(declared).then(|| admit(declared)).transpose() {
+        Ok(reservation) => reservation,
+        Err(error) => return Ok(refuse(request, error).await),
+    };
+    if let Some(exchange) = request.extensions_mut().remove::<Exchange>() {
+        exchange.claim(permit.clone(), caller.clone().filter(|_| !is_poll));
+    }
+    // One of no stated length counts as it arrives.
+    let has_room = |bytes| match &mut reservation {
+        _ if bytes <= declared || !is_counted(bytes) => Ok(()),
+        Some(reservation) => reservation.hold(bytes).then_some(()).ok_or_else(full),
+        None => admit(bytes).map(|admitted| reservation = Some(admitted)),
+    };
+    let (mut parts, body) = request.into_parts();
+    let read = async {
+        tokio::select! {
+            biased;
+            body = read_body_while(body, limit, has_room) => body,
+            () = caller.as_ref().expect("it needs a key or a token").until_revoked() => Err(revoked()),
+        }
+    };
+    // Boxed, so that a held poll carries no room for it.
+    let body = Box::pin(read).await?;
+    parts.extensions.insert(Account(account));
+    Ok(next.run(Request::from_parts(parts, body.into())).await)
+}
+
+/// The longest body that a route takes, and the region that it writes to, if any.
+fn body_terms(need: Need, path: &str) -> (usize, String) {
+    let region = path.strip_prefix("/v1/regions/").and_then(|rest| rest.split('/').next());
+    match need {
+        Need::Role(Role::Admin) => (
+            if path.ends_with("/parts") { ImportPart::MAX_BYTES } else { MAX_BODY_BYTES },
+            region.unwrap_or_default().into(),
+        ),
+        Need::Role(_) => (MAX_SEARCH_BYTES, String::new()),
+        Need::Token | Need::Peer => (MAX_SYNC_BYTES, String::new()),
+    }
+}

@@ -1,0 +1,173 @@
+//! Reading no more of a connection while it has many requests that no caller answers for.
+//!
+//! HTTP/2 must allow thousands of streams for other nodes' sake, and a server can't tell those from
+//! strangers until it has read a request. Left alone, it would take in all that has arrived at once.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::{Request, Response, Version};
+use axum_server::accept::Accept;
+use futures::future::{BoxFuture, MapOk};
+use futures::{FutureExt, TryFutureExt};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
+use tower::Service;
+
+use super::delivery::deliver;
+use crate::admission::{Connection, Exchange};
+
+/// A connection that has had no room for this long is closed. A refusal takes at most half of it.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// HTTP/2 has a fixed preface, and then frames whose heads begin with their length in three bytes.
+const PREFACE_BYTES: usize = 24;
+const HEAD_BYTES: usize = 9;
+
+/// Limits the connections that another acceptor has set up.
+#[derive(Clone)]
+pub(super) struct Limit<A>(pub A);
+
+impl<I, S, A: Accept<I, S>> Accept<I, S> for Limit<A> {
+    type Stream = Limited<A::Stream>;
+    type Service = Counting<A::Service>;
+    type Future = MapOk<A::Future, fn((A::Stream, A::Service)) -> (Self::Stream, Self::Service)>;
+
+    fn accept(&self, stream: I, router: S) -> Self::Future {
+        self.0.accept(stream, router).map_ok(|(stream, router)| {
+            let connection = Arc::<Connection>::default();
+            let limited = Limited {
+                stream,
+                connection: connection.clone(),
+                head: Vec::new(),
+                left_in_frame: PREFACE_BYTES,
+                has_frame: false,
+                closing: None,
+            };
+            (limited, Counting { router, connection })
+        })
+    }
+}
+
+/// Makes an [`Exchange`] of each request on one connection.
+#[derive(Clone)]
+pub(super) struct Counting<S> {
+    router: S,
+    connection: Arc<Connection>,
+}
+
+impl<B, S> Service<Request<B>> for Counting<S>
+where
+    S: Service<Request<B>, Response = Response<Body>, Error = Infallible, Future: Send + 'static>,
+{
+    type Response = Response<Body>;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Response<Body>, Infallible>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        self.router.poll_ready(context)
+    }
+
+    fn call(&mut self, mut request: Request<B>) -> Self::Future {
+        if request.version() < Version::HTTP_2 {
+            self.connection.exempt();
+        }
+        let exchange = Exchange::begin(self.connection.clone());
+        request.extensions_mut().insert(exchange.clone());
+        self.router.call(request).map_ok(|response| deliver(response, exchange)).boxed()
+    }
+}
+
+/// A connection's plain text, which is given to the server a frame at a time.
+pub(super) struct Limited<S> {
+    stream: S,
+    connection: Arc<Connection>,
+    /// What has come of the next frame's head.
+    head: Vec<u8>,
+    left_in_frame: usize,
+    /// The server has read a frame since it last had to pause.
+    has_frame: bool,
+    closing: Option<Pin<Box<Sleep>>>,
+}
+
+impl<S> Limited<S> {
+    fn poll_next_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        // The server passes on the requests that it has read only once a read makes it wait.
+        if std::mem::take(&mut self.has_frame) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        if self.connection.poll_room(context).is_ready() {
+            self.closing = None;
+            return Poll::Ready(Ok(()));
+        }
+        ready!(self.closing.get_or_insert_with(|| Box::pin(sleep(PATIENCE))).poll_unpin(context));
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = &mut *self;
+        if this.connection.is_exempt() {
+            return Pin::new(&mut this.stream).poll_read(context, buffer);
+        }
+        let is_head = this.left_in_frame == 0;
+        if is_head && this.head.is_empty() {
+            ready!(this.poll_next_frame(context))?;
+        }
+        let most = if is_head { HEAD_BYTES - this.head.len() } else { this.left_in_frame };
+        let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most.min(buffer.remaining())));
+        ready!(Pin::new(&mut this.stream).poll_read(context, &mut part))?;
+        let read = part.filled().len();
+        match is_head {
+            true => this.head.extend_from_slice(part.filled()),
+            false => this.left_in_frame -= read,
+        }
+        if let [a, b, c, _, _, _, _, _, _] = this.head[..] {
+            (this.left_in_frame, this.has_frame) =
+                (u32::from_be_bytes([0, a, b, c]) as usize, true);
+            this.head.clear();
+        }
+        buffer.advance(read);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Limited<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

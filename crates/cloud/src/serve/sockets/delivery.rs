@@ -1,0 +1,131 @@
+//! Getting a reply to its client, or else letting go of it.
+//!
+//! A server looks at a reply only while its client has room for more, so it would never notice one
+//! that stalls. A task therefore owns each long reply, and passes it on in small copies.
+
+use std::io;
+
+use axum::body::{Body, HttpBody};
+use axum::http::Response;
+use axum::http::header::CONTENT_LENGTH;
+use bytes::Bytes;
+use cellsync_server::Pace;
+use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::mpsc;
+
+use super::SILENCE;
+use crate::admission::{Caller, Exchange};
+
+const CHUNK_BYTES: usize = 32 << 10;
+/// A connection buffers as much anyway.
+const SHORT_BYTES: u64 = super::BUFFER_BYTES as u64;
+
+/// Bytes of a reply, which keep its exchange open until the server has sent them.
+struct Unsent {
+    bytes: Bytes,
+    _exchange: Exchange,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// The same reply, which is broken off if its client stalls or trickles, or is revoked.
+pub(super) fn deliver(response: Response<Body>, exchange: Exchange) -> Response<Body> {
+    let (mut parts, body) = response.into_parts();
+    let length = body.size_hint().exact();
+    if length == Some(0) {
+        return Response::from_parts(parts, body);
+    }
+    parts.headers.extend(length.map(|length| (CONTENT_LENGTH, length.into())));
+    let chunks = match length {
+        Some(..=SHORT_BYTES) => body.into_data_stream().map_err(io::Error::other).left_stream(),
+        _ => from_task(body, exchange.clone()).right_stream(),
+    };
+    let unsent = move |bytes| Bytes::from_owner(Unsent { bytes, _exchange: exchange.clone() });
+    Response::from_parts(parts, Body::from_stream(chunks.map_ok(unsent)))
+}
+
+fn from_task(body: Body, exchange: Exchange) -> impl futures::Stream<Item = io::Result<Bytes>> {
+    // `None` is the end. Without it the reply was broken off.
+    let (sender, receiver) = mpsc::channel::<Option<Bytes>>(1);
+    tokio::spawn(async move {
+        let reader = exchange.reader();
+        let revoked = OptionFuture::from(reader.as_ref().map(Caller::until_revoked));
+        let is_whole = tokio::select! {
+            biased;
+            () = sender.closed() => false,
+            Some(()) = revoked => false,
+            passed = pass_on(body, reader.as_ref(), &sender) => passed.is_some(),
+        };
+        if !is_whole {
+            exchange.disown();
+        }
+    });
+    let chunks = stream::try_unfold(receiver, |mut receiver| async move {
+        let chunk = receiver.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(chunk.map(|chunk| (chunk, receiver)))
+    });
+    chunks.fuse()
+}
+
+async fn pass_on(
+    body: Body,
+    reader: Option<&Caller>,
+    sender: &mpsc::Sender<Option<Bytes>>,
+) -> Option<()> {
+    // Its records are read as it goes, and so after the request was checked.
+    let unchecked = reader.filter(|_| body.size_hint().exact().is_none());
+    let (mut frames, mut pace) = (body.into_data_stream(), Pace::new(SILENCE));
+    while let Some(frame) = frames.next().await {
+        let mut rest = frame.ok()?;
+        if let Some(reader) = unchecked {
+            reader.has_access().await.ok().filter(|&has_access| has_access)?;
+        }
+        while !rest.is_empty() {
+            // A copy, as a slice would pin the whole.
+            let chunk = Bytes::copy_from_slice(&rest.split_to(rest.len().min(CHUNK_BYTES)));
+            let bytes = chunk.len();
+            pace.wait_for(sender.send(Some(chunk))).await?.ok()?;
+            pace.moved(bytes);
+        }
+    }
+    pace.wait_for(sender.send(None)).await?.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// What a client gets of a megabyte, and whether the node lets go of it while the client rests.
+    async fn take(rest_per_chunk: Duration) -> (usize, bool) {
+        let whole = Bytes::from(vec![0; 1 << 20]);
+        let reply = Response::new(Body::from(whole.clone()));
+        let reply = deliver(reply, Exchange::begin(Default::default()));
+        let (mut chunks, mut taken, mut is_freed) =
+            (reply.into_body().into_data_stream(), 0, false);
+        while let Some(Ok(chunk)) = chunks.next().await {
+            taken += chunk.len();
+            sleep(rest_per_chunk).await;
+            is_freed |= whole.is_unique() && taken < 1 << 19;
+        }
+        (taken, is_freed)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_reaches_a_slow_link_and_is_dropped_for_one_that_stalls_or_trickles() {
+        // Eight downloads that share 64 kbps.
+        assert_eq!(take(Duration::from_secs(32)).await, (1 << 20, false));
+        for rest in [Duration::from_secs(100), Duration::from_secs(3600)] {
+            let (taken, is_freed) = take(rest).await;
+            assert!(taken < 1 << 19 && is_freed, "{taken}");
+        }
+    }
+}

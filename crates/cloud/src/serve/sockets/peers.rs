@@ -1,0 +1,83 @@
+//! The other nodes, over HTTP.
+//!
+//! In a shift change a node has thousands of polls and references under way to each other node. A
+//! connection for each would take as many files and handshakes as the devices do, so they share a few.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{Request, Response};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{PEER_STREAMS, client_builder, http_client};
+use crate::Peers;
+
+/// A longer body would hold up the other requests on a shared connection.
+const SHORT_BODY_BYTES: usize = 32 << 10;
+/// A shared connection is replaced once it has been silent for twice this long.
+const PEER_SILENCE: Duration = Duration::from_secs(3);
+
+pub(in crate::serve) struct HttpPeers {
+    ca_pem: Option<Vec<u8>>,
+    /// Each has one connection to a node, and a permit for each request that it may yet take. A
+    /// request past a connection's limit would wait for a held poll to end.
+    shared: Mutex<Vec<(reqwest::Client, Arc<Semaphore>)>>,
+    separate: reqwest::Client,
+}
+
+impl HttpPeers {
+    pub fn new(ca_pem: Option<&[u8]>) -> reqwest::Result<HttpPeers> {
+        let separate = http_client(ca_pem)?.no_proxy().build()?;
+        let peers = HttpPeers { ca_pem: ca_pem.map(Vec::from), shared: Mutex::default(), separate };
+        drop(peers.shared_with_room()?);
+        Ok(peers)
+    }
+
+    fn shared_with_room(&self) -> reqwest::Result<(reqwest::Client, OwnedSemaphorePermit)> {
+        let mut shared = self.shared.lock();
+        loop {
+            for (client, room) in shared.iter() {
+                if let Ok(permit) = room.clone().try_acquire_owned() {
+                    return Ok((client.clone(), permit));
+                }
+            }
+            let client = client_builder(self.ca_pem.as_deref())?
+                .http2_prior_knowledge()
+                .http2_keep_alive_interval(PEER_SILENCE)
+                .http2_keep_alive_timeout(PEER_SILENCE);
+            // Half, as a cancelled request takes a moment to leave its connection.
+            let room = Semaphore::new(PEER_STREAMS as usize / 2);
+            shared.push((client.no_proxy().build()?, Arc::new(room)));
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl Peers for HttpPeers {
+    async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
+        let (parts, body) = request.into_parts();
+        // Pings go apart, so that one lost packet on a full link doesn't silence a node.
+        let is_short = body.len() <= SHORT_BODY_BYTES
+            && ["/poll", "/upload"].iter().any(|end| parts.uri.path().ends_with(end));
+        let shared = is_short.then(|| self.shared_with_room()).transpose().map_err(io_error)?;
+        let client = shared.as_ref().map_or(&self.separate, |(client, _)| client);
+        let request = client.request(parts.method, format!("{url}{}", parts.uri));
+        let sent = request.headers(parts.headers).body(body).send();
+        let answer = sent.await.map_err(io_error)?;
+        let (status, headers) = (answer.status(), answer.headers().clone());
+        let mut response = Response::new(answer.bytes().await.map_err(io_error)?);
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
+    }
+}
+
+/// Keeps the kind of the error at the bottom.
+fn io_error(error: reqwest::Error) -> io::Error {
+    let causes =
+        std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    let kind = causes.filter_map(|cause| cause.downcast_ref().map(io::Error::kind)).last();
+    io::Error::new(kind.unwrap_or(io::ErrorKind::Other), error)
+}

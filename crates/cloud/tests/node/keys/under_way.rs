@@ -1,0 +1,111 @@
+//! Requests that are under way when their key or token is revoked.
+
+use std::convert::Infallible;
+
+use axum::body::Body;
+use cellsync_cloud::Tuning;
+use cellsync_protocol::{Pick, Resource, routes, seal};
+use futures::future::join_all;
+use futures::stream;
+use serde_json::{Value, json};
+use tokio::sync::watch;
+
+use crate::rig::*;
+
+/// The same node, asked with an admin key that is named `leaked`.
+async fn with_leaked_key(node: &Member) -> Member {
+    let made = node.ok("POST /v1/keys", json!({"role": "admin", "name": "leaked"})).await;
+    node.with_key(made["key"].as_str().unwrap())
+}
+
+fn first_records(version: u64, count: u32) -> Vec<u8> {
+    let picks = vec![Pick { cell: 0, positions: std::iter::once(0..count).collect() }];
+    seal(&Resource::Records { version, picks })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_comes_after_the_revocation_does_nothing() {
+    let cluster = Cluster::new(Tuning::default());
+    let (asked, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    other.upsert("north", &["a"]).await;
+    let leaked = with_leaked_key(&asked).await;
+    let lost = asked.with_key(&Tablet::enroll(&other, "t", "north").await.token);
+    let json = |body: Value| body.to_string().into_bytes();
+    let requests = [
+        (&leaked, "POST /v1/keys".into(), json(json!({"role": "admin"}))),
+        (
+            &leaked,
+            "POST /v1/devices".into(),
+            json(json!({"devices": [{"name": "u", "regions": ["north"]}]})),
+        ),
+        (&leaked, "PUT /v1/regions/north".into(), json(json!({"captures": "hold"}))),
+        (&leaked, "POST /v1/regions/north/rollback".into(), json(json!({"version": 1}))),
+        (&lost, format!("POST {}", routes::fetch("north", 0)), first_records(2, 2)),
+    ];
+    let may_send = watch::Sender::new(false);
+    let late = requests.iter().map(|(node, line, body): &(_, String, _)| {
+        let (mut may_send, body) = (may_send.subscribe(), body.clone());
+        let body = stream::once(async move {
+            may_send.wait_for(|may| *may).await.unwrap();
+            Ok::<_, Infallible>(body)
+        });
+        node.send_bytes(line, Body::from_stream(body))
+    });
+    let (answers, ()) = tokio::join!(join_all(late), async {
+        wait(5).await;
+        other.ok("DELETE /v1/keys/leaked", Value::Null).await;
+        other.ok("DELETE /v1/devices/t", Value::Null).await;
+        other.upsert("north", &["later"]).await;
+        other.region("north").await;
+        may_send.send_replace(true);
+    });
+    assert_eq!(Vec::from_iter(answers.iter().map(|answer| answer.status())), [401; 5]);
+    assert_eq!(other.region("north").await, (2, 2));
+    assert_eq!(other.get("/v1/keys").await["keys"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_waits_for_its_turn_is_refused_once_its_caller_is_revoked() {
+    let cluster = Cluster::new(Tuning::default());
+    let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    slow.upsert("north", &["a"]).await;
+    let (leaked, lost) = (with_leaked_key(&slow).await, Tablet::enroll(&slow, "t", "north").await);
+    *slow.link.write_delay.lock() = seconds(10);
+    let make_key = || json!({"role": "admin"});
+    let ahead =
+        async { tokio::join!(slow.upsert("north", &["b"]), slow.ok("POST /v1/keys", make_key())) };
+    let queued = async {
+        wait(1).await;
+        let (change, key, upload) = tokio::join!(
+            leaked.ask("POST /v1/regions/north/changes", upserts(&["c"])),
+            leaked.ask("POST /v1/keys", make_key()),
+            lost.send(&slow, Tablet::body(&[1], &[Tablet::frame((1, 1), None, &[add("d")])])),
+        );
+        [change.0, key.0, upload.status().as_u16()]
+    };
+    let revoke = async {
+        wait(2).await;
+        other.ok("DELETE /v1/keys/leaked", Value::Null).await;
+        other.ok("DELETE /v1/devices/t", Value::Null).await;
+    };
+    let (_, statuses, ()) = tokio::join!(ahead, queued, revoke);
+    assert_eq!(statuses, [503; 3]);
+    assert_eq!(other.region("north").await.1, 2);
+    assert_eq!(other.get("/v1/keys").await["keys"].as_array().unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_outlasts_its_key_gets_no_records() {
+    let cluster = Cluster::new(Tuning::default());
+    let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    let leaked = with_leaked_key(&slow).await;
+    slow.upsert("north", &["a"]).await;
+    // The read has to publish first.
+    *slow.link.write_delay.lock() = seconds(10);
+    let (read, _) =
+        tokio::join!(leaked.ask("GET /v1/regions/north/records/a", Value::Null), async {
+            wait(2).await;
+            other.ok("DELETE /v1/keys/leaked", Value::Null).await
+        });
+    assert_eq!(read.0, 401);
+}

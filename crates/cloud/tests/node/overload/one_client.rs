@@ -1,0 +1,88 @@
+//! What one client can't do to the others, whatever it sends or leaves unread.
+
+use axum::body::{Body, HttpBody};
+use cellsync_cloud::Tuning;
+use cellsync_protocol::{Features, Pick, Poll, Resource, routes, seal};
+use futures::future::join_all;
+use futures::stream;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+use tower::ServiceExt;
+
+use crate::rig::*;
+use crate::sync::step;
+
+fn never() -> Body {
+    Body::from_stream(stream::pending::<std::io::Result<Vec<u8>>>())
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_whose_bodies_never_come_count_against_their_caller_alone() {
+    let node =
+        Cluster::new(Tuning { write_buffer_bytes: 1 << 20, ..Tuning::default() }).start().await;
+    let (faulty, healthy) =
+        (Tablet::enroll(&node, "a", "south").await, Tablet::enroll(&node, "b", "north").await);
+    let reader = node.ok("POST /v1/keys", json!({"role": "read_only"})).await["key"].take();
+    let (reader, device) = (node.with_key(reader.as_str().unwrap()), node.with_key(&faulty.token));
+    let poll = format!("POST {}", routes::poll("north"));
+    let searches = (0..8).map(|_| reader.send_bytes("POST /v1/regions/north/search", never()));
+    let polls = (0..100).map(|_| device.send_bytes(&poll, never()));
+    let began = Instant::now();
+    let (searches, polls, ()) = tokio::join!(join_all(searches), join_all(polls), async {
+        wait(1).await;
+        let frame = Tablet::frame((1, 1), None, &vec![add("a"); 20]);
+        healthy.upload(&node, &[1], &[frame]).await;
+        node.ok("DELETE /v1/devices/a", Value::Null).await;
+    });
+    assert!(searches.iter().all(|answer| answer.status() == 408) && began.elapsed() < seconds(70));
+    let count = |status| polls.iter().filter(|answer| answer.status() == status).count();
+    assert_eq!((count(401), count(429)), (32, 68));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_devices_unread_downloads_leave_room_for_the_others() {
+    let node =
+        Cluster::new(Tuning { download_buffer_bytes: 4 << 20, ..Tuning::default() }).start().await;
+    let ids = Vec::from_iter((0..2000).map(|n| format!("{n:0100}")));
+    node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+    node.region("north").await;
+    let (faulty, healthy) =
+        (Tablet::enroll(&node, "a", "north").await, Tablet::enroll(&node, "b", "north").await);
+    let fetch = async |tablet: &Tablet, records: u32| {
+        let picks = vec![Pick { cell: 0, positions: std::iter::once(0..records).collect() }];
+        let (line, body) =
+            (routes::fetch("north", 0), seal(&Resource::Records { version: 1, picks }));
+        node.with_key(&tablet.token).send_bytes(&format!("POST {line}"), body).await
+    };
+    let _unread = join_all((1980..2000).map(|records| fetch(&faulty, records))).await;
+    assert_eq!(fetch(&healthy, 2000).await.status(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_is_not_read_holds_up_no_shared_read_of_the_store() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let (tablet, mut poll) = (Tablet::enroll(&node, "t", "north").await, Poll::default());
+    step(&tablet, &node, &mut poll).await;
+    let begin = async |request: axum::http::request::Builder, body: Vec<u8>| {
+        let request = request.header(routes::FEATURES_HEADER, Features::ALL.to_string());
+        let reply =
+            node.node.router().oneshot(request.body(Body::from(body)).unwrap()).await.unwrap();
+        assert!(reply.body().size_hint().exact().is_none(), "it is answered already");
+        reply
+    };
+    let device = node.with_key(&tablet.token);
+    let held = device.request(&format!("POST {}", routes::poll("north")));
+    let held = held.header(routes::HOLD_HEADER, 900);
+    let mut unread = begin(held, seal(&poll)).await.into_body().into_data_stream();
+
+    // It is read until the hold is over and the poll is reading the control log, and no further.
+    *node.link.read_delay.lock() = seconds(1) / 4;
+    let read = async { while futures::StreamExt::next(&mut unread).await.is_some() {} };
+    tokio::select! {
+        () = read => panic!("the poll was answered"),
+        () = async { node.upsert("north", &["b"]).await; tokio::time::sleep(seconds(1) / 8).await } => {}
+    }
+    wait(10).await;
+    assert_eq!(node.region("north").await.1, 2);
+}

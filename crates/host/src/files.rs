@@ -25,3 +25,10 @@ pub fn read(disk: &dyn Disk, path: &Path) -> io::Result<Option<Vec<u8>>> {
     let mut bytes = vec![0; file.size()? as usize];
     file.salvage_at(0, &mut bytes).map(|()| Some(bytes))
 }
+
+/// Where two copies of one length differ, if that is in just one byte. A disk that rots leaves
+/// that, and a write that is torn hardly ever does.
+pub fn lone_difference(one: &[u8], other: &[u8]) -> Option<usize> {
+    let mut differences = (0..one.len().min(other.len())).filter(|&at| one[at] != other[at]);
+    differences.next().filter(|_| one.len() == other.len() && differences.next().is_none())
+}

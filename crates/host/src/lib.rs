@@ -29,6 +29,10 @@ pub use reserve::ReserveFile;
 pub trait Clock: Debug + Send + Sync {
     /// Milliseconds since 1970.
     fn unix_ms(&self) -> u64;
+    /// The time since some moment, which includes sleep and which nobody can set, if the system keeps it.
+    fn uptime(&self) -> Option<std::time::Duration> {
+        None
+    }
 }
 
 /// A source of unguessable bytes.

@@ -8,6 +8,7 @@ pub(crate) mod system;
 
 mod file;
 mod flush;
+mod lock;
 mod mapping;
 mod whole_file;
 
@@ -19,12 +20,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use rustix::fs::{FlockOperation, flock};
 use rustix::param::page_size;
 
 use crate::{Clock, Disk, Entropy, File, Lock};
 use file::RealFile;
 use flush::Flush;
+use lock::FolderLock;
 pub use mapping::unreadable_pages;
 pub use whole_file::WholeFile;
 
@@ -34,6 +35,15 @@ pub(crate) struct SystemClock;
 impl Clock for SystemClock {
     fn unix_ms(&self) -> u64 {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    }
+
+    fn uptime(&self) -> Option<std::time::Duration> {
+        // Apple's monotonic clock counts sleep, and Linux's doesn't.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        let clock = rustix::time::ClockId::Boottime;
+        #[cfg(not(any(target_os = "linux", target_os = "android")))]
+        let clock = rustix::time::ClockId::Monotonic;
+        rustix::time::clock_gettime(clock).try_into().ok()
     }
 }
 
@@ -179,19 +189,7 @@ impl Disk for RealDisk {
     }
 
     fn lock(&self, dir: &Path) -> io::Result<Lock> {
-        let folder = fs::File::open(dir)?;
-        // The standard library's `try_lock` always fails on Android.
-        flock(&folder, FlockOperation::NonBlockingLockExclusive)?;
-        Ok(Box::new(FolderLock(folder)))
-    }
-}
-
-struct FolderLock(fs::File);
-
-impl Drop for FolderLock {
-    fn drop(&mut self) {
-        // Closing alone leaves the lock with any child that was forked meanwhile.
-        let _ = flock(&self.0, FlockOperation::Unlock);
+        Ok(Box::new(FolderLock::take(dir)?))
     }
 }
 

@@ -34,6 +34,10 @@ pub const MAX_HOLD_SECONDS: u64 = 900;
 /// ends with no message.
 pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(50);
 
+/// The longest TLS record that a device or a node sends. A record that is cut is worth nothing, and
+/// the usual 16 KB take 2 s at 64 kbps. Each costs 22 bytes.
+pub const TLS_RECORD_BYTES: usize = 4096;
+
 /// A header of a held [`poll`]: the [`crate::PollReply::settings_tag`] of the device's last reply. If
 /// the settings have changed since, the poll is answered at once.
 pub const SETTINGS_HEADER: &str = "cellsync-settings";

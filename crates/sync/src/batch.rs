@@ -2,7 +2,7 @@
 
 use cellsync_protocol::{Position, StreamId, UploadHead, UploadReply, seal};
 
-/// How many writes a frame should have. A cut wastes half a frame on average.
+/// The most writes that a frame should have. A cut wastes half a frame on average.
 pub const FRAME_WRITES: usize = 8;
 
 /// How far a region's writes have got.
@@ -28,6 +28,7 @@ pub struct BatchPlan {
     pub(crate) last: u64,
     /// About how long it is. With none it has no frames, and only asks for the marks.
     pub(crate) bytes: Option<usize>,
+    pub(crate) frame_bytes: usize,
 }
 
 impl BatchPlan {
@@ -77,6 +78,11 @@ impl Batch {
         let has_room =
             self.end.is_none() || (self.body.len() < bytes && self.sent < self.plan.last);
         has_room.then_some((self.sent, self.after))
+    }
+
+    /// About the most bytes that a frame should have, unless one write has more.
+    pub fn frame_bytes(&self) -> usize {
+        self.plan.frame_bytes
     }
 
     /// Adds a sealed frame, whose last write has this number and name.

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_protocol::{MAX_ERROR_BYTES, Poll, PollReply, Route, Step, routes, seal};
+use cellsync_protocol::{Health, MAX_ERROR_BYTES, Poll, PollReply, Route, Step, routes, seal};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use crate::decide::{Answer, Decision};
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
+use crate::orders::Order;
 use crate::remote::Remote;
 use crate::syncer::{Activity, Lane};
 use crate::{Contact, Cursor, Error, Region, Regions, Syncer, Tablet};
@@ -99,7 +100,13 @@ impl<T: Tablet> Syncer<T> {
             return Ok(Outcome::default());
         }
         turn.lane().wait().await;
-        let outcome = self.download_in(&mut turn, region, held).await;
+        let began = Instant::now();
+        let mut outcome = self.download_in(&mut turn, region, held).await;
+        if let Err(failure) = &outcome
+            && let Some(order) = self.order_after(region, failure, began).await
+        {
+            outcome = self.obey(&mut turn, region, order).await.map(|()| Outcome::default());
+        }
         self.conclude(turn.lane(), Activity::Download, region, &outcome);
         let outcome = outcome?;
         if !self.has_uploads(region, u64::MAX) {
@@ -152,7 +159,19 @@ impl<T: Tablet> Syncer<T> {
         };
         match answer {
             Answer::Reply(reply) => self.take_reply(turn, region, &cursor, reply).await,
-            Answer::Wipe => {
+            Answer::Wipe => self.obey(turn, region, Order::Wipe).await.map(|()| Outcome::default()),
+        }
+    }
+
+    async fn obey(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &Arc<T::Region>,
+        order: Order,
+    ) -> Attempt<()> {
+        match order {
+            Order::Assign(names) => self.reassign(turn, region, names).await,
+            Order::Wipe => {
                 turn.lane().work.clear();
                 self.offload_in(turn, region, |tablet, _| tablet.wipe()).await?;
                 let cause = "it was revoked, and the device has been wiped".into();
@@ -174,7 +193,7 @@ impl<T: Tablet> Syncer<T> {
         if lost_writes {
             self.recheck_marks(region);
         }
-        if !self.tablet.regions().assigned().iter().map(|region| &**region.name()).eq(&assigned) {
+        if !self.is_assigned_to(&assigned) {
             self.reassign(turn, region, assigned).await?;
         }
         let is_in_step = match decision {
@@ -232,12 +251,15 @@ impl<T: Tablet> Syncer<T> {
     }
 
     async fn poll_from(&self, region: &Arc<T::Region>, cursor: &Cursor) -> Attempt<Poll> {
-        let mut health = self.offload(region, |tablet, _| tablet.health()).await?;
+        Ok(self.poll_with(cursor, self.offload(region, |tablet, _| tablet.health()).await?))
+    }
+
+    pub(crate) fn poll_with(&self, cursor: &Cursor, mut health: Health) -> Poll {
         health.last_error = self.last_error().or(health.last_error);
         if let Some(error) = &mut health.last_error {
             error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
         }
-        Ok(cursor.poll(self.host.random(), health))
+        cursor.poll(self.host.random(), health)
     }
 
     /// The version that a region is catching up to, unless it has reached that.
@@ -246,7 +268,7 @@ impl<T: Tablet> Syncer<T> {
         goal.filter(|&goal| Some(goal) > region.version())
     }
 
-    async fn poll(
+    pub(crate) async fn poll(
         &self,
         region: &T::Region,
         poll: &Poll,
@@ -259,12 +281,13 @@ impl<T: Tablet> Syncer<T> {
             ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll))
         };
         let answer = self.link.ask(request, |bytes| Answer::read(bytes, poll.nonce)).await;
-        match answer {
+        if hold.is_none() || matches!(answer, Ok(Answer::Reply(_))) {
+            *self.polled_at.lock() = Some(Instant::now());
+        }
+        match &answer {
             Ok(Answer::Reply(_)) => self.tablet.note(Contact::Accepted),
-            Ok(Answer::Wipe) | Err(Failure::Lasting(Error::Unauthorized(_))) => {
-                self.tablet.note(Contact::Refused)
-            }
-            Err(_) => {}
+            Err(failure) if !failure.refuses_token() => {}
+            Ok(Answer::Wipe) | Err(_) => self.tablet.note(Contact::Refused),
         }
         answer
     }
@@ -286,7 +309,15 @@ impl<T: Tablet> Syncer<T> {
             }
         };
         let source = Remote { link: &self.link, region: &**region, host: &self.host };
-        let part = match region.download(&mut download, &source).await {
+        let downloaded = tokio::select! {
+            biased;
+            part = region.download(&mut download, &source) => part,
+            order = Box::pin(self.until_order(region)) => {
+                turn.lane().work.insert(region.name().clone(), (step, download));
+                return self.obey(turn, region, order).await.map(|()| false);
+            }
+        };
+        let part = match downloaded {
             Ok(part) => part,
             Err(error @ cellsync_replica::Error::Source(_)) => {
                 let failure = Failure::from(error);

@@ -32,6 +32,9 @@ pub enum Failure {
     Gone,
     #[error("the downloaded changes don't lead to the cloud's manifest")]
     Mismatch,
+    /// The token is good, but not for this region.
+    #[error("the cloud refused this device: {0}")]
+    Forbidden(String),
     /// Trying again is unlikely to help.
     #[error(transparent)]
     Lasting(Error),
@@ -48,9 +51,10 @@ impl Failure {
         retry_after: Option<Duration>,
     ) -> Failure {
         match (status, message) {
-            (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, Some(message)) => {
+            (StatusCode::UNAUTHORIZED, Some(message)) => {
                 Failure::Lasting(Error::Unauthorized(message))
             }
+            (StatusCode::FORBIDDEN, Some(message)) => Failure::Forbidden(message),
             (StatusCode::GONE | StatusCode::RANGE_NOT_SATISFIABLE, _) => Failure::Gone,
             (status, message) => Failure::Status { status, message, retry_after },
         }
@@ -70,8 +74,13 @@ impl Failure {
                     StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::CONFLICT
                 )
             }
-            failure => matches!(failure, Failure::Lasting(Error::Unauthorized(_))),
+            failure => failure.refuses_token(),
         }
+    }
+
+    /// Whether the cloud itself has said that the token isn't good for what was asked.
+    pub fn refuses_token(&self) -> bool {
+        matches!(self, Failure::Forbidden(_) | Failure::Lasting(Error::Unauthorized(_)))
     }
 
     /// Whether the device's other connections may lead the same bad way. A node that is only busy
@@ -142,7 +151,10 @@ impl Backoff {
         match failure {
             Failure::Lasting(error) if self.lasting >= urls => return Err(error),
             Failure::Local(error) if self.lasting >= urls => return Err(Error::Local(error)),
-            Failure::Lasting(_) | Failure::Local(_) => self.lasting += 1,
+            Failure::Forbidden(cause) if self.lasting >= urls => {
+                return Err(Error::Unauthorized(cause));
+            }
+            Failure::Lasting(_) | Failure::Local(_) | Failure::Forbidden(_) => self.lasting += 1,
             // A URL that is down has no opinion.
             _ => {}
         }

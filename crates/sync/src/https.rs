@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellsync_protocol::routes::TLS_RECORD_BYTES;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use reqwest::Client;
@@ -37,12 +38,13 @@ impl HttpTransport {
     pub fn new(ca_certificate: Option<&[u8]>) -> Result<HttpTransport, Error> {
         let unusable = |cause| Error::Invalid(format!("the CA certificate is unusable: {cause}"));
         let verifier = Verifier::new(ca_certificate).map_err(unusable)?;
-        let tls = ClientConfig::builder_with_provider(verifier.crypto.clone())
+        let mut tls = ClientConfig::builder_with_provider(verifier.crypto.clone())
             .with_safe_default_protocol_versions()
             .expect("the default provider supports them")
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(verifier))
             .with_no_client_auth();
+        tls.max_fragment_size = Some(TLS_RECORD_BYTES);
         Ok(HttpTransport { tls, client: Mutex::default() })
     }
 

@@ -13,6 +13,7 @@ mod failure;
 mod hold;
 mod https;
 mod link;
+mod orders;
 mod pace;
 mod probe;
 mod remote;

@@ -31,6 +31,8 @@ const SAMPLE_WEIGHT: f64 = 0.125;
 const ROUND_TRIPS_TO_ASK: u32 = 3;
 /// Leaves room under [`MAX_UPLOAD_BYTES`] for the last frame, which may run over.
 const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
+/// Shorter frames would be mostly their envelopes.
+const LEAST_FRAME_BYTES: usize = 512;
 
 /// How one upload went.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +52,11 @@ pub struct Sample {
 pub struct Pace {
     /// In bytes a second.
     speed: f64,
+    /// Apart from the speed, which seems very low on a link with a long round trip.
+    frame_bytes: usize,
     round_trip: Duration,
+    /// How long the last request with no frames took.
+    asking_time: Duration,
     /// The mean time that the cloud says it takes from an upload's last byte to its reply.
     logging_time: Option<Duration>,
     /// How many more requests must take as long as expected before one gets a follower.
@@ -61,7 +67,9 @@ impl Default for Pace {
     fn default() -> Pace {
         Pace {
             speed: FIRST_SPEED,
+            frame_bytes: MAX_REQUEST_BYTES,
             round_trip: Duration::ZERO,
+            asking_time: Duration::ZERO,
             logging_time: None,
             requests_until_pipelining: 1,
         }
@@ -71,6 +79,11 @@ impl Default for Pace {
 impl Pace {
     pub fn request_bytes(&self) -> usize {
         MAX_REQUEST_BYTES.min((self.speed * REQUEST_TIME.as_secs_f64()) as usize)
+    }
+
+    /// The cloud keeps only whole frames, so they shrink until they fit between a link's cuts.
+    pub fn frame_bytes(&self) -> usize {
+        self.frame_bytes
     }
 
     fn expected(&self, bytes: usize) -> Duration {
@@ -108,7 +121,12 @@ impl Pace {
 
     /// Learns from a request with no frames.
     pub fn asked(&mut self, took: Duration) {
-        self.round_trip = took.min(LEEWAY) / ROUND_TRIPS_TO_ASK;
+        (self.round_trip, self.asking_time) = (took.min(LEEWAY) / ROUND_TRIPS_TO_ASK, took);
+    }
+
+    /// What the handshakes add to the first request after a cut.
+    pub fn connecting_time(&self) -> Duration {
+        self.asking_time - self.round_trip
     }
 
     /// Learns from a request that was answered.
@@ -116,6 +134,7 @@ impl Pace {
         &mut self,
         Sample { bytes, took, after_ahead, logging_time, is_all_logged }: Sample,
     ) {
+        self.frame_bytes = MAX_REQUEST_BYTES.min(self.frame_bytes + self.frame_bytes / 4);
         let (sample, mean) = (logging_time.min(2 * MAX_LATENCY), self.logging_time);
         let mean = mean.unwrap_or(sample).mul_f64(1.0 - SAMPLE_WEIGHT);
         self.logging_time = Some(mean + sample.mul_f64(SAMPLE_WEIGHT));
@@ -143,11 +162,12 @@ impl Pace {
         }
     }
 
-    /// Halves the next request.
+    /// Halves the next request, and its frames.
     pub fn shorten(&mut self) {
         let speed = self.request_bytes() as f64 / REQUEST_TIME.as_secs_f64();
         (self.speed, self.requests_until_pipelining) =
             ((speed / 2.0).max(LEAST_SPEED), self.requests_until_pipelining.max(1));
+        self.frame_bytes = self.request_bytes().min(self.frame_bytes / 2).max(LEAST_FRAME_BYTES);
     }
 
     pub fn stalled(&mut self) {

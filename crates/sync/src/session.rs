@@ -169,16 +169,25 @@ impl<T: Tablet> Session<'_, T> {
 
     /// Brings each region to the head that the cloud has now. Beside a drain it stops when that does,
     /// since the next round's heads are the ones that count, and they only move further off.
+    ///
+    /// A region that fails or must wait gives way to the next.
     async fn catch_up(&self, was_drained: bool) -> Result<(), Error> {
         let syncer = self.syncer;
-        let (mut heads, mut backoff) = (BTreeMap::new(), Backoff::default());
+        let (mut heads, mut failed) = (BTreeMap::new(), BTreeMap::new());
+        let (mut backoffs, mut place) = (BTreeMap::<_, Backoff>::new(), 0);
         loop {
             if !was_drained && self.is_drained() {
                 return Ok(());
             }
             let regions = syncer.tablet.regions();
-            let mut behind = regions.assigned().iter().filter(|r| !has_reached(&***r, &heads));
-            let Some(region) = behind.next() else { return Ok(()) };
+            let assigned = regions.assigned();
+            let is_due =
+                |r: &&Arc<T::Region>| !has_reached(&***r, &heads) && !failed.contains_key(r.name());
+            let due = Vec::from_iter(assigned.iter().filter(is_due));
+            let Some(&region) = due.get(place % due.len().max(1)) else {
+                return assigned.iter().find_map(|r| failed.remove(r.name())).map_or(Ok(()), Err);
+            };
+            let backoff = backoffs.entry(region.name().clone()).or_default();
             let received = syncer.traffic().received;
             match syncer.download(region, None).await {
                 Ok(Outcome { head, in_step, must_wait }) => {
@@ -191,6 +200,7 @@ impl<T: Tablet> Session<'_, T> {
                         syncer.offload(region, |tablet, _| tablet.repair()).await;
                     }
                     if must_wait || needs_repair {
+                        place += 1;
                         sleep(jitter(&syncer.host, WAIT_PAUSE)).await;
                     }
                 }
@@ -198,7 +208,10 @@ impl<T: Tablet> Session<'_, T> {
                     if failure.is_after_progress(syncer.traffic().received - received) {
                         backoff.reset();
                     }
-                    self.pause_or_give_up(&mut backoff, failure).await?;
+                    place += 1;
+                    if let Err(error) = self.pause_or_give_up(backoff, failure).await {
+                        failed.insert(region.name().clone(), error);
+                    }
                 }
             }
         }

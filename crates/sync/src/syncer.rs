@@ -26,6 +26,8 @@ use crate::{Error, Region, Tablet, Transport};
 
 /// The mean pause after the cloud has said that it has no step ready.
 pub(crate) const WAIT_PAUSE: Duration = Duration::from_millis(200);
+/// A longer setting is as good as endless, and sums with it would overflow.
+const LONGEST_WAIT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Where the cloud is, and how patient to be with it.
 #[derive(Clone, Debug)]
@@ -90,6 +92,8 @@ pub struct Syncer<T: Tablet> {
     pub(crate) to_recheck: Mutex<BTreeSet<Arc<str>>>,
     /// By region, the head that the cloud had when the device last began to catch up.
     pub(crate) goals: Mutex<BTreeMap<Arc<str>, u64>>,
+    /// When a poll was last answered, or one that wasn't held last failed.
+    pub(crate) polled_at: Mutex<Option<Instant>>,
     pub(crate) hold_length: Mutex<HoldLength>,
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,
@@ -129,16 +133,18 @@ impl<T: Tablet> Syncer<T> {
         urls.sort_by_cached_key(|_| host.random::<4>());
         let urls = Urls::new(urls);
         let session = [settings.folder_id, host.random()].map(hex::encode).join(".");
-        let link = Link::new(transport, urls, token, session, settings.stall_timeout);
+        let stall_timeout = settings.stall_timeout.min(LONGEST_WAIT);
+        let link = Link::new(transport, urls, token, session, stall_timeout);
         let syncer = Syncer {
             host,
             tablet,
             link: Arc::new(link),
-            poll_interval: settings.poll_interval,
+            poll_interval: settings.poll_interval.min(LONGEST_WAIT),
             uploads: Default::default(),
             downloads: Default::default(),
             to_recheck: Mutex::default(),
             goals: Mutex::default(),
+            polled_at: Mutex::default(),
             hold_length: Mutex::default(),
             changed: Notify::new(),
             errors: Mutex::default(),

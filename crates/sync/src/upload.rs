@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellsync_protocol::{Position, UploadReply, WireError, open, routes};
 use futures::FutureExt;
@@ -14,7 +15,7 @@ use crate::link::{Purpose, Request};
 use crate::pace::{Pace, Sample};
 use crate::reply::STALE;
 use crate::syncer::Activity;
-use crate::{Backlog, Batch, BatchPlan, Error, Region, Syncer, Tablet};
+use crate::{Backlog, Batch, BatchPlan, Contact, LocalError, Region, Syncer, Tablet};
 
 /// No more pending writes than this are just the latest captures, and no backlog.
 const BACKLOG_WRITES: u64 = 64;
@@ -25,8 +26,13 @@ pub struct Uploads {
     pace: Pace,
     /// The regions whose marks are known, because their last request was answered.
     known: BTreeSet<Arc<str>>,
-    /// The region of a request that was cut, and its last confirmed write before that.
+    /// The region of a request whose reply never came, and its last confirmed write before that.
     cut: Option<(Arc<str>, u64)>,
+    /// Whether the link seems to last for only one exchange at a time, so that writes must go with
+    /// the first request after a cut. The cloud skips those that it has.
+    is_link_brief: bool,
+    /// Whether the next request does so. If that is cut too, only the marks can show what arrived.
+    may_skip_asking: bool,
     /// The end of the backlog that is being drained. No request runs past it, or the backlog would
     /// be confirmed only with the captures that have been made meanwhile.
     backlog: Option<(Arc<str>, u64)>,
@@ -105,13 +111,20 @@ impl<T: Tablet> Syncer<T> {
         uploads.follower.take_if(|next| next.region != *name || needs_recheck);
         // If the request ahead has failed, its follower is of use only if the marks say so.
         let follower = uploads.follower.take_if(|_| knows_marks);
+        let has_frames =
+            knows_marks || (std::mem::take(&mut uploads.may_skip_asking) && !needs_recheck);
         let InFlight { batch, bytes, start, ahead_ended, mut reply, .. } = match follower {
             Some(follower) => follower,
             None => {
-                let bytes = knows_marks.then_some((full as u64).min(max_bytes) as usize);
+                let bytes = has_frames.then_some((full as u64).min(max_bytes) as usize);
                 self.prepare(region, &uploads.pace, None, last, bytes).await?
             }
         };
+        if batch.end.is_some() {
+            // Until the reply, also if this future is dropped.
+            uploads.cut = Some((name.clone(), batch.confirmed()));
+            uploads.may_skip_asking = knows_marks && uploads.is_link_brief;
+        }
 
         let started = Instant::now();
         // Other regions take turns with this one, and their requests would get in between.
@@ -141,9 +154,13 @@ impl<T: Tablet> Syncer<T> {
 
         match Pin::new(&mut reply).take_output().expect("it has been awaited") {
             Ok(reply) if batch.end.is_some() => {
+                (uploads.cut, uploads.may_skip_asking) = (None, false);
+                uploads.is_link_brief &= !knows_marks;
+                let connecting =
+                    if knows_marks { Duration::ZERO } else { uploads.pace.connecting_time() };
                 uploads.pace.answered(Sample {
                     bytes,
-                    took: start.elapsed(),
+                    took: start.elapsed().saturating_sub(connecting),
                     after_ahead: ahead_ended.map(|ended| ended.elapsed()),
                     logging_time: self.link.logging_time(),
                     is_all_logged: batch.is_logged(&reply),
@@ -157,21 +174,20 @@ impl<T: Tablet> Syncer<T> {
                 uploads.follower.take_if(|next| next.is_futile(confirmed));
                 Ok(())
             }
-            // A cloud that has gone back to before the device had this region can't be asked.
-            Err(Failure::Lasting(Error::Unauthorized(_)))
-                if needs_recheck && region.backlog().first_unsent.is_none() =>
-            {
+            // The cloud has gone back to before the device had this region, so it lacks its writes.
+            Err(failure @ Failure::Forbidden(_)) => {
+                self.offload(region, |_, region| unconfirm_all(region)).await?;
                 self.to_recheck.lock().remove(name);
-                Ok(())
+                if region.backlog().first_unsent.is_some() { Err(failure) } else { Ok(()) }
             }
             Err(failure) => {
-                match failure {
-                    _ if batch.end.is_none() => {}
-                    Failure::Stalled => {
-                        uploads.follower = None;
-                        uploads.pace.stalled();
-                    }
-                    _ => uploads.cut = Some((name.clone(), batch.confirmed())),
+                if failure.refuses_token() {
+                    self.tablet.note(Contact::Refused);
+                }
+                uploads.may_skip_asking &= matches!(failure, Failure::Cut(_));
+                if batch.end.is_some() && matches!(failure, Failure::Stalled) {
+                    (uploads.follower, uploads.cut) = (None, None);
+                    uploads.pace.stalled();
                 }
                 Err(failure)
             }
@@ -191,8 +207,9 @@ impl<T: Tablet> Syncer<T> {
             self.offload(region, move |_, region| region.apply_ack(&batch, reply)).await?;
         let confirmed = region.backlog().confirmed;
         if uploads.cut.take().is_some_and(|cut| cut == (name.clone(), confirmed)) {
-            // Nothing of it arrived: perhaps a proxy passes on only whole bodies.
+            // Nothing of it arrived. Perhaps a proxy passes on only whole bodies, or it came too late.
             uploads.pace.shorten();
+            uploads.is_link_brief = true;
         }
         if is_known {
             uploads.known.insert(name.clone());
@@ -213,7 +230,10 @@ impl<T: Tablet> Syncer<T> {
         last: u64,
         bytes: Option<usize>,
     ) -> Attempt<InFlight> {
-        let plan = BatchPlan { nonce: self.host.random(), after, last, bytes };
+        // A request below the pace's size is the last of a budget.
+        let budget = bytes.filter(|&bytes| bytes < pace.request_bytes());
+        let frame_bytes = pace.frame_bytes().min(budget.unwrap_or(usize::MAX));
+        let plan = BatchPlan { nonce: self.host.random(), after, last, bytes, frame_bytes };
         let mut batch = self.offload(region, move |_, region| region.next_batch(plan)).await?;
         let body = batch.take_body();
         let (bytes, streams, link) = (body.len(), batch.streams().len(), self.link.clone());
@@ -234,5 +254,19 @@ impl<T: Tablet> Syncer<T> {
             ahead_ended: None,
             reply,
         })
+    }
+}
+
+/// Makes a region's writes pending again, as a reply would in which no stream has a mark.
+fn unconfirm_all(region: &impl Region) -> Result<(), LocalError> {
+    let plan =
+        BatchPlan { nonce: [0; 8], after: None, last: u64::MAX, bytes: None, frame_bytes: 0 };
+    loop {
+        let batch = region.next_batch(plan)?;
+        let marks = vec![0; batch.streams().len()];
+        let reply = UploadReply { nonce: plan.nonce, marks, refused: None };
+        if region.apply_ack(&batch, reply)? || region.backlog().confirmed >= batch.confirmed() {
+            return Ok(());
+        }
     }
 }

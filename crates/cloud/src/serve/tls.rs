@@ -4,9 +4,11 @@
 //! So a new node needs no set-up, and a device needs one file for the life of the cloud.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum_server::tls_rustls::RustlsConfig;
+use cellsync_protocol::routes::TLS_RECORD_BYTES;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, date_time_ymd,
@@ -43,8 +45,7 @@ impl Identity {
     /// The operator's own.
     pub async fn from_files(cert: &Path, key: &Path, ca: Option<&Path>) -> Result<Identity> {
         let contents = [read(cert)?, read(key)?];
-        let [cert_pem, key_pem] = contents.clone();
-        let server = RustlsConfig::from_pem(cert_pem, key_pem).await.map_err(unusable)?;
+        let server = server_config(contents.clone()).await?;
         let files = Some(PemFiles { paths: [cert.into(), key.into()], contents });
         Ok(Identity { server, ca_pem: ca.map(read).transpose()?, files })
     }
@@ -58,9 +59,11 @@ impl Identity {
             let now = paths.each_ref().map(|path| read(path).unwrap_or_default());
             if now != contents {
                 contents = now.clone();
-                let [cert, key] = now;
-                match self.server.reload_from_pem(cert, key).await {
-                    Ok(()) => tracing::info!("loaded a renewed certificate"),
+                match server_config(now).await {
+                    Ok(config) => {
+                        self.server.reload_from_config(config.get_inner());
+                        tracing::info!("loaded a renewed certificate");
+                    }
                     Err(error) => tracing::warn!(%error, "the certificate's files are unusable"),
                 }
             }
@@ -82,9 +85,15 @@ impl Identity {
             Ok::<_, rcgen::Error>((params.signed_by(&key, &issuer)?.pem(), key.serialize_pem()))
         };
         let (cert, key) = issue().map_err(unusable)?;
-        let server = RustlsConfig::from_pem(cert.into(), key.into()).await.map_err(unusable)?;
+        let server = server_config([cert.into(), key.into()]).await?;
         Ok(Identity { server, ca_pem: Some(authority.cert_pem.into()), files: None })
     }
+}
+
+async fn server_config([cert_pem, key_pem]: [Vec<u8>; 2]) -> Result<RustlsConfig> {
+    let mut config = RustlsConfig::from_pem(cert_pem, key_pem).await.map_err(unusable)?.get_inner();
+    Arc::make_mut(&mut config).max_fragment_size = Some(TLS_RECORD_BYTES);
+    Ok(RustlsConfig::from_config(config))
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {
@@ -109,4 +118,46 @@ fn authority_params() -> CertificateParams {
 
 fn unusable(error: impl std::fmt::Display) -> Error {
     Error::Invalid(format!("cannot set up TLS: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConnection};
+
+    use super::*;
+
+    /// Passes on at most `bytes` of what `from` has to send.
+    fn pass(from: &mut Connection, to: &mut Connection, bytes: usize) {
+        let mut wire = Vec::new();
+        while from.wants_write() {
+            from.write_tls(&mut wire).unwrap();
+        }
+        let mut arrived = &wire[..bytes.min(wire.len())];
+        while !arrived.is_empty() {
+            to.read_tls(&mut arrived).unwrap();
+            to.process_new_packets().unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_reply_that_is_cut_after_a_few_kilobytes_is_not_all_lost() {
+        let issued = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
+        let pems = [issued.cert.pem().into(), issued.signing_key.serialize_pem().into()];
+        let config = server_config(pems).await.unwrap().get_inner();
+        let mut roots = RootCertStore::empty();
+        roots.add(issued.cert.der().clone()).unwrap();
+        let client = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let client = ClientConnection::new(client.into(), "node".try_into().unwrap()).unwrap();
+        let (mut client, mut server) =
+            (client.into(), ServerConnection::new(config).unwrap().into());
+        for _ in 0..2 {
+            pass(&mut client, &mut server, usize::MAX);
+            pass(&mut server, &mut client, usize::MAX);
+        }
+        server.writer().write_all(&[7; 40_000]).unwrap();
+        pass(&mut server, &mut client, 4200);
+        assert!(client.reader().read(&mut [0; 8000]).is_ok_and(|bytes| bytes > 2000));
+    }
 }

@@ -1,8 +1,11 @@
 //! Erasing all but the unconfirmed captures, on the cloud's order.
 
+use std::sync::Arc;
+
 use super::Core;
 use crate::Result;
 use crate::saved_state::Access;
+use crate::view::RegionView;
 
 /// The order is made durable first, and an open that finds it goes on with it. So a crash at any
 /// point leaves a device that either has done nothing, or finishes before it answers a search.
@@ -16,13 +19,22 @@ pub fn wipe(core: &Core) -> Result<()> {
         core.saved.lock().access = access;
         core.saved.save(&core.context.reserve)
     };
+    // An order that is only repeated must not make a wiped device say that it isn't.
+    let shows_records = |region: &Arc<RegionView>| {
+        region.version.is_some() || region.records.as_ref().is_some_and(|held| held.count() > 0)
+    };
+    let is_repeat = core.saved.lock().access == Access::Wiped
+        && !core.context.view.load().regions.iter().any(shows_records);
+    let note_order = || if is_repeat { Ok(()) } else { set_access(Access::Wiping) };
     // A disk that is too full to note the order must not keep the records.
-    let noted = set_access(Access::Wiping);
+    let noted = note_order();
     let regions = core.regions.load_full();
     // Searches lose every region before the slow work on any one's files begins.
-    let left: Vec<_> = regions.all.iter().map(|region| region.leave()).collect();
+    let emptied = regions.assigned().iter().map(|region| region.empty());
+    let left: Vec<_> =
+        emptied.chain(regions.former().iter().map(|region| region.leave())).collect();
     left.into_iter().collect::<Result<()>>()?;
-    noted.or_else(|_| set_access(Access::Wiping))?;
+    noted.or_else(|_| note_order())?;
     regions.all.iter().try_for_each(|region| region.erase_confirmed())?;
     // Each starts again empty, for the day that the tablet gets a new token.
     regions.assigned().iter().try_for_each(|region| region.join())?;

@@ -1,8 +1,8 @@
 //! Reading the log for uploads, and taking the cloud's replies.
 
 use cellsync_protocol::{
-    Action, Frame, MAX_FRAME_WRITES, PackedVectors, Position, Refusal, StreamId, UploadReply,
-    Write, capture_id, seal,
+    Action, Frame, MAX_FRAME_WRITES, PackedVectors, Position, Refusal, UploadReply, Write,
+    capture_id, seal,
 };
 use cellsync_sync::{Batch, BatchPlan};
 
@@ -22,7 +22,7 @@ impl Region {
         drop(state);
 
         while let Some((sent, after)) = batch.next_frame() {
-            let Some((numbers, first)) = self.next_run(sent, batch.streams()) else { break };
+            let Some((numbers, first)) = self.next_run(sent, &batch) else { break };
             let originals: Vec<_> =
                 self.read(&numbers)?.into_iter().map_while(|read| read).collect();
             let Some(more) = originals.len().checked_sub(1) else {
@@ -54,14 +54,16 @@ impl Region {
     }
 
     /// The numbers of the next frame's writes after `sent`, and the name of the first, if they are of
-    /// one of `streams`.
-    fn next_run(&self, sent: u64, streams: &[StreamId]) -> Option<(Vec<u64>, Position)> {
-        let table = &self.state().table;
+    /// one of the batch's streams.
+    fn next_run(&self, sent: u64, batch: &Batch) -> Option<(Vec<u64>, Position)> {
+        let (table, streams, mut bytes) = (&self.state().table, batch.streams(), 0);
         let mut slots = table.sendable_after(sent).peekable();
         let first = *slots.peek()?;
         let stream = table.stream_of(first).filter(|stream| streams.contains(&stream.id))?;
         let run = slots.zip(first.number..).take_while(|(slot, number)| {
-            slot.number == *number && table.stream_of(slot) == Some(stream)
+            bytes += slot.location.bytes();
+            let fits = *number == first.number || bytes <= batch.frame_bytes() as u64;
+            fits && slot.number == *number && table.stream_of(slot) == Some(stream)
         });
         let most = self.context.tuning.frame_writes.clamp(1, MAX_FRAME_WRITES);
         Some((run.map(|(_, number)| number).take(most).collect(), table.name(first)?))

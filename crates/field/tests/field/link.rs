@@ -1,6 +1,7 @@
 //! A tablet's link to the node, with a speed, a round trip and an interceptor of the test's choosing.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use cellsync::{Body, Transport};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tower::ServiceExt;
 
 const PACKET_BYTES: usize = 1000;
@@ -32,6 +33,24 @@ pub enum Delivery {
     Answered(Response<Body>),
     /// Nothing ever answers.
     Ignored,
+}
+
+/// A link that is cut at the end of each stretch.
+#[derive(Clone, Copy)]
+pub struct Stretches {
+    pub since: Instant,
+    pub length: Duration,
+    /// How much of each stretch it takes to connect again.
+    pub handshake: Duration,
+}
+
+impl Stretches {
+    /// The time for which the present stretch carries requests.
+    fn current(self) -> Range<Instant> {
+        let past = self.since.elapsed().as_millis() / self.length.as_millis();
+        let start = self.since + self.length * past as u32;
+        start + self.handshake..start + self.length
+    }
 }
 
 type Air = tokio::sync::Mutex<()>;
@@ -55,6 +74,8 @@ pub struct Link {
     pub confirmation_time: Mutex<Duration>,
     /// How long a proxy that passes on only whole replies waits for one, if there is such a proxy.
     pub buffering_limit: Mutex<Option<Duration>>,
+    /// Cuts that come by the clock, if there are any.
+    pub stretches: Mutex<Option<Stretches>>,
     /// How often the tablet has dropped its connections.
     pub reconnects: AtomicU64,
     /// The connections made before this many reconnects lead to a lost node.
@@ -87,6 +108,7 @@ impl Link {
             uploads_that_arrived: Mutex::default(),
             confirmation_time: Mutex::default(),
             buffering_limit: Mutex::default(),
+            stretches: Mutex::default(),
             reconnects: 0.into(),
             lost_before: 0.into(),
             wire_bytes: Arc::default(),
@@ -162,9 +184,34 @@ fn paced(
     })
 }
 
+/// Fails at `cut`, unless `body` has ended by then.
+fn cut_at(cut: Option<Instant>, body: Body) -> Body {
+    let Some(cut) = cut else { return body };
+    let end = stream::once(async move { (Instant::now() >= cut).then(|| Err(reset())) });
+    body.take_until(sleep_until(cut)).chain(end.filter_map(async |end| end)).boxed()
+}
+
 #[async_trait::async_trait]
 impl Transport for Link {
-    async fn send(&self, mut request: Request<Bytes>) -> io::Result<Response<Body>> {
+    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+        let stretch = self.stretches.lock().map(Stretches::current);
+        let Some(Range { start, end }) = stretch else { return self.carry(request, None).await };
+        sleep_until(start).await;
+        let reply = tokio::time::timeout_at(end, self.carry(request, Some(end))).await;
+        Ok(reply.map_err(|_| reset())??.map(|body| cut_at(Some(end), body)))
+    }
+
+    fn reconnect(&self) {
+        self.reconnects.fetch_add(1, Relaxed);
+    }
+}
+
+impl Link {
+    async fn carry(
+        &self,
+        mut request: Request<Bytes>,
+        cut: Option<Instant>,
+    ) -> io::Result<Response<Body>> {
         self.requests.lock().push((Instant::now(), request.uri().to_string()));
         let (delivery, (per_byte, round_trip)) =
             (self.interceptor.lock()(&mut request), *self.pace.lock());
@@ -184,7 +231,8 @@ impl Transport for Link {
             Delivery::Ignored => return std::future::pending().await,
         };
         let request = request.map(|body| {
-            axum::body::Body::from_stream(paced(body, request_cut, per_byte, self.uplink.clone()))
+            let packets = paced(body, request_cut, per_byte, self.uplink.clone()).boxed();
+            axum::body::Body::from_stream(cut_at(cut, packets))
         });
         let node = self.node.lock().clone();
         let answered = async {
@@ -226,10 +274,6 @@ impl Transport for Link {
             paced(chunk, cut, per_byte, air.clone())
         });
         Ok(Response::from_parts(head, body.try_flatten().boxed()))
-    }
-
-    fn reconnect(&self) {
-        self.reconnects.fetch_add(1, Relaxed);
     }
 }
 

@@ -1,5 +1,7 @@
 //! Links that drop, lie, stall or crawl.
 
+mod progress;
+
 use std::sync::Arc;
 use std::time::Duration;
 

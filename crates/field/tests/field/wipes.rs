@@ -101,6 +101,8 @@ async fn unconfirmed_captures_are_searched_wherever_a_wipe_stops() {
         tablet.disk.inject(after, Fault::Kill);
         tablet.try_sync(MINUTE).await.unwrap_err();
         assert!(tablet.found().is_superset(&unconfirmed), "after {after} changes");
+        let status = tablet.engine.status();
+        assert!(!status.complete || status.versions.contains_key("r"), "after {after} changes");
         if tablet.disk.counters().faults == 0 {
             return assert_eq!(tablet.found(), unconfirmed);
         }
@@ -154,4 +156,72 @@ async fn no_bare_refusal_erases_anything_and_the_status_remembers_it() {
     let status = tablet.engine.status();
     assert_eq!((status.revoked, status.wiped, status.last_sync_ms), (true, false, last_sync_ms));
     assert_eq!(tablet.found(), everything);
+}
+
+/// A tablet in use, in the middle of a download of a quarter of an hour.
+async fn in_mid_download(site: &Site) -> Tablet {
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    site.insert("r", 50..6000).await;
+    tablet.link.pace.lock().0 = SECOND / 1000;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    tablet
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_arrives_though_a_download_has_no_room_to_go_on() {
+    for restarts in [false, true] {
+        let site = Site::with_dim("hold", 128).await;
+        let tablet = in_mid_download(&site).await;
+        let tablet = if restarts { tablet.restart(|_, _| {}) } else { tablet };
+        tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+        tablet.try_sync(MINUTE).await.unwrap_err();
+
+        site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+        tablet.try_sync(10 * SECOND).await.unwrap_err();
+        assert!(tablet.engine.status().wiped && tablet.found().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_does_not_wait_for_the_end_of_a_long_download() {
+    let site = Site::with_dim("hold", 128).await;
+    let tablet = in_mid_download(&site).await;
+    tablet.run_in_background();
+    tokio::time::sleep(MINUTE).await;
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    tokio::time::sleep(MINUTE).await;
+    assert!(tablet.engine.status().wiped && tablet.found().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_arrives_though_no_download_ever_gets_through() {
+    let site = Site::with_dim("hold", 128).await;
+    let tablet = in_mid_download(&site).await;
+    tablet.link.intercept(|request| {
+        let is_poll = request.uri().path().ends_with("/poll");
+        if is_poll { Delivery::Passes } else { Delivery::RequestCut(0) }
+    });
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert!(tablet.engine.status().wiped && tablet.found().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_tablet_says_so_wherever_a_repeated_order_stops() {
+    let site = Site::new("hold").await;
+    let original = in_use(&site).await;
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    original.try_sync(MINUTE).await.unwrap_err();
+    for after in 0.. {
+        let tablet = original.copy(after);
+        // The disk takes no call from then on, so the status stays as an app would have met it.
+        tablet.disk.inject(after, Fault::Kill);
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        assert!(tablet.engine.status().wiped, "after {after} changes");
+        if tablet.disk.counters().faults == 0 {
+            break;
+        }
+    }
 }

@@ -1,0 +1,120 @@
+//! Syncs that must gain ground, whatever keeps part of them from ending.
+
+use std::time::Duration;
+
+use cellsync::{Error, ErrorKind, Scope};
+use serde_json::json;
+use tokio::time::Instant;
+
+use crate::link::Stretches;
+use crate::site::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_drains_though_only_one_capture_fits_between_two_cuts() {
+    for (dim, millis) in [(1536, 4000), (1536, 1200), (4096, 2500)] {
+        let site = Site::with_dim("hold", dim).await;
+        let tablet = site.tablet().await;
+        tablet.sync().await;
+        tablet.add(100..116);
+        // 64 kbps.
+        *tablet.link.pace.lock() = (Duration::from_micros(125), 20 * MILLISECOND);
+        let (since, length) = (Instant::now(), millis * MILLISECOND);
+        *tablet.link.stretches.lock() = Some(Stretches { since, length, handshake: MILLISECOND });
+        tablet.try_sync(3 * MINUTE).await.unwrap();
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..116));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn captures_arrive_though_only_one_exchange_fits_between_two_cuts() {
+    for captures in [1, 40] {
+        let site = Site::with_dim("hold", 384).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..100 + captures);
+        let round_trip = 1200 * MILLISECOND;
+        *tablet.link.pace.lock() = (Duration::from_micros(40), round_trip);
+        let (since, length) = (Instant::now(), 4100 * MILLISECOND);
+        *tablet.link.stretches.lock() =
+            Some(Stretches { since, length, handshake: 2 * round_trip });
+        tokio::time::timeout(5 * MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
+        assert_eq!(tablet.engine.status().pending, 0);
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..100 + captures));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_has_no_room_keeps_no_other_from_its_deletes() {
+    let site = Site::new("hold").await;
+    site.insert("s", 500..520).await;
+    let (tablet, token) = (site.tablet().await, site.token("t", &["s", "r"]).await);
+    let tablet = tablet.restart(|_, options| {
+        (options.token, options.tuning) = (Some(token), Default::default());
+    });
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+
+    site.insert("s", [520]).await;
+    site.delete(&["r0"]).await;
+    assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::DiskFull);
+    assert_eq!(tablet.found_in(Scope::Region("r")), set(1..50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn captures_wait_while_a_restored_cloud_has_forgotten_their_regions_assignment() {
+    let mut site = Site::new("hold").await;
+    site.insert("s", 500..520).await;
+    let (mut tablet, backup) = (site.tablet().await, site.store.fork());
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    tablet.sync().await;
+    for first in [100, 102, 104] {
+        tablet.add(first..first + 2);
+        tablet = tablet.restart(|_, _| {});
+    }
+    tablet.sync().await;
+
+    site.go_back_to(backup).await;
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+    for _ in 0..2 {
+        assert!(matches!(tablet.try_sync(MINUTE).await, Err(Error::Unauthorized(_))));
+        let status = tablet.engine.status();
+        assert_eq!((status.pending, status.revoked), (6, false));
+        assert!(status.last_error.is_some());
+        tablet = tablet.restart(|_, _| {});
+    }
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    tablet.sync().await;
+    assert_eq!(site.feed("s").await, Vec::from_iter(100..106));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_that_meets_a_reassignment_at_any_moment_ends_complete() {
+    for millis in (0..1600).step_by(100) {
+        let site = Site::new("hold").await;
+        site.insert("s", 500..520).await;
+        let tablet = site.tablet().await;
+        tablet.sync().await;
+        tablet.link.throttle();
+        site.insert("r", [50]).await;
+        let reassign = async {
+            tokio::time::sleep(millis * MILLISECOND).await;
+            site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+            tablet.link.pace.lock().1 = 2 * MILLISECOND;
+            tablet.run_in_background();
+        };
+        let (status, ()) = tokio::join!(tablet.sync(), reassign);
+        assert!(status.regions.iter().all(|region| status.versions.contains_key(region)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_that_only_an_upload_meets_shows_as_revoked() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    site.call("DELETE", "devices/t", json!(null)).await;
+    tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await.unwrap_err();
+    assert!(tablet.engine.status().revoked);
+}

@@ -1,0 +1,75 @@
+//! Hearing the cloud's orders while a download is under way or stuck.
+//!
+//! Only a poll brings an order to wipe or to change regions, and a step is finished before the next
+//! ordinary poll. That may take hours, or for ever on a full disk. So polls also go beside a step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+
+use crate::decide::Answer;
+use crate::failure::Failure;
+use crate::{Region, Syncer, Tablet};
+
+/// The longest that a device which is downloading goes without a poll.
+const ORDER_INTERVAL: Duration = Duration::from_secs(30);
+
+/// What can't wait for the end of a step.
+#[derive(Debug)]
+pub enum Order {
+    Wipe,
+    /// These are the device's regions now.
+    Assign(Vec<String>),
+}
+
+impl<T: Tablet> Syncer<T> {
+    /// Polls now and then, until the cloud has an order.
+    pub(crate) async fn until_order(&self, region: &Arc<T::Region>) -> Order {
+        loop {
+            sleep_until(self.orders_due()).await;
+            if let Some(order) = self.ask_for_order(region).await {
+                return order;
+            }
+        }
+    }
+
+    /// Polls if a turn that `began` then has ended in a `failure` which may keep polls away.
+    pub(crate) async fn order_after(
+        &self,
+        region: &Arc<T::Region>,
+        failure: &Failure,
+        began: Instant,
+    ) -> Option<Order> {
+        let is_due = match failure {
+            Failure::Local(_) => *self.polled_at.lock() <= Some(began),
+            // The next turn polls anyway, or the cloud has asked for a pause.
+            Failure::Gone | Failure::Status { retry_after: Some(_), .. } => false,
+            _ => self.orders_due() <= Instant::now(),
+        };
+        if is_due { self.ask_for_order(region).await } else { None }
+    }
+
+    fn orders_due(&self) -> Instant {
+        self.polled_at.lock().map_or_else(Instant::now, |then| then + ORDER_INTERVAL)
+    }
+
+    async fn ask_for_order(&self, region: &Arc<T::Region>) -> Option<Order> {
+        // A device that can't tell how it stands must hear of a wipe all the same.
+        let (cursor, health) =
+            self.offload(region, |tablet, region| (region.cursor(), tablet.health())).await;
+        let poll = self.poll_with(&cursor.unwrap_or_default(), health.unwrap_or_default());
+        let Answer::Reply(reply) = self.poll(region, &poll, None).await.ok()? else {
+            return Some(Order::Wipe);
+        };
+        if reply.lost_writes {
+            self.recheck_marks(region);
+        }
+        (!self.is_assigned_to(&reply.assigned)).then_some(Order::Assign(reply.assigned))
+    }
+
+    /// Whether the device's regions are exactly these.
+    pub(crate) fn is_assigned_to(&self, names: &[String]) -> bool {
+        self.tablet.regions().assigned().iter().map(|region| &**region.name()).eq(names)
+    }
+}

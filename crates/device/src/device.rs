@@ -6,8 +6,6 @@
 )]
 
 use std::error::Error as _;
-use std::fmt::Display;
-use std::io::{BufWriter, IntoInnerError};
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,17 +14,18 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use cellsync_host::{Advice, Disk, Host, RealDisk, lower_priority};
+use cellsync_host::{Advice, Host, RealDisk, WholeFile, block_sigpipe, lower_priority};
 use cellsync_protocol::Collection;
 use cellsync_replica::{Bundle, BundleHead};
 use futures::FutureExt;
-use futures::executor::block_on;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use pollster::block_on;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
+use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Capture, Engine, Error, Exported, Found, HttpTransport, List, Options, Page, Record, Result,
@@ -74,15 +73,7 @@ impl Device {
         let engine =
             Engine::open_with(Host::real(), transport, dir.as_ref(), &options, Some(pool(cores)?))?;
         if let Some(path) = &options.seed {
-            // An app may name a bundle at every open, long after the stick has gone.
-            let is_empty = engine.status().count == 0;
-            match seed(&engine, path, options.seed_watcher.as_ref()) {
-                Err(error) if !is_empty => {
-                    tracing::warn!("{error}");
-                    *engine.core.seed_error.lock() = Some(error.to_string());
-                }
-                outcome => outcome?,
-            }
+            engine.tolerate_seed(seed(&engine, path, options.seed_watcher.as_ref()))?;
         }
 
         if options.token.is_some() {
@@ -104,6 +95,8 @@ impl Device {
         let closed = closing.clone().cancelled_owned();
         let driver = thread::Builder::new().name("cellsync-sync".into()).spawn(move || {
             lower_priority();
+            // All sockets are written here, and a Swift or C app doesn't ignore the signal.
+            block_sigpipe();
             runtime.block_on(closed);
             // Dropping it would wait for every blocking call, and a DNS look-up can take a minute.
             runtime.shutdown_background();
@@ -171,17 +164,27 @@ impl Device {
         self.sync_with(SyncOptions::within(timeout))
     }
 
-    /// A sync that can be cancelled, given a budget and watched.
+    /// A sync that can be cancelled, given a budget and watched. The watcher runs on this thread.
     pub fn sync_with(&self, options: SyncOptions) -> Result<Status> {
         block_on(tokio::task::unconstrained(self.sync_async(options)))
     }
 
     /// [`Device::sync_with`] for any async runtime. The work runs on the device's own threads, and
-    /// stops if the future is dropped.
-    pub async fn sync_async(&self, options: SyncOptions) -> Result<Status> {
+    /// stops if the future is dropped. The watcher runs in the future.
+    pub async fn sync_async(&self, mut options: SyncOptions) -> Result<Status> {
+        // On the device's own thread, a watcher that closes or syncs would wait for itself.
+        let (sender, mut reports) = mpsc::unbounded_channel();
+        let relay: Watcher = Arc::new(move |progress| _ = sender.send(progress));
+        let watcher = options.watcher.as_mut().map(|watcher| std::mem::replace(watcher, relay));
         let engine = self.with(|engine| Ok(engine.clone()))?;
         let task = self.runtime.spawn(async move { engine.sync(options).await });
-        match tokio_util::task::AbortOnDropHandle::new(task).await {
+        let task = AbortOnDropHandle::new(task);
+        while let Some(watcher) = &watcher
+            && let Some(progress) = reports.recv().await
+        {
+            watcher(progress);
+        }
+        match task.await {
             Ok(outcome) => outcome,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             Err(_) => Err(Error::Closed),
@@ -216,20 +219,11 @@ impl Device {
     ///
     /// It has every capture that wasn't deleted or overwritten, and whose original is still kept.
     pub fn export(dir: impl AsRef<Path>, out: impl AsRef<Path>) -> Result<Exported> {
-        let out = std::path::absolute(out)?;
-        let unwritable = |cause: &dyn Display| {
-            Error::Invalid(format!("cannot write {}: {cause}", out.display()))
-        };
-        // The rename at the end would replace a device or a pipe, not write to it.
-        let folder = out.parent().filter(|_| out.is_file() || !out.exists());
-        let folder = folder.ok_or_else(|| unwritable(&"it is not a regular file"))?;
-        let draft = NamedTempFile::with_prefix_in(".cellsync", folder)
-            .map_err(|error| unwritable(&error))?;
-        let mut writer = BufWriter::new(draft.as_file());
-        let exported = Engine::export(&Host::real(), dir.as_ref(), &mut writer)?;
-        writer.into_inner().map_err(IntoInnerError::into_error)?.sync_all()?;
-        draft.persist(&out).map_err(|failed| failed.error)?;
-        RealDisk.sync_dir(folder)?;
+        let out = out.as_ref();
+        let unwritable = |cause| Error::Invalid(format!("cannot write {}: {cause}", out.display()));
+        let mut file = WholeFile::create(out).map_err(unwritable)?;
+        let exported = Engine::export(&Host::real(), dir.as_ref(), &mut file)?;
+        file.finish()?;
         Ok(exported)
     }
 }

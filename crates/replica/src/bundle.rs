@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batches::{self, whole_cells};
 use crate::read_ahead::ReadAhead;
-use crate::{Error, Result, Sink, Source};
+use crate::{Error, Provenance, Result, Sink, Source};
 
 /// What a bundle says that it holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +44,17 @@ impl Message for BundleHead {
     const KIND: Kind = Kind::BundleHead;
 }
 
+/// The head as it is written. Earlier releases ignore its last bytes, and wrote none.
+#[derive(Serialize, Deserialize)]
+struct HeadSection {
+    head: BundleHead,
+    provenance: Option<Provenance>,
+}
+
+impl Message for HeadSection {
+    const KIND: Kind = Kind::BundleHead;
+}
+
 /// The section that holds a hint. To 0.1.0 it is an empty list of anchors, whose last bytes it ignores.
 #[derive(Serialize, Deserialize)]
 struct HintSection<'a> {
@@ -59,6 +70,7 @@ impl Message for HintSection<'_> {
 #[derive(Debug)]
 pub struct Bundle {
     head: BundleHead,
+    provenance: Option<Provenance>,
     table: Bytes,
     anchors: Vec<Bytes>,
     /// Each cell's envelopes, with the positions of their records.
@@ -74,9 +86,9 @@ impl Bundle {
         manifest: Manifest,
         source: Arc<dyn Source>,
     ) -> impl Stream<Item = Result<Bytes>> + Send {
-        let (version, head) =
-            (manifest.version, seal(&BundleHead { collection, region, manifest }));
+        let (version, head) = (manifest.version, BundleHead { collection, region, manifest });
         let sections = async move {
+            let head = seal(&HeadSection { head, provenance: source.provenance(version).await? });
             let table: Table = open(&read_whole(&*source, &Resource::Table { version }).await?)?;
             let mut resources =
                 batches::of_anchors(version, &table, table.anchors.iter().map(|a| a.0).collect());
@@ -100,11 +112,13 @@ impl Bundle {
 
     /// Checks a whole file, which is best mapped. A hint that is cut or damaged is left out.
     pub fn open(mut bytes: Bytes) -> Result<Bundle> {
-        let head: BundleHead = open(&next_envelope(&mut bytes)?)?;
+        let head = next_envelope(&mut bytes)?;
+        let provenance = open::<HeadSection>(&head).ok().and_then(|section| section.provenance);
+        let head: BundleHead = open(&head)?;
         let table = next_envelope(&mut bytes)?;
         open::<Table>(&table)?;
         let (anchors, cells, leaf_hint) = Default::default();
-        let mut bundle = Bundle { head, table, anchors, cells, leaf_hint };
+        let mut bundle = Bundle { head, provenance, table, anchors, cells, leaf_hint };
         let (mut count, mut read_ahead) = (0, ReadAhead::new([bytes.clone()]));
         while !bytes.is_empty() {
             if count > 0 && count == bundle.head.manifest.count {
@@ -147,14 +161,9 @@ impl Bundle {
         Step { target, route: Route::Compare, receipts_after: None, restored: false }
     }
 
-    /// Whether any of its records has an id that `is_wanted`. It reads them all.
-    pub fn has_id(&self, is_wanted: impl Fn(&str) -> bool) -> Result<bool> {
-        for &cell in self.cells.keys() {
-            if self.records(cell)?.iter().any(|record| is_wanted(record.id)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    /// The past of its version, unless an earlier release made it.
+    pub fn provenance(&self) -> Option<&Provenance> {
+        self.provenance.as_ref()
     }
 
     fn records(&self, cell: Cell) -> Result<Vec<Record<'_>>> {

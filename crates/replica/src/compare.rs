@@ -3,13 +3,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellsync_codec::{Cell, Member};
+use cellsync_codec::{Anchors, Cell, Member};
 use cellsync_index::Snapshot;
-use cellsync_protocol::{MemberLists, Pick, Resource, Table, open};
+use cellsync_protocol::{
+    AnchorList, Manifest, MemberLists, Pick, Resource, Table, WireError, content_digest, open,
+};
 
 use crate::batches::{self, whole_cells};
 use crate::staging::Staging;
-use crate::{Result, Source};
+use crate::{Error, Result, Source};
 
 /// All that stands between a snapshot and a target version.
 #[derive(Debug)]
@@ -80,23 +82,24 @@ impl Placement {
 }
 
 impl Plan {
-    /// Compares `base` with `version`. If `epochs_differ`, any record may have changed cell.
+    /// Compares `base` with `target`. If `epochs_differ`, any record may have changed cell.
     pub async fn make(
         base: &Snapshot,
         epochs_differ: bool,
-        version: u64,
+        target: &Manifest,
         staging: &Staging,
         source: &dyn Source,
     ) -> Result<Plan> {
-        let table: Table = open(&staging.fetch(source, &Resource::Table { version }).await?)?;
-
-        let is_held =
-            |id, hash| base.anchors().get(id).map(|a| Table::anchor_hash(a)) == Some(hash);
-        let lacking = table.anchors.iter().filter(|&&(id, hash)| !is_held(id, hash));
-        let mut anchors = Vec::new();
-        for resource in batches::of_anchors(version, &table, lacking.map(|&(id, _)| id).collect()) {
-            anchors.push(staging.fetch(source, &resource).await?);
-        }
+        let version = target.version;
+        let was_staged = staging.has(&Resource::Table { version });
+        let (table, anchors) = match fetch_table(base, target, staging, source).await {
+            // What was staged may have come from another source than this one.
+            Err(Error::Wire(_)) if was_staged => {
+                staging.clear()?;
+                fetch_table(base, target, staging, source).await?
+            }
+            outcome => outcome?,
+        };
 
         // Listing a cell costs 8 bytes a record, so it is done only where it can save a download.
         let mut placement = Placement::new(base, &table);
@@ -118,4 +121,34 @@ impl Plan {
 
         Ok(Plan { table, anchors, placement, wanted: picks })
     }
+}
+
+/// The target's table, and envelopes of the anchors that `base` lacks. They are asked for by a
+/// version's number, which a store that has gone back uses again, so the manifest must vouch for them.
+async fn fetch_table(
+    base: &Snapshot,
+    target: &Manifest,
+    staging: &Staging,
+    source: &dyn Source,
+) -> Result<(Table, Vec<Bytes>)> {
+    const FOREIGN: WireError = WireError::Malformed("its table is not the manifest's");
+    let version = target.version;
+    let table: Table = open(&staging.fetch(source, &Resource::Table { version }).await?)?;
+    let (mut anchors, mut lacking) = (Anchors::new(base.anchors().space().clone()), Vec::new());
+    for &(id, hash) in &table.anchors {
+        match base.anchors().get(id).filter(|held| Table::anchor_hash(held) == hash) {
+            Some(held) => anchors.insert(id, held.clone()).map_err(|_| FOREIGN)?,
+            None => lacking.push(id),
+        }
+    }
+    let mut envelopes = Vec::new();
+    for resource in batches::of_anchors(version, &table, lacking) {
+        let envelope = staging.fetch(source, &resource).await?;
+        for anchor in open::<AnchorList>(&envelope)?.0 {
+            anchors.insert(anchor.id, envelope.slice_ref(anchor.bytes)).map_err(|_| FOREIGN)?;
+        }
+        envelopes.push(envelope);
+    }
+    let content = content_digest(table.cells.iter().copied(), anchors.digest());
+    if content == target.content { Ok((table, envelopes)) } else { Err(FOREIGN.into()) }
 }

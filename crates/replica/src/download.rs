@@ -128,7 +128,7 @@ impl Download {
     /// Downloads until there is something to install. It can be cancelled and called again.
     pub async fn next(&mut self, source: &dyn Source) -> Result<Part> {
         let outcome = self.next_part(source).await;
-        if let Err(Error::Wire(_)) = outcome {
+        if let Err(Error::Wire(_) | Error::Gone) = outcome {
             // A whole envelope that makes no sense would be found here again at every try.
             self.staging.clear()?;
         }
@@ -187,8 +187,8 @@ impl Download {
     async fn fetch_batches(&mut self, source: &dyn Source) -> Result<bool> {
         let version = self.step.target.version;
         if let Progress::Begun { base, epochs_differ } = &self.progress {
-            let plan =
-                Arc::new(Plan::make(base, *epochs_differ, version, &self.staging, source).await?);
+            let plan = Plan::make(base, *epochs_differ, &self.step.target, &self.staging, source);
+            let plan = Arc::new(plan.await?);
             let bytes = self.step.target.count.saturating_mul(plan.table.mean_record_bytes.into());
             // With nothing to fetch, it has been restarted while it waited, and doesn't wait twice.
             let awaits_leaves = self.from.is_none()

@@ -21,6 +21,7 @@ const STAGING_DIR: &str = "staging";
 const NOTE_FORMAT: u8 = 1;
 /// A smaller pack is cheaper to download again after a restart than to remember by a commit.
 const REMEMBERED_PACK_BYTES: u64 = 16 << 10;
+const CHECK_STEP_BYTES: u64 = 64 << 20;
 
 /// What each commit of the index says about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -153,6 +154,10 @@ impl Replica {
                 let retry = is_pack && part.from == self.version();
                 self.note.pending = retry.then_some(Step { route: Route::Compare, ..part.step });
                 part.staging.clear()?;
+                if !is_pack {
+                    // Damage that nothing has found yet would spoil every later comparison too.
+                    self.check_all()?;
+                }
                 Err(Error::Mismatch)
             }
             Err(error) => Err(error),
@@ -229,6 +234,15 @@ impl Replica {
     /// See [`Index::scrub`].
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
         Ok(self.index.scrub(bytes)?)
+    }
+
+    /// Checks every blob, wherever the daily check stands.
+    fn check_all(&mut self) -> Result<()> {
+        // The first pass may be half done.
+        for _ in 0..2 {
+            while !self.scrub(CHECK_STEP_BYTES)? {}
+        }
+        Ok(())
     }
 
     /// Reads a whole folder without changing it, and describes each fault.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cellsync_protocol::{Digest, Resource};
 
-use crate::Result;
+use crate::{Provenance, Result};
 
 /// Takes a download's bytes as they arrive.
 pub type Sink<'a> = dyn FnMut(&[u8]) -> Result<()> + Send + 'a;
@@ -35,6 +35,11 @@ pub trait Source: Send + Sync {
     /// Another index's [`leaf_hint`](cellsync_index::Snapshot::leaf_hint) for the region, if it has one.
     fn leaf_hint(&self) -> Option<Bytes> {
         None
+    }
+
+    /// The past of a version, for its bundle, if it knows that.
+    async fn provenance(&self, _version: u64) -> Result<Option<Provenance>> {
+        Ok(None)
     }
 
     /// Whether a first download from it claims its version at once. Otherwise a large one makes its

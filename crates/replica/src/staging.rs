@@ -60,6 +60,11 @@ impl Staging {
         }
     }
 
+    /// Whether any of a download is here.
+    pub fn has(&self, resource: &Resource) -> bool {
+        self.disk.open(&self.path(resource)).is_ok()
+    }
+
     /// Frees the space of one download, if it was staged.
     pub fn remove(&self, resource: &Resource) -> Result<()> {
         if_found(self.disk.remove_file(&self.path(resource)))?;

@@ -38,6 +38,17 @@ pub async fn read(
     Ok(receipts)
 }
 
+/// The keys of the devices that have receipts up to `through`, in rising order.
+pub async fn devices(blobs: &Blobs, tree: &Tree, through: u64) -> Result<Vec<Key>> {
+    let (mut scan, mut devices) = (tree.scan(0, blobs.tuning.blob_bytes), Vec::new());
+    while let Some(entries) = scan.next(blobs).await? {
+        let due = entries.iter().filter(|(key, _)| (KNOWN + 1..=through).contains(&(*key as u64)));
+        devices.extend(due.map(|(key, _)| Key((key >> 64) as u64)));
+        devices.dedup();
+    }
+    Ok(devices)
+}
+
 /// Adds a receipt, in place of the last if it says all that one did.
 fn append(receipts: &mut Vec<Receipt>, receipt: Receipt) {
     if receipts.last().is_some_and(|last| subsumes(&receipt, last)) {
@@ -50,7 +61,7 @@ fn subsumes(later: &Receipt, earlier: &Receipt) -> bool {
     matches!(
         (later, earlier),
         (Receipt::Logged { upto: a, shared: x }, Receipt::Logged { upto: b, shared: y })
-            if a.stream == b.stream && x == y
+            if a.stream == b.stream && x == y && a.seq >= b.seq
     )
 }
 

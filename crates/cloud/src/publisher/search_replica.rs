@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cellsync_host::Disk;
 use cellsync_protocol::{Features, Next, Poll, Resource, Route, Step};
-use cellsync_replica::{Replica, Sink, Source};
+use cellsync_replica::{Provenance, Replica, Sink, Source};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -231,16 +231,24 @@ impl Source for Publication {
         offset: u64,
         sink: &mut Sink<'_>,
     ) -> cellsync_replica::Result<()> {
-        match self.resource(NO_DEVICE, resource).await {
-            Ok(envelope) => sink(envelope.get(offset as usize..).unwrap_or_default()),
-            Err(Error::Gone(_)) => Err(cellsync_replica::Error::Gone),
-            Err(error) => Err(cellsync_replica::Error::Source(error.into())),
-        }
+        let envelope = self.resource(NO_DEVICE, resource).await.map_err(source_error)?;
+        sink(envelope.get(offset as usize..).unwrap_or_default())
+    }
+
+    async fn provenance(&self, version: u64) -> cellsync_replica::Result<Option<Provenance>> {
+        self.past_of(version).await.map(Some).map_err(source_error)
     }
 
     /// Until a replica has a version, searches scan the store.
     fn is_urgent(&self) -> bool {
         true
+    }
+}
+
+fn source_error(error: Error) -> cellsync_replica::Error {
+    match error {
+        Error::Gone(_) => cellsync_replica::Error::Gone,
+        error => cellsync_replica::Error::Source(error.into()),
     }
 }
 

@@ -148,7 +148,9 @@ mod tests {
         let config = server_config(pems).await.unwrap().get_inner();
         let mut roots = RootCertStore::empty();
         roots.add(issued.cert.der().clone()).unwrap();
-        let client = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let client = ClientConfig::builder_with_provider(config.crypto_provider().clone());
+        let client = client.with_safe_default_protocol_versions().unwrap();
+        let client = client.with_root_certificates(roots).with_no_client_auth();
         let client = ClientConnection::new(client.into(), "node".try_into().unwrap()).unwrap();
         let (mut client, mut server) =
             (client.into(), ServerConnection::new(config).unwrap().into());

@@ -30,6 +30,8 @@ use crate::{
 
 /// Idle upkeep wakes this many times in each poll interval.
 const WAKES_PER_POLL: u32 = 5;
+/// But it pauses at least and at most this long, as each wake takes a step of the daily check.
+const IDLE_PAUSES: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(1));
 
 /// All of a [`crate::Device`] but its threads, for a simulator or an app with its own runtime.
 ///
@@ -152,8 +154,31 @@ impl Engine {
         seed::seed(&self.core, bundle, watcher).await
     }
 
+    /// Takes the outcome of seeding at an open. A failure stands only if the folder has never been
+    /// used, and otherwise shows in `last_error`.
+    pub fn tolerate_seed(&self, outcome: Result<()>) -> Result<()> {
+        seed::tolerate(&self.core, outcome)
+    }
+
     /// See [`crate::Device::sync_with`].
-    pub async fn sync(&self, options: SyncOptions) -> Result<Status> {
+    pub async fn sync(&self, mut options: SyncOptions) -> Result<Status> {
+        loop {
+            let (began, regions, before) =
+                (Instant::now(), self.core.regions.load_full(), self.status());
+            let status = self.sync_once(&options).await?;
+            // The background loop may have heard of a reassignment just as this was ending.
+            let lacks_region = status.regions.iter().any(|r| !status.versions.contains_key(r));
+            if !lacks_region || Arc::ptr_eq(&regions, &self.core.regions.load()) {
+                return Ok(status);
+            }
+            let moved = |status: &Status| status.sent_bytes + status.received_bytes;
+            let spent = moved(&status) - moved(&before);
+            options.timeout = options.timeout.map(|time| time.saturating_sub(began.elapsed()));
+            options.max_bytes = options.max_bytes.map(|bytes| bytes.saturating_sub(spent));
+        }
+    }
+
+    async fn sync_once(&self, options: &SyncOptions) -> Result<Status> {
         if self.core.context.is_plain {
             return Ok(self.status());
         }
@@ -161,7 +186,7 @@ impl Engine {
         let syncer = self.syncer.as_ref().ok_or_else(unreachable)?;
         let regions = self.core.regions.load_full();
         let goals: Vec<_> = regions.all.iter().map(|region| region.state().table.last()).collect();
-        let outcome = syncer.sync(&options).await;
+        let outcome = syncer.sync(options).await;
         // What these would say can be asked of the cloud again.
         _ = self
             .offload(|core| {
@@ -207,7 +232,8 @@ impl Engine {
     /// Runs upkeep whenever there is some, and the daily check at a steady pace beside it.
     pub async fn maintain_forever(&self) {
         let context = &self.core.context;
-        let idle = context.tuning.poll_interval / WAKES_PER_POLL;
+        let idle =
+            (context.tuning.poll_interval / WAKES_PER_POLL).clamp(IDLE_PAUSES.0, IDLE_PAUSES.1);
         let mut scrubbed = Instant::now();
         loop {
             // An app that runs for seconds at a time may never see upkeep end.

@@ -1,12 +1,13 @@
 //! A first download from a file.
 
-use cellsync_codec::Key;
-use cellsync_protocol::split_capture_id;
-use cellsync_replica::Bundle;
+use std::sync::Arc;
+
+use cellsync_replica::{Bundle, Provenance};
 
 use super::{Core, status};
 use crate::region::Region;
 use crate::saved_state::Access;
+use crate::table::Ledger;
 use crate::{Error, Result, Watcher};
 
 /// Installs a bundle.
@@ -28,59 +29,83 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
             "the bundle is of region {name}, which is not this device's"
         )));
     };
-    let version = Some(bundle.step().target.version);
-    let held = region.cursor()?.manifest.map(|manifest| manifest.version);
+    let version = bundle.step().target.version;
+    let held = region.cursor()?.manifest.map(|manifest| manifest.held());
+    let Ledger { seeded, receipts_through, .. } = *region.state().table.ledger();
     // The replica may have been lost since a newer bundle, whose deletes were acknowledged.
-    let seeded = region.state().table.ledger().seeded;
-    if held >= version || seeded > version {
+    if held.is_some_and(|held| held.version >= version) || seeded > Some(version) {
         return Ok(());
     }
-    if needs_receipts(core, region, bundle)? {
-        return if held.is_none() {
-            install_or_repair(core, region, bundle, watcher).await
-        } else {
+    let shown =
+        region.state().table.ledger().acknowledged().max(held.map_or(0, |held| held.version));
+    // A restore may have been a drill on a copy. Only the device's own cloud can tell.
+    let is_foreign = |past: &Provenance| {
+        (1..past.restored_at).contains(&shown) || held.is_some_and(|h| past.excludes(version, h))
+    };
+    if bundle.provenance().is_some_and(is_foreign) {
+        return Err(Error::Mismatch(format!(
+            "the bundle is of another history than the version {shown} that this device has had, \
+             as after a restore from a backup: sync instead"
+        )));
+    }
+    let has_receipts = receipts_through >= version || !needs_receipts(core, region, bundle);
+    if !has_receipts && held.is_some() {
+        return Ok(());
+    }
+    if install_bundle(core, region, bundle, has_receipts, watcher).await?.is_err() {
+        // That try has found any damage in the replica, and thrown away what was staged.
+        region.cursor()?;
+        install_bundle(core, region, bundle, has_receipts, watcher).await??;
+    }
+    // An earlier release noted a bundle's version apart from the receipts, which now stand for it.
+    if has_receipts && seeded.is_some() {
+        region.set_seeded_version(None)?;
+    }
+    // Only the ledger can tell later that the replica has gone back.
+    region.save_ledger_if_room()
+}
+
+/// Whether any of the region's local writes may have reached the cloud. The device can't vouch that
+/// none has, as its disk may be from a backup or have refused the note. So the bundle must.
+fn needs_receipts(core: &Core, region: &Region, bundle: &Bundle) -> bool {
+    let table = &region.state().table;
+    let has_uploaded = table.ledger().offered || table.ledger().confirmed > 0;
+    let is_known = |past: &Provenance| past.has_receipts_for(&core.context.device);
+    table.expects_receipts() && (has_uploaded || bundle.provenance().is_none_or(is_known))
+}
+
+/// Lets a failure to seed stop only the open of a folder that has never been used. An app may name
+/// its bundle at every open, long after the stick has gone or the device has left that region.
+pub fn tolerate(core: &Core, outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(error) if has_been_used(core) => {
+            tracing::warn!("{error}");
+            *core.seed_error.lock() = Some(error.to_string());
             Ok(())
-        };
+        }
+        outcome => outcome,
     }
-    let outcome = match region.set_seeded_version(version) {
-        Ok(()) => install_or_repair(core, region, bundle, watcher).await,
-        failure => failure,
-    };
-    outcome.inspect_err(|_| _ = region.set_seeded_version(seeded))
 }
 
-/// Whether any of the region's local writes may have reached the cloud. A disk from a backup may
-/// not know, and then only one of their ids in the bundle can show it.
-fn needs_receipts(core: &Core, region: &Region, bundle: &Bundle) -> Result<bool> {
-    let state = region.state();
-    let (has_writes, ledger) = (state.table.expects_receipts(), state.table.ledger());
-    let has_uploaded = ledger.offered || ledger.confirmed > 0;
-    drop(state);
-    let is_written = |id: &str| {
-        split_capture_id(id).is_some_and(|(owner, _)| owner == core.context.device)
-            && region.state().table.newest(Key::of(id)).is_some()
+/// Whether the folder has ever had a write, a record, a version or an answer from the cloud.
+fn has_been_used(core: &Core) -> bool {
+    let (regions, saved) = (core.regions.load(), core.saved.lock().clone());
+    let has_past = |region: &Arc<Region>| {
+        let table = &region.state().table;
+        table.last() > 0 || table.ledger().acknowledged() > 0
     };
-    Ok(has_writes && (has_uploaded || bundle.has_id(is_written)?))
-}
-
-async fn install_or_repair(
-    core: &Core,
-    region: &Region,
-    bundle: &Bundle,
-    watcher: Option<&Watcher>,
-) -> Result<()> {
-    if install_bundle(core, region, bundle, watcher).await?.is_err() {
-        // The replica, or what an earlier try staged, may have damage that nothing has found yet.
-        while !region.scrub_replica(u64::MAX)? {}
-        install_bundle(core, region, bundle, watcher).await??;
-    }
-    Ok(())
+    regions.all.iter().any(has_past)
+        || !regions.former().is_empty()
+        || core.context.view.load().count() > 0
+        || !saved.in_step_ms.is_empty()
+        || saved.access != Access::Granted
 }
 
 async fn install_bundle(
     core: &Core,
     region: &Region,
     bundle: &Bundle,
+    has_receipts: bool,
     watcher: Option<&Watcher>,
 ) -> Result<cellsync_replica::Result<()>> {
     let step = bundle.step();
@@ -94,7 +119,7 @@ async fn install_bundle(
             Err(error) => return Ok(Err(error)),
         };
         let is_last = part.is_last();
-        let outcome = region.install(&step, part, false)?;
+        let outcome = region.install(&step, part, has_receipts)?;
         tell_watcher();
         if is_last || outcome.is_err() {
             return Ok(outcome);

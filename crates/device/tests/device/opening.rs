@@ -1,5 +1,7 @@
 //! Which options may open which folder.
 
+mod driver;
+
 use cellsync::{Collection, Error, ErrorKind, Metric, Options};
 use cellsync_host::MemoryDisk;
 use cellsync_protocol::Token;

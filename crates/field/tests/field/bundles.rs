@@ -7,6 +7,7 @@ use cellsync_host::{Disk, Fault};
 use cellsync_replica::Bundle;
 use serde_json::Value;
 
+use crate::link::Delivery;
 use crate::site::*;
 
 async fn bundle(site: &Site) -> Bundle {
@@ -101,4 +102,106 @@ async fn a_bundles_record_never_gets_the_vector_of_the_capture_that_it_overwrote
     tablet.engine.seed(&bundle).await.unwrap();
     let record = tablet.engine.get("t/100").unwrap().unwrap();
     assert_eq!((record.payload.as_deref(), record.vector), (Some("200"), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_has_forgotten_its_uploads_names_no_version_that_deleted_one() {
+    for mode in ["hold", "share"] {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..102);
+        let old = tablet.copy(1);
+        tablet.sync().await;
+        site.delete(&["t/100"]).await;
+
+        old.engine.seed(&bundle(&site).await).await.unwrap();
+        assert!(old.engine.status().versions.is_empty(), "{mode}");
+        old.sync().await;
+        assert_eq!(old.found(), set((0..50).chain([101])));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kill_at_any_point_of_seeding_leaves_one_of_the_two_versions() {
+    let site = Site::new("hold").await;
+    let original = site.tablet().await;
+    let old = original.sync().await.versions["r"];
+    original.add([100]);
+    let (new, bundle) = (site.delete(&["r0"]).await, bundle(&site).await);
+    for after in 0.. {
+        let tablet = original.copy(after);
+        tablet.disk.inject(after, Fault::Kill);
+        _ = tablet.engine.seed(&bundle).await;
+        let was_killed = tablet.disk.counters().faults > 0;
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        let status = tablet.engine.status();
+        assert!(status.complete, "after {after} changes");
+        let first = if status.versions["r"] == old { 0 } else { 1 };
+        assert_eq!(tablet.found(), set((first..50).chain([100])));
+        if !was_killed {
+            return assert_eq!(status.versions["r"], new);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_from_a_copy_of_the_store_brings_back_nothing_that_the_tablet_has_seen_deleted() {
+    for (is_restored, keeps_index) in [(true, true), (true, false), (false, true)] {
+        let mut site = Site::new("hold").await;
+        let (tablet, copy) = (site.tablet().await, site.store.fork());
+        site.delete(&["r0"]).await;
+        let (before, live) = (tablet.sync().await, site.store.fork());
+
+        site.go_back_to(copy).await;
+        if is_restored {
+            site.call("POST", "restore", serde_json::json!({"accept_loss": true})).await;
+        }
+        for number in 50..53 {
+            site.insert("r", [number]).await;
+        }
+        let bundle = bundle(&site).await;
+        let tablet = tablet.restart(|disk, _| {
+            if !keeps_index {
+                disk.remove_dir_all(Path::new("/tablet/index")).unwrap();
+            }
+        });
+        assert!(matches!(tablet.engine.seed(&bundle).await, Err(cellsync::Error::Mismatch(_))));
+        assert!(!tablet.found().contains(&0));
+        site.go_back_to(live).await;
+        assert_eq!(tablet.sync().await.versions, before.versions);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_needs_no_network_and_gives_a_version_only_to_a_tablet_that_has_sent_nothing() {
+    let site = Site::with_dim("hold", 64).await;
+    site.insert("r", 50..500).await;
+    let tablet = site.tablet().await;
+    tablet.add(1000..1003);
+    let (online, earlier) = (tablet.copy(1), bundle(&site).await);
+    let first_download = online.sync().await.received_bytes;
+    site.delete(&["t/1000"]).await;
+    let (version, bundle) = (earlier.step().target.version, bundle(&site).await);
+
+    tablet.link.intercept(|_| Delivery::Ignored);
+    tablet.engine.seed(&earlier).await.unwrap();
+    let tablet = tablet.restart(|disk, _| disk.lose_power());
+    tablet.engine.seed(&earlier).await.unwrap();
+    // It can't know that its copy has sent the captures, but this bundle does.
+    tablet.engine.seed(&bundle).await.unwrap();
+    let status = tablet.engine.status();
+    assert_eq!((status.versions["r"], status.complete, status.count), (version, true, 503));
+    // This one knows that it has sent captures, and the bundle can't say what became of them.
+    let online = online.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+    online.engine.seed(&bundle).await.unwrap();
+    assert!(online.engine.status().versions.is_empty() && online.found().is_superset(&set(0..500)));
+
+    tablet.link.heal();
+    site.insert("r", [500]).await;
+    for tablet in [tablet, online] {
+        assert!(tablet.sync().await.received_bytes < first_download / 10);
+        assert_eq!(tablet.found(), set((0..501).chain(1001..1003)));
+    }
+    let stranger = Site::new("hold").await.tablet().await;
+    assert_eq!(stranger.engine.seed(&bundle).await.unwrap_err().kind(), ErrorKind::Invalid);
 }

@@ -16,6 +16,8 @@ use crate::blob_store::{BlobId, BlobStore};
 impl Draft {
     /// Leaves no damaged blob of the records in the blob store, and makes the sums true.
     pub fn repair(&mut self, store: &mut BlobStore) -> Result<()> {
+        // The last commit shares this flag, so the damage stays known if the draft is dropped.
+        self.records.note_damage();
         self.flush(store)?;
         self.records.is_damaged = Arc::default();
         self.drop_damaged_anchors(store);

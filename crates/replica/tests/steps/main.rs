@@ -1,6 +1,7 @@
 //! A replica reaches each version exactly, by every route, through cuts, crashes and damage.
 
 mod leaves;
+mod mending;
 mod origin;
 
 use std::path::Path;

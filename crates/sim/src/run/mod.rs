@@ -115,6 +115,8 @@ impl Run {
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {
             for tablet in &mut self.tablets {
+                // A sync must not need the daily check to have run.
+                tablet.catch_up().await?;
                 let engine = tablet.healthy_engine()?;
                 tablet.scrub(&engine)?;
                 tablet.catch_up().await?;

@@ -190,8 +190,17 @@ impl Tablet {
             let before = engine.status().versions;
             match block_on(engine.seed(bundle)) {
                 Ok(()) if engine.status().versions != before => sim.record(Fault::Seeded),
-                // It may have been reassigned, and an app that has no room can do without.
-                Ok(()) | Err(Error::Mismatch(_) | Error::DiskFull) => {}
+                Ok(()) => {}
+                // It may have been reassigned or have no room. That goes as in `Device::open`.
+                Err(error @ (Error::Mismatch(_) | Error::DiskFull)) => {
+                    let is_unused = engine.status().pending == 0
+                        && self.acknowledged.values().all(|&version| version == 0);
+                    match engine.tolerate_seed(Err(error)) {
+                        // Nothing is at stake, and the app does without the bundle.
+                        Err(_) if is_unused => {}
+                        outcome => outcome?,
+                    }
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -1,0 +1,41 @@
+//! What a bundle says of its version's past, so that a tablet can tell with no network whether it
+//! may take it.
+
+use cellsync_codec::Key;
+use cellsync_protocol::{Digest, Held};
+use serde::{Deserialize, Serialize};
+
+/// The past of one version of a region. A bundle of an earlier release has none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The version of the last restore from a backup, or 0.
+    pub restored_at: u64,
+    /// The keys of the names of the devices that have receipts up to this version, in rising order.
+    pub devices: Vec<Key>,
+    /// Each published version from [`Provenance::first_listed`] on, in rising order, with its
+    /// [`Provenance::fingerprint`].
+    pub ancestors: Vec<(u64, [u8; 4])>,
+}
+
+impl Provenance {
+    /// The lowest version that the ancestors of `version` cover. It bounds their size.
+    pub fn first_listed(version: u64) -> u64 {
+        version.saturating_sub(1 << 16).max(1)
+    }
+
+    /// Enough of a manifest's digest to tell it from that of another history.
+    pub fn fingerprint(digest: Digest) -> [u8; 4] {
+        *digest.0.first_chunk().expect("a digest is longer")
+    }
+
+    /// Whether the cloud had anything to say about a device's writes by this version.
+    pub fn has_receipts_for(&self, device: &str) -> bool {
+        self.devices.binary_search(&Key::of(device)).is_ok()
+    }
+
+    /// Whether the past of `version` is known not to include `held`.
+    pub fn excludes(&self, version: u64, held: Held) -> bool {
+        (Provenance::first_listed(version)..=version).contains(&held.version)
+            && !self.ancestors.contains(&(held.version, Provenance::fingerprint(held.digest)))
+    }
+}

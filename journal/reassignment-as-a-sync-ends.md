@@ -1,0 +1,11 @@
+# A sync could succeed without its new region
+
+**How it showed.** If the background loop heard of a reassignment just as a sync ended, the sync returned a status with the new region, no version of it, and `complete: false`.
+
+**Cause.** The status was taken after the last poll and the saving of the ledgers.
+
+**Fix.** Such a sync goes on, with what is left of its time and bytes.
+
+**Test.** `a_sync_that_meets_a_reassignment_at_any_moment_ends_complete`.
+
+**Cost.** None.

@@ -83,19 +83,13 @@ impl Snapshot {
         self.search_index.hint(&self.records)
     }
 
-    /// The same commit, for searches that promise no recall because records are still missing. They
-    /// do about as much work as after upkeep, where they would otherwise scan everything.
-    pub fn provisional(mut self) -> Snapshot {
-        self.search_index.is_provisional = true;
-        self
-    }
-
     /// Whether a reader has met damage that [`crate::Index::maintain`] has yet to drop.
     pub fn is_damaged(&self) -> bool {
         self.records.is_damaged()
     }
 
-    /// The share of the true top ten that calibration last saw a search find.
+    /// The share of the true top ten that calibration saw a search find. There is none while the
+    /// index has many records that it hasn't tried.
     pub fn estimated_recall(&self) -> Option<f32> {
         self.search_index.estimated_recall(&self.records)
     }

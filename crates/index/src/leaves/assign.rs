@@ -35,6 +35,10 @@ const NEAREST_LEAVES: usize = 3;
 /// Squared distances within this ratio are as good as equal.
 const SLIP: f32 = 1.02;
 
+/// A point is tied if so many other leaves' squared distances are within this ratio of the nearest's.
+const RIVALS: usize = 7;
+const TIED: f32 = 1.06;
+
 /// Where a point belongs.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Assignment {
@@ -42,6 +46,8 @@ pub(crate) struct Assignment {
     /// The squared distance to that leaf's centroid.
     pub distance: f32,
     pub spilled: Option<LeafPosition>,
+    /// Whether many other leaves are about as near, so that its neighbours may be in any of them.
+    pub is_tied: bool,
 }
 
 impl Assignment {
@@ -65,13 +71,20 @@ impl Assignment {
                 break;
             }
             let [a, b] = [primary, other.position].map(|leaf| &leaf.of(branches).centroid);
+            // Searches read only the primary copies in a loose leaf.
+            if b.shape.is_loose() {
+                continue;
+            }
             let product = (distance + other.distance - squared_distance(a, b)) / 2.0;
             let loss = other.distance + PARALLEL_LOSS * (product / distance) * product;
             if loss < least {
                 (least, spilled) = (loss, Some(other.position));
             }
         }
-        Assignment { primary, distance, spilled }
+        let mut rivals =
+            others.iter().filter(|it| !it.position.of(branches).centroid.shape.is_loose());
+        let is_tied = rivals.nth(RIVALS - 1).is_some_and(|last| last.distance < TIED * distance);
+        Assignment { primary, distance, spilled, is_tied }
     }
 }
 
@@ -96,21 +109,30 @@ impl Tree {
     /// Each point's leaves, and about the `k` nearest rows by their one-bit codes, live or not. Those
     /// include its near-duplicates, which were given the same leaves.
     pub fn survey(&self, points: &[&[f32]], k: usize) -> Vec<(Assignment, Vec<Row>)> {
+        let loose = Vec::from_iter(self.loose_leaves());
         let survey = |router: &mut Router, point: &&[f32]| {
             let leaves = router.nearest(&self.branches, point, SPILL_CANDIDATES);
-            let nearest = &leaves[..leaves.len().min(NEAREST_LEAVES)];
-            (Assignment::among(&self.branches, leaves), self.nearest_rows(nearest, point, k))
+            let mut nearest =
+                Vec::from_iter(leaves.iter().take(NEAREST_LEAVES).map(|it| it.position));
+            // Its near-duplicates may be strays, whose leaves need not be near.
+            if nearest.iter().any(|&at| !self.leaf(at).centroid.shape.is_loose()) {
+                let mut others =
+                    Vec::from_iter(loose.iter().copied().filter(|at| !nearest.contains(at)));
+                self.sort_by_nearness(&mut others, point);
+                nearest.extend(others.into_iter().take(NEAREST_LEAVES));
+            }
+            (Assignment::among(&self.branches, leaves), self.nearest_rows(&nearest, point, k))
         };
         let points = points.par_iter().with_min_len(THREAD_POINTS / 4);
         points.map_init(Router::default, survey).collect()
     }
 
     /// About the `k` rows of `leaves` that are nearest to a point.
-    fn nearest_rows(&self, leaves: &[Probe], point: &[f32], k: usize) -> Vec<Row> {
+    fn nearest_rows(&self, leaves: &[LeafPosition], point: &[f32], k: usize) -> Vec<Row> {
         let (mut estimates, mut rows, mut best) = (Vec::new(), Vec::new(), Vec::new());
         let (mut query, mut local) = (PreparedQuery::default(), LocalTable::default());
         query.set(point, self.space.metric());
-        for leaf in leaves.iter().map(|probe| self.leaf(probe.position)) {
+        for leaf in leaves.iter().map(|&position| self.leaf(position)) {
             let terms = query.terms(&leaf.centroid.shape, query.distance(&leaf.centroid));
             for list in leaf.lists(self.width()) {
                 query.estimate(

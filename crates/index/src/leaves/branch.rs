@@ -14,7 +14,7 @@
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cellsync_codec::{Metric, Space};
-use cellsync_kernels::signs::{Factors, LANES, block_bytes};
+use cellsync_kernels::signs::{LANES, block_bytes};
 
 use super::centroid::{Centroid, Encoder, Shape};
 use super::points::Points;
@@ -59,16 +59,6 @@ struct Head {
     shape: Shape,
 }
 
-/// A *loose* leaf is one that was made in bulk, and so has a [`Shape::radius`].
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LooseLeaf {
-    /// Its position in the branch.
-    pub leaf: u32,
-    pub shape: Shape,
-    /// The [`Factors::scale`] of its centroid's code.
-    pub scale: f32,
-}
-
 /// Some leaves that lie near each other.
 #[derive(Clone, Debug)]
 pub(crate) struct Branch {
@@ -78,7 +68,8 @@ pub(crate) struct Branch {
     by_product: Bytes,
     /// Each leaf's [`Shape::variance`], padded to whole blocks.
     pub variances: Vec<f32>,
-    pub loose: Vec<LooseLeaf>,
+    /// The positions of the leaves that are [loose](Shape::is_loose).
+    pub loose: Vec<u32>,
     /// By rising number.
     pub leaves: Vec<Leaf>,
 }
@@ -134,22 +125,9 @@ impl Branch {
         let leaves: Vec<Leaf> = leaves.collect::<Option<_>>()?;
         let mut variances = Vec::from_iter(leaves.iter().map(|leaf| leaf.centroid.shape.variance));
         variances.resize(leaves.len().next_multiple_of(LANES), 0.0);
-        let mut branch = Branch {
-            centroid,
-            number,
-            by_distance,
-            by_product,
-            variances,
-            loose: Vec::new(),
-            leaves,
-        };
-        for (leaf, &Head { shape, .. }) in (0..).zip(&heads[1..]) {
-            if shape.radius >= 0.0 {
-                let scale = branch.scale(space.metric(), space.width(), leaf);
-                branch.loose.push(LooseLeaf { leaf, shape, scale });
-            }
-        }
-        Some(branch)
+        let loose = (0..).zip(&leaves).filter(|(_, leaf)| leaf.centroid.shape.is_loose());
+        let loose = loose.map(|(position, _)| position).collect();
+        Some(Branch { centroid, number, by_distance, by_product, variances, loose, leaves })
     }
 
     /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.
@@ -161,12 +139,6 @@ impl Branch {
         };
         let complete = branch.leaves.len() == leaves.len();
         (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
-    }
-
-    /// The [`Factors::scale`] of the code of a leaf's centroid.
-    fn scale(&self, metric: Metric, width: usize, leaf: u32) -> f32 {
-        let (block, lane) = (leaf as usize / LANES, leaf as usize % LANES);
-        Factors::read(&self.codes(metric)[..(block + 1) * block_bytes(width)], lane).scale
     }
 
     /// The mean squared distance of a leaf's members from its centroid, which isn't kept under dot.

@@ -1,5 +1,5 @@
-//! Making new leaves for many rows at once. They have no spilled copies, so they serve only until
-//! the next rebuild.
+//! Making new leaves for many rows at once. These are *loose*: they have no spilled copies, so every
+//! search scans them until the next rebuild.
 
 use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
@@ -65,7 +65,7 @@ impl Tree {
             _ => (LEAF_ROWS, Order::AsGiven),
         };
         let leaves_of = |rows: &[Row]| {
-            let entries = primary_entries(rows);
+            let entries = Entry::primaries(rows);
             let batch = Batch::decode(&entries, records);
             let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
             Vec::from_iter(clusters.iter().map(|cluster| batch.leaf(&self.space, cluster, order)))
@@ -94,7 +94,7 @@ impl Tree {
                 .iter()
                 .try_for_each(|rows| self.load_sorted(rows, existing, left, records, store));
         }
-        let entries = primary_entries(rows);
+        let entries = Entry::primaries(rows);
         let batch = Batch::decode(&entries, records);
         let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
         let worthwhile = |cluster: &Vec<usize>| {
@@ -131,8 +131,4 @@ impl Tree {
         let unpulled = 1.0 - 1.0 / cluster.len() as f32;
         own < 1.05 * old * unpulled * unpulled
     }
-}
-
-fn primary_entries(rows: &[Row]) -> Vec<Entry> {
-    rows.iter().map(|&row| Entry { row, is_primary: true }).collect()
 }

@@ -45,13 +45,19 @@ pub(crate) struct Shape {
     /// The mean squared distance of the members that it was made for. Under dot it is the greatest,
     /// since one long member outweighs any number of short ones.
     pub variance: f32,
-    /// In a leaf that was made in bulk, the squared distance of its farthest member. Such a member
-    /// may be nearer to many other leaves. Any other leaf has [`Shape::NO_RADIUS`].
+    /// In a loose leaf, the squared distance of the farthest member that it was made for. Any other
+    /// leaf has [`Shape::NO_RADIUS`].
     pub radius: f32,
 }
 
 impl Shape {
     pub const NO_RADIUS: f32 = -1.0;
+
+    /// Whether its members are strays or came in bulk, so that they may be nearer to other leaves.
+    #[inline]
+    pub fn is_loose(&self) -> bool {
+        self.radius >= 0.0
+    }
 
     /// Whether the coordinates are floats: see [`TIGHT`].
     #[inline]

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cellsync_codec::Metric;
 use cellsync_kernels::signs::LANES;
 use rayon::prelude::*;
 
@@ -74,7 +73,7 @@ impl Tree {
         Ok(())
     }
 
-    /// Adds each of `rows` to its leaves. Leaves that they outgrow are made anew.
+    /// Adds each of `rows` to its leaves, or to the strays. Leaves that they outgrow are made anew.
     pub fn insert_at(
         &mut self,
         rows: &[Row],
@@ -83,17 +82,18 @@ impl Tree {
         store: &mut BlobStore,
     ) -> Result<()> {
         let mut arrivals: BTreeMap<LeafPosition, Vec<Entry>> = BTreeMap::new();
-        let mut outgrown = BTreeSet::new();
+        let (mut outgrown, mut strays) = (BTreeSet::new(), Vec::new());
         for (&row, assigned) in rows.iter().zip(assignments) {
-            // Under dot a leaf is ranked by its radius, so a member far beyond that would be missed.
-            let variance = self.leaf(assigned.primary).centroid.shape.variance;
-            if self.space.metric() == Metric::Dot && assigned.distance > 1.5 * variance {
-                outgrown.insert(assigned.primary);
+            let is_loose = self.leaf(assigned.primary).centroid.shape.is_loose();
+            if !is_loose && !self.fits(assigned) {
+                strays.push(row);
+                continue;
             }
             for (position, is_primary) in assigned.leaves().zip([true, false]) {
                 arrivals.entry(position).or_default().push(Entry { row, is_primary });
             }
         }
+        self.place_strays(&strays, &mut arrivals, records, store)?;
         let arrivals = Vec::from_iter(arrivals);
         self.merge(&arrivals, records, store)?;
         for &(position, _) in &arrivals {

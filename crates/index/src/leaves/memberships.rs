@@ -78,7 +78,7 @@ pub(crate) struct Memberships<'a> {
 }
 
 impl Memberships<'_> {
-    /// Describes a tree, but for the leaves that were made in bulk.
+    /// Describes a tree, but for its loose leaves.
     pub fn of(tree: &Tree, records: &Records) -> Self {
         let mut sorted = Vec::from_iter(records.fingerprints());
         sorted.sort_unstable();
@@ -93,7 +93,7 @@ impl Memberships<'_> {
             List { primaries, spilled }
         };
         let leaves = |branch: &Arc<Branch>| {
-            let assigned = branch.leaves.iter().filter(|leaf| leaf.centroid.shape.radius < 0.0);
+            let assigned = branch.leaves.iter().filter(|leaf| !leaf.centroid.shape.is_loose());
             let described = |leaf: &Leaf| DescribedLeaf {
                 step: leaf.centroid.shape.step,
                 coordinates: leaf.centroid.coordinates.to_vec().into(),

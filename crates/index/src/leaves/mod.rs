@@ -2,8 +2,9 @@
 //!
 //! Every live row has a *primary* copy in its nearest leaf, and most have a *spilled* copy in
 //! another. Leaves hang from *branches*, which make up the [`Tree`]. `insert` and `bulk_load` add rows
-//! to it, `purge` takes the dead ones out, and `rebuild` clusters it afresh, unless `memberships` say how
-//! another index did. All of it follows from the records, so whatever is damaged is made again.
+//! to it, `strays` keeps apart those that fit no leaf, `purge` takes the dead ones out, and `rebuild`
+//! clusters it afresh, unless `memberships` say how another index did. All of it follows from the
+//! records, so whatever is damaged is made again.
 
 mod arrange;
 mod assign;
@@ -20,12 +21,13 @@ mod query;
 mod reassign;
 mod rebuild;
 mod route;
+mod strays;
 mod tree;
 
 pub(crate) use self::assign::Assignment;
-pub(crate) use self::branch::{Branch, Leaf, LooseLeaf};
+pub(crate) use self::branch::{Branch, Leaf};
 pub use self::bulk_load::Load;
-pub(crate) use self::centroid::{Centroid, Shape};
+pub(crate) use self::centroid::Centroid;
 pub(crate) use self::memberships::Memberships;
 pub(crate) use self::points::Points;
 pub(crate) use self::posting_list::PostingList;

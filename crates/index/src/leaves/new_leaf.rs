@@ -48,7 +48,7 @@ impl<'a> Batch<'a> {
     }
 
     /// The positions of the entries, in as many clusters as they need leaves.
-    fn clusters(&self) -> Vec<Vec<usize>> {
+    pub fn clusters(&self) -> Vec<Vec<usize>> {
         let primaries = self.entries.iter().filter(|entry| entry.is_primary).count();
         self.points.cluster(parts_for(primaries, self.entries.len()))
     }
@@ -86,7 +86,7 @@ impl<'a> Batch<'a> {
     }
 
     /// The leaves that succeed one in `branches`, which had these entries around its `old` centroid.
-    /// If that had no radius, misplaced members are left out so that they need none either.
+    /// Unless that was loose, misplaced members are left out so that they needn't be loose either.
     pub fn successors(
         &self,
         space: &Space,
@@ -94,7 +94,7 @@ impl<'a> Batch<'a> {
         branches: &[Arc<Branch>],
     ) -> Vec<NewLeaf> {
         let successor = |cluster: Vec<usize>| {
-            if old.shape.radius >= 0.0 {
+            if old.shape.is_loose() {
                 return self.leaf(space, &cluster, Order::Arranged);
             }
             let mut centroid = self.centroid(space, &cluster);

@@ -8,6 +8,8 @@
 //! | 4 for each code | its row |
 //! | 4 | how many are primary copies |
 
+use std::f32::consts::FRAC_2_PI;
+
 use cellsync_codec::kmeans;
 use cellsync_kernels::prefetch;
 use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
@@ -24,6 +26,13 @@ const FEW_BLOCKS: usize = 2;
 pub(crate) struct Entry {
     pub row: Row,
     pub is_primary: bool,
+}
+
+impl Entry {
+    /// The primary copies of some rows.
+    pub fn primaries(rows: &[Row]) -> Vec<Entry> {
+        rows.iter().map(|&row| Entry { row, is_primary: true }).collect()
+    }
 }
 
 /// A view of such a blob. Any bytes make one.
@@ -87,6 +96,16 @@ impl<'a> PostingList<'a> {
     #[inline]
     pub fn primary_rows(&self) -> &'a [[u8; 4]] {
         &self.rows[..self.primaries()]
+    }
+
+    /// About the mean squared distance of the primary copies from their centroid, if their codes are
+    /// for the product.
+    pub fn dot_spread(&self) -> f32 {
+        let width = 8 * (self.block_bytes - block_bytes(0)) / LANES;
+        let scales = (0..self.primaries())
+            .map(|at| Factors::read(self.block(at / LANES).0, at % LANES).scale);
+        let squares: f32 = scales.map(|scale| scale * scale).sum();
+        squares * FRAC_2_PI * width as f32 / self.primaries().max(1) as f32
     }
 
     /// Starts loading the count of primary copies.

@@ -147,7 +147,7 @@ fn nearest_among(
     let assignment = |(at, point)| {
         let leaf = nearest.row(at).unwrap_or(0);
         let distance = dense::squared_distance(isa, point, centroids.get(leaf));
-        Assignment { primary: leaves[leaf], distance, spilled: None }
+        Assignment { primary: leaves[leaf], distance, ..Assignment::default() }
     };
     points.iter().enumerate().map(assignment).collect()
 }

@@ -54,11 +54,6 @@ pub(crate) struct BranchEstimator<'a> {
 }
 
 impl BranchEstimator<'_> {
-    /// [`CodeTerms::error`].
-    pub fn error(&self) -> f32 {
-        self.terms.error
-    }
-
     /// Gives `sink` whole blocks of estimates.
     #[inline]
     pub fn run(self, sink: &mut impl Sink) {

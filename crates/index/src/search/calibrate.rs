@@ -15,7 +15,8 @@ use super::stop::{FLOOR, Progress, StopRule, least_ceiling, most_ceiling};
 use crate::leaves::{Leaf, Points};
 use crate::records::Row;
 
-const K: usize = 10;
+/// How many hits a trial looks for.
+pub(super) const K: usize = 10;
 
 /// How many trials a calibration has at most, and how many it runs in a step.
 const TRIALS: usize = 1280;
@@ -137,7 +138,7 @@ impl Trials {
     fn tolerance(&self, rule: StopRule) -> f32 {
         let rounds = self.trials.iter().flat_map(|trial| &trial.rounds);
         let could_stop = |now: &Progress| {
-            now.budget_for_chance() <= now.scanned && now.scanned < rule.budget(now)
+            now.uncalibrated_budget() <= now.scanned && now.scanned < rule.budget(now)
         };
         let early = rounds.filter(|(now, _)| could_stop(now));
         let mut stops =

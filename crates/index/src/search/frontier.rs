@@ -7,6 +7,9 @@ use cellsync_kernels::{Isa, dense};
 
 use crate::leaves::{PreparedQuery, SIGN_ERROR};
 
+/// About how many groups give [`Frontier::quantiles`].
+const SAMPLED_GROUPS: usize = 256;
+
 /// Groups of codes, by lane: see [`groups`]. Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub(super) struct Frontier {
@@ -50,9 +53,13 @@ impl Frontier {
         self.means.iter().all(|mean| !mean.is_finite())
     }
 
-    /// A group's mean distance, which is infinite once it has been taken.
-    pub fn mean(&self, lane: usize) -> f32 {
-        self.means[lane]
+    /// About the mean distances that a tenth of the groups are within, and that half are.
+    pub fn quantiles(&self) -> Option<[f32; 2]> {
+        let sample = self.means.iter().step_by((self.lanes() / SAMPLED_GROUPS) | 1);
+        let mut sample = Vec::from_iter(sample.copied().filter(|mean| mean.is_finite()));
+        let places = [sample.len() / 10, sample.len() / 2];
+        (!sample.is_empty())
+            .then(|| places.map(|at| *sample.select_nth_unstable_by(at, f32::total_cmp).1))
     }
 
     pub fn remove(&mut self, lane: usize) {

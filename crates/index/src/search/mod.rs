@@ -103,8 +103,12 @@ const FEW_MATCHES: usize = 1500;
 
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
-    let parts: Vec<Part<'a>> =
+    let mut parts: Vec<Part<'a>> =
         parts.iter().map(|part| part.search_index.part(&part.records)).collect();
+    let rows: usize = parts.iter().map(|part| part.rows).sum();
+    for part in &mut parts {
+        part.rule = part.rule.with_slack(part.rows as f32 / rows.max(1) as f32);
+    }
     // They take about as long to wake as this thread does to find out whether the query is hard.
     if parts.iter().any(scan::may_be_shared) {
         workers::wake_helpers();
@@ -121,10 +125,13 @@ pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
         return Found::default();
     }
     let selections = selections.as_deref();
-    let task = Task { parts: &parts, point: query.point, k, selections, hidden: None };
+    // The stop rule is calibrated for ten hits. Fewer would lower the limit, and so end it too soon.
+    let sought = k.max(calibrate::K).min(wanted);
+    let task = Task { parts: &parts, point: query.point, k: sought, selections, hidden: None };
     let records = |part: u32| parts[part as usize].records;
     let passes = |record: &StoredRecord<'_>| filter.is_none_or(|it| it.accepts(record.as_record()));
     let hits = |best: &[Scored]| {
+        let best = &best[..k.min(best.len())];
         let rows = Vec::from_iter(best.iter().map(|hit| (records(hit.part), hit.row)));
         let hit = |(hit, record): (&Scored, Option<_>)| {
             Some(Hit {

@@ -9,7 +9,7 @@ use cellsync_kernels::groups::Optimism;
 use super::frontier::Frontier;
 use super::scope::Scope;
 use super::stop::StopRule;
-use crate::leaves::{LeafLanes, LooseLeaf, Probe};
+use crate::leaves::{LeafLanes, Probe};
 
 /// A row was assigned to its nearest leaf. This many leave room for the leaves made since then.
 const OWN_LEAVES: usize = 6;
@@ -23,17 +23,16 @@ const TIED: f32 = 1.035;
 const MEASURED_ONE_IN: usize = 64;
 const MEASURED_LEAVES: usize = 160;
 
-/// How many standard errors a loose leaf's estimate may be too high by.
-const LOOSE_MARGIN: f32 = 4.5;
-
 /// The query's own leaves, nearest first.
 pub(super) struct OwnLeaves {
     pub probes: Vec<Probe>,
     /// Any other leaf whose squared distance turns out to be within this is one too.
     pub distance: f32,
+    /// The lanes of the loose leaves, which are every query's own.
+    pub loose: Vec<u32>,
 }
 
-/// Puts every leaf on the frontier, and finds the query's own among them.
+/// Puts every leaf but the loose on the frontier, and finds the query's own among them.
 pub(super) fn rank_leaves(
     scope: &Scope<'_>,
     lanes: &mut LeafLanes,
@@ -43,29 +42,19 @@ pub(super) fn rank_leaves(
     let is_ranked = scope.part.rule != StopRule::EXHAUSTIVE;
     let mut picked = Vec::from_iter(0..branches.len() as u32);
     lanes.estimate(branches, &picked, query, |branch, estimator| {
-        let (start, error) = (leaves.lanes(), estimator.error());
+        let start = leaves.lanes() as u32;
         estimator.run(&mut leaves.sink(query, bytemuck::cast_slice(&branch.variances)));
-        for &LooseLeaf { leaf, shape, scale } in branch.loose.iter().filter(|_| is_ranked) {
-            let lane = start + leaf as usize;
-            let width = if query.metric() == Metric::Dot { 0.0 } else { shape.variance };
-            if scope
-                .is_within_radius(&shape, leaves.mean(lane) - width - LOOSE_MARGIN * error * scale)
-            {
-                loose.push(lane as u32);
-            }
+        if is_ranked {
+            loose.extend(branch.loose.iter().map(|leaf| start + leaf));
         }
     });
+    loose.iter().for_each(|&lane| leaves.remove(lane as usize));
     let by_centroid = match query.metric() {
         Metric::Dot => Frontier::optimism(query, None),
         _ => Optimism::Variance(1.0),
     };
     let count = (leaves.lanes() / MEASURED_ONE_IN).clamp(4 * TIED_LEAVES, MEASURED_LEAVES);
     leaves.pick(count, by_centroid, &mut picked);
-    if !loose.is_empty() {
-        picked.extend(loose);
-        picked.sort();
-        picked.dedup();
-    }
     let mut probes = scope.measure(lanes, &picked);
     let mut nearest = Vec::from_iter(probes.iter().map(|probe| scope.squared_distance(probe)));
     if nearest.len() > TIED_LEAVES {
@@ -77,5 +66,5 @@ pub(super) fn rank_leaves(
     let distance = nth(OWN_LEAVES).max(TIED * nth(3)).min(nth(TIED_LEAVES));
     probes.retain(|probe| scope.may_hold_query(probe, distance));
     probes.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
-    OwnLeaves { probes, distance }
+    OwnLeaves { probes, distance, loose }
 }

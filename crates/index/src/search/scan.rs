@@ -81,8 +81,16 @@ pub(super) struct Scan<'a> {
     leaves: usize,
     /// The average mean and variance of the leaves that were opened last.
     edge: Option<(f32, f32)>,
+    /// Their average mean before the last round.
+    earlier_edge: Option<f32>,
+    /// [`Frontier::quantiles`] of all the leaves.
+    quantiles: Option<[f32; 2]>,
+    /// [`Progress::guidance`].
+    guidance: f32,
     /// [`own::OwnLeaves::distance`].
     own_distance: f32,
+    /// The lanes of the loose leaves, until it has scanned them. They count against no budget.
+    loose: Vec<u32>,
     /// The codes that were chosen, and how many of those passed the filter.
     chosen: usize,
     matched: usize,
@@ -99,6 +107,7 @@ impl<'a> Scan<'a> {
         let ScanMemory { mut lanes, leaves: mut unopened, mut shards } = memory;
         unopened.clear();
         let own = own::rank_leaves(&scope, &mut lanes, &mut unopened);
+        let quantiles = unopened.quantiles();
         own.probes.iter().for_each(|probe| unopened.remove(probe.lane as usize));
         shards.resize_with(SHARES, Shard::default);
         let mut shards: Vec<Shard<'a>> = shards;
@@ -114,7 +123,11 @@ impl<'a> Scan<'a> {
             shards,
             leaves,
             edge: None,
+            earlier_edge: None,
+            quantiles,
+            guidance: f32::INFINITY,
             own_distance,
+            loose: own.loose,
             chosen: 0,
             matched: 0,
             limit: f32::INFINITY,
@@ -143,6 +156,9 @@ impl<'a> Scan<'a> {
     pub fn set_limit(&mut self, limit: f32) {
         if limit < std::mem::replace(&mut self.limit, limit) {
             self.improved_at = self.chosen;
+            if let Some(([near, usual], edge)) = self.quantiles.zip(self.earlier_edge) {
+                self.guidance = (usual - near.min(edge)) / (usual - limit).max(0.0);
+            }
         }
     }
 
@@ -178,6 +194,7 @@ impl<'a> Scan<'a> {
         Progress {
             scanned,
             improved_at: self.improved_at as f32,
+            guidance: self.guidance,
             depth,
             off_topic: rarity * self.scope.matches() as f32 / part.rows as f32,
             share: self.scope.share,
@@ -189,16 +206,23 @@ impl<'a> Scan<'a> {
     /// Scans one round towards `budget`. Returns false if it has got there.
     pub fn advance(&mut self, budget: f32, workers: &mut Workers, harvest: &mut Harvest) -> bool {
         let chosen = self.chosen as f32;
-        if budget < LEAST_GROWTH * chosen || budget == 0.0 {
+        let is_spent = budget < LEAST_GROWTH * chosen || budget == 0.0;
+        if !is_spent && budget.min(self.scope.part.rows as f32) >= SHARED_BUDGET {
+            workers.share();
+        }
+        // They wait for a limit that keeps most of them from being candidates.
+        if !self.loose.is_empty() && (is_spent || chosen >= FLOOR / 2.0) {
+            let loose = std::mem::take(&mut self.loose);
+            self.scan_primaries(&loose, workers, harvest);
+            return true;
+        }
+        if is_spent {
             return false;
         }
         self.scope.margin = margin(self.scope.part.rows, self.chosen);
         let next = (MOST_GROWTH * chosen).clamp(FLOOR, LONG_ROUND.max(2.0 * chosen));
         // A short last round would cost more than it saved.
         let target = if budget < 1.5 * next { budget } else { next };
-        if budget.min(self.scope.part.rows as f32) >= SHARED_BUDGET {
-            workers.share();
-        }
         let all = 0..self.unopened.lanes() as u32;
         // The budget shrinks as the limit falls, so the next few rounds alone are certain at first.
         let is_firm =
@@ -231,6 +255,7 @@ impl<'a> Scan<'a> {
         let ranked: usize = self.shards.iter().map(|shard| shard.codes).sum();
         let count =
             ((RANKED_EACH * target as f32 - ranked as f32) / scope.part.codes_per_leaf).ceil();
+        self.earlier_edge = self.edge.map(|(mean, _)| mean);
         self.edge = self.unopened.take(count as usize, optimism, &mut picked).or(self.edge);
         self.leaves += picked.len();
 
@@ -273,17 +298,23 @@ impl<'a> Scan<'a> {
 
     /// Takes an exhaustive scan about `codes` further.
     fn scan_in_order(&mut self, codes: usize, workers: &mut Workers, harvest: &mut Harvest) {
-        let Scan { ref scope, ref lanes, limit, .. } = *self;
-        let share = codes as f32 / scope.part.rows as f32;
+        let share = codes as f32 / self.scope.part.rows as f32;
         let count = 1 + (share.min(1.0) * self.unopened.lanes() as f32) as usize;
         let next = Vec::from_iter(self.exhaustive.iter_mut().flatten().take(count));
+        self.scan_primaries(&next, workers, harvest);
+        self.chosen += codes;
+    }
+
+    /// Scans the primary copies in the leaves of `some` lanes.
+    fn scan_primaries(&mut self, some: &[u32], workers: &mut Workers, harvest: &mut Harvest) {
+        let Scan { ref scope, ref lanes, limit, .. } = *self;
+        let batch_len = some.len().div_ceil(workers.shares()).clamp(1, BATCH_LEAVES);
         let (shards, used) = (&mut self.shards[..workers.shares()], workers.shares());
         workers.run(shards, |number, shard| {
-            for batch in next.chunks(BATCH_LEAVES).skip(number).step_by(used) {
+            for batch in some.chunks(batch_len).skip(number).step_by(used) {
                 shard.scan_primaries(scope, &scope.measure(lanes, batch), limit);
             }
         });
         shards.iter_mut().for_each(|shard| harvest.take_from(&mut shard.harvest));
-        self.chosen += codes;
     }
 }

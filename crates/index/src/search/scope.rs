@@ -4,10 +4,7 @@ use cellsync_host::{Paging, fetch_all};
 
 use super::Part;
 use crate::filter::Selection;
-use crate::leaves::{Leaf, LeafLanes, LeafPosition, PreparedQuery, Probe, Shape};
-
-/// How many times a record's squared distance from a centroid that of a near copy may be.
-const NEAR_COPY: f32 = 1.02;
+use crate::leaves::{Leaf, LeafLanes, LeafPosition, PreparedQuery, Probe};
 
 /// What every thread of a search knows of one part.
 #[derive(Clone, Copy)]
@@ -48,13 +45,6 @@ impl<'a> Scope<'a> {
     #[inline]
     pub fn may_hold_query(&self, probe: &Probe, own_distance: f32) -> bool {
         self.squared_distance(probe) <= own_distance
-            || self.is_within_radius(&self.leaf(probe.position).centroid.shape, probe.distance)
-    }
-
-    /// Whether the query may be a member of a loose leaf at this distance, or a near copy of one.
-    #[inline]
-    pub fn is_within_radius(&self, shape: &Shape, distance: f32) -> bool {
-        self.query.squared_distance(shape, distance) < NEAR_COPY * shape.radius
     }
 
     /// Runs `work` on some leaves. If they are likely to be on the disk, it first asks for them all.

@@ -17,6 +17,16 @@ const DEPTH_POWER: f32 = 0.35;
 /// floor don't count, since every search has those.
 const LATE_HIT_BUDGET: f32 = 2.0;
 
+/// With less [`Progress::guidance`], hits may lie anywhere, as those of one word do among sparse
+/// vectors. That has under 0.04, and typed queries of text embeddings over 0.08.
+const LEAST_GUIDANCE: f32 = 0.06;
+
+/// With less, a search is too near that case to stop before the ceiling.
+const EARLY_GUIDANCE: f32 = 0.15;
+
+/// A hard query of a full tablet scans this many codes, so any search can afford to.
+const AFFORDABLE: f32 = 200_000.0;
+
 /// The thresholds that calibration chose for an index.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StopRule {
@@ -33,6 +43,8 @@ pub(super) struct Progress {
     pub scanned: f32,
     /// How many had been scanned when a better hit was last found.
     pub improved_at: f32,
+    /// How much nearer than usual the good leaves were then, as a share of how much nearer the hits are.
+    pub guidance: f32,
     /// The hits wanted, over ten. A filter that passes one row in `n` multiplies it by `n`.
     pub depth: f32,
     /// How many times rarer a filter's matches are in what was scanned than in the whole index.
@@ -49,6 +61,12 @@ impl StopRule {
     /// For an index that calibration has yet to see: every search scans all of it.
     pub const EXHAUSTIVE: StopRule = StopRule { ceiling: f32::INFINITY, tolerance: 0.0 };
 
+    /// The rule for an index that has this `share` of the rows that a search covers. Real queries can
+    /// be harder than any trial, so a doubtful one stops no sooner than time demands.
+    pub(super) fn with_slack(self, share: f32) -> StopRule {
+        StopRule { ceiling: self.ceiling.max(share * AFFORDABLE), ..self }
+    }
+
     /// The codes that the search needs in all. It ends once it has scanned that many.
     pub(super) fn budget(&self, now: &Progress) -> f32 {
         // A filter that leaves out the query's topic leaves only scattered hits.
@@ -57,10 +75,10 @@ impl StopRule {
         // It stops short of the ceiling only if little that is left could hold a better hit.
         let early = (now.scanned * now.plausible / (self.tolerance * now.share)).sqrt();
         // Hits that are still coming are likelier to go on coming than that weight says.
-        let since_hit = if now.improved_at > 1.5 * FLOOR { 4.0 * now.improved_at } else { 0.0 };
+        let since_hit = if now.has_late_hit() { 4.0 * now.improved_at } else { 0.0 };
         let early = since_hit.min(LATE_HIT_BUDGET * early).max(early);
-        // It goes past the ceiling only if its hits are no nearer than chance brings rows.
-        ceiling.min(early).max(now.budget_for_chance()).max(FLOOR)
+        let early = if now.is_guided_under(EARLY_GUIDANCE) { ceiling } else { early };
+        ceiling.min(early).max(now.uncalibrated_budget()).max(FLOOR)
     }
 }
 
@@ -77,8 +95,21 @@ pub(super) fn most_ceiling(rows: usize) -> f32 {
 }
 
 impl Progress {
-    /// The part of the budget that needs no calibration.
-    pub fn budget_for_chance(&self) -> f32 {
+    fn has_late_hit(&self) -> bool {
+        self.improved_at > 1.5 * FLOOR
+    }
+
+    /// Hits within the floor say nothing of how well the leaves lead to others.
+    fn is_guided_under(&self, guidance: f32) -> bool {
+        self.has_late_hit() && self.guidance < guidance
+    }
+
+    /// What takes a search past any ceiling: hits that the leaves don't lead to, or that are no nearer
+    /// than chance brings rows.
+    pub fn uncalibrated_budget(&self) -> f32 {
+        if self.is_guided_under(LEAST_GUIDANCE) {
+            return f32::INFINITY;
+        }
         self.scanned * self.by_chance / (LEFT_TO_CHANCE * self.depth * self.share)
     }
 }
@@ -91,6 +122,7 @@ mod tests {
     const EASY: Progress = Progress {
         scanned: 20_000.0,
         improved_at: FLOOR,
+        guidance: 0.3,
         depth: 1.0,
         off_topic: 1.0,
         share: 1.0,
@@ -108,7 +140,16 @@ mod tests {
     }
 
     #[test]
-    fn only_a_filter_or_chance_takes_a_search_past_the_ceiling() {
+    fn a_late_hit_that_no_leaf_led_to_has_everything_scanned() {
+        let unguided = Progress { guidance: 0.02, ..EASY };
+        assert!(RULE.budget(&unguided) < EASY.scanned);
+        let late = Progress { improved_at: EASY.scanned, ..unguided };
+        assert_eq!(RULE.budget(&late), f32::INFINITY);
+        assert_eq!(RULE.budget(&Progress { guidance: 0.1, ..late }), RULE.ceiling);
+    }
+
+    #[test]
+    fn only_a_filter_or_chance_takes_a_guided_search_past_the_ceiling() {
         let filtered = Progress { depth: 10.0, ..HARD };
         assert_eq!(RULE.budget(&Progress { improved_at: HARD.scanned, ..HARD }), RULE.ceiling);
         assert!(RULE.budget(&filtered) > RULE.ceiling);

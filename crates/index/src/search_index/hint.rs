@@ -22,8 +22,11 @@ struct Hint<'a> {
     memberships: Memberships<'a>,
     /// The formats of its maker's leaves and calibration. A release with others calibrates anew.
     formats: [u32; 2],
+    /// A [`Calibrated`], and then [`KEEPS_STRAYS_APART`] unless its maker is an older release.
     calibrated: Vec<u8>,
 }
+
+const KEEPS_STRAYS_APART: bool = true;
 
 impl SearchIndex {
     /// Describes the index for [`SearchIndex::follow`], once upkeep has settled it.
@@ -33,7 +36,7 @@ impl SearchIndex {
             changed: churn(records).saturating_sub(self.drift.rebuilt_at),
             memberships: Memberships::of(&self.tree, records),
             formats: [LEAVES.format, CALIBRATION.format],
-            calibrated: postcard::to_stdvec(&calibrated).expect("plain data"),
+            calibrated: postcard::to_stdvec(&(calibrated, KEEPS_STRAYS_APART)).expect("plain data"),
         };
         let mut bytes = postcard::to_stdvec(&hint).expect("plain data");
         bytes.extend(xxh3_64_with_seed(&bytes, FORMAT).to_le_bytes());
@@ -49,6 +52,8 @@ impl SearchIndex {
             self.tree.insert_singly(&lacking, records, store)?;
             let changed = hint.changed.saturating_add(lacking.len() as u64);
             self.drift = Drift { rebuilt_at: churn(records).saturating_sub(changed), loose: 0 };
+            self.hides_strays = hint.changed > 0
+                && postcard::from_bytes::<(Calibrated, bool)>(&hint.calibrated).is_err();
             self.generation += 1;
             self.calibration = None;
             store.remove(CALIBRATION.id);

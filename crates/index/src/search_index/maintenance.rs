@@ -12,9 +12,13 @@ use crate::search::Trials;
 /// With fewer rows, every search scans every leaf, and their arrangement doesn't matter.
 const SMALL_ROWS: usize = 2048;
 
-/// A rebuild starts when one row in this many has come or gone. Rows on a new topic lie scattered
-/// until then, since no centroid is theirs. It writes no more than the purges that it saves.
+/// A rebuild starts when one row in this many has come or gone. It writes no more than the purges
+/// that it saves.
 const CHANGED_ONE_IN: usize = 10;
+
+/// It also starts when the loose leaves, which every search scans, hold this many rows and one in that many.
+const MOST_SCANNED: usize = 8192;
+const SCANNED_ONE_IN: usize = 128;
 
 /// The writer's state between steps. After a step whose commit fails, it must start afresh.
 #[derive(Debug, Default)]
@@ -59,7 +63,9 @@ impl SearchIndex {
     pub(super) fn needs_rebuild(&self, records: &Records) -> bool {
         let changed = churn(records).saturating_sub(self.drift.rebuilt_at) as usize;
         let worn = (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * self.drift.loose);
-        records.count() >= SMALL_ROWS && worn > records.count()
+        let is_slow =
+            || self.tree.loose_rows() > MOST_SCANNED.max(records.count() / SCANNED_ONE_IN);
+        records.count() >= SMALL_ROWS && (worn > records.count() || self.hides_strays || is_slow())
     }
 }
 
@@ -75,7 +81,9 @@ impl Maintenance {
         } else if self.purged_at != Some(churn(records)) && index.tree.needs_purge(records) {
             Some(Need::Purge)
         } else {
-            (!index.is_settled(records)).then_some(Need::Calibration)
+            let is_unmeasured =
+                records.count() >= SMALL_ROWS && index.estimated_recall(records).is_none();
+            (is_unmeasured || !index.is_settled(records)).then_some(Need::Calibration)
         }
     }
 
@@ -131,6 +139,7 @@ impl Maintenance {
                     ControlFlow::Continue(rest) => return Ok(Some(Job::Rebuild(rest, began_at))),
                     ControlFlow::Break(loose) => {
                         index.drift = Drift { rebuilt_at: began_at, loose };
+                        index.hides_strays = false;
                     }
                 }
             }

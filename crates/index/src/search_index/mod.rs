@@ -24,7 +24,8 @@ struct Saved {
     format: u32,
 }
 
-/// The tree's totals and [`Drift`]. Its version is also that of the tree's own blobs.
+/// The tree's totals, its [`Drift`], and whether it hides strays, which older releases leave out.
+/// Its version is also that of the tree's own blobs.
 const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 8 };
 const CALIBRATION: Saved = Saved { id: BlobId { kind: 64, number: 1 }, format: 2 };
 
@@ -36,9 +37,8 @@ const LOOSE_ONE_IN: usize = 16;
 /// A scan of more rows than this takes longer than a hard query of a full tablet.
 const LARGE_ROWS: usize = 250_000;
 
-/// A provisional search's ceiling, over the square root of the rows. That takes about as long as a
-/// hard query does once the leaves are rebuilt.
-const PROVISIONAL_CEILING: f32 = 100.0;
+/// Its estimate of recall is no longer given once one row in this many has been added.
+const UNMEASURED_ONE_IN: usize = 32;
 
 /// What has happened to the leaves since they were last rebuilt.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -70,8 +70,9 @@ pub(crate) struct SearchIndex {
     calibration: Option<Calibration>,
     /// Counts the changes that leave a job of [`Maintenance`] out of date.
     generation: u64,
-    /// See [`crate::Snapshot::provisional`]. It is never saved.
-    pub is_provisional: bool,
+    /// Whether an older release has added rows since the last rebuild. It left strays in the
+    /// ordinary leaves, so no stop rule holds until the next.
+    hides_strays: bool,
 }
 
 /// How many rows have ever been added, plus how many have died. It only grows, so it serves as the index's clock.
@@ -88,8 +89,11 @@ impl SearchIndex {
             }
             None => (Tree::clear(space, store), Drift::default(), None),
         };
-        let mut index =
-            SearchIndex { tree, drift, calibration, generation: 0, is_provisional: false };
+        let hides_strays = match LEAVES.read::<(Totals, Drift, bool)>(store) {
+            Some((.., hides_strays)) => hides_strays,
+            None => !tree.branches.is_empty() && churn(records) > drift.rebuilt_at,
+        };
+        let mut index = SearchIndex { tree, drift, calibration, generation: 0, hides_strays };
         index.tree.has_gaps |= index.tree.totals.primaries < records.count();
         if index.tree.has_gaps {
             index.finish(records, store)?;
@@ -149,7 +153,7 @@ impl SearchIndex {
     }
 
     fn save_totals(&self, store: &mut BlobStore) -> Result<()> {
-        LEAVES.write(&(self.tree.totals, self.drift), store)
+        LEAVES.write(&(self.tree.totals, self.drift, self.hides_strays), store)
     }
 
     /// Compaction has moved one of its blobs.
@@ -172,7 +176,8 @@ impl SearchIndex {
 
     /// The last calibration, unless the index has outgrown it.
     fn calibrated(&self, records: &Records) -> Option<Calibrated> {
-        let Calibration { result, end, loose, .. } = self.calibration?;
+        let Calibration { result, end, loose, .. } =
+            self.calibration.filter(|_| !self.hides_strays)?;
         let added = records.end().saturating_sub(end) as usize;
         let loosened = self.drift.loose.saturating_sub(loose);
         ((ADDED_ONE_IN * added).max(LOOSE_ONE_IN * loosened) <= records.count()).then_some(result)
@@ -191,25 +196,22 @@ impl SearchIndex {
             .write(self.calibration.insert(Calibration { result, rebuilt_at, end, loose }), store)
     }
 
-    /// The share of stored rows' true top ten that calibration saw a search find.
+    /// The share of stored rows' true top ten that calibration saw a search find, if its trials were
+    /// drawn from nearly all of today's rows.
     pub fn estimated_recall(&self, records: &Records) -> Option<f32> {
-        self.calibrated(records).map(|calibrated| calibrated.recall)
+        let added = records.end().saturating_sub(self.calibration?.end) as usize;
+        let calibrated = self.calibrated(records)?;
+        (UNMEASURED_ONE_IN * added <= records.count()).then_some(calibrated.recall)
     }
 
     /// What a search needs.
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
-        let rows = self.tree.totals.primaries;
-        let rule = if self.is_provisional && rows > LARGE_ROWS && !self.is_settled(records) {
-            StopRule { ceiling: PROVISIONAL_CEILING * (rows as f32).sqrt(), ..StopRule::EXHAUSTIVE }
-        } else {
-            self.calibrated(records).map_or(StopRule::EXHAUSTIVE, |it| it.rule)
-        };
         Part {
             records,
             branches: &self.tree.branches,
-            rows,
+            rows: self.tree.totals.primaries,
             codes_per_leaf: self.tree.codes_per_leaf(),
-            rule,
+            rule: self.calibrated(records).map_or(StopRule::EXHAUSTIVE, |it| it.rule),
         }
     }
 }
@@ -225,5 +227,53 @@ impl Saved {
     fn write(&self, value: &impl Serialize, store: &mut BlobStore) -> Result<()> {
         let bytes = postcard::to_stdvec(&(self.format, value)).expect("numbers always serialize");
         store.put(self.id, &bytes).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use cellsync_codec::Metric;
+    use cellsync_host::MemoryDisk;
+
+    use super::*;
+    use crate::{Index, Original};
+
+    #[test]
+    fn rows_that_an_older_release_added_are_scanned_whole_until_a_rebuild() {
+        let (disk, space) = (MemoryDisk::new(1), Space::new(64, Metric::L2, 1).unwrap());
+        let open = || Index::open(disk.clone(), Path::new("/index"), space.clone()).unwrap();
+        let original = |number: u32| Original {
+            id: number.to_string(),
+            payload: String::new(),
+            point: (1..=64).map(|at| ((number * at) as f32).sin()).collect(),
+        };
+        let add_as_an_older_release = |mut index: Index, numbers: Range<u32>| {
+            let mut change = index.begin();
+            change.upsert_originals(&Vec::from_iter(numbers.map(original)), &|_| None).unwrap();
+            change.commit(&[]).unwrap();
+            let change = index.begin();
+            let SearchIndex { tree, drift, .. } = &change.search_index;
+            LEAVES.write(&(tree.totals, drift), change.store).unwrap();
+            change.commit(&[]).unwrap();
+        };
+        let scans_everything = |index: &Index| {
+            let snapshot = index.snapshot();
+            snapshot.search_index.part(&snapshot.records).rule == StopRule::EXHAUSTIVE
+        };
+        let settled = || {
+            let mut index = open();
+            while index.is_busy() {
+                index.maintain().unwrap();
+            }
+            index
+        };
+        add_as_an_older_release(open(), 0..3000);
+        add_as_an_older_release(settled(), 0..0);
+        assert!(!scans_everything(&open()));
+        add_as_an_older_release(open(), 3000..3010);
+        assert!(scans_everything(&open()));
+        assert!(!scans_everything(&settled()) && !scans_everything(&open()));
     }
 }

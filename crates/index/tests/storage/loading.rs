@@ -10,7 +10,7 @@ use rand::RngExt;
 use crate::model::{DIR, rng, settle};
 
 const DIM: usize = 64;
-const CELLS: u16 = 1024;
+const CELLS: u16 = 2048;
 const CELL_ROWS: usize = 256;
 const ROWS: u32 = CELLS as u32 * CELL_ROWS as u32;
 
@@ -49,7 +49,7 @@ fn loaded() -> Index {
 /// The ids that some new points find, and the most codes that any of those searches scans.
 fn ask(snapshot: &Snapshot) -> (Vec<String>, u32) {
     let (mut ids, mut most) = (Vec::new(), 0);
-    for cell in (0..CELLS).step_by(16) {
+    for cell in (0..CELLS).step_by(32) {
         let point = &points(cell, CELL_ROWS..CELL_ROWS + 1);
         let found = search(&[snapshot], Query { point, k: 10, filter: None });
         most = most.max(found.work.scanned);
@@ -59,7 +59,7 @@ fn ask(snapshot: &Snapshot) -> (Vec<String>, u32) {
 }
 
 #[test]
-fn provisional_searches_and_a_rough_rule_spare_the_scan_of_everything() {
+fn a_first_load_is_scanned_whole_until_it_has_a_rough_rule() {
     let mut index = loaded();
     let (truth, scanned) = ask(&index.snapshot());
     assert!(scanned >= ROWS);
@@ -68,7 +68,6 @@ fn provisional_searches_and_a_rough_rule_spare_the_scan_of_everything() {
         let right = ids.iter().filter(|id| truth.contains(id)).count();
         assert!(scanned < ROWS / 2 && right * 100 >= truth.len() * 97, "{scanned}, {right}");
     };
-    assert_quick_and_right(index.snapshot().provisional());
 
     while index.snapshot().estimated_recall().is_none() {
         index.maintain().unwrap();

@@ -1,5 +1,7 @@
 //! Recall and the other promises of search, on every shape of data, through every kind of change.
 
+mod drift;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;

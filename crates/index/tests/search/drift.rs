@@ -1,0 +1,89 @@
+//! Recall on data and queries that are unlike those of the last calibration.
+
+use cellsync_codec::Metric;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use crate::{DIM, Model, Source, Vectors};
+
+/// A settled index of 20,000 rows, in topics that have noise of this length.
+fn settled(source: &mut Source, metric: Metric, dim: usize, noise: f32) -> Model {
+    let topics = source.blob(100, dim);
+    let mut model = Model::of(metric, &source.around(&topics, 20_000, noise));
+    model.settle();
+    model
+}
+
+#[test]
+fn new_topics_that_arrive_in_small_batches_are_found() {
+    for (metric, batch) in [(Metric::Cosine, 1), (Metric::L2, 70), (Metric::Dot, 500)] {
+        let mut source = Source::new();
+        let mut model = settled(&mut source, metric, DIM, 0.9);
+        let topics = source.blob(15, DIM);
+        source.around(&topics, 900, 0.9).chunks(batch).for_each(|rows| model.add(rows));
+        let queries = source.around(&topics, 100, 0.9);
+        for k in [1, 30] {
+            let (recall, _) = model.measure(&queries, k);
+            assert!(recall >= 0.97, "{metric}, k {k}: {recall}");
+        }
+        model.reopen();
+        assert!(model.assert_recall(&queries) < 6000, "{metric}");
+    }
+}
+
+/// Such leaves are so wide that anything fits their spread.
+#[test]
+fn a_new_topic_is_found_among_leaves_that_each_mix_many_topics() {
+    let mut source = Source::new();
+    let [large, small] = [150, 700].map(|count| source.blob(count, 384));
+    let mut rows = source.around(&large, 30_000, 1.0);
+    rows.extend(source.around(&small, 10_000, 1.0));
+    rows.shuffle(&mut source.0);
+    let mut model = Model::of(Metric::Cosine, &rows);
+    model.settle();
+    let topics = source.blob(30, 384);
+    source.around(&topics, 3000, 0.9).chunks(300).for_each(|rows| model.add(rows));
+    model.assert_recall(&source.around(&topics, 100, 0.9));
+}
+
+#[test]
+fn too_many_strays_to_scan_get_leaves_of_their_own() {
+    let mut source = Source::new();
+    let [old, new] = [500, 45].map(|count| source.blob(count, 64));
+    let mut model = Model::of(Metric::Cosine, &source.around(&old, 100_000, 0.4));
+    model.settle();
+    source.around(&new, 9000, 0.4).chunks(1000).for_each(|rows| model.add(rows));
+    assert!(model.assert_recall(&source.around(&new, 50, 0.4)) < 6000);
+}
+
+#[test]
+fn one_word_finds_the_documents_that_lean_on_it_most() {
+    const WORDS: usize = 512;
+    let mut source = Source::new();
+    let mut document = |_| {
+        let mut weights = vec![0.0; WORDS];
+        for _ in 0..25 {
+            // Word `n` is drawn about `1 / n` as often as the first.
+            let rank = (WORDS as f32).powf(source.0.random());
+            weights[rank as usize - 1] += 2.0 + rank.ln();
+        }
+        weights
+    };
+    let documents: Vectors = (0..60_000).map(&mut document).collect();
+    let word = |word: usize| Vec::from_iter((0..WORDS).map(|at| f32::from(at == word)));
+    let words = Vec::from_iter((0..WORDS).step_by(5).map(word));
+    let mut model = Model::of(Metric::Cosine, &documents);
+    model.assert_recall(&words);
+    assert!(model.measure(&words, 1).0 >= 0.96);
+}
+
+#[test]
+fn recall_is_estimated_only_for_rows_that_were_tried() {
+    let mut source = Source::new();
+    let mut model = settled(&mut source, Metric::Cosine, DIM, 0.9);
+    assert!(model.index.snapshot().estimated_recall().is_some());
+    model.add(&source.topics(1000));
+    assert_eq!(model.index.snapshot().estimated_recall(), None);
+    model.settle();
+    assert!(model.index.snapshot().estimated_recall().is_some());
+}

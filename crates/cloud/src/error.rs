@@ -53,6 +53,15 @@ impl Error {
     }
 }
 
+/// The error of a call that was reading slots while a collection took them. [`Error::Gone`] would
+/// tell its client that the call was refused for good, and has changed nothing.
+pub(crate) fn overtaken(error: Error) -> Error {
+    match error {
+        Error::Gone(cause) => Error::Unavailable(format!("a collection overtook it: {cause}")),
+        error => error,
+    }
+}
+
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Error {
         Error::Store(Arc::new(error))

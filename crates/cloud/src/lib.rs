@@ -7,6 +7,7 @@
 //! | `log` | a hash-chained log on the store, which any node may append to |
 //! | `control` | the log of the collection, devices and keys |
 //! | `region` | a region's log, which orders and confirms its writes |
+//! | `requests` | what makes an admin write take effect once |
 //! | `uploads` | objects with the bytes of many regions' uploads, which their logs refer to |
 //! | `publisher` | turns that log into versions that devices download |
 //! | `cluster` | which nodes are alive, and which writes each region |
@@ -26,6 +27,7 @@ mod log;
 mod node;
 mod publisher;
 mod region;
+mod requests;
 mod serve;
 mod store;
 mod uploads;

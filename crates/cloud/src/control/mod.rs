@@ -4,7 +4,9 @@
 //! [`Control`]'s methods decide on edits and do no IO.
 
 mod collection;
+mod deletions;
 mod devices;
+mod edit;
 mod keys;
 
 use std::collections::BTreeSet;
@@ -16,11 +18,16 @@ use serde::{Deserialize, Serialize};
 use crate::api::{CaptureMode, Role};
 use crate::audit::{Author, KeyId};
 use crate::log::State;
+use crate::requests::{Fate, Remembers, Verdict, Verdicts};
 use crate::store::Format;
 use crate::store::stored::appended;
 use collection::Embedding;
+use deletions::Deletion;
 pub(crate) use devices::Device;
 use devices::RetiredToken;
+
+/// The verdicts that stay in memory. Older ones are read from the log.
+const RECENT_VERDICTS: usize = 1024;
 
 /// What the control log adds up to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +48,11 @@ pub(crate) struct Control {
     /// The capture mode of new regions, if one was set.
     #[serde(deserialize_with = "appended")]
     pub default_captures: Option<CaptureMode>,
+    /// By region.
+    #[serde(deserialize_with = "appended")]
+    deletions: OrdMap<String, Deletion>,
+    #[serde(skip)]
+    verdicts: Verdicts,
 }
 
 /// One slot of the log: edits that take effect together.
@@ -50,6 +62,9 @@ pub(crate) struct Entry {
     /// There is none if 0.1.0 wrote it, or if it only prepares for another write.
     #[serde(deserialize_with = "appended")]
     pub author: Option<Author>,
+    /// There is one for each request that has an `Idempotency-Key`.
+    #[serde(deserialize_with = "appended")]
+    pub verdict: Option<Verdict>,
 }
 
 /// One change to [`Control`].
@@ -63,6 +78,7 @@ pub(crate) enum Edit {
     RetiredTokens(String, Vec<RetiredToken>),
     KeyName(KeyId, String),
     DefaultCaptures(CaptureMode),
+    Deletion(String, Deletion),
 }
 
 impl Control {
@@ -100,6 +116,7 @@ impl Edit {
             Edit::RetiredTokens(..) | Edit::KeyName(..) | Edit::DefaultCaptures(_) => {
                 Format::Second
             }
+            Edit::Deletion(..) => Format::Third,
         }
     }
 }
@@ -107,7 +124,9 @@ impl Edit {
 impl State for Control {
     type Entry = Entry;
 
-    fn apply(&mut self, _slot: u64, entry: &Entry) {
+    fn apply(&mut self, slot: u64, entry: &Entry) {
+        self.verdicts.note(slot, entry.verdict);
+        self.verdicts.keep_newest(RECENT_VERDICTS);
         for edit in &entry.edits {
             match edit {
                 Edit::Embedding(embedding) => self.embedding = embedding.clone(),
@@ -122,7 +141,22 @@ impl State for Control {
                 }
                 Edit::KeyName(id, name) => _ = self.key_names.insert(*id, name.clone()),
                 Edit::DefaultCaptures(mode) => self.default_captures = Some(*mode),
+                Edit::Deletion(name, begun) => _ = self.deletions.insert(name.clone(), *begun),
             }
         }
+    }
+}
+
+impl Remembers for Control {
+    fn recall(&self, request: Digest) -> Option<Fate> {
+        self.verdicts.recall(request)
+    }
+
+    fn forgotten_slot(&self, last_slot: u64) -> u64 {
+        self.verdicts.forgotten_slot(last_slot)
+    }
+
+    fn verdict_in(entry: &Entry, request: Digest) -> Option<Verdict> {
+        entry.verdict.filter(|verdict| verdict.request == request)
     }
 }

@@ -3,17 +3,16 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use cellsync_protocol::Digest;
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Path, parse, read_body};
 
 use super::auth::Access;
-use super::regions::existing;
-use super::relay::ticket;
+use super::relay::Repeats;
 use super::{Answer, RegionName, Shared};
-use crate::ImportPart;
 use crate::api::{Action, Import, ImportPreview, Imported, Rollback, Staged, Written};
 use crate::control::Control;
+use crate::requests::Attempt;
+use crate::{Error, ImportPart};
 
 fn part_digest(name: &str) -> Answer<Digest> {
     name.parse().map_err(|_| ApiError::invalid("a part's name is 32 hexadecimal digits"))
@@ -63,14 +62,18 @@ pub(super) async fn import(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    headers: HeaderMap,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<Imported>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Import { parts, overwrite } = parse(&body)?;
     let parts = part_digests(&parts)?;
-    let ticket = ticket(&cloud, &headers, &body).for_action(Action::Import);
-    Ok(Json(cloud.import(access.control(), &region, ticket, parts, overwrite).await?))
+    let control = access.control();
+    let import = async |Attempt { ticket, earlier, .. }| match earlier {
+        Some(done) => cloud.publish_import(control, &region, &parts, done.version).await,
+        None => cloud.import(control, &region, ticket, parts, overwrite).await,
+    };
+    Ok(Json(cloud.once(repeats.of_records(Action::Import, &region, &body), import).await?))
 }
 
 pub(super) async fn preview(
@@ -88,15 +91,24 @@ pub(super) async fn rollback(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    headers: HeaderMap,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<Written>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Rollback { version } = parse(&body)?;
-    let empty = || ApiError::conflict("the collection has no records yet");
-    existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
-    let ticket = ticket(&cloud, &headers, &body).for_action(Action::Rollback);
-    Ok(Json(Written {
-        version: cloud.roll_back(access.control(), &region, ticket, version).await?,
-    }))
+    let control = access.control();
+    let roll_back = async |Attempt { ticket, earlier, .. }| {
+        if let Some(done) = earlier {
+            return cloud.publish_rollback(control, &region, version, done.version).await;
+        }
+        if !control.regions.contains(&region) {
+            return Err(Error::no_region(&region));
+        }
+        if control.collection().is_none() {
+            return Err(Error::Conflict("the collection has no records yet".into()));
+        }
+        cloud.roll_back(control, &region, ticket, version).await
+    };
+    let once = repeats.of_records(Action::Rollback, &region, &body);
+    Ok(Json(Written { version: cloud.once(once, roll_back).await? }))
 }

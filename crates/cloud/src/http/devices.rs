@@ -16,10 +16,14 @@ use serde::Deserialize;
 
 use super::auth::{Access, Need};
 use super::keys::secret_for;
+use super::relay::Repeats;
 use super::{Answer, Shared, refuse, sync};
+use crate::Error;
 use crate::api::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoked, Tokens};
-use crate::control::Control;
+use crate::control::{Control, Device, Edit};
 use crate::node::Cloud;
+use crate::requests::{Attempt, Scope};
+use crate::store::Format;
 
 /// Far more than any poll takes. This much is read before the token is known to be good.
 const POLL_BYTES: usize = 4 << 10;
@@ -28,6 +32,7 @@ pub(super) async fn enroll(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     headers: HeaderMap,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<Tokens>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
@@ -37,28 +42,34 @@ pub(super) async fn enroll(
     if let Some(twice) = devices.iter().find(|device| !names.insert(&device.name)) {
         return Err(ApiError::invalid(format!("the device {:?} is named twice", twice.name)));
     }
-    let control = access.control();
-    let draft = cloud.proposed_collection(control, None).ok_or_else(|| {
-        ApiError::conflict("the collection has no dim yet: import records, or PUT /v1/collection")
-    })?;
-    // A new tablet may be enrolled ahead of its region's first write, as it has nothing to lose.
-    let moved = devices.iter().filter(|device| control.devices.contains_key(&device.name));
-    let moves = moved.map(|device| (device.name.as_str(), device.regions.as_slice()));
-    check_destinations(&cloud, control, moves.collect()).await?;
-
     let seed = secret_for(&cloud, &headers, &body).await?;
     let request = Digest::of(&seed);
-    let secret = |device: &Enrolment| *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
-    let enroll = |control: &Control| {
-        let enrolled =
-            devices.iter().map(|device| control.enroll(device, &secret(device), request));
-        enrolled.chain([control.fix(&draft)]).filter_map(Result::transpose).collect()
+    let may_forget = !cloud.has_format(Format::Third);
+    let secret = |device: &Enrolment| {
+        let derived = *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
+        access.control().secret_to_issue(&device.name, derived, may_forget)
     };
-    let control = cloud.edit(Some(access.author(Action::Enroll)), enroll).await?;
+    let enroll = async |attempt| {
+        let no_dim = "the collection has no dim yet: import records, or PUT /v1/collection";
+        let draft = cloud.proposed_collection(access.control(), None);
+        let draft = draft.ok_or_else(|| Error::Conflict(no_dim.into()))?;
+        let edits = |control: &Control| {
+            let enrolled =
+                devices.iter().map(|device| control.enroll(device, &secret(device), request));
+            enrolled.chain([control.fix(&draft)]).filter_map(Result::transpose).collect()
+        };
+        let control = assign(&cloud, access.control(), attempt, edits).await?;
+        // A repeat is refused if its tokens have been replaced since.
+        edits(&control)?;
+        Ok(control)
+    };
+    let once = repeats.of(Action::Enroll, Scope::Control, &body);
+    let control = cloud.once_unkept(once, enroll).await?;
     let collection = control.collection().expect("an enrolment fixes it");
     let token = |device: &Enrolment| {
-        let (collection, regions) =
-            (collection.clone(), control.devices[&device.name].regions.clone());
+        let kept = &control.devices[&device.name].regions;
+        let regions = if device.regions.is_empty() { kept } else { &device.regions };
+        let (collection, regions) = (collection.clone(), regions.clone());
         Token { collection, device: device.name.clone(), regions, secret: secret(device) }.expose()
     };
     tracing::info!(devices = devices.len(), "enrolled");
@@ -69,33 +80,56 @@ pub(super) async fn reassign(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     Path(device): Path<String>,
-    Json(assignment): Json<Assignment>,
+    repeats: Repeats,
+    body: Body,
 ) -> Answer<Json<Assignment>> {
+    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let assignment: Assignment = parse(&body)?;
     let regions = &assignment.regions;
-    let reassign = |control: &Control| control.reassign(&device, regions);
-    reassign(access.control())?;
-    check_destinations(&cloud, access.control(), vec![(&device, regions)]).await?;
-    cloud.edit(Some(access.author(Action::Reassign)), reassign).await?;
+    let edits = |control: &Control| control.reassign(&device, regions);
+    let reassign = async |attempt| assign(&cloud, access.control(), attempt, edits).await;
+    cloud.once_unkept(repeats.of(Action::Reassign, Scope::Control, &body), reassign).await?;
     tracing::info!(device, ?regions, "reassigned");
     Ok(Json(assignment))
 }
 
-/// Refuses to move a device to a region that doesn't exist. The name is most likely mistyped, and
-/// the tablet would erase a region that takes hours to download.
-async fn check_destinations(
+/// Logs edits that give regions to devices, as decided on `checked` or a later state.
+///
+/// It refuses to move a device to a region that doesn't exist. The name is most likely mistyped, and
+/// the tablet would erase a region that takes hours to download. A new tablet may be enrolled ahead
+/// of its region's first write, as it has nothing to lose.
+async fn assign(
     cloud: &Cloud,
-    control: &Control,
-    moves: Vec<(&str, &[String])>,
-) -> Answer<()> {
-    let mut destinations = BTreeSet::new();
-    for (name, regions) in moves {
-        let has = |region: &str| control.devices.get(name).is_some_and(|d| d.reads(region));
-        destinations.extend(regions.iter().filter(|region| !has(region)));
+    checked: &Control,
+    attempt: Attempt,
+    decide: impl Fn(&Control) -> crate::Result<Vec<Edit>>,
+) -> crate::Result<Control> {
+    let planned = if attempt.earlier.is_none() { decide(checked)? } else { Vec::new() };
+    let (mut given, mut destinations) = (BTreeSet::new(), BTreeSet::new());
+    for (name, device) in planned.iter().filter_map(device_in) {
+        given.extend(&device.regions);
+        if let Some(old) = checked.devices.get(name) {
+            destinations.extend(device.regions.iter().filter(|region| !old.reads(region)));
+        }
+    }
+    for region in &given {
+        cloud.call_off_deletion(checked, region, attempt.ticket.author).await?;
     }
     for region in destinations {
-        cloud.existing_region(control, region).await?;
+        cloud.existing_region(checked, region).await?;
     }
-    Ok(())
+    let edits = |control: &Control| {
+        let edits = decide(control)?;
+        for region in edits.iter().filter_map(device_in).flat_map(|(_, device)| &device.regions) {
+            control.check_no_deletion_since(checked, region)?;
+        }
+        Ok(edits)
+    };
+    cloud.edit_once(attempt, edits).await
+}
+
+fn device_in(edit: &Edit) -> Option<(&String, &Device)> {
+    if let Edit::Device(name, device) = edit { Some((name, device)) } else { None }
 }
 
 #[derive(Deserialize)]
@@ -106,14 +140,18 @@ pub(super) struct Revocation {
 
 pub(super) async fn revoke(
     State(cloud): Shared,
-    Extension(access): Extension<Access>,
     Path(device): Path<String>,
     Query(Revocation { wipe }): Query<Revocation>,
+    repeats: Repeats,
 ) -> Answer<Json<Revoked>> {
-    let author = access.author(if wipe { Action::Wipe } else { Action::Revoke });
-    let control = cloud.edit(Some(author), |control| control.revoke(&device, wipe)).await?;
+    let revoke = async |attempt| {
+        let control = cloud.edit_once(attempt, |control| control.revoke(&device, wipe)).await?;
+        Ok(Revoked { wipe: wipe || control.is_to_be_wiped(&device) })
+    };
+    let action = if wipe { Action::Wipe } else { Action::Revoke };
+    let revoked = cloud.once(repeats.of(action, Scope::Control, &[]), revoke).await?;
     tracing::info!(device, wipe, "revoked");
-    Ok(Json(Revoked { wipe: control.is_to_be_wiped(&device) }))
+    Ok(Json(revoked))
 }
 
 pub(super) async fn status(

@@ -3,7 +3,6 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use cellsync_protocol::check_id;
 use cellsync_server::{ApiError, Json, MAX_BODY_BYTES, Query, check_count, parse, read_body};
@@ -12,12 +11,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::auth::Access;
-use super::relay::ticket;
+use super::relay::Repeats;
 use super::replies::{ReplyRoom, SMALL_BYTES};
-use super::{Answer, RegionName, Shared, page_size, request_id};
+use super::{Answer, RegionName, Shared, page_size};
 use crate::api::{Acknowledgement, Action, Base64, Capture, Captures, Promote, Promoted, Record};
-use crate::node::Command;
 use crate::region::{Cursor, FeedEntry, Promotion, fault};
+use crate::requests::{Attempt, Scope};
 
 /// The most that a capture takes as JSON: for each value, and for its id, payload and time.
 const VALUE_BYTES: usize = 16;
@@ -95,18 +94,19 @@ pub(super) async fn acknowledge(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    headers: HeaderMap,
-    uri: Uri,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<Value>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Acknowledgement { cursor } = parse(&body)?;
     let not_a_cursor = |_| ApiError::invalid("cursor must be one that this feed gave as next");
     let cursor: Cursor = cursor.parse().map_err(not_a_cursor)?;
-    cloud.existing_region(access.control(), &region).await?;
-    let request = request_id(&cloud, &headers, &uri, &body);
-    let command = Command { request, author: access.author(Action::Ack) };
-    cloud.audited(command, Some(&region), cloud.region(&region).acknowledge(cursor)).await?;
+    let log = cloud.region(&region);
+    let acknowledge = async |attempt: Attempt| {
+        cloud.existing_region(access.control(), &region).await?;
+        cloud.audited(attempt.ticket.into(), Some(&region), log.acknowledge(cursor)).await
+    };
+    cloud.once(repeats.of(Action::Ack, Scope::Unlogged, &body), acknowledge).await?;
     Ok(Json(json!({})))
 }
 
@@ -114,7 +114,7 @@ pub(super) async fn promote(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    headers: HeaderMap,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<Promoted>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
@@ -123,9 +123,22 @@ pub(super) async fn promote(
     for (at, id) in ids.iter().enumerate() {
         check_id(id).map_err(|cause| fault("ids", at, id, cause))?;
     }
-    cloud.existing_region(access.control(), &region).await?;
-    let ticket = ticket(&cloud, &headers, &body).for_action(Action::Promote);
-    let Promotion { version, promoted, skipped } =
-        cloud.served(access.control(), &region)?.replay.promote(ticket, ids).await?;
-    Ok(Json(Promoted { version, promoted, skipped }))
+    let promote = async |Attempt { ticket, earlier, .. }| {
+        match earlier {
+            None => _ = cloud.existing_region(access.control(), &region).await?,
+            Some(done)
+                if cloud.region(&region).seen().await?.state.answered(ticket.request).is_none() =>
+            {
+                return Err(crate::Error::Conflict(format!(
+                    "this promotion took effect already, as version {}",
+                    done.version
+                )));
+            }
+            Some(_) => {}
+        }
+        let replay = &cloud.served(access.control(), &region)?.replay;
+        let Promotion { version, promoted, skipped } = replay.promote(ticket, ids).await?;
+        Ok(Promoted { version, promoted, skipped })
+    };
+    Ok(Json(cloud.once(repeats.of_records(Action::Promote, &region, &body), promote).await?))
 }

@@ -27,7 +27,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::auth::{Access, Need};
-use super::relay::{self, idempotency_key};
+use super::relay::{self, SoleCopy, name_request};
 use super::{Answer, Shared, refuse, request_id};
 use crate::api::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC, Role};
 use crate::context::stopped;
@@ -70,7 +70,7 @@ pub(super) async fn run_as_job(
     // Without a key of its own, a repeat of the request would start another job.
     let is_async = parts.headers.contains_key(IDEMPOTENCY_KEY)
         && prefers.is_some_and(|value| value.to_str().is_ok_and(|v| v.contains(RESPOND_ASYNC)));
-    parts.headers.insert(IDEMPOTENCY_KEY, idempotency_key(&cloud, &parts.headers));
+    name_request(&cloud, &mut parts);
     let id = request_id(&cloud, &parts.headers, &parts.uri, &body);
     parts.extensions.insert(JobId(id));
 
@@ -94,13 +94,17 @@ pub(super) async fn relay_to_one_node(
     request: Request,
     next: Next,
 ) -> Answer<Response> {
-    // A 0.1.0 node would run the command again for each repeat.
-    if cloud.cluster.writer_lacks(CLOUD_WIDE, Format::Second) {
+    // An older release would run the command again for a repeat.
+    if cloud.cluster.writer_lacks(CLOUD_WIDE, Format::Third) {
         return Ok(next.run(request).await);
     }
-    let (parts, body) = request.into_parts();
+    let (mut parts, body) = request.into_parts();
     let body = read_body(body, MAX_BODY_BYTES).await?;
-    Ok(match relay::forward(&cloud, CLOUD_WIDE, &parts, || body.clone()).await.answer {
+    let forwarded = relay::forward(&cloud, CLOUD_WIDE, &parts, || body.clone()).await;
+    if forwarded.in_doubt {
+        parts.extensions.remove::<SoleCopy>();
+    }
+    Ok(match forwarded.answer {
         Some(answer) => answer.map(Body::from),
         None => next.run(Request::from_parts(parts, body.into())).await,
     })

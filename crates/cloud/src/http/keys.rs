@@ -9,13 +9,14 @@ use cellsync_server::{Json, MAX_BODY_BYTES, Path, bearer, parse, read_body};
 use serde_json::{Value, json};
 
 use super::auth::{Access, key_hash};
-use super::relay::idempotency_key;
+use super::relay::{Repeats, idempotency_key};
 use super::{Answer, Shared};
 use crate::Error;
 use crate::api::{Action, KeyInfo, KeyRequest, Keys, NewKey};
 use crate::audit::KeyId;
 use crate::control::{Control, Edit};
 use crate::node::Cloud;
+use crate::requests::Scope;
 
 /// The secret that a request issues. It follows from the caller's key and `Idempotency-Key`, so a
 /// request that is sent again gets the same secret although the cloud stores none. Without the
@@ -55,15 +56,16 @@ pub(super) async fn list(
 
 pub(super) async fn create(
     State(cloud): Shared,
-    Extension(access): Extension<Access>,
     headers: HeaderMap,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<NewKey>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let asked: KeyRequest = parse(&body)?;
     let key = blake3::Hash::from(secret_for(&cloud, &headers, &body).await?).to_string();
-    let (hash, author) = (Digest::of(key.as_bytes()), access.author(Action::CreateKey));
-    cloud.edit(Some(author), |control| control.create_key(hash, &asked)).await?;
+    let hash = Digest::of(key.as_bytes());
+    let create = |attempt| cloud.edit_once(attempt, |control| control.create_key(hash, &asked));
+    cloud.once_unkept(repeats.of(Action::CreateKey, Scope::Control, &body), create).await?;
     let id = KeyId::of_hash(hash).to_string();
     tracing::info!(id, role = ?asked.role, "made a key");
     Ok(Json(NewKey { id, key }))
@@ -71,9 +73,9 @@ pub(super) async fn create(
 
 pub(super) async fn revoke(
     State(cloud): Shared,
-    Extension(access): Extension<Access>,
     Path(id_or_name): Path<String>,
     headers: HeaderMap,
+    repeats: Repeats,
 ) -> Answer<Json<Value>> {
     let own = key_hash(&headers)?;
     let revoke = |control: &Control| {
@@ -93,7 +95,8 @@ pub(super) async fn revoke(
             Some(hash) => Ok(vec![Edit::Key(hash, None)]),
         }
     };
-    cloud.edit(Some(access.author(Action::RevokeKey)), revoke).await?;
+    let once = repeats.of(Action::RevokeKey, Scope::Control, &[]);
+    cloud.once_unkept(once, |attempt| cloud.edit_once(attempt, revoke)).await?;
     tracing::info!(key = id_or_name, "revoked a key");
     Ok(Json(json!({})))
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
-use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use cellsync_server::{Json, MAX_BODY_BYTES, Query, parse, read_body};
 use serde::Deserialize;
@@ -14,10 +14,11 @@ use serde::de::IgnoredAny;
 
 use super::auth::{Access, check_peer, cut_off};
 use super::jobs::JobId;
+use super::relay::Repeats;
 use super::{Answer, Shared, page_size};
 use crate::api::{Action, Audit, CollectionSettings, Restore, Restored, Retrained, Verified};
 use crate::control::Control;
-use crate::node::Command;
+use crate::requests::{Attempt, Scope};
 
 /// A balancer should send nothing to a node that can't reach the store.
 pub(super) async fn health(State(cloud): Shared) -> Response {
@@ -42,7 +43,7 @@ pub(super) async fn collection(Extension(access): Extension<Access>) -> Json<Col
 
 pub(super) async fn put_collection(
     State(cloud): Shared,
-    Extension(access): Extension<Access>,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<CollectionSettings>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
@@ -55,27 +56,28 @@ pub(super) async fn put_collection(
         }
         _ => control.configure(&settings),
     };
-    let control = cloud.edit(Some(access.author(Action::SetCollection)), configure).await?;
-    Ok(Json(control.settings()))
+    let set = async |attempt| Ok(cloud.edit_once(attempt, configure).await?.settings());
+    Ok(Json(cloud.once(repeats.of(Action::SetCollection, Scope::Control, &body), set).await?))
 }
 
 pub(super) async fn retrain(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
-    Extension(JobId(request)): Extension<JobId>,
+    Extension(JobId(id)): Extension<JobId>,
+    repeats: Repeats,
 ) -> Answer<Json<Retrained>> {
-    let command = Command { request, author: access.author(Action::Retrain) };
-    Ok(Json(cloud.retrain_once(access.control(), command).await?))
+    let retrain = |attempt: Attempt| cloud.retrain_once(access.control(), attempt.ticket.into());
+    Ok(Json(cloud.once(repeats.named(id, Action::Retrain, Scope::Unlogged), retrain).await?))
 }
 
 pub(super) async fn restore(
     State(cloud): Shared,
-    Extension(access): Extension<Access>,
-    Extension(JobId(request)): Extension<JobId>,
+    Extension(JobId(id)): Extension<JobId>,
+    repeats: Repeats,
     Json(restore): Json<Restore>,
 ) -> Answer<Json<Restored>> {
-    let command = Command { request, author: access.author(Action::Restore) };
-    Ok(Json(cloud.restore(restore, None, command).await?))
+    let restore = |attempt: Attempt| cloud.restore(restore, None, attempt.ticket.into());
+    Ok(Json(cloud.once(repeats.named(id, Action::Restore, Scope::Unlogged), restore).await?))
 }
 
 #[derive(Deserialize)]
@@ -115,7 +117,7 @@ pub(super) async fn ping(
     State(cloud): Shared,
     headers: HeaderMap,
     Query(ping): Query<Ping>,
-) -> Answer<StatusCode> {
+) -> Answer<impl IntoResponse> {
     check_peer(&headers)?;
     Ok(cloud.cluster.answer_ping(ping.new, &headers))
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
 use cellsync_codec::Space;
 use cellsync_protocol::Manifest;
@@ -19,16 +18,16 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::auth::Access;
-use super::relay::ticket;
-use super::{Answer, RegionName, Shared, request_id};
+use super::relay::Repeats;
+use super::{Answer, RegionName, Shared};
 use crate::Error;
 use crate::api::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
 use crate::control::Control;
-use crate::node::{Cloud, Command, Served};
+use crate::node::{Cloud, Served};
 use crate::publisher::SearchQuery;
 use crate::region::history::RawRecord;
 use crate::region::{Batch, Head, Write, fault};
-use crate::store::Format;
+use crate::requests::{Attempt, Once, Scope};
 
 /// A region that has existed. It has no publication until the collection is fixed.
 pub(super) fn existing(
@@ -86,52 +85,45 @@ pub(super) async fn put(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    headers: HeaderMap,
-    uri: Uri,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<RegionSettings>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let settings: RegionSettings = parse(&body)?;
     let (control, log) = (access.control(), cloud.region(&region));
-    let set = async {
+    let set = async |Attempt { ticket, earlier, .. }| {
+        let head = match earlier {
+            Some(_) => log.head().await?,
+            None => {
+                let captures = settings.captures.or(control.default_captures);
+                let first = RegionSettings { captures, ..settings };
+                let write = log.submit(Write::Configure { ticket, settings, first });
+                cloud.audited(ticket.into(), Some(&region), write).await?.head
+            }
+        };
         // It exists only once its settings are logged, so that no capture meets other ones.
-        let captures = settings.captures.or(control.default_captures);
-        log.write(Write::FirstSettings(RegionSettings { captures, ..settings })).await?;
-        cloud.prepare(control, &region, None).await?;
-        log.submit(Write::Settings(settings)).await
+        if !control.regions.contains(&region) {
+            cloud.prepare(control, &region, None).await?;
+        }
+        Ok(RegionSettings {
+            captures: settings.captures.or(Some(head.state.mode)),
+            keep_captures: settings.keep_captures.or(Some(head.state.keep_captures)),
+        })
     };
-    let request = request_id(&cloud, &headers, &uri, &body);
-    let command = Command { request, author: access.author(Action::SetRegion) };
-    let state = &cloud.audited(command, Some(&region), set).await?.head.state;
-    Ok(Json(RegionSettings {
-        captures: Some(state.mode),
-        keep_captures: Some(state.keep_captures),
-    }))
+    Ok(Json(cloud.once(repeats.of(Action::SetRegion, Scope::Region(&region), &body), set).await?))
 }
 
 pub(super) async fn delete(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    headers: HeaderMap,
+    repeats: Repeats,
 ) -> Answer<Json<Value>> {
-    let control = access.control();
-    let ticket = ticket(&cloud, &headers, b"delete").for_action(Action::DeleteRegion);
-    if let Err(error) = cloud.existing_region(control, &region).await {
-        // What deleted it may be an earlier copy of this very request.
-        let head = control.regions.contains(&region).then(|| cloud.region(&region).log().seen());
-        let deleted = head.flatten().and_then(|head| head.state.answer_to(ticket.request));
-        return deleted.map(|_| Json(json!({}))).ok_or(error.into());
-    }
-    let mut readers = control.devices.iter().filter(|(_, d)| !d.is_revoked() && d.reads(&region));
-    if let Some((name, _)) = readers.next() {
-        return Err(ApiError::conflict(format!(
-            "the region has tablets, {} in all, such as {name}: reassign or revoke them first",
-            1 + readers.count()
-        )));
-    }
-    cloud.require_format(Format::Second).await?;
-    cloud.region(&region).delete(ticket).await?;
+    let delete = async |Attempt { ticket, earlier, .. }| match earlier {
+        Some(_) => Ok(()),
+        None => cloud.delete_region(access.control(), &region, ticket).await,
+    };
+    cloud.once(repeats.of_records(Action::DeleteRegion, &region, b"delete"), delete).await?;
     tracing::info!(region, "deleted a region");
     Ok(Json(json!({})))
 }
@@ -140,7 +132,7 @@ pub(super) async fn change(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    headers: HeaderMap,
+    repeats: Repeats,
     body: Body,
 ) -> Answer<Json<Written>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
@@ -157,16 +149,16 @@ pub(super) async fn change(
             draft.space().map_err(|cause| fault("upsert", 0, &first.id, cause))
         });
         let space: Option<Space> = space.transpose()?;
-        Ok((Batch::new(changes, space.as_ref())?, draft, ticket(&node, &headers, &body)))
+        let once = repeats.of_records(Action::Change, "", &body);
+        Ok((Batch::new(changes, space.as_ref())?, draft, once))
     };
-    let (batch, draft, ticket) = cloud.compute(check).await?;
-    // Only an upsert makes a region. A delete in a misspelt one must not seem to succeed.
-    if draft.is_none() || !batch.patched.is_empty() {
-        cloud.existing_region(access.control(), &region).await?;
-    }
-    let control = cloud.prepare(access.control(), &region, draft.as_ref()).await?;
-    let version = cloud.change(&control, &region, ticket, batch).await?;
-    Ok(Json(Written { version }))
+    let (batch, draft, once) = cloud.compute(check).await?;
+    let change = async |Attempt { ticket, earlier, .. }| match earlier {
+        Some(done) => Ok(done.version),
+        None => cloud.change(access.control(), &region, draft.as_ref(), ticket, batch).await,
+    };
+    let once = Once { scope: Scope::Region(&region), ..once };
+    Ok(Json(Written { version: cloud.once_unkept(once, change).await? }))
 }
 
 pub(super) async fn record(

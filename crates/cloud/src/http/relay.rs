@@ -1,37 +1,33 @@
 //! Handing a request to its region's writer, in a way that lets this node take it back.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::body::{Body, HttpBody};
-use axum::extract::{Request, State};
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, RETRY_AFTER, TRANSFER_ENCODING};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
 use cellsync_protocol::{Digest, Token, routes};
 use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, bearer, read_body};
 
-use super::auth::{Access, Need, promptly};
+use super::auth::{Access, Need};
 use super::sync::features;
-use super::{Answer, RegionName, Shared, refuse};
+use super::{Answer, RegionName, Shared, request_id};
 use crate::admission::Reservation;
 use crate::api::{Action, IDEMPOTENCY_KEY, Role};
-use crate::audit::{Author, KeyId};
 use crate::cluster::{Forwarded, PEER_KEY};
 use crate::node::Cloud;
-use crate::region::Ticket;
+use crate::requests::{Once, Scope};
 use crate::store::Format;
 
-/// [`Ticket::since_slot`], as the first node that had the request saw it.
-const SINCE_SLOT: &str = "cellsync-since-slot";
 /// The longest body of a poll or a fetch.
 pub(super) const MAX_SYNC_BYTES: usize = 256 << 10;
-/// A body up to this long is let in whatever the load, so that uploads never crowd out polls.
-const SMALL_BYTES: usize = 16 << 10;
 
-/// Reads the body within the node's budget, and has the region's writer answer if it can.
+/// Has the region's writer answer if it can.
 pub(super) async fn relay(
     State((cloud, need)): State<(Arc<Cloud>, Need)>,
     RegionName(region): RegionName,
@@ -39,30 +35,26 @@ pub(super) async fn relay(
     next: Next,
 ) -> Answer<Response> {
     let limit = if matches!(need, Need::Token) { MAX_SYNC_BYTES } else { MAX_BODY_BYTES };
-    let declared = request.body().size_hint().upper();
-    let admit =
-        Access::likely(&cloud, need, request.headers()).await.and_then(|_| match declared {
-            Some(bytes) if bytes <= SMALL_BYTES as u64 || bytes > limit as u64 => Ok(None),
-            bytes => admit(&cloud, &region, bytes.map_or(limit, |bytes| bytes as usize)).map(Some),
-        });
-    let _reservation = match admit {
-        Ok(reservation) => reservation,
-        Err(error) => return Ok(refuse(request, error).await),
-    };
-    let (parts, body) = request.into_parts();
+    let (mut parts, body) = request.into_parts();
     let body = read_body(body, limit).await?;
-    // A 0.1.0 node lacks the newer calls and checks, and would log a write without its key.
-    let Forwarded { answer, in_doubt } = match matches!(need, Need::Role(_))
-        && cloud.cluster.writer_lacks(&region, Format::Second)
-    {
-        true => Forwarded::default(),
-        false => forward(&cloud, &region, &parts, || body.clone()).await,
-    };
+    // A 0.1.0 node lacks the newer calls and checks, and no older release claims a write's request.
+    let writes = matches!(need, Need::Role(Role::Admin));
+    let format = if writes { Format::Third } else { Format::Second };
+    if writes {
+        name_request(&cloud, &mut parts);
+    }
+    let Forwarded { answer, in_doubt } =
+        match matches!(need, Need::Role(_)) && cloud.cluster.writer_lacks(&region, format) {
+            true => Forwarded::default(),
+            false => forward(&cloud, &region, &parts, || body.clone()).await,
+        };
+    if in_doubt {
+        parts.extensions.remove::<SoleCopy>();
+    }
     let answer = match answer {
         Some(answer) => answer.map(Body::from),
         None => next.run(Request::from_parts(parts, body.into())).await,
     };
-    let writes = matches!(need, Need::Role(Role::Admin));
     if writes && in_doubt && answer.status().is_client_error() {
         Err(unknown_outcome())
     } else {
@@ -150,34 +142,58 @@ pub(super) fn no_room(cloud: &Cloud, kind: &str, region: &str) -> ApiError {
     ApiError::overloaded(message).retry_after(1 + u32::from(spread % 4))
 }
 
-/// Gives a write what its [`Ticket`] is made of, so that every node that tries it has the same.
-pub(super) async fn stamp(
-    State(cloud): Shared,
-    RegionName(region): RegionName,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    if !request.headers().contains_key(PEER_KEY) {
-        let headers = request.headers_mut();
-        let stamp = async {
-            Access::likely(&cloud, Need::Role(Role::Admin), headers).await?;
-            headers.insert(SINCE_SLOT, promptly(cloud.region(&region).head()).await?.slot.into());
-            headers.insert(IDEMPOTENCY_KEY, idempotency_key(&cloud, headers));
-            Ok(())
-        };
-        if let Err(error) = stamp.await {
-            return refuse(request, error).await;
-        }
+/// Marks a request whose `Idempotency-Key` this node has made up, and no other node has seen.
+#[derive(Clone)]
+pub(super) struct SoleCopy;
+
+/// Gives a write an `Idempotency-Key` if it has none, so that every node that tries it has the same.
+pub(super) fn name_request(cloud: &Cloud, parts: &mut Parts) {
+    if !parts.headers.contains_key(IDEMPOTENCY_KEY) {
+        parts.headers.insert(IDEMPOTENCY_KEY, idempotency_key(cloud, &parts.headers));
+        parts.extensions.insert(SoleCopy);
     }
-    next.run(request).await
 }
 
-/// The ticket of a request that was [`stamp`]ed. A key used again with another body is a new write.
-pub(super) fn ticket(cloud: &Cloud, headers: &HeaderMap, body: &[u8]) -> Ticket {
-    let since_slot = headers.get(SINCE_SLOT).and_then(|value| value.to_str().ok()?.parse().ok());
-    let request = Digest::of_value(&(idempotency_key(cloud, headers).as_bytes(), Digest::of(body)));
-    let author = Author { key: KeyId::of_request(headers), action: Action::Change };
-    Ticket { request, since_slot: since_slot.unwrap_or(0), author }
+/// What tells the copies of an admin write from other requests. Handlers extract it.
+#[derive(Clone)]
+pub(super) struct Repeats {
+    cloud: Arc<Cloud>,
+    access: Access,
+    headers: HeaderMap,
+    uri: Uri,
+    is_repeatable: bool,
+}
+
+impl FromRequestParts<Arc<Cloud>> for Repeats {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, cloud: &Arc<Cloud>) -> Result<Self, Infallible> {
+        let is_repeatable = parts.headers.contains_key(IDEMPOTENCY_KEY)
+            && parts.extensions.get::<SoleCopy>().is_none();
+        let (headers, uri) = (parts.headers.clone(), parts.uri.clone());
+        let access = parts.extensions.get().cloned().expect("the route has a guard");
+        Ok(Repeats { cloud: cloud.clone(), access, headers, uri, is_repeatable })
+    }
+}
+
+impl Repeats {
+    /// A write of a region's records. Its id has no admin key, so a repeat may come with another.
+    /// An `Idempotency-Key` that is used again with another body is a new write.
+    pub fn of_records<'a>(&self, action: Action, region: &'a str, body: &[u8]) -> Once<'a> {
+        let key = idempotency_key(&self.cloud, &self.headers);
+        let id = Digest::of_value(&(key.as_bytes(), Digest::of(body)));
+        self.named(id, action, Scope::Region(region))
+    }
+
+    /// Any other write.
+    pub fn of<'a>(&self, action: Action, scope: Scope<'a>, body: &[u8]) -> Once<'a> {
+        self.named(request_id(&self.cloud, &self.headers, &self.uri, body), action, scope)
+    }
+
+    pub fn named<'a>(&self, id: Digest, action: Action, scope: Scope<'a>) -> Once<'a> {
+        let author = self.access.author(action);
+        Once { id, author, scope, is_repeatable: self.is_repeatable }
+    }
 }
 
 /// The client's own, or else a random one.

@@ -115,7 +115,7 @@ impl Cloud {
 
 /// One event for each device and key that a slot edits, and one for the collection's settings.
 fn control_events(slot: &Slot<Entry>) -> Vec<Event> {
-    let Entry { edits, author } = &slot.entry;
+    let Entry { edits, author, .. } = &slot.entry;
     let event = |action_in_0_1_0, region: Option<&String>, subject| Event {
         unix_ms: slot.unix_ms,
         key: author.map(|author| author.key).unwrap_or_default(),

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellsync_protocol::Collection;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, RwLockWriteGuard, Semaphore};
 use tokio::time::timeout;
 
@@ -42,30 +43,58 @@ impl Backlog {
 }
 
 impl Cloud {
-    /// Logs `batch` in a region that `control` has, and returns its version once that is durable.
+    /// Logs `batch`, whose vectors were checked against `draft`, and returns its version once that is
+    /// durable.
     pub async fn change(
         &self,
         control: &Control,
         region: &str,
+        draft: Option<&Collection>,
         ticket: Ticket,
         batch: Batch,
     ) -> Result<u64> {
-        if control.collection().is_none() && batch.patched.is_empty() {
-            return self.region(region).write(Write::Change(ticket, batch)).await;
+        // Only an upsert makes a region. A delete in a misspelt one must not seem to succeed.
+        if draft.is_none() || !batch.patched.is_empty() {
+            self.existing_region(control, region).await?;
         }
-        let served = self.served(control, region)?;
+        // Before anything is prepared, as a refusal must not fix the collection.
         if !batch.patched.is_empty() {
-            served.catch_up().await?;
-            if let Some(at) = served.publication.first_absent(&batch.patched).await? {
-                let absent =
-                    fault("patch", at, &batch.patched[at], "the region has no such record");
-                // The record may have been deleted after an earlier copy of this very request.
-                let answer = served.log().head().await?.state.answer_to(ticket.request);
-                return answer.ok_or(Error::NotFound(absent.to_string()));
-            }
+            self.check_patched(control, region, &batch).await?;
             self.require_format(Format::Second).await?;
         }
-        served.log_in_turn(ticket, batch).await
+        let control = &self.prepare(control, region, draft).await?;
+        if control.collection().is_none() {
+            return self.region(region).write(Write::Change(ticket, batch)).await;
+        }
+        self.served(control, region)?.log_in_turn(ticket, batch).await
+    }
+
+    /// Publishes the rollback to version `to` that an earlier copy of a request logged as `version`.
+    pub async fn publish_rollback(
+        &self,
+        control: &Control,
+        region: &str,
+        to: u64,
+        version: u64,
+    ) -> Result<u64> {
+        let served = self.served(control, region)?;
+        served.publish(version).await?;
+        match served.publication.keeps(to, &served.replay).await? {
+            true => Ok(version),
+            false => Err(Error::Unavailable(format!("version {to} expired meanwhile"))),
+        }
+    }
+
+    async fn check_patched(&self, control: &Control, region: &str, batch: &Batch) -> Result<()> {
+        let mut absent = Some(0);
+        if control.collection().is_some() {
+            let served = self.served(control, region)?;
+            served.catch_up().await?;
+            absent = served.publication.first_absent(&batch.patched).await?;
+        }
+        let Some(at) = absent else { return Ok(()) };
+        let absent = fault("patch", at, &batch.patched[at], "the region has no such record");
+        Err(Error::NotFound(absent.to_string()))
     }
 }
 

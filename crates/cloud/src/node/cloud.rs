@@ -12,14 +12,12 @@ use tokio::time::Instant;
 
 use super::Vectors;
 use super::health::HealthRecords;
-use crate::admission::{
-    Budget, Caller, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder,
-};
+use crate::admission::{Budget, ConcurrencyLimit, DeviceRateLimiter, DownloadCache, LoadShedder};
 use crate::api::RegionSettings;
-use crate::audit::{AuditLog, Author};
+use crate::audit::AuditLog;
 use crate::cluster::{Cluster, Crowds};
 use crate::context::Context;
-use crate::control::{Control, Edit, Entry};
+use crate::control::{Control, Edit};
 use crate::log::Log;
 use crate::region::{Head, Region, Write};
 use crate::uploads;
@@ -107,29 +105,6 @@ impl Cloud {
             }
         }
         Err(Error::no_region(name))
-    }
-
-    /// Logs the edits, if any, that `decide` makes of the newest control state, and returns the
-    /// state that results.
-    pub async fn edit(
-        &self,
-        author: Option<Author>,
-        decide: impl Fn(&Control) -> Result<Vec<Edit>>,
-    ) -> Result<Control> {
-        loop {
-            let mut lacked = None;
-            let entry = |control: &Control| {
-                let edits = decide(control)?;
-                if !edits.is_empty() {
-                    Caller::check_current(control)?;
-                }
-                lacked = edits.iter().map(Edit::format).max().filter(|&f| !self.has_format(f));
-                Ok((!edits.is_empty() && lacked.is_none()).then_some(Entry { edits, author }))
-            };
-            let tip = self.control.update(entry).await?;
-            let Some(format) = lacked else { return Ok(tip.state.clone()) };
-            self.require_format(format).await?;
-        }
     }
 
     /// Readies `region` for a write whose vectors, if any, were checked against `draft`: it fixes

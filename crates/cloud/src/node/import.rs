@@ -24,9 +24,21 @@ impl Cloud {
         let served = self.served(control, region)?;
         let _turn = served.publication.turn_for_import(&parts).await;
         let version = self.log_import(control, region, ticket, &parts, overwrite).await?;
+        self.publish_import(control, region, &parts, version).await
+    }
+
+    /// Publishes the import that was logged as `version`.
+    pub async fn publish_import(
+        &self,
+        control: &Control,
+        region: &str,
+        parts: &[Digest],
+        version: u64,
+    ) -> Result<Imported> {
+        let served = self.served(control, region)?;
         let count = served.publish(version).await?.manifest.count;
         // The log holds only the parts' names, so an import is confirmed by its publication.
-        if !served.publication.accepts(&parts).await? {
+        if !served.publication.accepts(parts).await? {
             return Err(Error::Unavailable("the import's parts expired meanwhile".into()));
         }
         Ok(Imported { version, count })

@@ -68,6 +68,7 @@ impl Cloud {
 
     /// Forgets the requests that have passed their retention.
     pub(super) async fn collect_jobs(&self) -> Result<()> {
+        self.collect_requests().await?;
         let store = &self.context.store;
         let expired_ms = self.context.steady_unix_ms().saturating_sub(RETENTION.as_millis() as u64);
         for job in store.list(&FOLDER.into()).await? {

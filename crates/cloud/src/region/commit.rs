@@ -13,11 +13,12 @@ use tokio::time::Instant;
 
 use super::state::Entry;
 use super::write::Decision;
-use super::{Head, Region, Write};
+use super::{Head, Region, Ticket, Write};
 use crate::Result;
 use crate::admission::Reply;
 use crate::context::stopped;
 use crate::log::{ATTEMPTS, Body, State};
+use crate::requests::Verdict;
 
 /// The most writes in one commit, however small they are.
 const MAX_COMMIT_WRITES: usize = 4096;
@@ -73,6 +74,11 @@ impl Region {
     /// Logs a write that depends on nothing that can change, and returns its version.
     pub async fn write(self: &Arc<Self>, write: Write) -> Result<u64> {
         Ok(self.submit(write).await?.version.expect("only uploads and imports go stale"))
+    }
+
+    /// Logs that a request is refused, and says so, unless it has taken effect.
+    pub async fn refuse(self: &Arc<Self>, ticket: Ticket) -> Result<bool> {
+        Ok(self.submit(Write::Refuse(ticket)).await?.version.is_none())
     }
 
     async fn commit_until_idle(self: Arc<Self>) {
@@ -147,7 +153,7 @@ impl Region {
                 }
                 writes => self.plan(&head, writes),
             };
-            if entry.ops.is_empty() {
+            if entry.ops.is_empty() && entry.verdicts.is_empty() {
                 if fresh {
                     return Ok((head, versions));
                 }
@@ -173,16 +179,30 @@ impl Region {
             recent_requests: self.context.tuning.recent_requests,
             ops: Vec::new(),
             authors: Vec::new(),
+            verdicts: Vec::new(),
         };
-        let decide = |write: &Write| match write.decide(&state, &mut body)? {
-            Decision::Log(op) => {
-                state.apply_op(head.slot + 1, &op);
-                entry.ops.push(op);
-                entry.authors.extend(write.ticket().map(|ticket| ticket.author));
-                Ok(Some(state.version))
+        let slot = head.slot + 1;
+        let decide = |write: &Write| {
+            if let Some(outcome) = write.settled(&state, head.slot) {
+                return outcome;
             }
-            Decision::Done(version) => Ok(Some(version)),
-            Decision::Stale => Ok(None),
+            let mut unnamed = write.ticket();
+            let version = match write.decide(&state, &mut body)? {
+                Decision::Log(op) => {
+                    state.apply_op(slot, &op);
+                    let named = unnamed.take_if(|_| op.request().is_some());
+                    entry.authors.extend(named.map(|ticket| ticket.author));
+                    entry.ops.push(op);
+                    Some(state.version)
+                }
+                Decision::Done(version) => Some(version),
+                Decision::Refuse => None,
+                Decision::Stale => return Ok(None),
+            };
+            let verdict = unnamed.map(|ticket| Verdict { request: ticket.request, version });
+            state.verdicts.note(slot, verdict);
+            entry.verdicts.extend(verdict);
+            Ok(version)
         };
         let versions = writes.iter().map(decide).collect();
         (entry, body, versions)

@@ -10,18 +10,10 @@ use object_store::path::Path;
 
 use super::state::{Entry, Op};
 use super::{Cursor, Region, Ticket, Write};
+pub(super) use crate::error::overtaken;
 use crate::log::{ATTEMPTS, Slot};
 use crate::store::Format;
 use crate::{Error, Result};
-
-/// The error of a call that was reading slots while a collection took them. [`Error::Gone`] would
-/// tell its client that the call was refused for good, and has changed nothing.
-pub(super) fn overtaken(error: Error) -> Error {
-    match error {
-        Error::Gone(cause) => Error::Unavailable(format!("a collection overtook it: {cause}")),
-        error => error,
-    }
-}
 
 impl Region {
     /// Collects the slots up to `published_slot` that have passed their retention.

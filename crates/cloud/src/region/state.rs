@@ -15,6 +15,7 @@ use super::id_index::Fingerprint;
 use crate::api::{CaptureMode, RegionSettings};
 use crate::audit::Author;
 use crate::log::{Piece, State};
+use crate::requests::{Done, Fate, Remembers, Verdict, Verdicts};
 use crate::store::stored::appended;
 use crate::uploads::ObjectName;
 
@@ -33,6 +34,9 @@ pub(crate) struct Entry {
     /// Who asked for each of the back office's writes among them. Release 0.1.0 ignores these bytes.
     #[serde(deserialize_with = "appended")]
     pub authors: Vec<Author>,
+    /// What became of the requests that no op names. An entry may have nothing else.
+    #[serde(deserialize_with = "appended")]
+    pub verdicts: Vec<Verdict>,
 }
 
 /// What one write did.
@@ -134,6 +138,17 @@ impl Op {
         runs.map(|run| Source { object, piece: run.frames }).collect()
     }
 
+    /// The request that it names.
+    pub fn request(&self) -> Option<Digest> {
+        match self {
+            Op::Change { request, .. }
+            | Op::Import { request, .. }
+            | Op::Delete { request }
+            | Op::Rollback { request, .. } => Some(*request),
+            _ => None,
+        }
+    }
+
     /// Whether it makes a region exist again that was deleted.
     fn revives(&self) -> bool {
         if let Op::Carried(carried) = self {
@@ -222,9 +237,11 @@ pub(crate) struct RegionState {
     /// How far each lost history has been carried over. It is never forgotten.
     #[serde(deserialize_with = "appended")]
     pub carried: Vec<LogEnd>,
-    /// Whether the log is empty. No checkpoint is.
-    #[serde(skip)]
+    /// Whether the log has no op yet.
+    #[serde(deserialize_with = "appended")]
     pub is_new: bool,
+    #[serde(skip)]
+    pub verdicts: Verdicts,
 }
 
 /// How far one device's streams are logged.
@@ -262,6 +279,7 @@ impl Default for RegionState {
             upload_periods: OrdMap::new(),
             carried: Vec::new(),
             is_new: true,
+            verdicts: Verdicts::default(),
         }
     }
 }
@@ -364,10 +382,32 @@ impl State for RegionState {
         for op in &entry.ops {
             self.apply_op(slot, op);
         }
+        self.verdicts.note(slot, entry.verdicts.iter().copied());
+        self.verdicts.keep_newest(entry.recent_requests);
         while self.requests.len() > entry.recent_requests
             && let Some(oldest) = self.requests.pop_front()
         {
             self.forgotten_slot = oldest.slot;
         }
+    }
+}
+
+impl Remembers for RegionState {
+    fn recall(&self, request: Digest) -> Option<Fate> {
+        let done = |Answered { slot, version, .. }| Fate::Done(Done { slot, version });
+        self.answered(request).map(done).or_else(|| self.verdicts.recall(request))
+    }
+
+    fn forgotten_slot(&self, last_slot: u64) -> u64 {
+        self.forgotten_slot.max(self.verdicts.forgotten_slot(last_slot))
+    }
+
+    fn verdict_in(entry: &Entry, request: Digest) -> Option<Verdict> {
+        let mut version = entry.version;
+        let named = entry.ops.iter().find_map(|op| {
+            version = op.version_after(version);
+            (op.request() == Some(request)).then_some(Verdict { request, version: Some(version) })
+        });
+        named.or_else(|| entry.verdicts.iter().copied().find(|verdict| verdict.request == request))
     }
 }

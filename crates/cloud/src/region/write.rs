@@ -8,9 +8,10 @@ use super::marks::Archive;
 use super::promote::PendingPromotion;
 use super::state::{Op, RegionState};
 use super::{Batch, Upload};
-use crate::api::{Action, RegionSettings};
+use crate::api::RegionSettings;
 use crate::audit::Author;
 use crate::log::Body;
+use crate::requests::{Fate, Remembers, refused_before};
 use crate::{Error, Result};
 
 /// Every version fits a JSON number exactly.
@@ -22,16 +23,9 @@ const VERSION_ROOM: u64 = 1 << 32;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Ticket {
     pub request: Digest,
-    /// The log's last slot when the request reached the cloud. No copy is at or before it.
+    /// No copy of the request has a verdict at or before this slot.
     pub since_slot: u64,
     pub author: Author,
-}
-
-impl Ticket {
-    /// The same, for a write that the audit lists as `action`.
-    pub fn for_action(self, action: Action) -> Ticket {
-        Ticket { author: Author { action, ..self.author }, ..self }
-    }
 }
 
 /// A write that waits for its commit.
@@ -54,6 +48,14 @@ pub(crate) enum Write {
         at_least: u64,
     },
     Settings(RegionSettings),
+    /// The same for a request. A region that is new or deleted gets the `first` settings instead.
+    Configure {
+        ticket: Ticket,
+        settings: RegionSettings,
+        first: RegionSettings,
+    },
+    /// Keeps every copy of a request from taking effect. It has a version only if one has already.
+    Refuse(Ticket),
     /// It does nothing unless the region is new or deleted.
     FirstSettings(RegionSettings),
     Archive {
@@ -82,6 +84,8 @@ pub(super) enum Decision {
     Done(u64),
     /// What it was prepared against has changed.
     Stale,
+    /// It changes nothing, and its request never will.
+    Refuse,
 }
 
 impl Write {
@@ -113,21 +117,35 @@ impl Write {
             Write::Change(ticket, _)
             | Write::Import { ticket, .. }
             | Write::Rollback { ticket, .. }
+            | Write::Configure { ticket, .. }
+            | Write::Refuse(ticket)
             | Write::Delete { ticket, .. } => Some(ticket),
             _ => None,
         }
     }
 
+    /// What it comes to if another copy of its request has a verdict up to `state`, which is that of
+    /// `last_slot` or of the commit after it.
+    pub(super) fn settled(
+        &self,
+        state: &RegionState,
+        last_slot: u64,
+    ) -> Option<Result<Option<u64>>> {
+        let ticket = self.ticket()?;
+        match state.recall(ticket.request) {
+            Some(Fate::Done(done)) => Some(Ok(Some(done.version))),
+            Some(Fate::Refused) if matches!(self, Write::Refuse(_)) => Some(Ok(None)),
+            Some(Fate::Refused) => Some(Err(refused_before())),
+            None if ticket.since_slot < state.forgotten_slot(last_slot) => {
+                Some(Err(Error::Unavailable("the write waited too long to be logged".into())))
+            }
+            None => None,
+        }
+    }
+
     /// Decides what it does after `state`, and adds its bulk to `body` if that is anything.
     pub(super) fn decide(&self, state: &RegionState, body: &mut Body) -> Result<Decision> {
-        if let Some(ticket) = self.ticket() {
-            if let Some(version) = state.answer_to(ticket.request) {
-                return Ok(Decision::Done(version));
-            }
-            if ticket.since_slot < state.forgotten_slot {
-                return Err(Error::Unavailable("the write waited too long to be logged".into()));
-            }
-        }
+        let is_absent = state.is_new || state.is_deleted();
         let nothing = Decision::Done(state.version);
         Ok(Decision::Log(match self {
             Write::Upload(upload, archive) => return upload.decide(state, archive, body),
@@ -152,7 +170,10 @@ impl Write {
                 version if version < MAX_VERSION - VERSION_ROOM => Op::Restore { version },
                 version => return Err(Error::Invalid(format!("version {version} is too high"))),
             },
-            Write::FirstSettings(_) if !state.is_new && !state.is_deleted() => return Ok(nothing),
+            Write::FirstSettings(_) if !is_absent => return Ok(nothing),
+            Write::Configure { first, .. } if is_absent => Op::Settings(*first),
+            Write::Configure { settings, .. } => Op::Settings(*settings),
+            Write::Refuse(_) => return Ok(Decision::Refuse),
             Write::Settings(settings) | Write::FirstSettings(settings) => Op::Settings(*settings),
             Write::Archive { device, slot, moved } => {
                 if state.devices.get(device).is_none_or(|marks| marks.archive_slot >= *slot) {

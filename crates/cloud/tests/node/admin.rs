@@ -1,5 +1,7 @@
 //! The back office's writes and reads.
 
+mod repeats;
+
 use axum::body::Body;
 use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::Digest;

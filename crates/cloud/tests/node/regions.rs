@@ -75,3 +75,44 @@ async fn a_region_is_deleted_only_when_nothing_needs_it_and_then_no_call_finds_i
     assert!(other.upsert("north", &["b"]).await > version);
     assert_eq!((other.region("north").await.1, other.captured("north").await.len()), (1, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_change_leaves_the_collection_open() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let mut change = upserts(&["a"]);
+    change["patch"] = json!([{"id": "absent", "payload": 1}]);
+    assert_eq!(node.ask("POST /v1/regions/north/changes", change).await.0, 404);
+    node.ok("PUT /v1/collection", json!({"dim": DIM + 1})).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_deleting_a_region_and_moving_a_tablet_to_it_only_one_succeeds() {
+    let moves = [
+        ("PUT /v1/devices/t", json!({"regions": ["north"]})),
+        (
+            "POST /v1/devices",
+            json!({"devices": [{"name": "t", "regions": ["north"], "replace": true}]}),
+        ),
+    ];
+    for call in moves {
+        let delete = (DELETE, Value::Null);
+        let races = [(&delete, "regions/north/slots", &call), (&call, "control/slots", &delete)];
+        for ((line, body), log, (quick_line, quick_body)) in races {
+            let cluster = Cluster::new(Tuning::default());
+            let (slow, quick) = (cluster.start_idle().await, cluster.start_idle().await);
+            quick.upsert("north", &["a"]).await;
+            Tablet::enroll(&quick, "t", "south").await;
+            let pause = Mishap::Frozen(tokio::time::Instant::now() + seconds(10));
+            *slow.link.mishap.lock() = Some((log, pause));
+            let overtake = async {
+                wait(1).await;
+                quick.ok(quick_line, quick_body.clone()).await;
+            };
+            let ((status, answer), ()) = tokio::join!(slow.ask(line, body.clone()), overtake);
+            assert_eq!(status, 409, "{line}: {answer}");
+            let is_moved = quick.get("/v1/devices/t").await["regions"] == json!(["north"]);
+            assert_eq!(quick.ask("GET /v1/regions/north", Value::Null).await.0 == 200, is_moved);
+        }
+    }
+}

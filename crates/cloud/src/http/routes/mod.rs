@@ -108,7 +108,7 @@ impl RouteBuilder<'_> {
 
     /// A write to a region, which takes effect once however often it is sent.
     fn once(&self, route: Route) -> Route {
-        self.at_writer(ADMIN, route).route_layer(from_fn_with_state(self.0.clone(), relay::stamp))
+        self.at_writer(ADMIN, route)
     }
 
     /// A command that may take longer than a balancer lets a connection be idle.

@@ -27,6 +27,7 @@ impl Cloud {
         }
     }
 
+    #[allow(dead_code)]
     pub async fn require_current_format(&self) -> Result<()> {
         self.require_format(Format::Second).await
     }

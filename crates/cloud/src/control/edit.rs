@@ -1,0 +1,104 @@
+//! Appending to the control log.
+
+use super::{Control, Edit, Entry};
+use crate::Result;
+use crate::admission::Caller;
+use crate::audit::Author;
+use crate::log::ATTEMPTS;
+use crate::node::Cloud;
+use crate::region::Ticket;
+use crate::requests::{Attempt, Fate, Remembers, Verdict, refused_before, search};
+use crate::store::Format;
+
+/// Why an entry was not appended.
+enum Hold {
+    Lacks(Format),
+    /// The state may have forgotten the request's verdict.
+    Unsearched,
+    Settled(Fate),
+}
+
+impl Cloud {
+    /// Logs the edits, if any, that `decide` makes of the newest control state, and returns the
+    /// state that results.
+    pub async fn edit(
+        &self,
+        author: Option<Author>,
+        decide: impl Fn(&Control) -> Result<Vec<Edit>>,
+    ) -> Result<Control> {
+        let entry =
+            |control: &Control| Ok(Entry { edits: decide(control)?, author, verdict: None });
+        Ok(self.append_entry(None, entry).await?.0)
+    }
+
+    /// The same, unless another copy of the request has done so. Even a request that changes nothing
+    /// is logged, or a late copy of it could undo what came after.
+    pub async fn edit_once(
+        &self,
+        Attempt { ticket, is_repeatable, .. }: Attempt,
+        decide: impl Fn(&Control) -> Result<Vec<Edit>>,
+    ) -> Result<Control> {
+        let author = Some(ticket.author);
+        if !is_repeatable {
+            return self.edit(author, decide).await;
+        }
+        let verdict = Some(Verdict { request: ticket.request, version: Some(0) });
+        let entry = |control: &Control| Ok(Entry { edits: decide(control)?, author, verdict });
+        match self.append_entry(Some(ticket), entry).await? {
+            (_, Some(Fate::Refused)) => Err(refused_before()),
+            (control, _) => Ok(control),
+        }
+    }
+
+    /// Logs that a request is refused, and says so, unless it has taken effect.
+    pub async fn refuse_edit(&self, ticket: Ticket) -> Result<bool> {
+        let verdict = Some(Verdict { request: ticket.request, version: None });
+        let entry = |_: &Control| Ok(Entry { verdict, ..Entry::default() });
+        Ok(!matches!(self.append_entry(Some(ticket), entry).await?.1, Some(Fate::Done(_))))
+    }
+
+    /// Returns the state that results, and the request's fate if another copy has settled that.
+    async fn append_entry(
+        &self,
+        mut ticket: Option<Ticket>,
+        decide: impl Fn(&Control) -> Result<Entry>,
+    ) -> Result<(Control, Option<Fate>)> {
+        for _ in 0..ATTEMPTS {
+            let mut hold = None;
+            let entry = |control: &Control| {
+                hold = ticket.and_then(|ticket| self.hold_for(control, ticket));
+                if hold.is_some() {
+                    return Ok(None);
+                }
+                let entry = decide(control)?;
+                if entry.edits.is_empty() {
+                    return Ok(entry.verdict.is_some().then_some(entry));
+                }
+                Caller::check_current(control)?;
+                let format = entry.edits.iter().map(Edit::format).max();
+                hold = format.filter(|&format| !self.has_format(format)).map(Hold::Lacks);
+                Ok(hold.is_none().then_some(entry))
+            };
+            let tip = self.control.update(entry).await?;
+            match (hold, &mut ticket) {
+                (Some(Hold::Lacks(format)), _) => self.require_format(format).await?,
+                (Some(Hold::Settled(fate)), _) => return Ok((tip.state.clone(), Some(fate))),
+                (Some(Hold::Unsearched), Some(ticket)) => {
+                    if let Some(fate) = search(&self.control, &tip, ticket).await? {
+                        return Ok((tip.state.clone(), Some(fate)));
+                    }
+                }
+                _ => return Ok((tip.state.clone(), None)),
+            }
+        }
+        Err(self.control.contended())
+    }
+
+    fn hold_for(&self, control: &Control, ticket: Ticket) -> Option<Hold> {
+        // It is at least the slot that `control` is from.
+        let last_slot = self.control.seen().map_or(u64::MAX, |tip| tip.slot);
+        let is_unsearched = ticket.since_slot < control.forgotten_slot(last_slot);
+        let settled = control.recall(ticket.request).map(Hold::Settled);
+        settled.or(is_unsearched.then_some(Hold::Unsearched))
+    }
+}

@@ -1,0 +1,178 @@
+//! Making an admin write take effect once, however often and however late its request is repeated.
+//!
+//! The first copy of a request stores a [claim](claims) that names its log's last slot. Whatever
+//! becomes of the request, a refusal too, is then a [verdict](verdicts) in a later slot of that log.
+//! A copy commits only directly after slots that it knows to have no such verdict. So there is one
+//! verdict, and a log's state needs to remember only the newest.
+
+mod claims;
+mod verdicts;
+
+use cellsync_protocol::Digest;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::audit::Author;
+use crate::log::Log;
+use crate::node::{Cloud, Command};
+use crate::region::Ticket;
+use crate::{Error, Result};
+use claims::{Answer, Claim, Claims};
+pub(crate) use verdicts::{Done, Fate, Remembers, Verdict, Verdicts, refused_before, search};
+
+/// Which log orders a write.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) enum Scope<'a> {
+    Control,
+    Region(&'a str),
+    /// None does. Copies that are under way together must be harmless by themselves.
+    Unlogged,
+}
+
+/// One copy of an admin write's request.
+#[derive(Clone, Copy)]
+pub(crate) struct Once<'a> {
+    /// The same for each copy.
+    pub id: Digest,
+    pub author: Author,
+    pub scope: Scope<'a>,
+    /// Without an `Idempotency-Key` there is no other copy.
+    pub is_repeatable: bool,
+}
+
+/// What a copy needs in order to do its write.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    pub ticket: Ticket,
+    /// What an earlier copy did. This one then only has to work out the answer.
+    pub earlier: Option<Done>,
+    pub is_repeatable: bool,
+}
+
+impl From<Ticket> for Command {
+    fn from(Ticket { request, author, .. }: Ticket) -> Command {
+        Command { request, author }
+    }
+}
+
+impl Cloud {
+    /// Does a `write` unless another copy of its request has been answered, and keeps the answer.
+    pub async fn once<T: Serialize + DeserializeOwned, F: Future<Output = Result<T>>>(
+        &self,
+        request: Once<'_>,
+        write: impl FnOnce(Attempt) -> F,
+    ) -> Result<T> {
+        let keep = |value: &T| Some(serde_json::to_string(value).expect("it is plain values"));
+        self.answer_once(request, keep, |json| serde_json::from_str(json).ok(), write).await
+    }
+
+    /// The same for a write whose success has a secret, or is worked out again as quickly as it is
+    /// read. Only a refusal is kept.
+    pub async fn once_unkept<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: Once<'_>,
+        write: impl FnOnce(Attempt) -> F,
+    ) -> Result<T> {
+        self.answer_once(request, |_| None, |_| None, write).await
+    }
+
+    /// Forgets the requests that have passed their retention.
+    pub async fn collect_requests(&self) -> Result<()> {
+        claims::collect(&self.context).await
+    }
+
+    async fn answer_once<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: Once<'_>,
+        keep: fn(&T) -> Option<String>,
+        read: fn(&str) -> Option<T>,
+        write: impl FnOnce(Attempt) -> F,
+    ) -> Result<T> {
+        let Once { id, author, scope, is_repeatable } = request;
+        let arrival = self.claim_now(scope).await?;
+        let mut ticket = Ticket { request: id, since_slot: arrival.slot, author };
+        if !is_repeatable {
+            return Box::pin(write(Attempt { ticket, earlier: None, is_repeatable })).await;
+        }
+        let claims = Claims::new(&self.context, Digest::of_value(&(scope, id)));
+        let claim = claims.first(arrival).await?;
+        if let Some(outcome) = claim.answer.as_ref().and_then(|answer| answer.repeat(read)) {
+            return outcome;
+        }
+        let earlier = match self.fate(scope, &claim, &mut ticket).await? {
+            Some(Fate::Refused) => return Err(refused_before()),
+            Some(Fate::Done(done)) => Some(done),
+            None => None,
+        };
+        let outcome = Box::pin(write(Attempt { ticket, earlier, is_repeatable })).await;
+        let answer = match &outcome {
+            Ok(value) => keep(value).map(Answer::Success),
+            Err(error) => Answer::refusal(error).filter(|_| earlier.is_none()),
+        };
+        let Some(answer) = answer else { return outcome };
+        if outcome.is_err() {
+            self.refuse(scope, ticket).await?;
+        }
+        let kept = claims.answer(claim, answer).await;
+        // A verdict in a log is enough to keep a repeat from taking effect.
+        if matches!(scope, Scope::Unlogged) {
+            kept?;
+        }
+        outcome
+    }
+
+    async fn claim_now(&self, scope: Scope<'_>) -> Result<Claim> {
+        Ok(match scope {
+            Scope::Control => match self.control.seen() {
+                // It was read as the request was let in.
+                Some(tip) => Claim::at(&tip),
+                None => Claim::at(&*self.control.refresh().await?),
+            },
+            Scope::Region(region) => Claim::at(&*self.region(region).head().await?),
+            Scope::Unlogged => Claim::default(),
+        })
+    }
+
+    async fn fate(
+        &self,
+        scope: Scope<'_>,
+        claim: &Claim,
+        ticket: &mut Ticket,
+    ) -> Result<Option<Fate>> {
+        match scope {
+            Scope::Control => fate_since(&self.control, claim, ticket).await,
+            Scope::Region(region) => fate_since(self.region(region).log(), claim, ticket).await,
+            Scope::Unlogged => Ok(None),
+        }
+    }
+
+    /// Sees to it that no copy of a request ever takes effect, as a refusal promises.
+    async fn refuse(&self, scope: Scope<'_>, ticket: Ticket) -> Result<()> {
+        let is_refused = match scope {
+            Scope::Control => self.refuse_edit(ticket).await?,
+            Scope::Region(region) => self.region(region).refuse(ticket).await?,
+            Scope::Unlogged => true,
+        };
+        let overtaken =
+            || Error::Unavailable("the request has taken effect: ask again for its answer".into());
+        is_refused.then_some(()).ok_or_else(overtaken)
+    }
+}
+
+/// What has become of a request since its `claim`. It moves `ticket` past the slots without a verdict.
+async fn fate_since<S: Remembers>(
+    log: &Log<S>,
+    claim: &Claim,
+    ticket: &mut Ticket,
+) -> Result<Option<Fate>> {
+    let is_first = claim.slot == ticket.since_slot;
+    let tip = match log.seen().filter(|tip| is_first && tip.slot >= claim.slot) {
+        Some(tip) => tip,
+        None => log.refresh().await?,
+    };
+    if tip.state.recall(ticket.request).is_none() && !claim.is_in(log, &tip).await? {
+        return Err(verdicts::unknown("it was first sent before the store was restored"));
+    }
+    ticket.since_slot = claim.slot;
+    search(log, &tip, ticket).await
+}

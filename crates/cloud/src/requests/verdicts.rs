@@ -1,0 +1,129 @@
+//! Finding what became of a request in the log that orders it.
+
+use cellsync_protocol::Digest;
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::error::overtaken;
+use crate::log::{Log, State, Tip};
+use crate::region::Ticket;
+use crate::{Error, Result};
+
+/// The most slots that are read for one request. A verdict is nearly always among the first few.
+const MAX_SEARCHED_SLOTS: u64 = 1 << 14;
+
+/// What an entry says of a request. Older releases ignore these bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub request: Digest,
+    /// A region's version after it, or 0 in the control log. A refused request has none.
+    pub version: Option<u64>,
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fate {
+    Done(Done),
+    Refused,
+}
+
+/// Where a request took effect.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Done {
+    pub slot: u64,
+    pub version: u64,
+}
+
+impl Verdict {
+    fn fate(&self, slot: u64) -> Fate {
+        self.version.map_or(Fate::Refused, |version| Fate::Done(Done { slot, version }))
+    }
+}
+
+/// The verdicts in a log's newest slots. No checkpoint has them, as an older release may write that.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Verdicts {
+    /// The last slot that it doesn't cover. It is absent until it has taken one in.
+    forgotten_slot: Option<u64>,
+    /// With their slots, oldest first.
+    kept: Vector<(u64, Verdict)>,
+}
+
+impl Verdicts {
+    /// Takes in the `verdicts` of a slot. Every slot must be shown to it.
+    pub fn note(&mut self, slot: u64, verdicts: impl IntoIterator<Item = Verdict>) {
+        self.forgotten_slot.get_or_insert(slot - 1);
+        self.kept.extend(verdicts.into_iter().map(|verdict| (slot, verdict)));
+    }
+
+    pub fn keep_newest(&mut self, count: usize) {
+        while self.kept.len() > count {
+            self.forgotten_slot = self.kept.pop_front().map(|(slot, _)| slot);
+        }
+    }
+
+    pub fn recall(&self, request: Digest) -> Option<Fate> {
+        let (slot, verdict) = self.kept.iter().find(|(_, verdict)| verdict.request == request)?;
+        Some(verdict.fate(*slot))
+    }
+
+    pub fn forgotten_slot(&self, last_slot: u64) -> u64 {
+        self.forgotten_slot.unwrap_or(last_slot)
+    }
+}
+
+/// The state of a log whose entries say what became of requests.
+pub(crate) trait Remembers: State {
+    /// What became of `request`, if that was lately.
+    fn recall(&self, request: Digest) -> Option<Fate>;
+
+    /// The last slot whose verdicts it may not recall, in a log that ends with `last_slot`.
+    fn forgotten_slot(&self, last_slot: u64) -> u64;
+
+    fn verdict_in(entry: &Self::Entry, request: Digest) -> Option<Verdict>;
+}
+
+/// What became of a request up to `tip`. It moves `ticket` past the slots that have no verdict.
+pub(crate) async fn search<S: Remembers>(
+    log: &Log<S>,
+    tip: &Tip<S>,
+    ticket: &mut Ticket,
+) -> Result<Option<Fate>> {
+    let (request, first) = (ticket.request, ticket.since_slot + 1);
+    let (mut fate, last) = (tip.state.recall(request), tip.state.forgotten_slot(tip.slot));
+    if fate.is_none() && first <= last {
+        let searched = first..=last.min(ticket.since_slot + MAX_SEARCHED_SLOTS);
+        let read = async {
+            let has_verdict = |entry: &S::Entry| S::verdict_in(entry, request).is_some();
+            let found = log.find(searched.clone(), |slot| has_verdict(&slot.entry)).await?;
+            let Some(number) = found else { return Ok(None) };
+            let slot = log.read(number, number).await?.remove(0);
+            Ok(S::verdict_in(&slot.entry, request).map(|verdict| verdict.fate(number)))
+        };
+        fate = read.await.map_err(overtaken)?;
+        if fate.is_none() && (*searched.end() < last || log.floor().await? > first) {
+            return Err(unknown("it was first sent too long ago"));
+        }
+    }
+    ticket.since_slot = match fate {
+        Some(Fate::Done(done)) => done.slot - 1,
+        _ => tip.slot,
+    };
+    Ok(fate)
+}
+
+/// The refusal of a request whose first refusal was not kept.
+pub(crate) fn refused_before() -> Error {
+    Error::Conflict(
+        "this request has been refused before, or was overtaken by a write that conflicts with it"
+            .into(),
+    )
+}
+
+/// The refusal of a copy that can't tell what an earlier one did.
+pub(super) fn unknown(cause: &str) -> Error {
+    Error::Conflict(format!(
+        "this request may have taken effect already, as {cause}: check, and send it with a new \
+         Idempotency-Key if it hasn't"
+    ))
+}

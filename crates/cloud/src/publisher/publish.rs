@@ -11,7 +11,7 @@ use super::draft::Draft;
 use super::metadata::RegionMetadata;
 use super::snapshot::Snapshot;
 use crate::log::{Body, Tip};
-use crate::region::history::{Change, Commit, History};
+use crate::region::history::{Change, Commit, History, PackedRecord};
 use crate::{Error, Result};
 
 /// A region needs its first epoch once it has records for this many cells.
@@ -200,7 +200,8 @@ impl Publication {
             Change::Upsert(given) | Change::Share(given) => {
                 given.id.len() + given.payload.len() + shared.space.width()
             }
-            Change::Patch { id, payload } => id.len() + payload.len() + shared.space.width(),
+            Change::PackedShare(PackedRecord { id, payload, .. })
+            | Change::Patch { id, payload } => id.len() + payload.len() + shared.space.width(),
             _ => size_of::<Key>(),
         };
         let mut bytes = 0;

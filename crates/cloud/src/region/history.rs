@@ -1,9 +1,12 @@
 //! A region's log as the publisher reads it: what took effect, in order, with repeats removed.
 
+mod packed;
+
 use cellsync_protocol::{Digest, Position};
 
 use super::carried::Writer;
 use crate::Result;
+pub(crate) use packed::{FrameVectors, PackedRecord};
 
 /// A record as it was given.
 #[derive(Clone, Debug, PartialEq)]
@@ -21,6 +24,8 @@ pub(crate) enum Change {
     Upsert(RawRecord),
     /// A capture joined the region. Its `Logged` comes after it.
     Share(RawRecord),
+    /// The same, in a slot that has too many vectors to unpack at once.
+    PackedShare(PackedRecord),
     /// The back office gave a record a new payload. It does nothing if the region lacks the id.
     Patch { id: String, payload: String },
     /// The back office deleted an id.
@@ -51,7 +56,8 @@ impl Change {
     /// Who made it.
     pub fn writer(&self) -> Writer {
         match self {
-            Change::Share(_) | Change::DeviceDelete(_) | Change::Logged { .. } => Writer::Device,
+            Change::Share(_) | Change::PackedShare(_) => Writer::Device,
+            Change::DeviceDelete(_) | Change::Logged { .. } => Writer::Device,
             Change::Remove { by, .. } => *by,
             _ => Writer::BackOffice,
         }
@@ -61,6 +67,7 @@ impl Change {
     pub fn id(&self) -> Option<&str> {
         match self {
             Change::Upsert(record) | Change::Share(record) => Some(&record.id),
+            Change::PackedShare(record) => Some(&record.id),
             Change::Patch { id, .. } | Change::Remove { id, .. } => Some(id),
             Change::Delete(id) | Change::DeviceDelete(id) => Some(id),
             _ => None,

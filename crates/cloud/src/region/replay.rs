@@ -7,19 +7,22 @@ use cellsync_protocol::{
     Action, Collection, Frame, Position, WireError, capture_id, open, sealed_len,
 };
 use futures::future::try_join_all;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::state::{Entry, LoggedUpload, Op, Run};
 use super::{Batch, Region};
 use crate::log::Slot;
-use crate::region::history::{Change, Commit, History, RawRecord};
+use crate::region::history::{Change, Commit, FrameVectors, History, PackedRecord, RawRecord};
 use crate::store::stored;
 use crate::{Error, Result};
 
 /// Slots that are read at once.
 pub(super) const WINDOW: u64 = 16;
-/// One call of [`History::after`] ends at the commit that passes either.
+/// One call of [`History::after`] ends at the commit that passes either. Its bytes count as unpacked.
 const MAX_BODY_BYTES: u64 = 32 << 20;
 const MAX_COMMITS: usize = 1024;
+/// About what a change takes in memory besides its vector and its text.
+const CHANGE_BYTES: u64 = 128;
 
 /// A region's log, with the collection that its vectors are decoded by.
 #[derive(Clone)]
@@ -50,8 +53,8 @@ impl History for Replay {
             let mut slots = self.region.log.read(next, head.slot.min(next + WINDOW - 1)).await?;
             slots.retain(|slot| {
                 let fits = bytes < MAX_BODY_BYTES;
-                bytes +=
-                    slot.entry.sources(false).iter().map(|source| source.piece.len).sum::<u64>();
+                let stored = slot.entry.sources(false).iter().map(|source| source.piece.len).sum();
+                bytes += self.unpacked_bytes(&slot.entry).max(stored);
                 fits
             });
             next += slots.len() as u64;
@@ -62,17 +65,31 @@ impl History for Replay {
 }
 
 impl Replay {
+    /// What a slot's shared captures take in memory, however well they were packed.
+    fn unpacked_bytes(&self, entry: &Entry) -> u64 {
+        let shared = entry.ops.iter().filter_map(Op::upload).filter(|upload| upload.shared);
+        let adds: u64 = shared.flat_map(|upload| &upload.runs).map(Run::adds).sum();
+        adds.saturating_mul((self.collection.dim * size_of::<f32>()) as u64 + CHANGE_BYTES)
+    }
+
     async fn commit(&self, slot: Arc<Slot<Entry>>) -> Result<Commit> {
         let bodies = self.region.bodies(&slot, &slot.entry.sources(false)).await?;
+        let most = self.region.context.tuning.publish.batch_bytes / 3;
+        let unpacks = self.unpacked_bytes(&slot.entry) <= most as u64;
         if bodies.is_empty() {
-            return decode(&slot, &bodies, &self.collection);
+            return decode(&slot, &bodies, &self.collection, unpacks);
         }
         let collection = self.collection.clone();
-        self.region.context.host.offload(move || decode(&slot, &bodies, &collection)).await
+        self.region.context.host.offload(move || decode(&slot, &bodies, &collection, unpacks)).await
     }
 }
 
-fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) -> Result<Commit> {
+fn decode(
+    slot: &Slot<Entry>,
+    bodies: &[bytes::Bytes],
+    collection: &Collection,
+    unpacks: bool,
+) -> Result<Commit> {
     let mut bodies = bodies.iter();
     let mut body = || bodies.next().expect("there is one for each piece that was asked for");
     let mut commit = Commit { slot: slot.number, changes: Vec::new(), version: slot.entry.version };
@@ -83,10 +100,18 @@ fn decode(slot: &Slot<Entry>, bodies: &[bytes::Bytes], collection: &Collection) 
                 let LoggedUpload { device, shared, runs } = upload;
                 for run in runs {
                     let adds = match shared {
-                        true => captures(device, run, body(), 0..run.adds(), collection)?,
+                        true => packed_captures(device, run, body(), 0..run.adds(), collection)?,
                         false => Vec::new(),
                     };
-                    changes.extend(run_changes(device, *shared, run, adds));
+                    changes.extend(match unpacks {
+                        true => run_changes(device, *shared, run, PackedRecord::unpack_all(adds)?),
+                        false => in_order(
+                            device,
+                            *shared,
+                            run,
+                            adds.into_iter().map(Change::PackedShare),
+                        ),
+                    });
                 }
             }
             Op::Change { .. } => changes.extend(Batch::decode(body())?),
@@ -117,12 +142,20 @@ pub(super) fn run_changes(
     run: &Run,
     adds: Vec<RawRecord>,
 ) -> Vec<Change> {
+    in_order(device, shared, run, adds.into_iter().map(Change::Share))
+}
+
+fn in_order(
+    device: &str,
+    shared: bool,
+    run: &Run,
+    mut adds: impl Iterator<Item = Change>,
+) -> Vec<Change> {
     let logged = |seq| Change::Logged {
         device: device.into(),
         upto: Position { stream: run.stream, seq },
         shared,
     };
-    let mut adds = adds.into_iter().map(Change::Share);
     let (mut changes, mut next) = (Vec::new(), run.first);
     for (seq, key) in &run.deletes {
         changes.extend(adds.by_ref().take((seq - next) as usize));
@@ -150,34 +183,41 @@ fn unreadable(error: WireError) -> Error {
 pub(super) fn captures(
     device: &str,
     run: &Run,
-    mut frames: &[u8],
+    frames: &[u8],
     wanted: Range<u64>,
     collection: &Collection,
 ) -> Result<Vec<RawRecord>> {
+    PackedRecord::unpack_all(packed_captures(device, run, frames, wanted, collection)?)
+}
+
+fn packed_captures(
+    device: &str,
+    run: &Run,
+    mut frames: &[u8],
+    wanted: Range<u64>,
+    collection: &Collection,
+) -> Result<Vec<PackedRecord>> {
     let (mut found, mut seen) = (Vec::new(), 0);
     while seen < wanted.end {
-        let (frame, len) = first_frame(frames)?;
+        let (Frame { first, writes, vectors, .. }, len) = first_frame(frames)?;
+        let adds = Vec::from_iter((first.seq..).zip(writes).filter_map(|(seq, write)| {
+            let Action::Add { payload } = write.action else { return None };
+            Some((seq, write.key, payload))
+        }));
+        let frame = FrameVectors::new(xxh3_64(&frames[..len]), adds.len(), vectors, collection);
         frames = &frames[len..];
-        let adds = (frame.first.seq..).zip(&frame.writes).filter_map(|(seq, write)| {
-            let Action::Add { payload } = &write.action else { return None };
-            Some((seq, &write.key, payload))
-        });
-        let mut values = None;
-        for (at, (_, key, payload)) in adds.enumerate().filter(|(_, add)| add.0 >= run.first) {
+        for (at, (_, key, payload)) in
+            adds.into_iter().enumerate().filter(|(_, add)| add.0 >= run.first)
+        {
             if wanted.contains(&seen) {
-                let values = match &values {
-                    Some(values) => values,
-                    None => &*values.insert(frame.unpack_vectors(collection).map_err(unreadable)?),
-                };
-                let vector = values[at * collection.dim..][..collection.dim].to_vec();
-                found.push(RawRecord {
-                    id: capture_id(device, key),
-                    payload: payload.clone(),
-                    vector,
-                });
+                let id = capture_id(device, &key);
+                found.push(PackedRecord { id, payload, frame: frame.clone(), at });
             }
             seen += 1;
         }
     }
     Ok(found)
 }
+
+#[cfg(test)]
+mod tests;

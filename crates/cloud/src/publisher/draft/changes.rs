@@ -10,12 +10,17 @@ use super::Draft;
 use crate::Result;
 use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Original};
 use crate::publisher::storage::{Entry, decode, encode};
-use crate::region::history::{Change, Commit, History};
+use crate::region::history::{Change, Commit, History, PackedRecord};
+
+/// About what writing a record takes in memory besides its vector.
+const RECORD_OVERHEAD_BYTES: usize = 256;
 
 /// What some changes to one id come to.
 #[derive(Clone, Copy)]
 pub(super) enum NetChange<'a> {
     Put(Original<'a>),
+    /// The same for a capture that is still packed, with the payload that it ends up with.
+    PutPacked(&'a PackedRecord, &'a str),
     /// A new payload, if the region has the record.
     Patch(&'a str),
     Delete,
@@ -34,6 +39,10 @@ impl<'a> NetChanges<'a> {
             (Change::Patch { payload, .. }, Some(&NetChange::Put(original))) => {
                 NetChange::Put(Original { payload, ..original })
             }
+            (Change::PackedShare(record), _) => NetChange::PutPacked(record, &record.payload),
+            (Change::Patch { payload, .. }, Some(&NetChange::PutPacked(record, _))) => {
+                NetChange::PutPacked(record, payload)
+            }
             (Change::Patch { payload, .. }, None | Some(NetChange::Patch(_))) => {
                 NetChange::Patch(payload)
             }
@@ -50,7 +59,8 @@ impl Draft<'_> {
         for (version, change) in commits.iter().flat_map(|commit| &commit.changes) {
             net.add(change);
             match change {
-                Change::Share(_) | Change::Patch { .. } | Change::Remove { .. } => {}
+                Change::Share(_) | Change::PackedShare(_) => {}
+                Change::Patch { .. } | Change::Remove { .. } => {}
                 Change::Upsert(record) => self.receipts.touched(&record.id, self.version),
                 Change::Delete(id) | Change::DeviceDelete(id) | Change::EndCapture(id) => {
                     self.receipts.touched(id, self.version);
@@ -79,9 +89,34 @@ impl Draft<'_> {
         }
     }
 
-    /// Makes `changes` to what the trees hold. A record that stays as it is costs devices nothing,
-    /// and one that keeps its vector keeps its code.
-    pub(super) async fn write(&mut self, changes: NetChanges<'_>) -> Result<()> {
+    /// Makes `changes` to what the trees hold. Packed captures are unpacked a batch at a time.
+    pub(super) async fn write(&mut self, mut changes: NetChanges<'_>) -> Result<()> {
+        let mut packed = Vec::new();
+        changes.0.retain(|_, change| {
+            let NetChange::PutPacked(record, payload) = *change else { return true };
+            packed.push((record, payload));
+            false
+        });
+        self.write_unpacked(changes).await?;
+
+        packed.sort_by_key(|(record, _)| record.frame_order());
+        let record_bytes = self.shared.space.width() * size_of::<f32>() + RECORD_OVERHEAD_BYTES;
+        for batch in packed.chunks((self.shared.tuning.batch_bytes / 3).div_ceil(record_bytes)) {
+            let own = |&(record, payload): &(&PackedRecord, &str)| PackedRecord {
+                payload: payload.into(),
+                ..record.clone()
+            };
+            let batch = Vec::from_iter(batch.iter().map(own));
+            let records = self.shared.offload(|| PackedRecord::unpack_all(batch)).await?;
+            let puts = records.iter().map(|new| (IdHash::of(&new.id), NetChange::Put(new.into())));
+            self.flush().await?;
+            self.write_unpacked(NetChanges(puts.collect())).await?;
+        }
+        Ok(())
+    }
+
+    /// A record that stays as it is costs devices nothing, and one that keeps its vector keeps its code.
+    async fn write_unpacked(&mut self, changes: NetChanges<'_>) -> Result<()> {
         let kept = changes.0.iter().filter(|(_, change)| !matches!(change, NetChange::Delete));
         let stored = self.originals_of(&Vec::from_iter(kept.map(|(id, _)| id.0))).await?;
         let (mut removed, mut patched, mut fresh) = (Vec::new(), BTreeMap::new(), Vec::new());
@@ -91,6 +126,7 @@ impl Draft<'_> {
                 NetChange::Put(new) => Some(new),
                 NetChange::Patch(payload) => old.map(|old| Original { payload, ..old }),
                 NetChange::Delete => None,
+                NetChange::PutPacked(..) => unreachable!("it has been unpacked"),
             };
             match (old, new) {
                 (Some(old), Some(new)) if old == new => continue,

@@ -1,6 +1,7 @@
 //! The publisher against a plain model of its log, with real replicas for devices.
 
 mod histories;
+mod memory;
 mod scenarios;
 mod trees;
 mod undo;

@@ -2,7 +2,9 @@
 
 use axum::body::{Body, HttpBody};
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Features, Pick, Poll, Resource, routes, seal};
+use cellsync_protocol::{
+    Action, Dtype, Features, Frame, PackedVectors, Pick, Poll, Resource, Write, routes, seal,
+};
 use futures::future::join_all;
 use futures::stream;
 use serde_json::{Value, json};
@@ -85,4 +87,44 @@ async fn a_reply_that_is_not_read_holds_up_no_shared_read_of_the_store() {
     }
     wait(10).await;
     assert_eq!(node.region("north").await.1, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_counts_at_the_size_that_it_unpacks_to() {
+    const DIM: usize = 4096;
+    let node = Cluster::lone().await;
+    node.ok("PUT /v1/collection", json!({"dim": DIM})).await;
+    node.hold("north").await;
+    let devices = json!({"devices": [{"name": "t", "regions": ["north"]}]});
+    let token = node.ok("POST /v1/devices", devices).await["tokens"][0].take();
+    let tablet = Tablet { token: token.as_str().unwrap().into(), region: "north".into() };
+    // Each unpacks to a megabyte.
+    let vectors = PackedVectors::pack(&vec![1.0; 64 * DIM], Dtype::F32);
+    let frame = |at: u64| {
+        let (first, writes) = (Tablet::position((1, 64 * at + 1)), vec![add("k"); 64]);
+        seal(&Frame { first, after: None, writes, vectors: vectors.clone() })
+    };
+    let frames = Vec::from_iter((0..100).map(frame));
+    let reply = tablet.upload(&node, &[1], &frames).await;
+    assert!((64..=64 * 64).contains(&reply.marks[0]) && reply.refused.is_none(), "{reply:?}");
+    let rest = &frames[reply.marks[0] as usize / 64..];
+    assert_eq!(tablet.upload(&node, &[1], rest).await.marks, [6400]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payload_with_any_key_can_be_read_back_and_promoted() {
+    let payload = r#"{"form":{"$serde_json::private::RawValue":"1"},"kind":"photo"}"#;
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let odd = Write { key: "odd".into(), action: Action::Add { payload: payload.into() } };
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &[odd])]).await;
+    let has_it = async |path: &str| {
+        let body = node.send_bytes(&format!("GET /v1/regions/north/{path}"), ()).await.into_body();
+        assert!(str::from_utf8(&body).unwrap().contains(payload), "{path}: {body:?}");
+    };
+    has_it("captures").await;
+    node.ok("POST /v1/regions/north/promote", json!({"ids": ["t/odd"]})).await;
+    has_it("records/t/odd").await;
+    has_it("export").await;
 }

@@ -53,7 +53,6 @@ impl Caller {
     }
 
     /// Refuses a write if this task works for a caller whose revocation has returned.
-    #[allow(dead_code, reason = "the chain of epochs takes it up next")]
     pub async fn confirm_current() -> Result<()> {
         let Some(caller) = Caller::current() else { return Ok(()) };
         if caller.has_access().await? { Ok(()) } else { Err(revoked()) }

@@ -40,9 +40,17 @@ pub async fn read(
 
 /// The keys of the devices that have receipts up to `through`, in rising order.
 pub async fn devices(blobs: &Blobs, tree: &Tree, through: u64) -> Result<Vec<Key>> {
+    with_entries(blobs, tree, KNOWN + 1..=through).await
+}
+
+async fn with_entries(
+    blobs: &Blobs,
+    tree: &Tree,
+    versions: RangeInclusive<u64>,
+) -> Result<Vec<Key>> {
     let (mut scan, mut devices) = (tree.scan(0, blobs.tuning.blob_bytes), Vec::new());
     while let Some(entries) = scan.next(blobs).await? {
-        let due = entries.iter().filter(|(key, _)| (KNOWN + 1..=through).contains(&(*key as u64)));
+        let due = entries.iter().filter(|(key, _)| versions.contains(&(*key as u64)));
         devices.extend(due.map(|(key, _)| Key((key >> 64) as u64)));
         devices.dedup();
     }
@@ -68,9 +76,11 @@ fn subsumes(later: &Receipt, earlier: &Receipt) -> bool {
 /// The receipts of one snapshot.
 #[derive(Default)]
 pub struct NewReceipts {
-    receipts: BTreeMap<(Key, u64), Vec<Receipt>>,
+    pub receipts: BTreeMap<(Key, u64), Vec<Receipt>>,
     /// The devices that have a `Logged` among them.
     writers: BTreeSet<Key>,
+    /// Every device that has logged writes, if that was looked up.
+    known: Option<BTreeSet<Key>>,
 }
 
 impl NewReceipts {
@@ -80,11 +90,18 @@ impl NewReceipts {
         append(self.receipts.entry((device, version)).or_default(), receipt);
     }
 
+    /// Readies it for millions of ids, of which each may have its own text before a slash.
+    pub async fn look_up_devices(&mut self, blobs: &Blobs, tree: &Tree) -> Result<()> {
+        self.known = Some(BTreeSet::from_iter(with_entries(blobs, tree, KNOWN..=KNOWN).await?));
+        Ok(())
+    }
+
     /// Notes that `id` was deleted or overwritten, in case it is a device's.
     pub fn touched(&mut self, id: &str, version: u64) {
-        if let Some((device, _)) = split_capture_id(id) {
-            let receipts = self.receipts.entry((Key::of(device), version)).or_default();
-            receipts.push(Receipt::Touched(Key::of(id)));
+        let Some(device) = split_capture_id(id).map(|(device, _)| Key::of(device)) else { return };
+        let is_unknown = self.known.as_ref().is_some_and(|known| !known.contains(&device));
+        if !is_unknown || self.writers.contains(&device) {
+            self.receipts.entry((device, version)).or_default().push(Receipt::Touched(Key::of(id)));
         }
     }
 

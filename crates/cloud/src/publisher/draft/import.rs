@@ -27,6 +27,7 @@ impl Draft<'_> {
             );
             return Ok(());
         };
+        self.receipts.look_up_devices(&self.blobs, &self.snapshot.trees.receipts).await?;
         let mut rows = differences(&self.blobs, &self.snapshot, &staged).await?;
         // More than a batch of new payloads fit in no pack, so devices would fetch the codes anyway.
         let is_patch = |row: &&mut Difference| **row == Difference::Payload;

@@ -49,7 +49,7 @@ pub struct Draft<'a> {
     edit_bytes: usize,
     /// How many more records need each anchor.
     anchor_uses: BTreeMap<AnchorId, i64>,
-    receipts: NewReceipts,
+    pub receipts: NewReceipts,
     pack: PackDraft,
     /// What an import has found out for the recall check on its way.
     truth: Option<GroundTruth>,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 
 use super::*;
+use crate::publisher::draft::Draft;
 
 /// A log that counts its reads.
 struct Counted<'a>(&'a Mutex<Model>, AtomicUsize);
@@ -38,4 +39,21 @@ async fn only_a_few_regions_read_their_logs_while_they_wait_for_a_turn() {
         log.1.load(Relaxed)
     });
     assert_eq!((counts, reads), (vec![5; 50], 8));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_keeps_receipts_only_for_ids_that_begin_with_a_device() {
+    let mut world = World::new(1, PublishTuning::tiny());
+    let node = world.node();
+    world.log([logged("t", 1, 1, true)]);
+    world.publish(&node).await;
+    let records = (0..100).map(|n| format!("doc{n}/0")).chain(["t/0".into()]);
+    let records = Vec::from_iter(records.map(|id| world.record(id)));
+    let region = node.region(REGION);
+    let parts = vec![region.stage(part_of(&records)).await.unwrap()];
+
+    let mut draft = Draft::new(&region, &region.refresh().await.unwrap(), 2).await.unwrap();
+    let commit = Commit { slot: 2, changes: vec![(2, Change::Import { parts })], version: 2 };
+    draft.apply(&[commit], &world.model).await.unwrap();
+    assert_eq!(draft.receipts.receipts.len(), 1);
 }

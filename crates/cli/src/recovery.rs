@@ -92,7 +92,7 @@ pub struct Restore {
     /// The store, if no node is running on it yet [default: the running cloud's]
     #[arg(long, value_name = "DIR_OR_URL")]
     store: Option<String>,
-    /// The store that went on after the backup; its revocations and deletes are carried over
+    /// The store that went on after the backup; its captures, revocations and deletes are carried over
     #[arg(long, value_name = "DIR_OR_URL", requires = "store")]
     lost_store: Option<String>,
     /// Accept that revoked tokens and keys work again, and that deleted records return
@@ -121,12 +121,19 @@ impl Restore {
         };
         let restored = waiting("restoring", restore).await?;
         if let Some(carried) = restored.carried {
-            let api::Carried { devices, keys, deletes, rollbacks, deleted_regions, faults } =
-                carried;
+            let api::Carried {
+                devices,
+                keys,
+                captures,
+                deletes,
+                rollbacks,
+                deleted_regions,
+                faults,
+            } = carried;
             faults.iter().for_each(|fault| note(format_args!("warning: {fault}")));
             note(format_args!(
-                "carried over: changes to {devices} devices and {keys} keys, {deletes} deleted ids, \
-                 {rollbacks} rollbacks, {deleted_regions} deleted regions"
+                "carried over: changes to {devices} devices and {keys} keys, {captures} captures, \
+                 {deletes} deleted ids, {rollbacks} rollbacks, {deleted_regions} deleted regions"
             ));
         }
         let rows = restored.versions.into_iter().map(|(name, version)| [name, version.to_string()]);

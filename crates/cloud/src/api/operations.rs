@@ -56,6 +56,9 @@ pub struct Carried {
     pub devices: u64,
     /// Keys that were made or revoked.
     pub keys: u64,
+    /// Captures that the restored store lacked.
+    #[serde(default)]
+    pub captures: u64,
     /// Ids that were deleted.
     pub deletes: u64,
     /// Regions that were rolled back to before the backup.

@@ -14,7 +14,7 @@ use super::KeyId;
 use crate::api::Action;
 use crate::context::Context;
 use crate::log::{Coalesced, Log, State};
-use crate::store::stored;
+use crate::store::{Format, stored};
 use crate::{Error, Result};
 
 const FOLDER: &str = "audit";
@@ -71,11 +71,19 @@ impl State for Copied {
 pub(crate) struct Cursor {
     slot: u64,
     event: usize,
+    /// The start of that slot's digest. After a restore, the same numbers mean other events.
+    /// Earlier releases neither give it nor take it.
+    check: Option<u32>,
+}
+
+fn check_of(Digest([a, b, c, d, ..]): Digest) -> u32 {
+    u32::from_be_bytes([a, b, c, d])
 }
 
 impl std::fmt::Display for Cursor {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}-{}", self.slot, self.event)
+        write!(f, "{}-{}", self.slot, self.event)?;
+        self.check.map_or(Ok(()), |check| write!(f, "-{check:08x}"))
     }
 }
 
@@ -84,8 +92,11 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Cursor> {
         let parse = || {
-            let (slot, event) = text.split_once('-')?;
-            Some(Cursor { slot: slot.parse().ok()?, event: event.parse().ok()? })
+            let mut parts = text.splitn(3, '-');
+            let (slot, event) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+            let check =
+                parts.next().map(|check| u32::from_str_radix(check, 16)).transpose().ok()?;
+            Some(Cursor { slot, event, check })
         };
         parse().ok_or_else(|| Error::invalid("after must be a cursor that the audit gave as next"))
     }
@@ -164,21 +175,32 @@ impl AuditLog {
     pub async fn page(&self, after: Cursor, limit: usize) -> Result<(Vec<Event>, Cursor)> {
         let (last, floor) = tokio::try_join!(biased; self.log.refresh(), self.log.floor())?;
         let (last, mut next, mut events) = (last.slot, after, Vec::new());
+        let lost =
+            || Error::Gone("the cursor is not from this history; read from the start".into());
         if after.slot > last {
-            return Err(Error::Gone(
-                "the cursor is not from this history; read from the start".into(),
-            ));
+            return Err(lost());
         }
+        let gives_check = self.context.store.format() >= Format::Third;
         let mut number = after.slot.max(floor);
         while number <= last && events.len() < limit {
             let slots = self.log.read(number, last.min(number + PARALLEL_READS as u64 - 1)).await?;
             number += slots.len() as u64;
             for slot in slots {
                 let first = if slot.number == after.slot { after.event } else { 0 };
+                let check = check_of(slot.digest);
+                let is_foreign =
+                    slot.number == after.slot && after.check.is_some_and(|own| own != check);
+                if is_foreign || first > slot.entry.events.len() {
+                    return Err(lost());
+                }
                 let unread = slot.entry.events.iter().enumerate().skip(first);
                 for (at, event) in unread.take(limit - events.len()) {
                     events.push(event.clone());
-                    next = Cursor { slot: slot.number, event: at + 1 };
+                    next = Cursor {
+                        slot: slot.number,
+                        event: at + 1,
+                        check: gives_check.then_some(check),
+                    };
                 }
             }
         }

@@ -1,8 +1,9 @@
 //! Copying a store that is in use, so that the copy is whole.
 //!
 //! Whatever an object refers to was stored before it. So it is enough to copy what refers before
-//! what is referred to: the audit, then a region's editions, its log and its blobs, and last the
-//! epochs and the control log. A copy in any other order can have an edition whose log is missing.
+//! what is referred to: the audit, the control log, then each of its regions' editions, log and
+//! blobs, and last the epochs. A copy in any other order can have a region or an edition whose log
+//! is missing.
 //!
 //! These objects never change, so a copy that was interrupted goes on by skipping those that it has.
 
@@ -21,6 +22,7 @@ use crate::{Error, Result};
 
 /// It is in a copy from its start to its end, and names the collection that is being copied.
 const UNFINISHED: &str = "unfinished-backup";
+const REQUESTS: &str = "requests";
 const PARALLEL_COPIES: usize = 8;
 /// How often a copy starts again because what it was copying got collected.
 const ATTEMPTS: usize = 5;
@@ -34,31 +36,44 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// Copies all that a store can't do without to an empty one, or finishes such a copy.
 pub(crate) async fn back_up(
     from: &Arc<Context>,
-    to: &Context,
+    to: &Arc<Context>,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
-    let control = Log::<Control>::new(from.clone(), "control".into());
-    let control = &with_retries(|| control.refresh()).await?.state;
     let copier = Copier { from: &from.store, to: &to.store, progress };
-    copier.begin(control.collection().map(|collection| collection.id)).await?;
+    copier.begin(collection_id(&read_control(from).await?)).await?;
 
     // A note is removed once the audit's log has it.
     copier.folder("audit/notes").await?;
     copier.group(&["audit".into()], &[]).await?;
-    // Old ones before the logs, as they may expire meanwhile, and new ones after.
-    copier.folder("uploads").await?;
-    for region in &control.regions {
-        let (published, log) = (format!("published/{region}"), format!("regions/{region}"));
-        copier.object(Path::from(format!("{log}/acknowledged"))).await?;
-        let logs = [format!("{published}/editions"), log.clone()];
-        let folders =
-            [format!("{log}/marks"), format!("{published}/staged"), format!("{published}/blobs")];
-        copier.group(&logs, &folders).await?;
+    loop {
+        copier.group(&["control".into()], &[]).await?;
+        let control = read_control(to).await?;
+        copier.regions(&control).await?;
+        copier.group(&["epochs".into()], &["tls".into()]).await?;
+        // The regions' logs rest on these two, each of which changes only a few times ever.
+        let newest = read_control(from).await?;
+        if collection_id(&newest) == collection_id(&control)
+            && from.store.format() <= to.store.format()
+        {
+            break;
+        }
     }
-    copier.folder("uploads").await?;
-    copier.group(&["epochs".into()], &["tls".into()]).await?;
-    copier.group(&["control".into()], &[]).await?;
+    copier.folder(REQUESTS).await?;
     with_retries(async || to.store.delete(&UNFINISHED.into()).await).await
+}
+
+async fn read_control(context: &Arc<Context>) -> Result<Control> {
+    let log = Log::<Control>::new(context.clone(), "control".into());
+    Ok(with_retries(|| log.refresh()).await?.state.clone())
+}
+
+fn collection_id(control: &Control) -> Option<u64> {
+    control.collection().map(|collection| collection.id)
+}
+
+/// Copies the claims by which a store knows a request that is sent again.
+pub(super) async fn copy_requests(from: &Store, to: &Store) -> Result<()> {
+    Copier { from, to, progress: &|_| () }.folder(REQUESTS).await.map(drop)
 }
 
 /// Refuses a copy that [`back_up`] has not finished.
@@ -110,7 +125,7 @@ impl Copier<'_> {
     async fn begin(&self, collection_id: Option<u64>) -> Result<()> {
         let (mark, root) = (Path::from(UNFINISHED), Path::default());
         match with_retries(|| self.to.get_value::<Option<u64>>(&mark)).await? {
-            Some(id) if id == collection_id => Ok(()),
+            Some(id) if id.is_none() || id == collection_id => Ok(()),
             Some(_) => Err(other_history()),
             None if with_retries(|| self.to.is_empty(&root)).await? => {
                 with_retries(|| self.to.put_value(&mark, &collection_id)).await
@@ -119,8 +134,28 @@ impl Copier<'_> {
         }
     }
 
+    async fn regions(&self, control: &Control) -> Result<()> {
+        // Old ones before the logs, as they may expire meanwhile, and new ones after.
+        self.folder("uploads").await?;
+        for region in &control.regions {
+            let (published, log) = (format!("published/{region}"), format!("regions/{region}"));
+            self.object(Path::from(format!("{log}/acknowledged"))).await?;
+            let logs = [format!("{published}/editions"), log.clone()];
+            let folders = [
+                format!("{log}/marks"),
+                format!("{published}/staged"),
+                format!("{published}/blobs"),
+            ];
+            self.group(&logs, &folders).await?;
+        }
+        self.folder("uploads").await.map(drop)
+    }
+
     /// Copies `logs` and then `folders`, and again if any of the logs was collected meanwhile.
     async fn group(&self, logs: &[String], folders: &[String]) -> Result<()> {
+        for log in logs {
+            self.check_same_history(log).await?;
+        }
         for _ in 0..ATTEMPTS {
             let floors = self.floors(logs).await?;
             let mut whole = self.objects(floors.clone()).await?;
@@ -138,19 +173,29 @@ impl Copier<'_> {
         Err(Error::Unavailable(format!("{} keeps being collected during the copy", logs[0])))
     }
 
+    /// Refuses to go on with a copy of `log` that the store doesn't continue, as when that has been
+    /// put back to a backup since the copy was interrupted. A slot stands for all before it.
+    async fn check_same_history(&self, log: &str) -> Result<()> {
+        let floors = format!("{log}/floors");
+        let mut is_same =
+            names(self.to, &floors).await?.last() <= names(self.from, &floors).await?.last();
+        let folder = format!("{log}/slots");
+        if let Some(last) = names(self.to, &folder).await?.pop_last() {
+            let copy = with_retries(|| self.to.get(&last)).await?;
+            let original = with_retries(|| self.from.get(&last)).await?;
+            let floor = Floor::new(self.from.clone(), &log.into());
+            is_same &= original == copy
+                || last < numbered(&folder.into(), with_retries(|| floor.read()).await?);
+        }
+        if is_same { Ok(()) } else { Err(other_history()) }
+    }
+
     async fn log(&self, log: &str) -> Result<bool> {
         let folder = format!("{log}/slots");
         let copied = names(self.to, &folder).await?;
         let floor = Floor::new(self.from.clone(), &log.into());
         let floor = with_retries(|| floor.read()).await?;
         let folder = Path::from(folder);
-        // The store may have been put back to a backup since the copy was interrupted.
-        if let Some(last) = copied.last().filter(|&last| *last >= numbered(&folder, floor)) {
-            let copy = with_retries(|| self.to.get(last)).await?;
-            if with_retries(|| self.from.get(last)).await?.is_some_and(|slot| Some(slot) != copy) {
-                return Err(other_history());
-            }
-        }
         let has_checkpoints = self.folder(&format!("{log}/checkpoints")).await?;
         // A listing may miss a slot that was created while it ran, and yet show the next.
         let last = with_retries(|| self.from.list_numbers(&folder)).await?.pop().unwrap_or(0);
@@ -170,8 +215,12 @@ impl Copier<'_> {
 
     /// Copies the objects that the copy lacks, and says whether they were all still there.
     async fn folder(&self, folder: &str) -> Result<bool> {
-        let (all, copied) =
+        let (all, mut copied) =
             tokio::try_join!(biased; names(self.from, folder), names(self.to, folder))?;
+        // These are named after a slot that may not have been copied, and so be of another history.
+        if folder.ends_with("/checkpoints") || folder.ends_with("/marks") {
+            copied.clear();
+        }
         self.objects(all.difference(&copied).cloned().collect()).await
     }
 
@@ -259,6 +308,54 @@ mod tests {
         let verified = Cloud::alone(to, "/cache".into()).verify().await.unwrap();
         assert_eq!((verified.slots, verified.faults), (401, Vec::<String>::new()));
         assert!(copied.load(Relaxed) < 420);
+    }
+
+    /// Starts a backup, and lets it go on only once `meanwhile` has run after its 50th object.
+    async fn back_up_around(
+        from: &Cloud,
+        to: &Arc<Context>,
+        meanwhile: impl Future<Output = bool>,
+    ) {
+        let (copied, halfway) = (AtomicU64::new(0), Notify::new());
+        let count = |_| {
+            if copied.fetch_add(1, Relaxed) == 50 {
+                halfway.notify_one();
+            }
+        };
+        let mut backup = std::pin::pin!(back_up(&from.context, to, &count));
+        tokio::select! {
+            biased;
+            () = halfway.notified() => {}
+            _ = &mut backup => panic!("it ended too soon"),
+        }
+        if meanwhile.await {
+            backup.await.unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_interrupted_backup_is_not_finished_from_a_store_that_has_gone_back() {
+        let (cloud, older, to) = (written(1, 10).await, empty(2), empty(3));
+        back_up(&cloud.context, &older, &|_| ()).await.unwrap();
+        for _ in 0..400 {
+            cloud.region("north").write(Write::Pad).await.unwrap();
+        }
+        back_up_around(&cloud, &to, async { false }).await;
+        let refusal = back_up(&older, &to, &|_| ()).await.unwrap_err();
+        assert!(refusal.to_string().contains("another store"), "{refusal}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_region_that_is_made_during_a_backup_is_in_it_with_its_log_or_not_at_all() {
+        let (cloud, to) = (written(1, 400).await, empty(2));
+        let make_region = async {
+            cloud.region("new").write(Write::Settings(Default::default())).await.unwrap();
+            cloud.prepare(&Control::default(), "new", None).await.is_ok()
+        };
+        back_up_around(&cloud, &to, make_region).await;
+        let has_name = read_control(&to).await.unwrap().regions.contains("new");
+        let has_log = !names(&to.store, "regions/new").await.unwrap().is_empty();
+        assert_eq!(has_name, has_log);
     }
 
     #[tokio::test(start_paused = true)]

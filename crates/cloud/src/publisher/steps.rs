@@ -88,9 +88,11 @@ impl Publication {
             Some(held) => self.has_published(snapshot, held).await?,
             None => true,
         };
-        // No manifest vouches for receipts beyond it, so they may be of a lost history. And an index
-        // may go back to that history after its receipts have left it.
-        let lost_receipts = held_version < claimed && claimed < snapshot.restored_at;
+        // Only the manifest that came with them vouches for receipts, so those of a device that has
+        // dropped its index, or taken a bundle, may be of a lost history. And an index may go back
+        // to that history after its receipts have left it.
+        let lost_receipts = poll.receipts_through != held_version
+            && (1..snapshot.restored_at).contains(&poll.receipts_through);
         let lost_index =
             !is_ours && held_version < snapshot.restored_at && claimed <= newest.version;
         let restored = lost_receipts || lost_index;

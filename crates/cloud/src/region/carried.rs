@@ -34,7 +34,7 @@ pub(crate) enum Carried {
 }
 
 /// A slot of some history, which stands for all of that history up to there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogEnd {
     pub slot: u64,
     pub digest: Digest,
@@ -84,7 +84,21 @@ impl Carried {
                 ends.map(|upto| Change::Logged { device: device.clone(), upto, shared: true })
                     .collect()
             }
-            _ => Vec::new(),
+            Carried::Removals(removals) => removals.iter().flat_map(Removal::changes).collect(),
+            &Carried::Rollback { to, until } => vec![Change::LateRollback { to, until }],
+            Carried::Jump { .. } | Carried::Mark { .. } | Carried::Progress(_) => Vec::new(),
         }
+    }
+}
+
+impl Removal {
+    /// All that a delete does.
+    pub fn whole(id: String, by: Writer) -> Removal {
+        Removal { id, record: Some(by), ends_capture: true }
+    }
+
+    fn changes(&self) -> impl Iterator<Item = Change> {
+        let record = self.record.map(|by| Change::Remove { id: self.id.clone(), by });
+        record.into_iter().chain(self.ends_capture.then(|| Change::EndCapture(self.id.clone())))
     }
 }

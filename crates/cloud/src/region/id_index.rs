@@ -24,6 +24,8 @@ const FAN_OUT: u64 = 32;
 const LARGEST_SPAN: u64 = FAN_OUT.pow(3);
 /// Segments aren't merged past this many ids, so that reading one takes little memory.
 const MAX_SEGMENT_IDS: usize = 1 << 20;
+/// It is in each name. Earlier releases' segments leave out imports and rollbacks.
+const EDITION: u8 = 2;
 const PARALLEL_SEGMENTS: usize = 4;
 
 /// Stands for an id. Two ids may have the same, which costs a needless read.
@@ -31,6 +33,9 @@ const PARALLEL_SEGMENTS: usize = 4;
 pub(crate) struct Fingerprint([u8; 4]);
 
 impl Fingerprint {
+    /// Stands for every id, in a slot that has an import or a rollback.
+    pub const WHOLE_REGION: Fingerprint = Fingerprint([0; 4]);
+
     pub fn of(id: &str) -> Fingerprint {
         Fingerprint((xxh3_64(id.as_bytes()) as u32).to_le_bytes())
     }
@@ -156,7 +161,7 @@ impl Replay {
 
     async fn segment_path(&self, Span { last, len }: Span) -> Result<Path> {
         let digest = self.slot(last).await?.digest;
-        Ok(self.region.id_index().join(format!("{last:016}-{len}-{digest}")))
+        Ok(self.region.id_index().join(format!("{last:016}-{len}-{digest}-{EDITION}")))
     }
 }
 

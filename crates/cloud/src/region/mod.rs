@@ -7,23 +7,25 @@
 //! regions/REGION/ids/                                 an index of captures' ids, for promotions
 //! ```
 
+mod acts;
 mod authors;
 mod batch;
 mod bodies;
-#[allow(dead_code)]
 pub(crate) mod carried;
+mod carried_commit;
 mod commit;
 mod feed;
-#[allow(dead_code)]
 pub(crate) mod history;
 mod id_index;
-mod logged_runs;
+mod live_captures;
 mod marks;
 mod promote;
 mod replay;
 mod retention;
 mod state;
+mod undone;
 mod upload;
+mod versions;
 mod write;
 
 use std::sync::Arc;
@@ -36,12 +38,14 @@ use tokio::sync::Notify;
 use crate::Result;
 use crate::context::Context;
 use crate::log::{Coalesced, Log, Tip};
+pub(crate) use acts::{Act, SentRun, SentWrite, SlotActs};
 pub(crate) use batch::{Batch, fault};
+pub(crate) use carried_commit::CarriedCommit;
 pub(crate) use feed::{Cursor, FeedEntry};
-pub(crate) use logged_runs::LoggedRun;
 pub(crate) use promote::Promotion;
 pub(crate) use replay::Replay;
 pub(crate) use state::RegionState;
+pub(crate) use undone::Undone;
 pub(crate) use upload::{Checked, Reference, Upload};
 pub(crate) use write::{Ticket, Write};
 

@@ -1,24 +1,15 @@
 //! Making records of held captures.
 //!
-//! A capture is live if its add is the last write to its id. The ids are looked up first, and the
-//! slots that came meanwhile are checked as part of the commit, which holds only if it wins the very
-//! next slot. So no delete can come between the check and the promotion.
+//! The ids are [looked up](super::live_captures) first, and the slots that came meanwhile are
+//! checked as part of the commit, which holds only if it wins the very next slot. So no delete can
+//! come between the check and the promotion.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use bytes::Bytes;
-use cellsync_protocol::{Collection, capture_id, split_capture_id};
-use futures::{StreamExt, TryStreamExt, stream};
-
-use super::history::{Change, RawRecord};
-use super::id_index::{Fingerprint, is_capture_id, spans};
-use super::replay::{WINDOW, captures, run_changes};
+use super::id_index::is_capture_id;
+use super::live_captures::Found;
 use super::retention::overtaken;
-use super::state::{Entry, LoggedUpload, Op};
-use super::{Batch, Head, Replay, Ticket, Write};
-use crate::log::Slot;
+use super::{Batch, Cursor, Head, Replay, Ticket, Write};
 use crate::{Error, Result};
 
 /// What a promotion did. Each id that was asked for is in one of the lists, once.
@@ -29,17 +20,23 @@ pub(crate) struct Promotion {
     pub skipped: Vec<String>,
 }
 
-/// The last write to each of some ids: the capture if that held one, and else nothing.
-type LastWrites = BTreeMap<String, Option<RawRecord>>;
+/// Knows which captures an import has overwritten, which the log doesn't say.
+#[async_trait::async_trait]
+pub(crate) trait Imports: Send + Sync {
+    /// Those of these captures' ids that the import which made `version` wrote.
+    async fn written(&self, version: u64, ids: Vec<String>) -> Result<Vec<String>>;
+}
 
 /// A promotion that waits for its commit.
 pub(crate) struct PendingPromotion {
     replay: Replay,
     ticket: Ticket,
     ids: BTreeSet<String>,
+    /// How many of the feed's first captures it may take.
+    first: u64,
     /// The last slot that `found` covers.
     checked_slot: u64,
-    found: LastWrites,
+    found: Found,
 }
 
 impl PendingPromotion {
@@ -48,182 +45,110 @@ impl PendingPromotion {
         if head.slot < self.checked_slot {
             return Err(Error::Unavailable("the store has lost the end of a log".into()));
         }
-        let (mut last, unchecked) = (self.found.clone(), self.checked_slot + 1..=head.slot);
+        let (mut last, unchecked) = (self.found.last.clone(), self.checked_slot + 1..=head.slot);
         if !unchecked.is_empty() && head.state.answered(self.ticket.request).is_none() {
-            last.extend(self.replay.last_writes(&self.ids, unchecked).await?);
+            let newer = self.replay.find_captures(&self.ids, self.first, unchecked).await?;
             if head.state.deleted_slot > self.checked_slot {
                 return Err(Error::Conflict("the region was deleted meanwhile".into()));
+            }
+            if newer.has_rollback || !newer.imports.is_empty() {
+                return Err(Error::Unavailable("an import or a rollback came meanwhile".into()));
             }
             // A slot that was collected unread may have had a delete.
             if self.replay.region.log.floor().await? > self.checked_slot + 1 {
                 return Err(self.replay.region.log.expired(self.checked_slot + 1));
             }
+            last.extend(newer.last);
         }
-        Ok(Write::Change(self.ticket, Batch::of_upserts(last.into_values().flatten())))
+        let records = last.into_values().flatten().map(|held| held.record);
+        Ok(Write::Change(self.ticket, Batch::of_upserts(records)))
+    }
+}
+
+#[async_trait::async_trait]
+impl Imports for () {
+    async fn written(&self, _: u64, _: Vec<String>) -> Result<Vec<String>> {
+        Ok(Vec::new())
     }
 }
 
 impl Replay {
-    /// Makes records of those of `ids` that are live held captures, as one version.
     pub async fn promote(&self, ticket: Ticket, ids: Vec<String>) -> Result<Promotion> {
-        self.look_up_and_commit(ticket, ids).await.map_err(overtaken)
+        self.promote_live(ticket, ids, None, &()).await
     }
 
-    async fn look_up_and_commit(&self, ticket: Ticket, mut ids: Vec<String>) -> Result<Promotion> {
+    /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
+    /// been read only up to a `cursor`, it leaves out the captures after that.
+    pub async fn promote_live(
+        &self,
+        ticket: Ticket,
+        ids: Vec<String>,
+        cursor: Option<Cursor>,
+        imports: &dyn Imports,
+    ) -> Result<Promotion> {
+        if let Some(cursor) = cursor {
+            // It refuses one of another history.
+            self.skip(Some(cursor), 0).await?;
+        }
+        let first = cursor.map_or(u64::MAX, Cursor::passed);
+        self.look_up_and_commit(ticket, ids, first, imports).await.map_err(overtaken)
+    }
+
+    async fn look_up_and_commit(
+        &self,
+        ticket: Ticket,
+        ids: Vec<String>,
+        first: u64,
+        imports: &dyn Imports,
+    ) -> Result<Promotion> {
         let wanted: BTreeSet<String> = ids.iter().filter(|id| is_capture_id(id)).cloned().collect();
-        let (head, found) = match self.look_up(&wanted).await {
+        let (head, mut found) = match self.look_up(&wanted, first).await {
             // A collection overtook the search.
-            Err(Error::Gone(_)) => self.look_up(&wanted).await,
+            Err(Error::Gone(_)) => self.look_up(&wanted, first).await,
             found => found,
         }?;
+        for &version in &found.imports {
+            let earlier = found.last.values().flatten().filter(|held| held.version < version);
+            let earlier = earlier.map(|held| held.record.id.clone()).collect();
+            for id in imports.written(version, earlier).await? {
+                found.last.insert(id, None);
+            }
+        }
         let (replay, checked_slot) = (self.clone(), head.slot);
-        let pending = PendingPromotion { replay, ticket, ids: wanted, checked_slot, found };
+        let pending = PendingPromotion { replay, ticket, ids: wanted, first, checked_slot, found };
         let head = self.region.submit(Write::Promote(Box::new(pending))).await?.head;
 
         // From the log, because an earlier copy of the request may be what took effect.
-        let forgotten = || Error::Unavailable("the promotion's outcome is no longer known".into());
         let answered = head.state.answered(ticket.request).ok_or_else(forgotten)?;
-        let slot = self.slot(answered.slot).await?;
+        self.promotion_in(answered.slot, answered.version, ids).await
+    }
+
+    /// The answer to a promotion of `ids` that was logged in `slot`, and made `version`.
+    pub async fn promotion_in(
+        &self,
+        slot: u64,
+        version: u64,
+        mut ids: Vec<String>,
+    ) -> Result<Promotion> {
+        let slot = self.slot(slot).await?;
         let bodies = self.region.bodies(&slot, &slot.entry.sources(false)).await?;
         let mut upserted = BTreeSet::new();
         for change in Batch::decode(bodies.first().ok_or_else(forgotten)?)? {
-            upserted.extend(written_id(&change).map(String::from));
+            upserted.extend(change.id().map(String::from));
         }
         let mut seen = BTreeSet::new();
         ids.retain(|id| seen.insert(id.clone()));
         let (promoted, skipped) = ids.into_iter().partition(|id| upserted.contains(id));
-        Ok(Promotion { version: answered.version, promoted, skipped })
+        Ok(Promotion { version, promoted, skipped })
     }
 
-    async fn look_up(&self, ids: &BTreeSet<String>) -> Result<(Head, LastWrites)> {
+    async fn look_up(&self, ids: &BTreeSet<String>, first: u64) -> Result<(Head, Found)> {
         let head = self.region.head().await?;
-        let found = self.last_writes(ids, head.state.deleted_slot..=head.slot).await?;
+        let found = self.find_captures(ids, first, head.state.deleted_slot..=head.slot).await?;
         Ok((head, found))
     }
-
-    /// Searches the kept `slots` from the newest back, until every id is found.
-    async fn last_writes(
-        &self,
-        ids: &BTreeSet<String>,
-        slots: RangeInclusive<u64>,
-    ) -> Result<LastWrites> {
-        let (mut found, mut missing) = (LastWrites::new(), ids.clone());
-        if slots.is_empty() {
-            return Ok(found);
-        }
-        let floor = self.region.log.floor().await?;
-        for span in spans(floor.max(*slots.start())..=*slots.end()) {
-            if missing.is_empty() {
-                break;
-            }
-            let wanted = Arc::new(Wanted::new(&missing));
-            let mut numbers = self.slots_mentioning(span, floor, &wanted.fingerprints).await?;
-            numbers.retain(|number| slots.contains(number));
-            let reads = numbers.into_iter().map(|number| self.writes_to(wanted.clone(), number));
-            let mut reads = stream::iter(Vec::from_iter(reads)).buffered(WINDOW as usize);
-            while let Some(writes) = reads.try_next().await? {
-                found.extend(writes.into_iter().filter(|(id, _)| missing.remove(id)));
-            }
-        }
-        Ok(found)
-    }
-
-    async fn writes_to(&self, wanted: Arc<Wanted>, slot: u64) -> Result<LastWrites> {
-        let mut writes = self.writes(self.slot(slot).await?, |op| wanted.may_be_in(op)).await?;
-        writes.retain(|id, _| wanted.ids.contains(id));
-        Ok(writes)
-    }
-
-    /// One for each capture's id that a slot writes.
-    pub(super) async fn fingerprints(&self, slot: Arc<Slot<Entry>>) -> Result<Vec<Fingerprint>> {
-        let unlisted = self.writes(slot.clone(), |op| listed_ids(op).is_none()).await?;
-        let listed = slot.entry.ops.iter().filter_map(listed_ids).flatten();
-        Ok(unlisted.keys().map(|id| Fingerprint::of(id)).chain(listed).collect())
-    }
-
-    /// What the `chosen` writes of a slot do to captures' ids.
-    async fn writes(
-        &self,
-        slot: Arc<Slot<Entry>>,
-        chosen: impl Fn(&Op) -> bool,
-    ) -> Result<LastWrites> {
-        let ops = &slot.entry.ops;
-        let chosen: Vec<usize> = (0..ops.len()).filter(|&at| chosen(&ops[at])).collect();
-        let sources: Vec<_> = chosen.iter().flat_map(|&at| ops[at].sources(true)).collect();
-        if sources.is_empty() {
-            return Ok(LastWrites::new());
-        }
-        let mut bodies = self.region.bodies(&slot, &sources).await?.into_iter();
-        let collection = self.collection.clone();
-        let decode = move || {
-            let mut writes = LastWrites::new();
-            for op in chosen.into_iter().map(|at| &slot.entry.ops[at]) {
-                let is_held = op.upload().is_some_and(|upload| !upload.shared);
-                for change in
-                    changes(op, bodies.by_ref().take(op.sources(true).len()), &collection)?
-                {
-                    let id = written_id(&change).filter(|id| is_capture_id(id)).map(String::from);
-                    let capture = match change {
-                        Change::Share(capture) if is_held => Some(capture),
-                        _ => None,
-                    };
-                    writes.extend(id.map(|id| (id, capture)));
-                }
-            }
-            Ok(writes)
-        };
-        self.region.context.host.offload(decode).await
-    }
 }
 
-/// The changes of an upload or of the back office, with held captures as if they were shared.
-fn changes(
-    op: &Op,
-    bodies: impl Iterator<Item = Bytes>,
-    collection: &Collection,
-) -> Result<Vec<Change>> {
-    let mut changes = Vec::new();
-    for (at, body) in bodies.enumerate() {
-        match op.upload() {
-            Some(LoggedUpload { device, shared, runs }) => {
-                let adds = captures(device, &runs[at], &body, 0..runs[at].adds(), collection)?;
-                changes.extend(run_changes(device, *shared, &runs[at], adds));
-            }
-            None => changes.extend(Batch::decode(&body)?),
-        }
-    }
-    Ok(changes)
-}
-
-/// The ids that a write concerns, if its entry shows them all.
-fn listed_ids(op: &Op) -> Option<impl Iterator<Item = Fingerprint>> {
-    let Op::StoredUpload { upload, fingerprints, .. } = op else { return None };
-    let deletes = upload.runs.iter().flat_map(|run| &run.deletes);
-    let deleted = deletes.map(|(_, key)| Fingerprint::of(&capture_id(&upload.device, key)));
-    Some(fingerprints.iter().copied().chain(deleted))
-}
-
-/// The ids that a search has yet to find.
-struct Wanted {
-    ids: BTreeSet<String>,
-    fingerprints: BTreeSet<Fingerprint>,
-    devices: BTreeSet<String>,
-}
-
-impl Wanted {
-    fn new(ids: &BTreeSet<String>) -> Wanted {
-        let devices = ids.iter().filter_map(|id| Some(split_capture_id(id)?.0.to_owned()));
-        let fingerprints = ids.iter().map(|id| Fingerprint::of(id)).collect();
-        Wanted { ids: ids.clone(), fingerprints, devices: devices.collect() }
-    }
-
-    fn may_be_in(&self, op: &Op) -> bool {
-        op.upload().is_none_or(|upload| self.devices.contains(&upload.device))
-            && listed_ids(op).is_none_or(|mut ids| ids.any(|id| self.fingerprints.contains(&id)))
-    }
-}
-
-/// The id that a change gives a record or takes one from.
-fn written_id(change: &Change) -> Option<&str> {
-    change.id().filter(|_| !matches!(change, Change::Patch { .. }))
+fn forgotten() -> Error {
+    Error::Unavailable("the promotion's outcome is no longer known".into())
 }

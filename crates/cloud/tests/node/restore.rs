@@ -1,5 +1,8 @@
 //! What a restore does about all that was revoked and deleted after its backup.
 
+mod carrying;
+mod versions;
+
 use std::time::Duration;
 
 use cellsync_cloud::api::{Carried, Restore};

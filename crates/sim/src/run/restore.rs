@@ -29,6 +29,8 @@ struct Fork {
     ended: BTreeSet<Tag>,
     /// In each region, the ids that the lost history removed, as far as that was carried over.
     deleted: BTreeMap<&'static str, BTreeSet<String>>,
+    /// The regions of which every tablet's confirmed writes were carried over.
+    whole: BTreeSet<&'static str>,
     /// The highest version that any tablet has seen.
     issued: u64,
 }
@@ -54,15 +56,16 @@ impl Run {
             }
         }
         let carried = self.run_restore_command(lost).await?;
-        let mut fork = Fork { time, ended: BTreeSet::new(), deleted: BTreeMap::new(), issued };
+        let (ended, deleted, whole) = Default::default();
+        let mut fork = Fork { time, ended, deleted, whole, issued };
         match carried {
             Some(carried) => self.note_carried(&mut fork, &backups, carried)?,
             None => fork.ended.extend(backups.into_iter().flat_map(|backup| backup.replaced)),
         }
-        if self.world.sim.has_injected(Fault::RegionDeleted) {
-            // The backup is older than the deletion, and making the region anew isn't carried over.
+        if self.world.sim.has_injected(Fault::RegionDeleted) && !fork.whole.contains(REGIONS[1]) {
             self.admin.create_region(REGIONS[1]).await?;
         }
+        self.check_carried_feeds(&fork).await?;
 
         if self.world.sim.chance(0.5) {
             tokio::try_join!(
@@ -115,6 +118,13 @@ impl Run {
             restored => restored?,
         };
         sim.trace(format_args!("{restored:?}"));
+        if restored.carried.as_ref().is_some_and(|carried| carried.faults.is_empty())
+            && !self.world.short_retention
+            && sim.chance(0.5)
+        {
+            let again = restore(false).await?.carried;
+            ensure!(again == Some(Carried::default()), "a second restore carried {again:?}");
+        }
         ensure!(!admin.is_token_accepted(&self.spare_token).await?, "a revoked token works again");
         restored.carried.context("a restore doesn't say what it has carried over").map(Some)
     }
@@ -133,10 +143,21 @@ impl Run {
             fork.ended.extend(model.still_replaced(backup));
             if !faults.iter().any(|fault| fault.contains(&format!(" {region} can't"))) {
                 let removed = model.removed_by_rollbacks().filter(|_| !lacks_rollback);
+                fork.whole.insert(region);
                 fork.deleted.insert(region, model.deleted().into_iter().chain(removed).collect());
             }
         }
         ensure!(faults.is_empty() || self.world.short_retention, "a restore lost {faults:?}");
+        Ok(())
+    }
+
+    /// What the lost feed had is back at once, whatever has become of the tablets.
+    async fn check_carried_feeds(&self, fork: &Fork) -> Result<()> {
+        for &region in fork.whole.iter().filter(|_| !self.world.short_retention) {
+            let feed = self.admin.whole_feed(region).await?;
+            let dropped = &self.world.model(region).feed() - &feed;
+            ensure!(dropped.is_empty(), "the restore dropped {dropped:?} from {region}'s feed");
+        }
         Ok(())
     }
 
@@ -218,11 +239,11 @@ impl Run {
                 let holds = self.world.model(region).mode != Mode::Shares;
                 for (id, &tag) in &contents[region] {
                     let is_own = id.starts_with(&tablet.name);
-                    // A delete that has outlived the tablet's retention, or a wipe, is lost with
-                    // the store.
-                    let standing = owed[region]
-                        .get(id)
-                        .filter(|_| !self.world.short_retention && !tablet.may_be_wiped());
+                    // Unless it is carried over, a delete that has outlived the tablet's retention,
+                    // or a wipe, is lost with the store.
+                    let is_resent = !self.world.short_retention && !tablet.may_be_wiped();
+                    let standing =
+                        owed[region].get(id).filter(|_| is_resent || fork.whole.contains(*region));
                     let is_deleted =
                         is_own && standing == Some(&None) && !tablet.is_near_log_damage(id);
                     ensure!(!is_deleted && !fork.ended.contains(&tag), "{id} is back");
@@ -236,7 +257,9 @@ impl Run {
                     }
                 }
             }
-            lost.retain(|&(_, tag)| !tablet.may_have_wiped(tag, fork));
+            if fork.whole.len() < REGIONS.len() {
+                lost.retain(|&(_, tag)| !tablet.may_have_wiped(tag, fork));
+            }
             tablet.check_losses(&lost)?;
         }
         Ok(())
@@ -255,7 +278,7 @@ impl Tablet {
         })
     }
 
-    /// A wipe erases the confirmed captures, so they can't be sent again.
+    /// A wipe erases the confirmed captures, so an operator who does without the lost store loses them.
     fn may_have_wiped(&self, tag: Tag, fork: &Fork) -> bool {
         self.may_be_wiped()
             && self.observer.uploads.lock().get(&tag).is_some_and(|&sent_at| sent_at < fork.time)

@@ -1,188 +1,216 @@
-//! What a lost history did to one region after the backup, as far as a restore repeats it.
+//! A first reading of what a lost history did to one region: where it parts from the restored one,
+//! what it took back itself, and what can't be read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use cellsync_protocol::{Digest, split_capture_id};
+use cellsync_protocol::{Position, StreamId};
+use futures::TryStreamExt;
 
 use crate::api::RegionSettings;
-use crate::region::history::{Change, Commit, History, RawRecord};
-use crate::region::{Head, Region, Replay};
+use crate::region::carried::LogEnd;
+use crate::region::{Act, Head, Region, SlotActs, Undone};
 use crate::{Error, Result};
 
-/// The part of a lost region's log that the backup lacks.
-#[derive(Default)]
+/// For this long a device keeps its confirmed writes, to send them again.
+const RESENT_FOR: Duration = Duration::from_hours(7 * 24);
+
+/// When a write was made, by the lost log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub slot: u64,
+    pub act: usize,
+    /// Its number in its stream, if it is a device's.
+    pub seq: u64,
+}
+
+impl Place {
+    /// That of a write which only the restored store has taken.
+    pub const AFTER_ALL: Place = Place { slot: u64::MAX, act: 0, seq: 0 };
+}
+
+/// Where two histories part, in the restored one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Fork {
+    /// The last slot that both have.
+    pub slot: u64,
+    pub version: u64,
+    /// Otherwise the logs no longer reach back to it, and it goes by the slots' times.
+    pub is_exact: bool,
+}
+
+/// The part of a lost region's log that the restored store lacks.
 pub(super) struct LostHistory {
-    /// The digest of the lost log's head.
-    history: Digest,
-    /// The last slot that both histories have, if that is known.
-    common_slot: Option<u64>,
-    /// The last version that both histories have.
-    common_version: u64,
-    settings: Option<RegionSettings>,
-    /// In order, with their versions.
-    events: Vec<(u64, Event)>,
-    /// Each id that a device deleted, with the last version that did.
-    device_deletes: BTreeMap<String, u64>,
-    /// Whether the restored store has been written to, so that tablets may have sent some of it again.
-    has_diverged: bool,
-    /// By device, the slots that have its uploads.
-    uploads: BTreeMap<String, Vec<u64>>,
-}
-
-/// A change that bears on what a restore has to delete.
-enum Event {
-    /// The back office deleted an id.
-    Delete(String),
-    /// The back office wrote a record under a capture's id. It ends if the region is deleted.
-    CaptureRecorded(String),
-    /// A capture joined the region. It ends in the same way, and no rollback undoes it.
-    CaptureShared(String),
-    Rollback {
-        to: u64,
-    },
-    RegionDeleted,
-}
-
-/// The writes that repeat a [`LostHistory`].
-#[derive(Debug, Default)]
-pub(super) struct Plan {
-    /// It goes into each write's request id, so that a second restore doesn't do it all again.
-    pub history: Digest,
-    /// The last slot that both histories have, if that is known.
-    pub common_slot: Option<u64>,
-    pub settings: Option<RegionSettings>,
-    /// The lost version that last deleted the region.
-    pub region_deleted: Option<u64>,
-    /// A version from before the backup that the region went back to.
-    pub rollback: Option<u64>,
-    /// Each id, with the lost version that last deleted it.
-    pub deletes: BTreeMap<String, u64>,
-    /// The shared captures that went with the region, each with the version that added it.
-    pub shared_before_deletion: BTreeSet<(String, u64)>,
-    /// By lost slot, the devices whose uploads are logged again. A tablet would send those itself,
-    /// but after the deletes, and so bring back a capture that the back office has deleted.
-    pub uploads: BTreeMap<u64, BTreeSet<String>>,
+    pub log: Arc<Region>,
+    pub head: Head,
+    pub fork: Fork,
+    /// The slots up to this one are in the backup, carried over already, or collected.
+    pub start: u64,
+    /// Whether slots that the restored store lacks have been collected before that.
+    pub begins_after_gap: bool,
+    /// Whether what can't be read may include writes that devices still have.
+    pub lacks_recent_writes: bool,
+    /// What an earlier restore recorded of this history.
+    pub carried: Option<LogEnd>,
+    /// The first thing that can't be read.
+    pub fault: Option<Error>,
+    pub undone: Undone,
+    /// The last slot that deleted the region, or 0.
+    pub deleted_slot: u64,
+    /// By slot, the rollbacks that still hold, to versions that the backup has superseded.
+    pub rollbacks: BTreeMap<u64, u64>,
+    /// By stream, and by the number of each run's last write: the place of its first.
+    runs: BTreeMap<(String, StreamId), BTreeMap<u64, Place>>,
 }
 
 impl LostHistory {
-    /// Reads what `lost` has and `own` lacks. After an error it keeps as much as could be read.
-    pub async fn read(&mut self, own: &Region, lost: &Replay) -> Result<()> {
-        let log = lost.region.log();
-        let (own_head, head, floor) = (own.head().await?, log.refresh().await?, log.floor().await?);
-        let common = own.log().last_common_slot(log).await?;
-        let too_old = || Error::Gone("the backup is older than the logs' retention".into());
-        // The lost log's slots are otherwise not known to come after the backup.
-        let mut slot = common.or((floor >= own.log().floor().await?).then(|| floor - 1));
-        let slot = slot.as_mut().ok_or_else(too_old)?;
-
-        let settings = |head: &Head| RegionSettings {
-            captures: Some(head.state.mode),
-            keep_captures: Some(head.state.keep_captures),
+    /// Reads all that `lost` has and `own` lacks.
+    pub async fn read(own: &Region, lost: Arc<Region>, now_ms: u64) -> Result<LostHistory> {
+        let (own_head, head, floor) =
+            (own.head().await?, lost.head().await?, lost.log().floor().await?);
+        let common = own.log().last_common_slot(lost.log()).await?;
+        let carried = furthest_carried(&own_head, &lost, &head).await?;
+        let known = common.max(carried.map(|end| end.slot));
+        let too_old = Error::Gone("the backup is older than the logs' retention".into());
+        let (start, fault) = match known {
+            Some(slot) => (slot, None),
+            None if floor >= own.log().floor().await? => (floor - 1, Some(too_old)),
+            // The lost log's slots are not known to come after the backup.
+            None => return Err(too_old),
         };
-        self.has_diverged = own_head.slot > *slot;
-        let is_untouched = !self.has_diverged && !head.state.is_deleted();
-        self.settings =
-            Some(settings(&head)).filter(|&lost| is_untouched && lost != settings(&own_head));
-        (self.history, self.common_slot) = (head.digest, common);
-        if *slot < head.slot {
-            let version = log.read(*slot + 1, *slot + 1).await?[0].entry.version;
-            self.common_version = version.min(own_head.state.version);
+        let fork = match start < head.slot {
+            true => find_fork(own, &own_head, &lost, &head, common).await?,
+            false => Fork { slot: own_head.slot, ..Fork::default() },
+        };
+        let begins_after_gap = known.is_none();
+        let lacks_recent_writes = begins_after_gap && {
+            let first_ms = lost.log().read(floor, floor).await?[0].unix_ms;
+            Duration::from_millis(now_ms.saturating_sub(first_ms)) < RESENT_FOR
+        };
+        let (undone, deleted_slot, rollbacks, runs) = Default::default();
+        let mut history = LostHistory {
+            log: lost,
+            head,
+            fork,
+            start,
+            begins_after_gap,
+            lacks_recent_writes,
+            carried,
+            fault,
+            undone,
+            deleted_slot,
+            rollbacks,
+            runs,
+        };
+        if begins_after_gap && history.head.state.deleted_slot > own_head.state.deleted_slot {
+            history.deleted_slot = history.head.state.deleted_slot.min(start);
         }
-        while *slot < head.slot {
-            for commit in lost.after(*slot).await? {
-                *slot = commit.slot;
-                self.note(commit);
-            }
-        }
-        if common.is_none() {
-            // They would follow uploads that are lost.
-            self.uploads.clear();
-            return Err(too_old());
-        }
+        history.read_slots().await?;
         // A missing slot looks like the end of the log.
-        log.check_end().await
+        match history.log.log().check_end().await {
+            Err(error @ Error::Damaged(_)) => _ = history.fault.get_or_insert(error),
+            checked => checked?,
+        }
+        Ok(history)
     }
 
-    fn note(&mut self, Commit { slot, changes, .. }: Commit) {
-        for (version, change) in changes {
-            match change {
-                Change::Delete(id) => self.events.push((version, Event::Delete(id))),
-                Change::Upsert(RawRecord { id, .. }) if split_capture_id(&id).is_some() => {
-                    self.events.push((version, Event::CaptureRecorded(id)));
+    async fn read_slots(&mut self) -> Result<()> {
+        let (mut slots, mut rollbacks) = (self.log.acts(self.start + 1..=self.head.slot), vec![]);
+        let mut deletions = Vec::new();
+        while let Some(slot) = slots.try_next().await? {
+            for (act, (version, what)) in slot.acts.into_iter().enumerate() {
+                match what {
+                    Act::Upload(run) => {
+                        let (seq, last) = run.numbers().into_inner();
+                        let runs = self.runs.entry((run.device, run.stream)).or_default();
+                        runs.insert(last, Place { slot: slot.number, act, seq });
+                    }
+                    Act::Rollback { to, until } => {
+                        rollbacks.push((slot.number, version, to, until))
+                    }
+                    Act::DeleteRegion => deletions.push((slot.number, version)),
+                    Act::Unreadable(error) => {
+                        self.fault.get_or_insert(error);
+                        self.lacks_recent_writes = true;
+                    }
+                    _ => {}
                 }
-                Change::Share(capture) => {
-                    self.events.push((version, Event::CaptureShared(capture.id)));
-                }
-                Change::Rollback { to } => self.events.push((version, Event::Rollback { to })),
-                Change::Clear => self.events.push((version, Event::RegionDeleted)),
-                Change::DeviceDelete(id) => _ = self.device_deletes.insert(id, version),
-                Change::Logged { device, .. } => self.uploads.entry(device).or_default().push(slot),
-                _ => {}
             }
         }
+        for &(_, version, to, until) in rollbacks.iter().rev() {
+            self.undone.add_earlier_rollback(version, to, until);
+        }
+        let last_deletion = deletions.iter().rfind(|(_, version)| !self.undone.has(*version));
+        self.deleted_slot = last_deletion.map_or(self.deleted_slot, |&(slot, _)| slot);
+        // One to a later version undid only writes that are not carried over.
+        rollbacks.retain(|&(slot, version, to, _)| {
+            to < self.fork.version && slot > self.deleted_slot && !self.undone.has(version)
+        });
+        self.rollbacks = rollbacks.into_iter().map(|(slot, _, to, _)| (slot, to)).collect();
+        Ok(())
     }
 
-    /// Leaves out the removals that a later rollback undid. If the restored store `has_nodes`, tablets
-    /// may be sending their writes again at this very moment.
-    pub fn plan(mut self, has_nodes: bool) -> Plan {
-        let LostHistory { history, common_slot, settings, .. } = self;
-        let mut plan = Plan { history, common_slot, settings, ..Plan::default() };
-        let owner = |id: &str| split_capture_id(id).map(|(device, _)| device.to_owned());
-        for (version, event) in self.events.into_iter().rev() {
-            match event {
-                Event::CaptureShared(_) if plan.region_deleted.is_none() => {}
-                Event::CaptureShared(id) => {
-                    plan.deletes.entry(id.clone()).or_insert(version);
-                    plan.shared_before_deletion.insert((id, version));
-                }
-                _ if plan.rollback.is_some_and(|to| version > to) => {}
-                // Deleting the region ends its records, but not the captures that tablets hold.
-                Event::Delete(id) if plan.region_deleted.is_some() && owner(&id).is_none() => {}
-                Event::CaptureRecorded(_) if plan.region_deleted.is_none() => {}
-                // A tablet would otherwise bring back a capture that went with the region.
-                Event::Delete(id) | Event::CaptureRecorded(id) => {
-                    plan.deletes.entry(id).or_insert(version);
-                }
-                Event::Rollback { to } => plan.rollback = Some(to),
-                Event::RegionDeleted => _ = plan.region_deleted.get_or_insert(version),
-            }
-        }
-        // A rollback to a later version undid only writes that are lost anyway.
-        plan.rollback.take_if(|to| *to >= self.common_version || plan.region_deleted.is_some());
+    /// The settings that it ended with.
+    pub fn settings(&self) -> RegionSettings {
+        let state = &self.head.state;
+        RegionSettings { captures: Some(state.mode), keep_captures: Some(state.keep_captures) }
+    }
 
-        let resent = self.device_deletes.keys().filter(|_| self.has_diverged || has_nodes);
-        let owners =
-            BTreeSet::from_iter(plan.deletes.keys().chain(resent).filter_map(|id| owner(id)));
-        self.uploads.retain(|device, _| owners.contains(device));
-        for (id, version) in self.device_deletes {
-            let last = plan.deletes.entry(id).or_default();
-            *last = version.max(*last);
+    /// Whether `slot` deleted the region. Earlier releases let a rollback undo that.
+    pub fn deletes_region(&self, slot: &SlotActs) -> bool {
+        matches!(slot.acts[..], [(version, Act::DeleteRegion)] if !self.undone.has(version))
+    }
+
+    /// When this history took a device's write. One from before its start has the first place.
+    pub async fn place_of(&self, device: &str, write: Position) -> Result<Place> {
+        let runs = self.runs.get(&(device.into(), write.stream));
+        let run = runs.and_then(|runs| runs.range(write.seq..).next());
+        if let Some((_, &first)) = run.filter(|(_, first)| first.seq <= write.seq) {
+            return Ok(Place { seq: write.seq, ..first });
         }
-        for (device, slots) in self.uploads {
-            for slot in slots {
-                plan.uploads.entry(slot).or_default().insert(device.clone());
-            }
-        }
-        plan
+        let mark = self.log.marks(self.head.clone(), device, &[write.stream]).await?[0];
+        Ok(if write.seq <= mark { Place::default() } else { Place::AFTER_ALL })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_delete_counts_unless_a_rollback_that_still_holds_has_undone_it() {
-        let delete = |id: &str| Event::Delete(id.into());
-        let events = vec![
-            (5, delete("kept")),
-            (6, delete("undone, and then redone")),
-            (7, Event::Rollback { to: 5 }),
-            (8, delete("undone")),
-            (9, Event::Rollback { to: 6 }),
-        ];
-        let plan = LostHistory { events, common_version: 4, ..LostHistory::default() }.plan(false);
-        assert_eq!(Vec::from_iter(plan.deletes.keys()), ["kept", "undone, and then redone"]);
-        assert_eq!(plan.rollback, None);
+/// The last slot of the lost log that a restore has recorded as carried over.
+async fn furthest_carried(own: &Head, lost: &Region, head: &Head) -> Result<Option<LogEnd>> {
+    let mut ends = own.state.carried.clone();
+    ends.sort_by_key(|end| end.slot);
+    for end in ends.into_iter().rev().filter(|end| end.slot <= head.slot) {
+        let digest = match end.slot == head.slot {
+            true => head.digest,
+            false => match lost.log().read(end.slot + 1, end.slot + 1).await {
+                Err(Error::Gone(_)) => continue,
+                next => next?[0].parent,
+            },
+        };
+        if digest == end.digest {
+            return Ok(Some(end));
+        }
     }
+    Ok(None)
+}
+
+async fn find_fork(
+    own: &Region,
+    own_head: &Head,
+    lost: &Region,
+    head: &Head,
+    common: Option<u64>,
+) -> Result<Fork> {
+    let slot = match common {
+        Some(slot) => slot,
+        None => {
+            let lost_ms = lost.log().read(head.slot, head.slot).await?[0].unix_ms;
+            let later = own.log().find(1..=own_head.slot, |slot| slot.unix_ms > lost_ms).await?;
+            later.map_or(own_head.slot, |later| later - 1)
+        }
+    };
+    let version = match slot < own_head.slot {
+        true => own.log().read(slot + 1, slot + 1).await?[0].entry.version,
+        false => own_head.state.version,
+    };
+    Ok(Fork { slot, version, is_exact: common.is_some() })
 }

@@ -1,19 +1,21 @@
-//! Carrying over what a lost store revoked and deleted after the backup was taken.
+//! Carrying over what a lost store confirmed after the backup was taken: all that tablets wrote,
+//! and all that the back office revoked, removed or set.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use cellsync_protocol::{Digest, split_capture_id};
-use cellsync_server::MAX_RECORDS;
+use cellsync_protocol::Digest;
 use object_store::path::Path;
 
-use super::lost_history::{LostHistory, Plan};
-use super::resent::Resent;
-use crate::api::{CaptureMode, Carried, Changes};
+use super::carrier::Carrier;
+use super::lost_history::LostHistory;
+use super::own_writes::OwnWrites;
+use crate::api::Carried;
 use crate::audit::Author;
 use crate::control::{Control, Edit};
 use crate::node::Cloud;
-use crate::region::{Batch, Checked, LoggedRun, Region, Replay, Ticket, Upload, Write};
+use crate::node::backup::copy_requests;
+use crate::region::Write;
+use crate::store::Format;
 use crate::{Error, Result};
 
 /// What can't be read of a lost store.
@@ -60,31 +62,29 @@ impl Cloud {
         faults.check("revocations", lost.control.check_end().await)?;
         let edited = faults.check("tokens", self.devices_edited_apart_from(lost).await)?;
         let edited = edited.unwrap_or_else(|| own.devices.keys().cloned().collect());
-        let mut plans = Vec::new();
-        for region in theirs.regions.iter().filter(|_| id(theirs).is_some()) {
-            let replay = lost.served(theirs, region)?.replay.clone();
-            plans.push((region, self.plan(own, region, &replay, &mut faults).await?, replay));
+        let mut histories = Vec::new();
+        for region in &theirs.regions {
+            let history = self.read_lost(own, region, lost, &mut faults).await?;
+            histories.extend(history.map(|history| (region, history)));
         }
 
+        self.require_format(Format::Third).await?;
+        // Before its tablets are let in, so that no capture reaches a region in the wrong mode.
+        for (region, history) in histories.iter().filter(|(name, _)| !own.regions.contains(*name)) {
+            self.region(region).write(Write::FirstSettings(history.settings())).await?;
+        }
         let mut carried = Carried::default();
         for edit in own.adopt(theirs, &edited) {
             carried.devices += u64::from(edit.device().is_some());
             carried.keys += u64::from(matches!(edit, Edit::Key(..)));
         }
-        let control = self.edit(Some(author), |own| Ok(own.adopt(theirs, &edited))).await?;
-        for (region, plan, replay) in plans {
-            carried.deletes += plan.deletes.len() as u64;
-            carried.deleted_regions += u64::from(plan.region_deleted.is_some());
-            let since_slot = self.region(region).head().await?.slot;
-            let ticket = Ticket { request: plan.history, since_slot, author };
-            if let Some(to) = plan.rollback {
-                let expired = || Error::Gone(format!("version {to} expired meanwhile"));
-                let version = self.try_roll_back(&control, region, ticket, to).await;
-                let version = version.and_then(|version| version.ok_or_else(expired));
-                let version = faults.check(&format!("the rollbacks of {region}"), version)?;
-                carried.rollbacks += u64::from(version.is_some());
+        let mut control = self.edit(Some(author), |own| Ok(own.adopt(theirs, &edited))).await?;
+        copy_requests(&lost.context.store, &self.context.store).await?;
+        for (region, history) in histories {
+            if !control.regions.contains(region) {
+                control = self.prepare(&control, region, None).await?;
             }
-            self.follow_plan(&control, region, plan, &replay, ticket, &mut faults).await?;
+            self.carry_region(&control, region, history, &mut carried, &mut faults).await?;
         }
         Ok(Carried { faults: faults.found, ..carried })
     }
@@ -111,177 +111,72 @@ impl Cloud {
         Ok(edited)
     }
 
-    async fn plan(
+    /// Reads a region's lost history, and checks that its rollbacks can be made.
+    async fn read_lost(
         &self,
         control: &Control,
         region: &str,
-        lost: &Replay,
+        lost: &Cloud,
         faults: &mut Faults,
-    ) -> Result<Plan> {
-        let (log, mut lost_history) = (self.region(region), LostHistory::default());
-        faults.check(&format!("the deletes in {region}"), lost_history.read(&log, lost).await)?;
-        let has_nodes = !self.context.store.is_empty(&"nodes".into()).await?;
-        let mut plan = lost_history.plan(has_nodes);
-        if !control.regions.contains(region) || control.collection().is_none() {
-            // It has no records but those that tablets send again.
-            (plan.region_deleted, plan.rollback) = (None, None);
-            plan.deletes.retain(|_, _| !plan.uploads.is_empty());
-        }
-        if let Some(to) = plan.rollback
-            && log.head().await?.state.answer_to(plan.history).is_none()
-        {
-            let served = self.served(control, region)?;
-            served.catch_up().await?;
-            let check = served.publication.check_rollback(to, &served.replay).await;
-            plan.rollback =
-                faults.check(&format!("the rollbacks of {region}"), check)?.map(|()| to);
-        }
-        Ok(plan)
-    }
-
-    /// Makes the writes of `plan` that come after its rollback.
-    async fn follow_plan(
-        &self,
-        control: &Control,
-        region: &str,
-        mut plan: Plan,
-        lost: &Replay,
-        ticket: Ticket,
-        faults: &mut Faults,
-    ) -> Result<()> {
-        let log = self.region(region);
-        let planned = Vec::from_iter(plan.deletes.keys().cloned());
-        if let Some(settings) = plan.settings {
-            log.write(Write::Settings(settings)).await?;
-        }
-        if !plan.uploads.is_empty() {
-            self.prepare(control, region, None).await?;
-        }
-        let own = Replay { region: log.clone(), collection: lost.collection.clone() };
-        let owners = planned.iter().filter_map(|id| Some(split_capture_id(id)?.0.to_owned()));
-        let mut resent =
-            Resent::new(own, owners.collect(), plan.common_slot.unwrap_or(ticket.since_slot));
-        let what = format!("the uploads to {region}");
-        'uploads: for (slot, devices) in std::mem::take(&mut plan.uploads) {
-            for run in faults.check(&what, lost.runs_of(&devices, slot).await)?.unwrap_or_default()
-            {
-                self.delete_region_if_due(&log, &mut plan, run.version, ticket).await?;
-                let logged = self.upload_again(control, &log, &mut plan, &mut resent, run, ticket);
-                // Running nodes have collected what tablets sent again, which no replay may overwrite.
-                if faults.check(&what, logged.await)?.is_none() {
-                    break 'uploads;
-                }
+    ) -> Result<Option<LostHistory>> {
+        let (what, now_ms) = (format!("the writes to {region}"), self.context.host.clock.unix_ms());
+        let history = LostHistory::read(&self.region(region), lost.region(region), now_ms).await;
+        let Some(mut history) = faults.check(&what, history)? else { return Ok(None) };
+        faults.check(&what, history.fault.clone().map_or(Ok(()), Err))?;
+        for (slot, to) in history.rollbacks.clone() {
+            if !self.keeps_version(control, region, to, faults).await? {
+                history.rollbacks.remove(&slot);
             }
         }
-        self.delete_region_if_due(&log, &mut plan, u64::MAX, ticket).await?;
-        let spared = spare_newer_captures(&log, lost, &mut resent, &mut plan).await;
-        faults.check(&format!("the deletes of captures in {region}"), spared)?;
-        delete(&log, ticket, &planned, |id| plan.deletes.contains_key(id)).await
+        Ok(Some(history))
     }
 
-    /// Deletes the region if the lost history had done so by `version`.
-    async fn delete_region_if_due(
+    /// Whether the store has all that a lost rollback to `version` needs. Its age doesn't matter:
+    /// the rollback was made in time.
+    async fn keeps_version(
         &self,
-        log: &Arc<Region>,
-        plan: &mut Plan,
+        control: &Control,
+        region: &str,
         version: u64,
-        ticket: Ticket,
-    ) -> Result<()> {
-        let Some(deleted) = plan.region_deleted.take_if(|deleted| *deleted <= version) else {
-            return Ok(());
+        faults: &mut Faults,
+    ) -> Result<bool> {
+        if control.collection().is_none() {
+            return Ok(false);
+        }
+        let served = self.served(control, region)?;
+        served.catch_up().await?;
+        let kept = match served.publication.keeps(version, &served.replay).await? {
+            true => Ok(()),
+            false => Err(Error::Gone(format!("version {version} is no longer kept"))),
         };
-        // First, because any write brings a deleted region back.
-        let earlier = plan.deletes.extract_if(.., |_, version| *version < deleted);
-        delete(log, ticket, &Vec::from_iter(earlier.map(|(id, _)| id)), |_| true).await?;
-        self.require_current_format().await?;
-        // The lost history has checked that every held capture was acknowledged.
-        let head = log.head().await?;
-        let (ticket, captures) = (Ticket { since_slot: head.slot, ..ticket }, head.state.captures);
-        let busy =
-            || Error::Unavailable("a region that is to be deleted is being written to".into());
-        log.submit(Write::Delete { ticket, captures }).await?.version.map(drop).ok_or_else(busy)
+        Ok(faults.check(&format!("the rollbacks of {region}"), kept)?.is_some())
     }
 
-    /// Logs a lost upload. Where it uses a deleted key again, the delete has to come before it, and
-    /// is dropped if the tablet has sent the new capture already.
-    async fn upload_again(
+    async fn carry_region(
         &self,
         control: &Control,
-        log: &Arc<Region>,
-        plan: &mut Plan,
-        resent: &mut Resent,
-        run: LoggedRun,
-        ticket: Ticket,
+        region: &str,
+        lost: LostHistory,
+        counts: &mut Carried,
+        faults: &mut Faults,
     ) -> Result<()> {
-        let head = log.head().await?;
-        let holds = head.state.mode == CaptureMode::Hold;
-        let logged = log.marks(head, &run.device, &[run.stream]).await?[0];
-        resent.catch_up().await?;
-        let frames = resent.frames_to_replay(&run, logged)?;
-        let LoggedRun { device, version, writes, .. } = run;
-        let mut due = Vec::new();
-        for (seq, id, is_add) in writes {
-            let deleted = plan.deletes.get(&id).copied();
-            // A later delete stays as it is. This run's own made the next version, and is marked 0.
-            if !is_add && deleted.is_none_or(|deleted| deleted <= version + 1) {
-                plan.deletes.insert(id.clone(), 0);
-            } else if is_add && deleted.is_some_and(|deleted| deleted <= version) {
-                plan.deletes.remove(&id);
-                // A shared add replaces the old record anyway, and a tablet's own delete is in its
-                // uploads. A needless delete could race the tablet, and land after the new add.
-                due.extend((holds && deleted != Some(0) && seq > logged).then(|| id.clone()));
-            }
-            // It is still to be deleted, though the same version may have had the tablet's own delete.
-            if is_add && plan.shared_before_deletion.contains(&(id.clone(), version + 1)) {
-                plan.deletes.entry(id).or_insert(version + 1);
-            }
+        let working = control.devices.iter().filter(|(_, device)| !device.is_revoked());
+        let awaited = working.filter(|_| lost.lacks_recent_writes).map(|(name, _)| name.clone());
+        let rollbacks = Vec::from_iter(lost.rollbacks.values().copied());
+        let mut carrier = Carrier {
+            log: self.region(region),
+            served: control.collection().map(|_| self.served(control, region)).transpose()?,
+            own: OwnWrites::after(lost.fork.slot),
+            awaited: awaited.collect(),
+            commit_bytes: self.context.tuning.commit_bytes,
+            lost,
+            counts,
+        };
+        // Running nodes may collect their own writes, or a rollback's version, meanwhile.
+        faults.check(&format!("the uploads to {region}"), carrier.run().await)?;
+        for version in rollbacks {
+            self.keeps_version(control, region, version, faults).await?;
         }
-        delete(log, ticket, &due, |_| true).await?;
-        let vectors = self.vectors(control)?;
-        let (checked, _) = Checked::new(&device, frames, &vectors.collection, &vectors.space)?;
-        log.upload(Upload::Inline(checked), &[]).await.map(drop)
+        Ok(())
     }
-}
-
-/// Drops the deletes of keys that tablets have used again in uploads that the `lost` history never
-/// saw. There are such uploads only if nodes have run on the restored store.
-async fn spare_newer_captures(
-    log: &Region,
-    lost: &Replay,
-    resent: &mut Resent,
-    plan: &mut Plan,
-) -> Result<()> {
-    resent.catch_up().await?;
-    let shares = log.head().await?.state.mode == CaptureMode::Share;
-    // A held add replaces no record, so the back office's delete is still needed.
-    let needless = plan.deletes.iter().filter(|(_, deleted)| shares || **deleted == 0);
-    for id in Vec::from_iter(needless.map(|(id, _)| id.clone())) {
-        let Some((device, _)) = split_capture_id(&id) else { continue };
-        for add in resent.adds_of(&id) {
-            let lost_head = lost.region.seen().await?;
-            if add.seq > lost.region.marks(lost_head, device, &[add.stream]).await?[0] {
-                plan.deletes.remove(&id);
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Deletes those of `ids` that are due. A request is named after all of its chunk, so that a second
-/// restore repeats none even if it finds fewer due.
-async fn delete(
-    log: &Arc<Region>,
-    of_plan: Ticket,
-    ids: &[String],
-    is_due: impl Fn(&str) -> bool,
-) -> Result<()> {
-    for ids in ids.chunks(MAX_RECORDS) {
-        let due = Vec::from_iter(ids.iter().filter(|id| is_due(id)).cloned());
-        if !due.is_empty() {
-            let request = Digest::of_value(&(of_plan.request, ids));
-            let ticket = Ticket { request, since_slot: log.seen().await?.slot, ..of_plan };
-            log.write(Write::Change(ticket, Batch::new(Changes::deletes(due), None)?)).await?;
-        }
-    }
-    Ok(())
 }

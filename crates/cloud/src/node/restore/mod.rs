@@ -1,11 +1,13 @@
 //! Making a store that was put back from a backup the true history.
 //!
-//! A backup knows nothing of what was revoked or deleted after it. Those are carried over from the
-//! lost store, or else the operator has to accept that they are undone.
+//! A backup knows nothing of what was captured, revoked or deleted after it. That is carried over
+//! from the lost store, or else the operator has to accept that it is undone.
 
+mod carrier;
+mod decide;
 mod lost_history;
 mod lost_store;
-mod resent;
+mod own_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,7 +24,8 @@ use crate::{Error, Result};
 const VERSIONS_PER_MS: u64 = 1 << 10;
 /// No restore has issued a version as high as this, so a device that reports one is wrong.
 const IMPLAUSIBLE: u64 = 1 << 52;
-/// More versions than a region makes while it is restored.
+/// How far a restore jumps if the calendar is behind the versions. It is more than a region makes
+/// between backups.
 const VERSION_MARGIN: u64 = 1 << 32;
 
 impl Cloud {
@@ -54,10 +57,11 @@ impl Cloud {
             }
         }
         let restore = async {
-            let carried = match lost {
-                Some(lost) => Some(self.carry_over(lost, accept_loss, command.author).await?),
-                None => None,
-            };
+            let (mut carried, mut above) = (None, above);
+            if let Some(lost) = lost {
+                carried = Some(self.carry_over(lost, accept_loss, command.author).await?);
+                above = above.max(lost.highest_readable_version().await?);
+            }
             Ok(Restored { versions: self.jump_versions(above, command).await?, carried })
         };
         self.begin_audit().await?;
@@ -75,6 +79,17 @@ impl Cloud {
         self.restore(restore, lost, command).await
     }
 
+    async fn highest_readable_version(&self) -> Result<u64> {
+        let mut highest = 0;
+        for region in &self.control.refresh().await?.state.regions {
+            match self.region(region).head().await {
+                Err(Error::Damaged(_)) => {}
+                head => highest = highest.max(head?.state.version),
+            }
+        }
+        Ok(highest)
+    }
+
     async fn jump_versions(&self, above: u64, command: Command) -> Result<BTreeMap<String, u64>> {
         let control = &self.control.refresh().await?.state;
         // A device may hold a region that began after the backup.
@@ -86,9 +101,10 @@ impl Cloud {
         let reported =
             self.device_reports().await?.reports.into_values().filter_map(|report| report.holds);
         let held = reported.filter(|&version| version < IMPLAUSIBLE).max().unwrap_or(0);
-        let logged = versions.values().max().unwrap_or(&0) + VERSION_MARGIN;
+        let issued = versions.values().fold(above.max(held), |issued, &own| issued.max(own));
         let by_time = self.context.host.clock.unix_ms().saturating_mul(VERSIONS_PER_MS);
-        let at_least = by_time.max(above.max(held).max(logged) + 1);
+        // Never ahead of the calendar without need, or the next restore would land below this one.
+        let at_least = if by_time > issued { by_time } else { issued + VERSION_MARGIN };
         let at_least = self.first_proposal(command.request, at_least).await?;
 
         for (region, version) in versions.iter_mut().filter(|(_, version)| **version < at_least) {

@@ -12,6 +12,7 @@ use super::changes::NetChanges;
 use crate::publisher::metadata::RegionMetadata;
 use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Snapshot};
 use crate::publisher::storage::{Entry, decode};
+use crate::region::carried::Writer;
 use crate::region::history::{Change, History};
 use crate::{Error, Result};
 
@@ -200,6 +201,5 @@ impl Draft<'_> {
 }
 
 fn written_by_device(change: &Change) -> Option<IdHash> {
-    let is_devices = matches!(change, Change::Share(_) | Change::DeviceDelete(_));
-    change.id().filter(|_| is_devices).map(IdHash::of)
+    change.id().filter(|_| change.writer() == Writer::Device).map(IdHash::of)
 }

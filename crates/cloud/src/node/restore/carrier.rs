@@ -1,0 +1,195 @@
+//! Logging one region's lost history in the restored store, in order, a commit at a time.
+//!
+//! Each commit records how far it has come. So a restore that was interrupted goes on from there,
+//! and one that is run again repeats nothing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+
+use super::decide::Decision;
+use super::lost_history::{LostHistory, Place};
+use super::own_writes::OwnWrites;
+use crate::api::Carried;
+use crate::log::ATTEMPTS;
+use crate::node::Served;
+use crate::region::carried::{LogEnd, Removal, Writer};
+use crate::region::{Act, CarriedCommit, Head, Region, SlotActs};
+use crate::{Error, Result};
+
+/// A slot's entry stays in nodes' memory, so a commit takes no more acts than this.
+const MAX_COMMIT_ACTS: usize = 4096;
+
+pub(super) struct Carrier<'a> {
+    pub log: Arc<Region>,
+    /// There is none while the collection has no records.
+    pub served: Option<Arc<Served>>,
+    pub lost: LostHistory,
+    pub own: OwnWrites,
+    /// The devices that may yet send again what the lost store can't supply.
+    pub awaited: BTreeSet<String>,
+    pub commit_bytes: usize,
+    pub counts: &'a mut Carried,
+}
+
+/// What goes into one commit.
+#[derive(Clone, Copy)]
+enum Step<'a> {
+    Jump,
+    /// The settings that the lost history ended with.
+    Settings,
+    Slots(&'a [SlotActs]),
+    /// The deletion of the region at this place.
+    Deletion(Place),
+    /// Some of the records that went with it.
+    Cleared(Place, &'a [String]),
+}
+
+impl Carrier<'_> {
+    pub async fn run(&mut self) -> Result<()> {
+        let (start, end) = (self.lost.start, self.lost.head.slot);
+        if start == end {
+            return Ok(());
+        }
+        self.commit(Step::Jump, None).await?;
+        if self.lost.begins_after_gap {
+            if (1..=start).contains(&self.lost.deleted_slot) {
+                self.delete_region(start, None).await?;
+            }
+            self.commit(Step::Settings, None).await?;
+        }
+        let mut slots = self.lost.log.acts(start + 1..=end);
+        let (mut group, mut bytes, mut acts) = (Vec::new(), 0, 0);
+        while let Some(slot) = slots.try_next().await? {
+            self.check_readable(&slot)?;
+            let is_deletion = self.lost.deletes_region(&slot);
+            let is_rollback = self.lost.rollbacks.contains_key(&slot.number);
+            if is_deletion || is_rollback || bytes >= self.commit_bytes || acts >= MAX_COMMIT_ACTS {
+                self.commit_slots(&std::mem::take(&mut group)).await?;
+                (bytes, acts) = (0, 0);
+            }
+            if is_deletion {
+                self.delete_region(slot.number, self.end_of(&slot)).await?;
+            } else if is_rollback {
+                self.commit_slots(&[slot]).await?;
+            } else {
+                bytes += slot.acts.iter().map(|(_, act)| act.bytes()).sum::<usize>();
+                acts += slot.acts.len();
+                group.push(slot);
+            }
+        }
+        self.commit_slots(&group).await
+    }
+
+    /// Fails at damage that has come since the first reading, and so was never accepted.
+    fn check_readable(&self, slot: &SlotActs) -> Result<()> {
+        slot.acts.iter().try_for_each(|(_, act)| match act {
+            Act::Unreadable(error) if self.lost.fault.is_none() => Err(error.clone()),
+            _ => Ok(()),
+        })
+    }
+
+    fn end_of(&self, slot: &SlotActs) -> Option<LogEnd> {
+        let of_head = (slot.number == self.lost.head.slot).then_some(self.lost.head.digest);
+        Some(LogEnd { slot: slot.number, digest: slot.digest.or(of_head)? })
+    }
+
+    async fn commit_slots(&mut self, slots: &[SlotActs]) -> Result<()> {
+        let end = slots.iter().rev().find_map(|slot| self.end_of(slot));
+        self.commit(Step::Slots(slots), end).await
+    }
+
+    /// Deletes the region as a lost `slot` did. If it has taken later writes, it has to stay, and
+    /// loses its earlier records one by one.
+    async fn delete_region(&mut self, slot: u64, end: Option<LogEnd>) -> Result<()> {
+        let place = Place { slot, ..Place::default() };
+        self.catch_up().await?;
+        self.counts.deleted_regions += 1;
+        if self.own.last <= place {
+            return self.commit(Step::Deletion(place), end).await;
+        }
+        if let Some(served) = self.served.clone() {
+            served.catch_up().await?;
+            let mut pages = served.publication.clone().export();
+            while let Some(records) = pages.try_next().await? {
+                let ids = Vec::from_iter(records.into_iter().map(|record| record.id));
+                for ids in ids.chunks(MAX_COMMIT_ACTS) {
+                    self.commit(Step::Cleared(place, ids), None).await?;
+                }
+            }
+        }
+        self.commit(Step::Slots(&[]), end).await
+    }
+
+    async fn catch_up(&mut self) -> Result<Head> {
+        let head = self.log.head().await?;
+        self.own.catch_up(&self.log, &head, self.served.as_deref(), &self.lost).await?;
+        Ok(head)
+    }
+
+    /// Logs a `step`, after which the lost history is carried over up to `end`.
+    async fn commit(&mut self, step: Step<'_>, end: Option<LogEnd>) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let head = self.catch_up().await?;
+            let (commit, counts) = self.decide(&head, step).await?;
+            if commit.is_empty() && end.is_none() {
+                return Ok(());
+            }
+            if let Some(head) = self.log.carry(&head, commit, self.progress(&head, end)).await? {
+                (self.own.slot, self.lost.carried) = (head.slot, end.or(self.lost.carried));
+                self.counts.captures += counts.captures;
+                self.counts.deletes += counts.deletes;
+                self.counts.rollbacks += counts.rollbacks;
+                return Ok(());
+            }
+        }
+        Err(written_meanwhile())
+    }
+
+    async fn decide(&self, head: &Head, step: Step<'_>) -> Result<(CarriedCommit, Carried)> {
+        let (lost, state) = (&self.lost, &self.lost.head.state);
+        let mut decision = Decision::new(&self.log, head, lost, &self.own, &self.awaited);
+        match step {
+            Step::Jump if head.state.version < state.version => {
+                decision.commit.jump(state.version + 1);
+            }
+            Step::Settings if !state.is_deleted() => decision.set(lost.settings()),
+            Step::Jump | Step::Settings => {}
+            Step::Slots(slots) => {
+                for slot in slots {
+                    decision.take(slot).await?;
+                }
+            }
+            Step::Deletion(place) if self.own.last > place => return Err(written_meanwhile()),
+            Step::Deletion(_) => decision.commit.delete_region(lost.head.digest),
+            Step::Cleared(place, ids) => {
+                // As with a device's delete, no rollback may bring these back.
+                let record = Some(Writer::Device);
+                for id in ids.iter().cloned() {
+                    decision.remove(Removal { id, record, ends_capture: false }, place);
+                }
+            }
+        }
+        Ok((decision.commit, decision.counts))
+    }
+
+    /// How far each lost history is carried over, once this one is up to `end`.
+    fn progress(&self, head: &Head, end: Option<LogEnd>) -> Vec<LogEnd> {
+        let mut ends = BTreeSet::from_iter(head.state.carried.iter().copied());
+        if let Some(end) = end {
+            ends.retain(|&earlier| Some(earlier) != self.lost.carried);
+            ends.insert(end);
+            // With all of a history comes all that was carried over into that one.
+            if end.slot == self.lost.head.slot {
+                ends.extend(&self.lost.head.state.carried);
+            }
+        }
+        Vec::from_iter(ends)
+    }
+}
+
+fn written_meanwhile() -> Error {
+    let advice = "stop the nodes, and run the same restore again";
+    Error::Unavailable(format!("the restored store keeps being written to: {advice}"))
+}

@@ -1,0 +1,140 @@
+//! What the restored store has taken since the backup, while nodes ran on it.
+//!
+//! Tablets send their writes again as soon as they meet a node, and go on to new ones. The back
+//! office may write too. Nothing of the lost history may be logged over a write that came after it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cellsync_codec::Key;
+use cellsync_protocol::{Position, StreamId};
+use futures::TryStreamExt;
+
+use super::lost_history::{LostHistory, Place};
+use crate::Result;
+use crate::api::RegionSettings;
+use crate::node::Served;
+use crate::region::{Act, Head, Region, SentRun};
+
+/// The last write of each kind to one id. A kind that has none has the first place.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LastWrites {
+    pub record: Place,
+    pub held_capture: Place,
+    pub delete: Place,
+}
+
+/// One region's writes since the fork.
+#[derive(Default)]
+pub(super) struct OwnWrites {
+    /// The last slot that has been taken in.
+    pub slot: u64,
+    /// The place of the last of them.
+    pub last: Place,
+    /// The settings that an operator has chosen.
+    pub settings: RegionSettings,
+    /// Whether the back office has rolled back to the backup's version, or further.
+    pub is_rolled_back: bool,
+    pub has_deleted_region: bool,
+    by_id: BTreeMap<String, LastWrites>,
+    imported: BTreeSet<Key>,
+    /// By stream, and by the number of each run's last write: that of its first.
+    runs: BTreeMap<(String, StreamId), BTreeMap<u64, u64>>,
+}
+
+impl OwnWrites {
+    pub fn after(slot: u64) -> OwnWrites {
+        OwnWrites { slot, ..OwnWrites::default() }
+    }
+
+    /// Takes in the slots of `log` up to `head`.
+    pub async fn catch_up(
+        &mut self,
+        log: &Arc<Region>,
+        head: &Head,
+        served: Option<&Served>,
+        lost: &LostHistory,
+    ) -> Result<()> {
+        let mut slots = log.acts(self.slot + 1..=head.slot);
+        while let Some(slot) = slots.try_next().await? {
+            for (_, act) in slot.acts {
+                match act {
+                    Act::Unreadable(error) => return Err(error),
+                    Act::Upload(run) => self.note_upload(run, lost).await?,
+                    // It is as old as the history that it came from.
+                    _ if slot.is_carried => {}
+                    // A region's first settings are the collection's default, and nobody's choice.
+                    Act::Settings(_)
+                        if [0, head.state.deleted_slot].contains(&(slot.number - 1)) => {}
+                    act => self.note_back_office(act, served, lost).await?,
+                }
+            }
+            self.slot = slot.number;
+        }
+        Ok(())
+    }
+
+    async fn note_upload(&mut self, run: SentRun, lost: &LostHistory) -> Result<()> {
+        let (first, last) = run.numbers().into_inner();
+        for write in run.writes.into_iter().filter(|_| !run.is_overtaken) {
+            let position = Position { stream: run.stream, seq: write.seq };
+            let place = lost.place_of(&run.device, position).await?;
+            if place > Place::default() {
+                let writes = self.by_id.entry(write.id).or_default();
+                let last = match (write.is_add, run.shared) {
+                    (true, true) => &mut writes.record,
+                    (true, false) => &mut writes.held_capture,
+                    (false, _) => &mut writes.delete,
+                };
+                (*last, self.last) = (place.max(*last), place.max(self.last));
+            }
+        }
+        self.runs.entry((run.device, run.stream)).or_default().insert(last, first);
+        Ok(())
+    }
+
+    async fn note_back_office(
+        &mut self,
+        act: Act,
+        served: Option<&Served>,
+        lost: &LostHistory,
+    ) -> Result<()> {
+        self.last = Place::AFTER_ALL;
+        match (act, served) {
+            (Act::Upsert(id), _) => self.by_id.entry(id).or_default().record = self.last,
+            (Act::Remove(removal), _) => {
+                self.by_id.entry(removal.id).or_default().delete = self.last
+            }
+            (Act::Import(parts), Some(served)) => {
+                let ids = served.publication.imported_ids(&parts).await?;
+                self.imported.extend(ids.into_iter().map(|id| id.key()));
+            }
+            (Act::Rollback { to, .. }, _) => self.is_rolled_back |= to <= lost.fork.version,
+            (Act::DeleteRegion, _) => self.has_deleted_region = true,
+            (Act::Settings(RegionSettings { captures, keep_captures }), _) => {
+                self.settings.captures = captures.or(self.settings.captures);
+                self.settings.keep_captures = keep_captures.or(self.settings.keep_captures);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn to(&self, id: &str) -> LastWrites {
+        let mut writes = self.by_id.get(id).copied().unwrap_or_default();
+        if !self.imported.is_empty() && self.imported.contains(&Key::of(id)) {
+            writes.record = Place::AFTER_ALL;
+        }
+        if self.has_deleted_region {
+            writes.delete = Place::AFTER_ALL;
+        }
+        writes
+    }
+
+    /// Whether this write of `run` is among them. Its stream's mark doesn't say: a tablet leaves out
+    /// the writes that it no longer has.
+    pub fn has(&self, run: &SentRun, seq: u64) -> bool {
+        let runs = self.runs.get(&(run.device.clone(), run.stream));
+        runs.and_then(|runs| runs.range(seq..).next()).is_some_and(|(_, &first)| first <= seq)
+    }
+}

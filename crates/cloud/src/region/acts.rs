@@ -1,0 +1,240 @@
+//! Reading a log as who did what to which id, for a restore and for a promotion.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellsync_protocol::{Action, Collection, Digest, Position, StreamId, Write, capture_id};
+use futures::stream::{self, BoxStream, StreamExt};
+
+use super::carried::{Carried, Removal, Writer};
+use super::history::{Change, RawRecord};
+use super::replay::{WINDOW, first_frame};
+use super::state::{Entry, LoggedUpload, Op, Run};
+use super::{Batch, Region};
+use crate::api::RegionSettings;
+use crate::log::Slot;
+use crate::{Error, Result};
+
+/// What one slot did.
+#[derive(Default)]
+pub(crate) struct SlotActs {
+    pub number: u64,
+    /// There is none if the slot is unreadable.
+    pub digest: Option<Digest>,
+    /// Whether a restore wrote it, from a lost history.
+    pub is_carried: bool,
+    /// In order, each with the region's version after it.
+    pub acts: Vec<(u64, Act)>,
+}
+
+pub(crate) enum Act {
+    Upload(SentRun),
+    /// The back office wrote a record.
+    Upsert(String),
+    Remove(Removal),
+    Import(Vec<Digest>),
+    /// It undid the back office's writes after version `to`, up to `until`.
+    Rollback {
+        to: u64,
+        until: u64,
+    },
+    DeleteRegion,
+    Settings(RegionSettings),
+    /// Something is damaged or collected.
+    Unreadable(Error),
+}
+
+/// Consecutive writes of one device's stream.
+pub(crate) struct SentRun {
+    pub device: String,
+    pub stream: StreamId,
+    pub shared: bool,
+    /// Whether it only joined the feed.
+    pub is_overtaken: bool,
+    /// The write that had to be logged before it.
+    pub after: Option<Position>,
+    /// There is at least one.
+    pub writes: Vec<SentWrite>,
+    /// As the device sealed them, each with the numbers of its writes.
+    pub(super) frames: Vec<(RangeInclusive<u64>, Bytes)>,
+}
+
+pub(crate) struct SentWrite {
+    pub seq: u64,
+    pub id: String,
+    pub is_add: bool,
+}
+
+impl SentRun {
+    pub fn numbers(&self) -> RangeInclusive<u64> {
+        self.writes[0].seq..=self.writes[self.writes.len() - 1].seq
+    }
+
+    /// Its adds that have these numbers. Only their frames are unpacked, one at a time.
+    pub(super) fn captures(
+        &self,
+        wanted: &BTreeSet<u64>,
+        collection: &Collection,
+    ) -> Result<Vec<RawRecord>> {
+        let mut found = Vec::new();
+        for (numbers, sealed) in &self.frames {
+            if wanted.range(numbers.clone()).next().is_none() {
+                continue;
+            }
+            let frame = first_frame(sealed)?.0;
+            let damaged = |error| Error::Damaged(format!("a logged frame is unreadable: {error}"));
+            let values = frame.unpack_vectors(collection).map_err(damaged)?;
+            let mut vectors = values.chunks_exact(collection.dim);
+            for (seq, Write { key, action }) in numbers.clone().zip(frame.writes) {
+                let Action::Add { payload } = action else { continue };
+                if let Some(vector) = vectors.next().filter(|_| wanted.contains(&seq)) {
+                    let id = capture_id(&self.device, &key);
+                    found.push(RawRecord { id, payload, vector: vector.to_vec() });
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    fn read(upload: &LoggedUpload, run: &Run, mut body: Bytes, op: &Op) -> Result<SentRun> {
+        let (mut writes, mut frames, mut after) = (Vec::new(), Vec::new(), None);
+        while !body.is_empty() {
+            let (frame, len) = first_frame(&body)?;
+            let numbers = frame.first.seq..=frame.first.seq + frame.writes.len() as u64 - 1;
+            if frame.first.seq == run.first {
+                after = frame.after;
+            } else if frame.first.seq < run.first {
+                after = Some(Position { stream: run.stream, seq: run.first - 1 });
+            }
+            for (seq, write) in numbers.clone().zip(frame.writes) {
+                if (run.first..=run.last).contains(&seq) {
+                    let id = capture_id(&upload.device, &write.key);
+                    writes.push(SentWrite { seq, id, is_add: write.action != Action::Delete });
+                }
+            }
+            frames.push((numbers, body.split_to(len)));
+        }
+        if writes.len() as u64 != run.last - run.first + 1 {
+            return Err(Error::Damaged("a logged upload lacks some of its writes".into()));
+        }
+        let (device, shared) = (upload.device.clone(), upload.shared);
+        let is_overtaken = matches!(op, Op::Carried(_));
+        Ok(SentRun { device, stream: run.stream, shared, is_overtaken, after, writes, frames })
+    }
+}
+
+impl Act {
+    /// About the bytes that it takes in a commit.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Act::Upload(run) => run.frames.iter().map(|(_, frame)| frame.len()).sum(),
+            Act::Upsert(id) | Act::Remove(Removal { id, .. }) => id.len() + size_of::<Removal>(),
+            _ => size_of::<Act>(),
+        }
+    }
+}
+
+impl Region {
+    /// What each of `slots` did. Only a store that fails is an error: damage is an [`Act`].
+    pub fn acts(
+        self: &Arc<Self>,
+        slots: RangeInclusive<u64>,
+    ) -> BoxStream<'static, Result<SlotActs>> {
+        let region = self.clone();
+        let read = move |number| region.clone().acts_in(number);
+        stream::iter(slots).map(read).buffered(WINDOW as usize).boxed()
+    }
+
+    async fn acts_in(self: Arc<Self>, number: u64) -> Result<SlotActs> {
+        let mut found = SlotActs { number, ..SlotActs::default() };
+        let slot = match self.log.read(number, number).await {
+            Ok(mut slots) => slots.remove(0),
+            Err(error) => return Ok(SlotActs { acts: vec![(0, unreadable(error)?)], ..found }),
+        };
+        found.digest = Some(slot.digest);
+        let mut whole = match self.acts_by_op(&slot, |_, _| true).await {
+            Ok(acts) => Some(acts.into_iter()),
+            Err(error) => unreadable(error).map(|_| None)?,
+        };
+        let mut version = slot.entry.version;
+        for (at, op) in slot.entry.ops.iter().enumerate() {
+            version = op.version_after(version);
+            found.is_carried |= matches!(op, Op::Carried(_));
+            let acts = match whole.as_mut().and_then(Iterator::next) {
+                Some(acts) => acts,
+                // One by one, so that damage costs only the write that it is in.
+                None => match self.acts_by_op(&slot, |other, _| other == at).await {
+                    Ok(mut acts) => acts.swap_remove(at),
+                    Err(error) => {
+                        [unreadable(error)?].into_iter().chain(listed_deletes(op)).collect()
+                    }
+                },
+            };
+            found.acts.extend(acts.into_iter().map(|act| (version, act)));
+        }
+        Ok(found)
+    }
+
+    /// The acts of each of a slot's writes. There are none for one that is not `chosen`.
+    pub(super) async fn acts_by_op(
+        &self,
+        slot: &Arc<Slot<Entry>>,
+        chosen: impl Fn(usize, &Op) -> bool,
+    ) -> Result<Vec<Vec<Act>>> {
+        let ops = slot.entry.ops.iter().enumerate();
+        let sources = Vec::from_iter(ops.map(|(at, op)| chosen(at, op).then(|| op.sources(true))));
+        let all = Vec::from_iter(sources.iter().flatten().flatten().copied());
+        let (mut bodies, slot) = (self.bodies(slot, &all).await?.into_iter(), slot.clone());
+        let decode = move || {
+            let acts = |(op, sources): (&Op, Option<Vec<_>>)| match sources {
+                Some(sources) => acts_of(op, bodies.by_ref().take(sources.len()).collect()),
+                None => Ok(Vec::new()),
+            };
+            slot.entry.ops.iter().zip(sources).map(acts).collect()
+        };
+        if all.is_empty() { decode() } else { self.context.host.offload(decode).await }
+    }
+}
+
+fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
+    if let Some(upload) = op.upload() {
+        let read = |(run, body)| SentRun::read(upload, run, body, op).map(Act::Upload);
+        return upload.runs.iter().zip(bodies).map(read).collect();
+    }
+    Ok(match op {
+        Op::Change { .. } => Batch::decode(&bodies[0])?.filter_map(act_of_change).collect(),
+        Op::Import { parts, .. } => vec![Act::Import(parts.clone())],
+        &Op::Rollback { to, .. } => vec![Act::Rollback { to, until: u64::MAX }],
+        &Op::Carried(Carried::Rollback { to, until }) => vec![Act::Rollback { to, until }],
+        Op::Carried(Carried::Removals(all)) => all.iter().cloned().map(Act::Remove).collect(),
+        Op::Delete { .. } => vec![Act::DeleteRegion],
+        Op::Settings(settings) => vec![Act::Settings(*settings)],
+        _ => Vec::new(),
+    })
+}
+
+fn act_of_change(change: Change) -> Option<Act> {
+    match change {
+        Change::Upsert(record) => Some(Act::Upsert(record.id)),
+        Change::Delete(id) => Some(Act::Remove(Removal::whole(id, Writer::BackOffice))),
+        _ => None,
+    }
+}
+
+/// An upload's entry lists its deletes, so those are known even without its frames.
+fn listed_deletes(op: &Op) -> impl Iterator<Item = Act> {
+    let uploads = op.upload().filter(|_| !matches!(op, Op::Carried(_))).into_iter();
+    uploads.flat_map(|LoggedUpload { device, runs, .. }| {
+        let keys = runs.iter().flat_map(|run| &run.deletes);
+        keys.map(|(_, key)| Act::Remove(Removal::whole(capture_id(device, key), Writer::Device)))
+    })
+}
+
+fn unreadable(error: Error) -> Result<Act> {
+    match error {
+        Error::Damaged(_) | Error::Gone(_) => Ok(Act::Unreadable(error)),
+        error => Err(error),
+    }
+}

@@ -1,0 +1,12 @@
+# An audit cursor from before a restore skipped entries
+
+**How it showed.** A reader went on from its cursor after a restore, got 200, and never saw the restore or a new admin key.
+
+**Cause.** The cursor was a slot's number and a count, and the restored audit used the same numbers for other entries.
+
+**Fix.** The cursor also has the start of its slot's digest, as the feed's does, and gets 410 in another history. A cursor without one is still
+taken, unless it counts more entries than its slot has.
+
+**Test.** `an_audit_cursor_of_the_lost_history_is_refused`.
+
+**Cost.** Earlier releases refuse the longer cursor, so it is given only from store format 3 on.

@@ -71,15 +71,18 @@ pub struct Promote {
     /// The captures' ids, up to 10,000
     #[arg(value_name = "ID", required = true)]
     ids: Vec<String>,
+    /// How far the feed has been read; a later capture with one of the ids is skipped
+    #[arg(long)]
+    cursor: Option<String>,
     #[command(flatten)]
     cloud: Connection,
 }
 
 impl Promote {
     pub async fn run(self) -> Result<()> {
-        print_json(
-            &waiting("promoting", self.cloud.client()?.promote(&self.region, self.ids)).await?,
-        )
+        let (client, asked) =
+            (self.cloud.client()?, api::Promote { ids: self.ids, cursor: self.cursor });
+        print_json(&waiting("promoting", client.promote_with(&self.region, &asked)).await?)
     }
 }
 

@@ -55,7 +55,11 @@ pub struct Acknowledgement {
 #[serde(deny_unknown_fields)]
 pub struct Promote {
     /// Their ids, as the feed gives them.
+    #[serde(deserialize_with = "cellsync_server::counted")]
     pub ids: Vec<String>,
+    /// How far the feed has been read. A later capture with one of the ids is skipped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
 }
 
 /// The answer to a [`Promote`]. Each id is in one of the lists.

@@ -99,8 +99,7 @@ pub(super) async fn acknowledge(
 ) -> Answer<Json<Value>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Acknowledgement { cursor } = parse(&body)?;
-    let not_a_cursor = |_| ApiError::invalid("cursor must be one that this feed gave as next");
-    let cursor: Cursor = cursor.parse().map_err(not_a_cursor)?;
+    let cursor = parse_cursor(&cursor)?;
     let log = cloud.region(&region);
     let acknowledge = async |attempt: Attempt| {
         cloud.existing_region(access.control(), &region).await?;
@@ -118,27 +117,26 @@ pub(super) async fn promote(
     body: Body,
 ) -> Answer<Json<Promoted>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
-    let Promote { ids } = parse(&body)?;
+    let Promote { ids, cursor } = parse(&body)?;
+    let cursor = cursor.as_deref().map(parse_cursor).transpose()?;
     check_count(ids.len())?;
     for (at, id) in ids.iter().enumerate() {
         check_id(id).map_err(|cause| fault("ids", at, id, cause))?;
     }
     let promote = async |Attempt { ticket, earlier, .. }| {
-        match earlier {
-            None => _ = cloud.existing_region(access.control(), &region).await?,
-            Some(done)
-                if cloud.region(&region).seen().await?.state.answered(ticket.request).is_none() =>
-            {
-                return Err(crate::Error::Conflict(format!(
-                    "this promotion took effect already, as version {}",
-                    done.version
-                )));
-            }
-            Some(_) => {}
+        if earlier.is_none() {
+            cloud.existing_region(access.control(), &region).await?;
         }
-        let replay = &cloud.served(access.control(), &region)?.replay;
-        let Promotion { version, promoted, skipped } = replay.promote(ticket, ids).await?;
+        let served = cloud.served(access.control(), &region)?;
+        let Promotion { version, promoted, skipped } = match earlier {
+            Some(done) => served.replay.promotion_in(done.slot, done.version, ids).await?,
+            None => served.replay.promote(ticket, ids, cursor, &served).await?,
+        };
         Ok(Promoted { version, promoted, skipped })
     };
     Ok(Json(cloud.once(repeats.of_records(Action::Promote, &region, &body), promote).await?))
+}
+
+fn parse_cursor(text: &str) -> Answer<Cursor> {
+    text.parse().map_err(|_| ApiError::invalid("cursor must be one that this feed gave as next"))
 }

@@ -3,6 +3,7 @@
 use super::Cloud;
 use crate::control::Control;
 use crate::region::{Ticket, Write};
+use crate::store::Format;
 use crate::{Error, Result};
 
 impl Cloud {
@@ -31,14 +32,10 @@ impl Cloud {
             }
             served.log().check_version(&head, to).await?;
             publication.check_rollback(to, history).await?;
-            self.require_current_format().await?;
+            self.require_format(Format::Second).await?;
         }
         let version = served.log().write(Write::Rollback { ticket, to }).await?;
         // The log holds only the version's number, so a rollback is confirmed by its publication.
-        served.publish(version).await?;
-        match publication.keeps(to, history).await? {
-            true => Ok(version),
-            false => Err(Error::Unavailable(format!("version {to} expired meanwhile"))),
-        }
+        self.publish_rollback(control, region, to, version).await
     }
 }

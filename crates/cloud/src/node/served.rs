@@ -15,7 +15,7 @@ use super::changes::Backlog;
 use crate::Result;
 use crate::context::{Context, stopped};
 use crate::publisher::{Goal, Publication, Published};
-use crate::region::{Head, Region, Replay};
+use crate::region::{Head, Imports, Region, Replay};
 
 type Job = Shared<BoxFuture<'static, Result<Published>>>;
 
@@ -139,5 +139,16 @@ impl Served {
         });
         let outcome = outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(stopped())));
         (job.insert(outcome.boxed().shared()).clone(), true)
+    }
+}
+
+#[async_trait::async_trait]
+impl Imports for Arc<Served> {
+    async fn written(&self, version: u64, ids: Vec<String>) -> Result<Vec<String>> {
+        if ids.is_empty() {
+            return Ok(ids);
+        }
+        self.publish(version).await?;
+        self.publication.touched_in(version, &ids).await
     }
 }

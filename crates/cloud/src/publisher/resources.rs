@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_codec::{AnchorId, Cell, Record};
+use cellsync_codec::{AnchorId, Cell, Key, Record};
 use cellsync_protocol::{
     Anchor, AnchorList, CellMembers, CellRecords, Digest, MAX_FETCH_RECORDS, Manifest, MemberLists,
-    Pick, Receipts, RecordLists, Resource, Table, records_name, seal,
+    Pick, Receipt, Receipts, RecordLists, Resource, Table, records_name, seal, split_capture_id,
 };
 use futures::stream::{self, BoxStream, StreamExt};
 
@@ -98,6 +98,26 @@ impl Publication {
         };
         let receipts = self.reading(through, read).await?.ok_or_else(|| not_kept(through))?;
         Ok(seal(&Receipts(receipts)).into())
+    }
+
+    /// Those of these captures' ids that a `version`, which was published alone, wrote or deleted.
+    pub async fn touched_in(&self, version: u64, ids: &[String]) -> Result<Vec<String>> {
+        let devices =
+            &BTreeSet::from_iter(ids.iter().filter_map(|id| Some(split_capture_id(id)?.0)));
+        self.reading(version, |snapshot| async move {
+            let (tree, mut touched) = (&snapshot.trees.receipts, BTreeSet::new());
+            for device in devices {
+                for receipt in
+                    receipts::read(&self.blobs, tree, device, version - 1, version).await?
+                {
+                    if let Receipt::Touched(key) = receipt {
+                        touched.insert(key);
+                    }
+                }
+            }
+            Ok(ids.iter().filter(|id| touched.contains(&Key::of(id))).cloned().collect())
+        })
+        .await
     }
 
     /// The last snapshot that had `version`.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::storage::{Extent, Tree};
 use crate::log::State;
 use crate::region::history::RawRecord;
+use crate::store::stored::appended;
 
 /// How long a pack counts towards a region's rate of change.
 const FADE_MS: f64 = 6.0 * 3_600_000.0;
@@ -53,6 +54,9 @@ pub struct Snapshot {
     pub rewritten_unix_ms: u64,
     /// The last version that removed a record, if the store may still hold its bytes.
     pub unerased: Option<u64>,
+    /// The last version in which a rollback brought back a record under a capture's id, or 0.
+    #[serde(deserialize_with = "appended")]
+    pub revived_at: u64,
 }
 
 /// How well a region's codes serve it.

@@ -100,6 +100,12 @@ impl Publication {
             return Ok(Next::Forked);
         }
 
+        // A revived record comes with no receipt. Release 0.1.0 then sees that one of its held
+        // captures has the same id only if it compares cells.
+        let must_compare = features == Features::default()
+            && poll.confirmed.is_some()
+            && held_version < snapshot.revived_at;
+
         let (target, route) = match poll.holds {
             Some(held) if !restored && poll.damaged => {
                 (self.kept_manifest(held.version).await?, Route::Compare)
@@ -107,7 +113,7 @@ impl Publication {
             Some(held) if !restored && held.version == newest.version => {
                 (newest.clone(), Route::Stay)
             }
-            Some(held) if !restored && held.version >= snapshot.bridged_from => {
+            Some(held) if !restored && !must_compare && held.version >= snapshot.bridged_from => {
                 let goal = goal.filter(|goal| (held.version + 1..newest.version).contains(goal));
                 match self
                     .bridge(snapshot, held.version..goal.unwrap_or(newest.version), features)

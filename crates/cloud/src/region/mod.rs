@@ -42,7 +42,7 @@ pub(crate) use acts::{Act, SentRun, SentWrite, SlotActs};
 pub(crate) use batch::{Batch, fault};
 pub(crate) use carried_commit::CarriedCommit;
 pub(crate) use feed::{Cursor, FeedEntry};
-pub(crate) use promote::Promotion;
+pub(crate) use promote::{Imports, Promotion};
 pub(crate) use replay::Replay;
 pub(crate) use state::RegionState;
 pub(crate) use undone::Undone;

@@ -65,21 +65,10 @@ impl PendingPromotion {
     }
 }
 
-#[async_trait::async_trait]
-impl Imports for () {
-    async fn written(&self, _: u64, _: Vec<String>) -> Result<Vec<String>> {
-        Ok(Vec::new())
-    }
-}
-
 impl Replay {
-    pub async fn promote(&self, ticket: Ticket, ids: Vec<String>) -> Result<Promotion> {
-        self.promote_live(ticket, ids, None, &()).await
-    }
-
     /// Makes records of those of `ids` that are live held captures, as one version. If the feed has
     /// been read only up to a `cursor`, it leaves out the captures after that.
-    pub async fn promote_live(
+    pub async fn promote(
         &self,
         ticket: Ticket,
         ids: Vec<String>,

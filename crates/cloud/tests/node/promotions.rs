@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cellsync_cloud::Tuning;
+use cellsync_cloud::{ImportPart, Tuning};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -124,4 +124,51 @@ async fn a_promotion_that_is_paused_past_a_retention_revives_nothing_and_is_not_
         statuses.insert(status);
     }
     assert_eq!(statuses.len(), 2, "the pause came both in it and after it");
+}
+
+/// Logs enough held captures that the slots before them are found through the index.
+async fn bury(node: &Member) {
+    let tablet = Tablet::enroll(node, &format!("u{}", node.region("north").await.0), "north").await;
+    for seq in 1..=70 {
+        tablet.capture(node, seq).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_is_live_unless_an_upsert_or_an_import_that_still_holds_has_overwritten_it() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let good = node.upsert("north", &["a"]).await;
+    for seq in 1..=4 {
+        tablet.capture(&node, seq).await;
+    }
+    let ids = Vec::from_iter((1..=4).map(|seq| format!("t/{seq}")));
+    let mut part = ImportPart::new();
+    part.push("t/1", "", &vector("corrected"));
+    let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+    let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+    node.ok("POST /v1/regions/north/import", json!({"parts": [part]})).await;
+    node.upsert("north", &["t/2"]).await;
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["t/3"]})).await;
+    bury(&node).await;
+    assert_eq!(promote(&node, &ids).await, ["t/4"]);
+
+    node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+    bury(&node).await;
+    assert_eq!(promote(&node, &ids).await, ["t/1", "t/2", "t/4"]);
+    assert!(promote(&node, &ids).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promotion_skips_a_capture_that_has_replaced_the_one_read_from_the_feed() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let writes = [add("stands"), add("corrected"), delete("corrected"), add("corrected")];
+    tablet.upload(&node, &[], &[Tablet::frame((1, 1), None, &writes)]).await;
+    let cursor = node.get("/v1/regions/north/captures?limit=2").await["next"].take();
+    let asked = json!({"ids": ["t/stands", "t/corrected"], "cursor": cursor});
+    let answer = node.ok("POST /v1/regions/north/promote", asked).await;
+    assert_eq!(answer["promoted"], json!(["t/stands"]));
 }

@@ -54,7 +54,12 @@ impl Client {
 
     /// Makes records of those of `ids` that are held captures and have not been deleted.
     pub async fn promote(&self, region: &str, ids: Vec<String>) -> Result<Promoted> {
-        self.post(&region_path(region, "/promote"), &Promote { ids }).await
+        self.promote_with(region, &Promote { ids, cursor: None }).await
+    }
+
+    /// The same, with the cursor that the feed has been read up to.
+    pub async fn promote_with(&self, region: &str, asked: &Promote) -> Result<Promoted> {
+        self.post(&region_path(region, "/promote"), asked).await
     }
 
     /// Deletes a region that has no devices, and no held captures that are not acknowledged.

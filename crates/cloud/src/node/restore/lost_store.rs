@@ -71,7 +71,11 @@ impl Cloud {
         self.require_format(Format::Third).await?;
         // Before its tablets are let in, so that no capture reaches a region in the wrong mode.
         for (region, history) in histories.iter().filter(|(name, _)| !own.regions.contains(*name)) {
-            self.region(region).write(Write::FirstSettings(history.settings())).await?;
+            let log = self.region(region);
+            let state = &log.head().await?.state;
+            if state.is_new || state.mode != history.head.state.mode {
+                log.write(Write::Settings(history.settings())).await?;
+            }
         }
         let mut carried = Carried::default();
         for edit in own.adopt(theirs, &edited) {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_codec::{AnchorId, Anchors};
+use cellsync_protocol::split_capture_id;
 
 use super::Draft;
 use super::changes::NetChanges;
@@ -63,6 +64,7 @@ impl Draft<'_> {
         let mut net = NetChanges::default();
         since.up_to_version.iter().for_each(|change| net.add(change));
         net.0.retain(|id, _| !since.spares(id));
+        since.up_to_version.iter().filter_map(Change::id).for_each(|id| self.note_revived(id));
         self.flush().await?;
         self.write(net).await?;
         self.write_again(&since.by_devices, history).await
@@ -144,11 +146,19 @@ impl Draft<'_> {
         Ok(())
     }
 
+    fn note_revived(&mut self, id: &str) {
+        if split_capture_id(id).is_some() {
+            self.snapshot.revived_at = self.version;
+        }
+    }
+
     /// Inserts `entries` of the tree of cells, and those of their `anchors` that have been dropped.
     fn restore_codes(&mut self, anchors: &Anchors, entries: Vec<Entry>) -> Result<()> {
         let mut needed = BTreeSet::<AnchorId>::new();
         for (_, coded) in &entries {
-            needed.extend(anchors.needed_by(decode::<Coded>(coded)?.record.code));
+            let Coded { record, .. } = decode(coded)?;
+            needed.extend(anchors.needed_by(record.code));
+            self.note_revived(record.id);
         }
         for id in needed {
             if self.metadata.anchors.get(id).is_none() {

@@ -1,5 +1,7 @@
 //! What versions and cursors mean after a restore, or once a deleted region's name is used again.
 
+use cellsync_protocol::{Next, Route};
+
 use super::*;
 
 const DAY: u64 = 24 * 3600;
@@ -97,5 +99,28 @@ async fn an_audit_cursor_of_the_lost_history_is_refused() {
     for (cursor, status) in [(common, 200), (later, 410)] {
         let line = format!("GET /v1/audit?after={}", cursor.as_str().unwrap());
         assert_eq!(restored.ask(&line, Value::Null).await.0, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_of_the_first_release_compares_cells_once_a_rollback_revives_one_of_its_ids() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    for (seq, id, compares) in [(1, "a", false), (2, "t/2", true)] {
+        let version = node.upsert("north", &[id]).await;
+        node.region("north").await;
+        node.ok(CHANGE, json!({"delete": [id]})).await;
+        tablet.capture(&node, seq).await;
+        let step = async |poll| match tablet.poll(&node, &poll).await.unwrap().next {
+            Next::Step(step) => step,
+            next => panic!("{next:?}"),
+        };
+        let held = step(Poll::default()).await.target.held();
+        assert_eq!(roll_back(&node, version).await, 200);
+
+        let (holds, confirmed) = (Some(held), Some(Tablet::position((1, seq))));
+        let poll = Poll { holds, confirmed, receipts_through: held.version, ..Poll::default() };
+        assert_eq!(step(poll).await.route == Route::Compare, compares, "{id}");
     }
 }

@@ -1,21 +1,16 @@
 //! How a payload is written in a line of an export, so that an import reads it back the same.
 
-use std::borrow::Cow;
-
 /// A payload's JSON text, with the same value, as an export has it.
 ///
 /// It has no line break. If it is a string, its opening braces are escaped, which tells it from
 /// [an object that was saved as text](may_be_object_as_text).
-pub fn exported_payload(json: &str) -> Cow<'_, str> {
+pub fn exported_payload(json: &str) -> String {
     let json = json.trim_ascii();
     if may_be_object_as_text(json) {
-        json.replace('{', r"\u007b").into()
-    } else if json.contains(['\n', '\r']) {
-        // JSON has them only between its tokens.
-        json.replace(['\n', '\r'], "").into()
-    } else {
-        json.into()
+        return json.replace('{', r"\u007b");
     }
+    // JSON has line breaks only between its tokens.
+    json.replace(['\n', '\r'], "")
 }
 
 /// Whether JSON text is a string with a plain opening brace in it. Writers of JSON don't escape one.

@@ -9,7 +9,7 @@ use csv::StringRecord;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::cells::{CellType, IdTally, Tally, list_len, parse_float, parse_list};
-use super::fields::{UNNAMED_INDEX, check_distinct, check_rival, numbered_columns};
+use super::fields::{UNNAMED_INDEX, as_field, check_distinct, check_rival, numbered_columns};
 use super::parallel::map_ahead;
 use super::{Entry, Fields, Origin, Source, Stream, Text};
 
@@ -181,7 +181,7 @@ impl Csv {
             &[list] => parse_list(&row[list])?,
             values => values.iter().map(|&at| parse_float(&row[at])).collect::<Result<_>>()?,
         };
-        let field = |column: &Column| Ok((column.name.clone(), column.json(row)?));
+        let field = |column: &Column| Ok((column.name.clone(), as_field(column.json(row)?)));
         let fields = self.columns.iter().map(field).collect::<Result<_>>()?;
         let index = self.index.as_ref().map(|index| index.json(row)).transpose()?;
         Ok(Entry { vector, fields, index, origin: None })

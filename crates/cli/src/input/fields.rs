@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use cellsync_index::RawJson;
 use cellsync_protocol::may_be_object_as_text;
 use cellsync_server::Payload;
 use serde::Deserialize;
@@ -21,7 +22,12 @@ const INDEX_GIVES_IDS: &str =
 pub const LEAVE_OUT: &str = "leave it out with --payload-fields";
 
 /// A row's fields, each as JSON text.
-pub type Object = BTreeMap<String, Box<RawValue>>;
+pub type Object = BTreeMap<String, RawJson<'static>>;
+
+/// A table's value, as a field of an [`Object`].
+pub fn as_field(value: Box<RawValue>) -> RawJson<'static> {
+    RawJson(Box::<str>::from(value).into_string().into())
+}
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Fields {
@@ -160,8 +166,8 @@ impl Fields {
         let is_named = id_name.as_ref().is_some_and(|name| self.is_id(name));
         let source = if is_named { IdSource::Named } else { IdSource::Implied };
         let id = match (&id_name, &index) {
-            (Some(name), _) => Some(id_text(&fields[name])?),
-            (None, Some(label)) => Some(id_text(label).context(INDEX_GIVES_IDS)?),
+            (Some(name), _) => Some(id_text(&fields[name].0)?),
+            (None, Some(label)) => Some(id_text(label.get()).context(INDEX_GIVES_IDS)?),
             (None, None) => None,
         };
         match &self.payload_fields {
@@ -180,9 +186,9 @@ impl Fields {
                     names.is_empty(),
                     "it has a payload and also {names:?}: give --payload-fields"
                 );
-                match self.object_as_text(payload.get()) {
+                match self.object_as_text(&payload.0) {
                     Some(object) => (object, true),
-                    None => (payload.get().to_owned(), false),
+                    None => (payload.0.into_owned(), false),
                 }
             }
             None if fields.is_empty() => return Ok((String::new(), false)),
@@ -209,7 +215,7 @@ fn is_object(text: &str) -> bool {
     inside.is_some_and(|inside| inside.starts_with(['"', '\'', '}']))
 }
 
-pub fn id_text(id: &RawValue) -> Result<String> {
+pub fn id_text(json: &str) -> Result<String> {
     /// What `mongoexport` writes.
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
@@ -217,7 +223,6 @@ pub fn id_text(id: &RawValue) -> Result<String> {
         #[serde(rename = "$oid")]
         hex: String,
     }
-    let json = id.get();
     let text = match json.as_bytes()[0] {
         b'"' => serde_json::from_str(json).ok(),
         b'{' => serde_json::from_str(json).ok().map(|ObjectId { hex }| hex),

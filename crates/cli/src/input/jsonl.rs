@@ -1,5 +1,6 @@
 //! JSON Lines: an object a line, or just a vector. One JSON list of such rows is read too.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
@@ -7,10 +8,10 @@ use std::io::{BufWriter, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use cellsync_index::RawJson;
 use cellsync_server::{Vector, parse};
 use serde::de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
 
 use super::cells::parse_list;
 use super::parallel::map_ahead;
@@ -85,8 +86,8 @@ fn as_lines(text: Text, openers: &[u8]) -> Result<Text> {
         }
 
         fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<File, A::Error> {
-            while let Some(row) = rows.next_element::<Box<RawValue>>()? {
-                let line = row.get().replace(['\n', '\r'], " ");
+            while let Some(RawJson(row)) = rows.next_element()? {
+                let line = row.replace(['\n', '\r'], " ");
                 writeln!(self.0, "{line}").map_err(de::Error::custom)?;
             }
             self.0.into_inner().map_err(de::Error::custom)
@@ -119,7 +120,7 @@ fn parse_line(line: &str, fields: &Fields) -> Result<Parsed> {
         Some(parsed) => Ok(parsed),
         None => {
             let (vector, others) = split_object(line, fields)?;
-            Ok((parse_vector(vector)?, others))
+            Ok((parse_vector(&vector)?, others))
         }
     };
     parse(line).or_else(|error| parse(&with_nulls(line)).map_err(|_| error))
@@ -174,9 +175,10 @@ fn parse_usual(line: &str, fields: &Fields) -> Option<Parsed> {
 }
 
 /// The text of the vector's field, and the other fields.
-fn split_object<'a>(line: &'a str, fields: &Fields) -> Result<(&'a str, Object)> {
-    let mut object: BTreeMap<String, &RawValue> = parse(line.as_bytes()).map_err(within_line)?;
+fn split_object<'a>(line: &'a str, fields: &Fields) -> Result<(Cow<'a, str>, Object)> {
+    let mut object: BTreeMap<String, RawJson> = parse(line.as_bytes()).map_err(within_line)?;
     let name = fields.vector(object.keys().map(String::as_str))?.to_owned();
-    let vector = object.remove(&name).map_or("", RawValue::get);
-    Ok((vector, object.into_iter().map(|(name, value)| (name, value.to_owned())).collect()))
+    let vector = object.remove(&name).map(|vector| vector.0).unwrap_or_default();
+    let owned = |(name, RawJson(json))| (name, RawJson(json.into_owned().into()));
+    Ok((vector, object.into_iter().map(owned).collect()))
 }

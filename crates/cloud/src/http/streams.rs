@@ -63,7 +63,7 @@ fn json_lines(records: Vec<RawRecord>) -> Result<Bytes> {
     let mut lines = Vec::new();
     for record in records {
         let mut record = Record::from(record);
-        record.payload.0 = exported_payload(&record.payload.0).into();
+        record.payload.0 = exported_payload(&record.payload.0);
         serde_json::to_writer(&mut lines, &record)
             .map_err(|error| Error::Damaged(format!("a stored payload is not JSON: {error}")))?;
         lines.push(b'\n');

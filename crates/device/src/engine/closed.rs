@@ -66,7 +66,7 @@ pub fn export(host: &Host, dir: &Path, out: &mut dyn Write) -> Result<Exported> 
         let mut write = |Original { key, payload, vector, .. }| {
             let id = capture_id(&device, &key);
             if written.insert(Key::of(&id)) {
-                let payload = (!payload.is_empty()).then(|| exported_payload(&payload).into());
+                let payload = (!payload.is_empty()).then(|| exported_payload(&payload));
                 serde_json::to_writer(&mut *out, &Line { id, vector, payload })
                     .map_err(io::Error::from)?;
                 out.write_all(b"\n")?;

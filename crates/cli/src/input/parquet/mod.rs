@@ -24,7 +24,7 @@ use parquet::schema::types::Type;
 use rayon::prelude::*;
 use serde_json::value::to_raw_value;
 
-use super::fields::{LEAVE_OUT, check_distinct, check_float_id, check_rival};
+use super::fields::{LEAVE_OUT, as_field, check_distinct, check_float_id, check_rival};
 use super::parallel::{flatten, map_ahead};
 use super::{Entry, Fields, Object, Origin, Source, Stream};
 use folder::FolderPart;
@@ -293,10 +293,10 @@ impl Table {
         let mut fields = self.partition.clone();
         for column in &self.columns {
             let name = column.name();
-            fields.insert(name.clone(), value(name, Some(name) == self.id.as_ref())?);
+            fields.insert(name.clone(), as_field(value(name, Some(name) == self.id.as_ref())?));
         }
         if let Some((name, range)) = &self.range {
-            fields.entry(name.clone()).or_insert(label(range)?);
+            fields.entry(name.clone()).or_insert(as_field(label(range)?));
         }
         let index = match &self.index {
             Some(Index::Column(name)) => Some(value(name, true)?),

@@ -3,6 +3,7 @@
 mod access;
 mod bulk;
 mod operations;
+mod patience;
 mod regions;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{ClientBuilder, Method, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 use url::Url;
 
 use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC};
@@ -26,9 +28,6 @@ use crate::serve::http_client;
 const RETRIES: usize = 7;
 /// How long a node may take over a request before the next is tried.
 const TIMEOUT: Duration = Duration::from_secs(120);
-/// Requests that work through whole regions, and take as long as they take.
-const WITHOUT_TIMEOUT: [&str; 8] =
-    ["import", "bundle", "leaves", "export", "search", "retrain", "restore", "verify"];
 
 /// Talks to any node of a cloud, and is cheap to clone.
 ///
@@ -46,7 +45,7 @@ pub struct Client {
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// The URLs or the certificate can't be used.
+    /// The URLs, the certificate or an id can't be used.
     #[error("{0}")]
     Setup(String),
     /// The cloud answered with an error. After a 4xx nothing has changed.
@@ -60,6 +59,9 @@ pub enum ClientError {
     /// There was no whole answer, so a write's outcome is unknown.
     #[error("cannot reach the cloud")]
     Network(#[from] reqwest::Error),
+    /// A node stopped answering, so a write's outcome is unknown.
+    #[error("cannot reach the cloud: the node has stopped answering")]
+    Silent,
     /// What answered is not a cellsync cloud.
     #[error("the answer is not from a cellsync cloud: {0}")]
     Foreign(#[from] serde_json::Error),
@@ -83,7 +85,7 @@ impl ClientError {
     }
 
     fn is_transient(&self) -> bool {
-        matches!(self, ClientError::Network(_))
+        matches!(self, ClientError::Network(_) | ClientError::Silent)
             || matches!(self.status().map(|status| status.as_u16()), Some(429 | 502..=504))
     }
 }
@@ -123,24 +125,39 @@ impl Client {
     }
 
     async fn send_as(&self, id: &str, method: Method, path: &str, body: Bytes) -> Result<Response> {
-        let send = || {
+        // A URL would take it for a step in the path, and ask for something else.
+        if path.split('/').any(|segment| ["%2E", "%2E%2E"].contains(&segment)) {
+            return Err(ClientError::Setup(
+                "an id of one or two dots can't be put in a URL".into(),
+            ));
+        }
+        let attempts = AtomicUsize::new(0);
+        let send = |attempt: usize| {
             let base = &self.urls[self.turn.load(Relaxed) % self.urls.len()];
-            let url = format!("{}/v1/{path}", base.as_str().trim_end_matches('/'));
-            let request = self.http.request(method.clone(), url).bearer_auth(self.key.expose());
+            let base = base.as_str().trim_end_matches('/');
+            let request = self.http.request(method.clone(), format!("{base}/v1/{path}"));
+            let request = request.bearer_auth(self.key.expose()).body(body.clone());
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
             let request = request.header(CHECKED_END_HEADER, "1");
-            let route = path.split('?').next().unwrap_or(path);
-            let is_unlimited = WITHOUT_TIMEOUT.iter().any(|name| route.ends_with(name));
-            if is_unlimited { request } else { request.timeout(TIMEOUT) }.body(body.clone()).send()
+            async move {
+                if !patience::is_long(path) {
+                    return Ok(request.timeout(TIMEOUT).send().await?);
+                }
+                tokio::select! {
+                    response = request.send() => Ok(response?),
+                    () = self.lose_patience(base, attempt) => Err(ClientError::Silent),
+                }
+            }
         };
         let attempt = || async {
+            let attempt = attempts.fetch_add(1, Relaxed);
             loop {
-                let response = send().await?;
+                let response = send(attempt).await?;
                 if response.status() != StatusCode::ACCEPTED {
                     return check(response).await;
                 }
                 // Read to its end, so that the connection can be used again.
-                response.bytes().await?;
+                body_of(response).await?;
             }
         };
         let backoff = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50));
@@ -157,7 +174,7 @@ async fn check(response: Response) -> Result<Response> {
     if status.is_success() {
         return Ok(response);
     }
-    let message = match serde_json::from_slice::<ErrorBody>(&response.bytes().await?) {
+    let message = match serde_json::from_slice::<ErrorBody>(&body_of(response).await?) {
         Ok(body) => body.error.message,
         Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {
             "a proxy in front of the cloud limits the size of a request's body".into()
@@ -169,7 +186,11 @@ async fn check(response: Response) -> Result<Response> {
 }
 
 async fn decode<T: DeserializeOwned>(response: Response) -> Result<T> {
-    Ok(serde_json::from_slice(&response.bytes().await?)?)
+    Ok(serde_json::from_slice(&body_of(response).await?)?)
+}
+
+async fn body_of(response: Response) -> Result<Bytes> {
+    Ok(timeout(TIMEOUT, response.bytes()).await.or(Err(ClientError::Silent))??)
 }
 
 fn region_path(region: &str, rest: &str) -> String {

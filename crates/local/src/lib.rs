@@ -1,5 +1,6 @@
 //! A device's local HTTP API: its [routes](device_router), and a [server](serve) for them.
 
+mod connections;
 mod listen;
 mod routes;
 

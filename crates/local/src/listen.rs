@@ -9,15 +9,21 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::serve::Listener;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::connections::{Activity, Connections};
+
 /// How long requests under way get to finish at a shutdown.
 const GRACE: Duration = Duration::from_secs(3);
+const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// Any more connections than this share threads.
 const MAX_THREADS: usize = 16;
 
@@ -28,19 +34,31 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let (mut runtimes, graceful) = (Runtimes(vec![new_runtime()?]), GracefulShutdown::new());
+    let (mut connections, mut sweeps) =
+        (Connections::default(), tokio::time::interval(SWEEP_EVERY));
     let mut shutdown = pin!(shutdown);
     loop {
         let stream = tokio::select! {
             // This `accept` waits out errors, such as a lack of file descriptors.
             (stream, _) = Listener::accept(&mut listener) => stream.into_std(),
+            _ = sweeps.tick() => {
+                connections.close_silent_strangers();
+                continue;
+            }
             () = &mut shutdown => break,
         };
-        let (router, watcher) = (router.clone(), graceful.watcher());
-        runtimes.least_busy().spawn(async move {
-            if let Err(error) = serve_connection(stream, router, watcher).await {
+        tokio::select! {
+            () = connections.make_room() => {}
+            () = &mut shutdown => break,
+        }
+        let activity = Activity::new();
+        let served = serve_connection(stream, router.clone(), graceful.watcher(), activity.clone());
+        let task = runtimes.least_busy().spawn(async move {
+            if let Err(error) = served.await {
                 tracing::debug!(%error, "a connection failed");
             }
         });
+        connections.add(activity, task);
     }
     drop(listener);
     let _ = tokio::time::timeout(GRACE, graceful.shutdown()).await;
@@ -51,10 +69,20 @@ async fn serve_connection(
     stream: io::Result<std::net::TcpStream>,
     router: Router,
     watcher: Watcher,
+    activity: Activity,
 ) -> io::Result<()> {
     let stream = TcpStream::from_std(stream?)?;
     stream.set_nodelay(true)?;
-    let service = TowerToHyperService::new(router);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        let activity = activity.clone();
+        activity.set_answering(true);
+        if !activity.has_key() {
+            request.extensions_mut().insert(activity.clone());
+        }
+        let answer = router.call(request);
+        async move { answer.await.inspect(|_| activity.set_answering(false)) }
+    });
     let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
     watcher.watch(connection).await.map_err(io::Error::other)
 }

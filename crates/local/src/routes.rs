@@ -22,9 +22,11 @@ use tokio::sync::Semaphore;
 
 use cellsync_server::{
     ApiError, HitView, Json, Key, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, SearchRequest,
-    Vector, check_count, check_query, discard, parse, parse_optional, read_body, search_response,
+    Vector, check_query, counted, discard, parse, parse_optional, read_body, search_response,
     with_json_errors,
 };
+
+use crate::connections::Activity;
 
 /// The most bytes that the bodies of all adds and deletes under way may take. Others wait, unread.
 const WRITE_BYTES: u32 = MAX_BODY_BYTES as u32;
@@ -72,6 +74,9 @@ impl FromRequest<Arc<Local>> for Allowed {
         {
             discard(request.into_body()).await;
             return Err(error);
+        }
+        if let Some(activity) = request.extensions().get::<Activity>() {
+            activity.note_key();
         }
         Ok(Allowed(local.clone(), request))
     }
@@ -125,6 +130,7 @@ async fn list(Allowed(local, request): Allowed) -> Answer<Page> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Add {
+    #[serde(deserialize_with = "counted")]
     records: Vec<NewRecord>,
 }
 
@@ -146,7 +152,6 @@ impl NewRecord {
 
 async fn add(Allowed(local, request): Allowed) -> Answer<Value> {
     write(&local, request.into_body(), |device, Add { records }| {
-        check_count(records.len())?;
         let captures: Vec<_> = records.iter().map(NewRecord::capture).collect();
         Ok(json!({"ids": device.add(&captures).map_err(api_error)?}))
     })
@@ -156,12 +161,12 @@ async fn add(Allowed(local, request): Allowed) -> Answer<Value> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Delete {
+    #[serde(deserialize_with = "counted")]
     ids: Vec<String>,
 }
 
 async fn delete(Allowed(local, request): Allowed) -> Answer<Value> {
     write(&local, request.into_body(), |device, Delete { ids }| {
-        check_count(ids.len())?;
         device.delete(&ids).map_err(api_error)?;
         Ok(json!({}))
     })

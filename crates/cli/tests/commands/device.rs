@@ -158,3 +158,19 @@ fn pending_captures_are_listed_and_can_be_exported_into_a_cloud() {
         (rows[2].to_vec(), &json!({"n": 2}))
     );
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_list_that_is_far_too_long_is_refused_before_its_items_take_memory() {
+    let site = Site::offline();
+    let device = Server::start(&mut site.command("device --dir t --listen 127.0.0.1:0 --dim 2"));
+    let lists = [("delete", "ids", r#""a""#), ("add", "records", r#"{"vector":[1]}"#)];
+    for (route, list, item) in lists {
+        let items = format!("{item},").repeat((48 << 20) / (item.len() + 1));
+        let body = format!(r#"{{"{list}":[{items}{item}]}}"#);
+        device.refuses(&format!("POST /v1/{route}"), body, 413, &["10000"]);
+    }
+    let status = std::fs::read_to_string(format!("/proc/{}/status", device.child.id())).unwrap();
+    let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    assert!(peak.parse::<u64>().unwrap() < 256 << 10, "{peak} kB");
+}

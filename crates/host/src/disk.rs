@@ -24,6 +24,11 @@ pub fn is_unreadable(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::EIO)
 }
 
+/// The error of a file that can no longer be used, after which its writer carries on in a new one.
+pub fn unreadable() -> io::Error {
+    io::Error::from_raw_os_error(libc::EIO)
+}
+
 pub(crate) fn overwrites_lent_bytes() -> io::Error {
     io::Error::new(io::ErrorKind::ResourceBusy, "the change would alter bytes that are mapped")
 }
@@ -110,7 +115,8 @@ pub trait File: Debug + Send + Sync {
     /// Says how large the file will grow, so that one mapping can serve it until then.
     fn expect_size(&self, _bytes: u64) {}
     /// Stops counting against the process's limit of open files, until the next write. Call it
-    /// only when all is synced. From then on the file must keep its name; lent bytes stay valid.
+    /// only when all is synced. If the file then loses its name, it counts as having bad sectors:
+    /// what it had mapped can still be read, and it can't be written.
     fn close_descriptor(&self) {}
     /// Whether the disk has refused a read through this handle, or through bytes that it has lent.
     fn has_bad_sectors(&self) -> bool {

@@ -15,7 +15,7 @@ mod simulated;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable};
+pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreadable};
 pub use memory::{Counters, Fault, MemoryDisk};
 pub use paging::{Paging, fetch, fetch_all, paged_bytes};
 pub use real::system::heap_bytes;

@@ -42,7 +42,10 @@ impl ReserveFile {
 
     /// How many bytes the disk has free beside it.
     pub fn free_bytes(&self) -> io::Result<u64> {
-        self.disk.free_bytes(&self.dir)
+        // Someone may have removed the folder, which its owner will then make again.
+        let mut folders = self.dir.ancestors();
+        let found = folders.find_map(|dir| if_found(self.disk.free_bytes(dir)).transpose());
+        found.unwrap_or_else(|| Err(io::ErrorKind::NotFound.into()))
     }
 
     /// Holds exactly `bytes`. If the disk has no room for that, it may hold part.

@@ -127,6 +127,24 @@ fn simulated_damage_reaches_mapped_bytes_and_a_bad_sector_lasts_until_it_is_over
 }
 
 #[test]
+fn a_file_that_is_removed_keeps_what_it_had_mapped_and_asks_to_be_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = RealDisk.create(&dir.path().join("file")).unwrap();
+    file.write_at(0, b"mapped").unwrap();
+    file.map(0..6).unwrap();
+    file.write_at(6, b" and not").unwrap();
+    file.close_descriptor();
+    RealDisk.remove_file(&dir.path().join("file")).unwrap();
+
+    let mut bytes = [0; 6];
+    file.read_at(0, &mut bytes).unwrap();
+    assert_eq!((&bytes, file.has_bad_sectors()), (b"mapped", true));
+    assert_eq!(file.read_at(6, &mut bytes).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    assert!(is_unreadable(&file.write_at(14, b"more").unwrap_err()));
+    file.sync().unwrap();
+}
+
+#[test]
 fn a_mapping_follows_a_growing_file() {
     let dir = tempfile::tempdir().unwrap();
     let file = RealDisk.create(&dir.path().join("sparse")).unwrap();

@@ -4,7 +4,9 @@
 
 mod back_office;
 mod cloud;
+mod connections;
 mod device;
+mod export;
 mod harness;
 mod import;
 mod journey;
@@ -12,3 +14,4 @@ mod nginx;
 mod openapi;
 mod proxy;
 mod releases;
+mod removed_files;

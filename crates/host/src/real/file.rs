@@ -14,7 +14,8 @@ use rustix::param::page_size;
 use super::mapping::Mapping;
 use super::{advise_memory, flush, system};
 use crate::disk::overwrites_lent_bytes;
-use crate::{Advice, File, fetch, is_unreadable};
+use crate::files::if_found;
+use crate::{Advice, File, fetch, is_unreadable, unreadable};
 
 /// Warming reads a range afresh if its uncached parts would take more requests than this.
 const MOST_WARMING_REQUESTS: usize = 8;
@@ -24,6 +25,7 @@ pub(super) struct RealFile {
     /// `None` after [`File::close_descriptor`], until the next write.
     descriptor: Mutex<Option<Arc<fs::File>>>,
     view: Mutex<View>,
+    /// Whether a read has failed, or the file has lost its name.
     has_failed_a_read: AtomicBool,
 }
 
@@ -81,14 +83,31 @@ impl RealFile {
     /// The open descriptor, or else one for this call alone.
     fn reader(&self) -> io::Result<Arc<fs::File>> {
         let held = self.descriptor.lock().clone();
-        held.map_or_else(|| open_descriptor(&self.path, fs::File::options().read(true)), Ok)
+        held.map_or_else(|| self.reopen(fs::File::options().read(true)), Ok)
     }
 
     /// A descriptor that stays open, so that a later sync hears of any write that failed.
     fn writer(&self) -> io::Result<Arc<fs::File>> {
-        match &mut *self.descriptor.lock() {
-            Some(descriptor) => Ok(descriptor.clone()),
-            none => Ok(none.insert(open_descriptor(&self.path, &super::private_file())?).clone()),
+        let mut held = self.descriptor.lock();
+        if let Some(descriptor) = &*held {
+            return Ok(descriptor.clone());
+        }
+        let opened = if_found(self.reopen(&super::private_file()))?.ok_or_else(unreadable)?;
+        Ok(held.insert(opened).clone())
+    }
+
+    /// A file that someone has removed counts as having bad sectors, so that its data is moved.
+    fn reopen(&self, options: &fs::OpenOptions) -> io::Result<Arc<fs::File>> {
+        open_descriptor(&self.path, options).inspect_err(|error| {
+            self.has_failed_a_read.fetch_or(error.kind() == io::ErrorKind::NotFound, Relaxed);
+        })
+    }
+
+    /// Its length. A file that was removed is as if cut to what its mapping still holds.
+    fn size_in(&self, view: &View) -> io::Result<u64> {
+        match if_found(self.reader())? {
+            Some(file) => Ok(file.metadata()?.len()),
+            None => Ok(view.known_size.min(view.newest.len() as u64)),
         }
     }
 
@@ -132,14 +151,18 @@ fn map_pages(bytes: &[u8]) {
 
 impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.reader()?.metadata()?.len())
+        self.size_in(&self.view.lock())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let note = |error: &io::Error| {
             self.has_failed_a_read.fetch_or(is_unreadable(error), Relaxed);
         };
-        self.reader()?.read_exact_at(buffer, offset).inspect_err(note)
+        let Some(file) = if_found(self.reader())? else {
+            buffer.copy_from_slice(&self.map(offset..offset + buffer.len() as u64)?);
+            return Ok(());
+        };
+        file.read_exact_at(buffer, offset).inspect_err(note)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -162,20 +185,22 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        flush::sync(&*self.reader()?, &self.path)
+        // A file that has to be found by its name has had no write since its last sync.
+        if_found(self.reader())?.map_or(Ok(()), |file| flush::sync(&file, &self.path))
     }
 
     fn map(&self, range: Range<u64>) -> io::Result<Bytes> {
         let mut view = self.view.lock();
         if range.end > view.known_size {
-            view.known_size = self.size()?;
+            view.known_size = self.size_in(&view)?;
         }
         if range.end > view.known_size || range.start > range.end {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         if range.end > view.newest.len() as u64 {
             let len = usize::try_from(view.known_size.max(view.capacity)).map_err(io::Error::other);
-            let mapping = Arc::new(Mapping::new(&*self.reader()?, len?)?);
+            let file = if_found(self.reader())?.ok_or(io::ErrorKind::UnexpectedEof)?;
+            let mapping = Arc::new(Mapping::new(&file, len?)?);
             view.all.retain(|mapping| mapping.strong_count() > 0);
             view.all.push(Arc::downgrade(&mapping));
             view.newest = Bytes::from_owner(SharedMapping(mapping));

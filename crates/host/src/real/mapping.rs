@@ -4,6 +4,9 @@
 //! The handler here puts a page of zeros in its place and marks the mapping. The reader carries on
 //! and finds a failed checksum, as it would after any other damage. Every other `SIGBUS` goes to
 //! whichever handler the process had before.
+//!
+//! A crash reporter that was installed later passes a fault on by putting this handler back and
+//! raising the signal, which then names no address. The thread's saved context still does.
 
 #![allow(unsafe_code)]
 
@@ -127,15 +130,52 @@ fn install_handler() -> Handler {
     }
 }
 
+/// The address of the thread's last fault, if this process has sent itself the signal.
+///
+/// # Safety
+/// The arguments are a signal handler's, but `context` may be null.
+#[cfg(all(
+    any(target_os = "linux", target_os = "android"),
+    any(target_arch = "x86_64", target_arch = "aarch64")
+))]
+unsafe fn fault_raised_again(info: *mut libc::siginfo_t, context: *mut c_void) -> Option<usize> {
+    // SAFETY: both are valid, and a signal that a process has sent names that process.
+    let context = unsafe {
+        let is_sent = [libc::SI_TKILL, libc::SI_USER].contains(&(*info).si_code);
+        let is_own = is_sent && (*info).si_pid() == libc::getpid();
+        context.cast::<libc::ucontext_t>().as_ref().filter(|_| is_own)?
+    };
+    #[cfg(target_arch = "x86_64")]
+    return Some(context.uc_mcontext.gregs[libc::REG_CR2 as usize] as usize);
+    #[cfg(target_arch = "aarch64")]
+    return Some(context.uc_mcontext.fault_address as usize);
+}
+
+/// Other systems keep no such address.
+#[cfg(not(all(
+    any(target_os = "linux", target_os = "android"),
+    any(target_arch = "x86_64", target_arch = "aarch64")
+)))]
+unsafe fn fault_raised_again(_: *mut libc::siginfo_t, _: *mut c_void) -> Option<usize> {
+    None
+}
+
 /// It takes no lock and allocates nothing.
 extern "C" fn on_bus_error(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // Until it is set, nothing is mapped. A fault of someone else's will strike again.
     let Some(Handler { previous, page_bytes }) = HANDLER.get() else { return };
     // SAFETY: the kernel passes a valid `siginfo_t`.
     let (cause, address) = unsafe { ((*info).si_code, (*info).si_addr()) };
-    let mut slots = iter::successors(FIRST_SLOT.get(), |slot| slot.next.get());
+    let slot_of = |address: usize| {
+        iter::successors(FIRST_SLOT.get(), |slot| slot.next.get()).find(|slot| slot.holds(address))
+    };
+    // SAFETY: the kernel passes these two, or a later handler passes them on.
+    if unsafe { fault_raised_again(info, context) }.and_then(slot_of).is_some() {
+        // The read is tried again once the reporter returns, and its fault then comes here first.
+        return;
+    }
     if cause == libc::BUS_ADRERR
-        && let Some(slot) = slots.find(|slot| slot.holds(address.addr()))
+        && let Some(slot) = slot_of(address.addr())
     {
         slot.has_failed.store(true, SeqCst);
         let page = address.map_addr(|address| address / page_bytes * page_bytes);

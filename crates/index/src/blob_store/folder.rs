@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cellsync_host::files::{self, if_found};
-use cellsync_host::{Disk, File};
+use cellsync_host::{Disk, File, unreadable};
 
 #[derive(Clone, Debug)]
 pub(super) struct Folder {
@@ -31,13 +31,16 @@ impl Folder {
         files::read(&*self.disk, &self.dir.join(name))
     }
 
-    /// Opens a file that must exist.
+    /// Opens a file that should exist. One that someone has removed is like one with a bad sector.
     pub fn reopen(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.disk.open(&self.dir.join(name))
+        self.open(name)?.ok_or_else(unreadable)
     }
 
+    /// Creates a file, and the folder too if someone has removed that.
     pub fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.disk.create(&self.dir.join(name))
+        let create = || self.disk.create(&self.dir.join(name));
+        if_found(create())?
+            .map_or_else(|| self.disk.create_dir_all(&self.dir).and_then(|()| create()), Ok)
     }
 
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -7,6 +7,7 @@ use std::io;
 
 use bytes::Bytes;
 use cellsync_codec::envelope::Envelope;
+use cellsync_host::files::lone_difference;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,6 +20,7 @@ const MIRRORS: [&str; 2] = ["journal-a", "journal-b"];
 /// A frame's tag is its format. Its checksum comes first, and not last.
 const FRAME: Envelope<4, 0> = Envelope::PLAIN;
 const CHECKSUM_BYTES: usize = 8;
+const SECTOR_BYTES: usize = 512;
 /// A journal is rewritten once it is this much longer than twice its checkpoint.
 const SLACK_BYTES: u64 = 32 << 10;
 
@@ -54,6 +56,8 @@ struct Replay {
     /// That of the last frame.
     format: u32,
     checkpoint_len: usize,
+    /// Where the last frame starts.
+    last_start: usize,
     /// Whether it has frames, and nothing else.
     is_whole: bool,
 }
@@ -67,6 +71,7 @@ impl Replay {
                 return Err(Error::Format(format));
             }
             let Ok((sequence, commit)) = postcard::from_bytes(body) else { break };
+            replay.last_start = bytes.len() - rest.len();
             rest = &rest[CHECKSUM_BYTES + FRAME.header_bytes() + body.len()..];
             if replay.commits.is_empty() {
                 replay.checkpoint_len = bytes.len() - rest.len();
@@ -79,6 +84,21 @@ impl Replay {
     }
 }
 
+/// Whether `other` is what a power loss may leave of a mirror, while the frame that is last in the
+/// `whole` one is appended to it. Sectors that were never written are zeros.
+fn is_torn(other: &[u8], whole: &[u8], last_start: usize) -> bool {
+    let is_unwritten = |at: usize| {
+        let sector = at - at % SECTOR_BYTES;
+        other[sector.max(last_start)..other.len().min(sector + SECTOR_BYTES)]
+            .iter()
+            .all(|&b| b == 0)
+    };
+    last_start > 0
+        && other.len() <= whole.len()
+        && other.starts_with(&whole[..last_start])
+        && lone_difference(other, whole).is_none_or(is_unwritten)
+}
+
 /// What the two mirrors were found to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Condition {
@@ -86,9 +106,9 @@ pub(super) enum Condition {
     Absent,
     /// They are whole and equal.
     Sound,
-    /// One is behind the other, as a crash between their writes leaves it.
+    /// One is behind the other, as a crash between or during their writes leaves it.
     Uneven,
-    /// One is torn or damaged.
+    /// One is damaged.
     OneCopy,
     /// Neither is whole, so the last commit is unknown.
     Lost,
@@ -122,6 +142,9 @@ impl Journal {
                 Condition::Uneven
             }
             () if second.is_whole && bytes_a.starts_with(&bytes_b) => Condition::Uneven,
+            () if first.is_whole && is_torn(&bytes_b, &bytes_a, first.last_start) => {
+                Condition::Uneven
+            }
             () if first.is_whole || second.is_whole => Condition::OneCopy,
             () => Condition::Lost,
         };

@@ -60,7 +60,7 @@ impl BlobStore {
     pub fn faults(&self) -> Result<Vec<String>> {
         let journal = match self.condition_at_open {
             Condition::Absent | Condition::Sound | Condition::Uneven => None,
-            Condition::OneCopy => Some("one copy of the journal is torn or damaged".to_owned()),
+            Condition::OneCopy => Some("one copy of the journal is damaged".to_owned()),
             Condition::Lost => Some("both copies of the journal are damaged".to_owned()),
         };
         let damaged = self.damaged_among(&take_bytes(self.locations.iter(), u64::MAX))?;

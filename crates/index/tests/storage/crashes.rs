@@ -25,7 +25,7 @@ pub fn sweep(
             }
             if disk.is_halted() {
                 disk.restart();
-                assert!(fault != Fault::Kill || faults(&disk).is_empty(), "a kill is no fault");
+                assert_eq!(faults(&disk), [""; 0], "{fault:?} at {point} is no damage");
                 index = open(&disk);
             }
             let is_applied = outcome.is_ok() || index.snapshot().note() == after.note;

@@ -17,10 +17,10 @@ run() { cargo test --locked --target $triple "$@"; }
 
 # The recall sweeps would take half an hour here. They are left out, since the kernels' tests hold
 # NEON to the scalar reference and the codec's show that codes and scores have the same bits.
-# So is one test that starts its own program again, which the host can't run without the emulator.
+# So are the tests that start their own program again, which the host can't run without the emulator.
 for QEMU_CPU in cortex-a53 cortex-a76; do
     export QEMU_CPU
     run -p cellsync-host -p cellsync-kernels -p cellsync-codec -p cellsync-replica -p cellsync --lib --tests -- \
-        --skip encoding:: --skip a_fault_in_another_mapping
+        --skip encoding:: --skip a_fault_in_another_mapping --skip a_forked_worker --skip a_crash_reporter
     run -p cellsync-index --test search -- any_k asking_for_everything flipped_bits
 done

@@ -26,6 +26,7 @@ pub struct DoubleWriteFile {
     serial: u64,
     agree: bool,
     was_damaged: bool,
+    is_unreadable: bool,
     names_are_durable: bool,
 }
 
@@ -37,20 +38,24 @@ impl DoubleWriteFile {
         name: &str,
     ) -> Result<(DoubleWriteFile, Option<T>)> {
         let mut paths = ["a", "b"].map(|half| dir.join(format!("{name}.{half}")));
-        let (mut copies, mut found) = (Vec::new(), 0);
-        let mut are_apart = true;
+        let (mut copies, mut found) = (Vec::new(), Vec::new());
+        let (mut are_apart, mut refused) = (true, 0);
         for (half, path) in paths.iter().enumerate() {
-            let Some(bytes) = files::read(&*disk, path)? else { continue };
+            let Some(file) = files::if_found(disk.open(path))? else { continue };
+            let mut bytes = vec![0; file.size()? as usize];
+            file.salvage_at(0, &mut bytes)?;
+            refused += usize::from(file.has_bad_sectors());
             let at = |start| sealed::unseal::<(u64, T)>(bytes.get(start..).unwrap_or_default(), 0);
             let second = at((bytes.len() / 2).next_multiple_of(PAGE_BYTES))?;
             are_apart &= second.is_some();
+            let before = copies.len();
             for copy in [at(0)?, second.or(at(bytes.len() / 2)?)] {
                 copies.extend(copy.map(|((serial, value), _)| (serial, half, value)));
-                found += 1;
             }
+            found.push((copies.len() - before == 2, bytes));
         }
         let serial = copies.iter().map(|copy| copy.0).max().unwrap_or(0);
-        let was_damaged = copies.len() < found;
+        let was_damaged = is_damaged(&found);
         copies.retain(|copy| copy.0 == serial);
         if 2 * copies.iter().filter(|copy| copy.1 == 0).count() > copies.len() {
             paths.reverse();
@@ -63,6 +68,7 @@ impl DoubleWriteFile {
             serial,
             agree,
             was_damaged,
+            is_unreadable: copies.is_empty() && refused == 2,
             names_are_durable: false,
         };
         Ok((file, copies.pop().map(|copy| copy.2)))
@@ -73,6 +79,12 @@ impl DoubleWriteFile {
         self.agree
     }
 
+    /// Whether the disk refused to give any copy from either file. It is then the disk that has
+    /// failed, and not one sector.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable
+    }
+
     /// Has all copies written again at the next chance, in case one has rotted.
     pub fn schedule_rewrite(&mut self) {
         self.agree = false;
@@ -81,8 +93,7 @@ impl DoubleWriteFile {
     /// Describes damage that the open found.
     pub fn damage(&self) -> Option<String> {
         let name = self.paths[0].with_extension("");
-        self.was_damaged
-            .then(|| format!("a copy of {} is damaged or was cut short", name.display()))
+        self.was_damaged.then(|| format!("a copy of {} is damaged", name.display()))
     }
 
     /// Makes durable whatever the files hold now. It takes no new space.
@@ -124,5 +135,21 @@ impl DoubleWriteFile {
                 .inspect_err(|_| self.names_are_durable = false)
         };
         Ok(write().or_else(|error| if is_unreadable(&error) { write() } else { Err(error) })?)
+    }
+}
+
+/// Whether the files that exist, each with whether it is whole, show more than a crash can leave.
+/// That tears only the one being written, and the next open writes it again.
+fn is_damaged(found: &[(bool, Vec<u8>)]) -> bool {
+    match found {
+        [(false, _), (false, _)] => true,
+        [(true, whole), (false, other)] | [(false, other), (true, whole)] => {
+            // A torn file may differ from the other in nothing but a serial, which follows a header.
+            let starts_copy = |at: usize| sealed::claimed_len(&whole[at..]).is_some();
+            let is_serial =
+                |at: usize| at.checked_sub(sealed::HEADER_BYTES).is_some_and(starts_copy);
+            cellsync_host::files::lone_difference(whole, other).is_some_and(|at| !is_serial(at))
+        }
+        _ => false,
     }
 }

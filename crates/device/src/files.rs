@@ -7,6 +7,11 @@ use std::sync::Arc;
 pub use cellsync_host::files::{if_found, open_or_create, read};
 use cellsync_host::{Disk, File, is_unreadable};
 
+/// Whether a write failed for want of room.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Overwrites a file in place, without syncing it. One with a bad sector is removed, so that the next
 /// try makes it anew.
 pub fn write(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn File>> {

@@ -34,7 +34,9 @@ mod requests;
 mod reserve;
 mod saved_state;
 mod sealed;
+mod stopwatch;
 mod table;
+mod unloaded;
 mod view;
 
 pub use answers::{Exported, Found, Hit, Page, Record, Refused, Status};

@@ -51,7 +51,7 @@ impl Disk for PostponingDisk {
 
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
         match self.disk.create_dir_all(dir) {
-            Err(e) if matches!(e.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            Err(error) if crate::files::is_full(&error) => {
                 self.postponed.lock().insert(dir.to_owned());
                 Ok(())
             }

@@ -15,6 +15,9 @@ use crate::reserve::DiskReserve;
 /// How far the saved time of the last sync may lag. Saving it after each would wear the disk.
 const MAX_SYNC_LAG_MS: u64 = 60_000;
 
+/// The same for the time since the last daily check.
+const MAX_UNCHECKED_LAG_MS: u64 = 15 * 60_000;
+
 /// Losing it costs time and nothing else: the cloud repeats an order to wipe.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedState {
@@ -24,6 +27,9 @@ pub struct SavedState {
     pub in_step_ms: BTreeMap<String, u64>,
     pub access: Access,
     pub scrub: ScrubCursor,
+    /// How long the device has been open since the last daily check, which no calendar can undo.
+    #[serde(deserialize_with = "crate::sealed::appended")]
+    pub unchecked_ms: u64,
 }
 
 /// What the cloud last said of the token.
@@ -86,6 +92,7 @@ impl StateFile {
                     .is_some_and(|then| then.abs_diff(*now) < MAX_SYNC_LAG_MS)
             };
             (saved.access, saved.scrub) == (current.access, current.scrub)
+                && saved.unchecked_ms.abs_diff(current.unchecked_ms) < MAX_UNCHECKED_LAG_MS
                 && current.in_step_ms.iter().all(is_near)
         };
         self.save_unless(is_recent, |file, state| file.save(state))

@@ -3,7 +3,7 @@
 //! `CSD`, format, whole length (u32), postcard body, zeros up to a multiple of 8, xxh3 (u64).
 
 use cellsync_codec::envelope::Envelope;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Error, Result};
@@ -11,7 +11,7 @@ use crate::{Error, Result};
 const FORMAT: u8 = 1;
 const MAGIC: [u8; 3] = *b"CSD";
 const ENVELOPE: Envelope<4, CHECKSUM_BYTES> = Envelope { alignment: ALIGN, length_is_whole: true };
-const HEADER_BYTES: usize = ENVELOPE.header_bytes();
+pub const HEADER_BYTES: usize = ENVELOPE.header_bytes();
 const CHECKSUM_BYTES: usize = 8;
 /// Every sealed length is a multiple of this.
 pub const ALIGN: usize = 8;
@@ -55,4 +55,11 @@ pub fn unseal<'a, T: Deserialize<'a>>(bytes: &'a [u8], salt: u64) -> Result<Opti
         FORMAT => Ok(postcard::from_bytes(body).ok().map(|value| (value, bytes.len()))),
         newer => Err(Error::Format(newer.into())),
     }
+}
+
+/// Reads a field that was added at the end of a value, and so is absent from older ones.
+pub fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> std::result::Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }

@@ -9,6 +9,7 @@ use cellsync_codec::{Key, Space};
 use cellsync_index::{Filter, Original, Query, Snapshot};
 use parking_lot::Mutex;
 
+use crate::unloaded::Unloaded;
 use crate::{Error, Found, Hit, MAX_K, Record, Result, Scope, Search};
 
 /// Past this many replaced views, a writer frees them rather than wait for upkeep.
@@ -21,7 +22,7 @@ pub struct Unindexed {
     pub original: Original,
 }
 
-/// One region at one moment. No id is in more than one of its three parts.
+/// One region at one moment. No id is in more than one of its four parts.
 #[derive(Debug)]
 pub struct RegionView {
     pub name: Arc<str>,
@@ -31,9 +32,14 @@ pub struct RegionView {
     pub captures: Snapshot,
     /// The newest.
     pub memtable: Vec<Arc<Unindexed>>,
+    /// Any that are in neither.
+    pub unloaded: Option<Unloaded>,
     /// The version and epoch that the device can vouch for.
     pub version: Option<(u64, u32)>,
+    /// Whether it has all that a sync or upkeep can give it.
     pub complete: bool,
+    /// Whether it lacks captures that the disk doesn't give for now.
+    pub lacks_captures: bool,
 }
 
 impl RegionView {
@@ -42,17 +48,31 @@ impl RegionView {
     }
 
     pub fn count(&self) -> u64 {
-        (self.snapshots().map(Snapshot::count).sum::<usize>() + self.memtable.len()) as u64
+        let unindexed = self.memtable.len() + self.unloaded.as_ref().map_or(0, Unloaded::count);
+        (self.snapshots().map(Snapshot::count).sum::<usize>() + unindexed) as u64
     }
 
     pub fn is_complete(&self) -> bool {
         self.complete && !self.snapshots().any(Snapshot::is_damaged)
     }
 
+    /// Whether a search covers all that it should.
+    fn covers_all(&self) -> bool {
+        self.is_complete() && !self.lacks_captures
+    }
+
     pub fn get(&self, id: &str) -> Option<Record> {
         let payload = match self.unindexed().find(|original| original.id == id) {
             Some(original) => original.payload.clone(),
-            None => self.snapshots().find_map(|snapshot| snapshot.get(id))?.payload,
+            None => match self.snapshots().find_map(|snapshot| snapshot.get(id)) {
+                Some(record) => record.payload,
+                None => {
+                    let (key, mut payload) = (Key::of(id), None);
+                    let take = |read: &Original| payload = Some(read.payload.clone());
+                    self.unloaded.as_ref()?.visit(|other| other == key, take);
+                    payload?
+                }
+            },
         };
         Some(record(&self.name, id.into(), payload))
     }
@@ -74,6 +94,18 @@ impl RegionView {
                     .map(|found| (Key::of(&found.id), found.id.clone(), found.payload.clone())),
             )
             .collect();
+        if let Some(unloaded) = &self.unloaded {
+            let is_later = |key| after.is_none_or(|(after, _)| key > after);
+            unloaded.visit(is_later, |Original { id, payload, .. }| {
+                found.extend(
+                    filter.matches(payload).then(|| (Key::of(id), id.clone(), payload.clone())),
+                );
+                if found.len() > 2 * limit {
+                    found.sort_unstable();
+                    found.truncate(limit);
+                }
+            });
+        }
         found.sort_unstable();
         found
             .into_iter()
@@ -121,8 +153,8 @@ pub struct View {
 struct Candidate<'a> {
     distance: f32,
     region: &'a Arc<str>,
-    id: &'a str,
-    payload: &'a str,
+    id: Cow<'a, str>,
+    payload: Cow<'a, str>,
 }
 
 impl View {
@@ -131,7 +163,7 @@ impl View {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.regions.iter().all(|region| region.is_complete())
+        self.regions.iter().all(|region| region.covers_all())
     }
 
     pub fn region(&self, name: &str) -> Option<&RegionView> {
@@ -176,27 +208,31 @@ impl View {
         best.extend(indexed.iter().map(|hit| Candidate {
             distance: hit.distance,
             region: names[hit.part],
-            id: &hit.record.id,
-            payload: &hit.record.payload,
+            id: Cow::Borrowed(&hit.record.id),
+            payload: Cow::Borrowed(&hit.record.payload),
         }));
+        let mut has_read_all = true;
         for region in regions {
-            for Original { id, payload, point: unindexed } in region.unindexed() {
+            let mut consider = |Original { id, payload, point: unindexed }: &Original| {
                 let distance = space.distance(&point, unindexed);
                 let is_near = best.get(k - 1).is_none_or(|worst| distance < worst.distance);
                 if is_near && filter.is_none_or(|filter| filter.matches(payload)) {
                     let rank = best.partition_point(|other| other.distance <= distance);
+                    let (id, payload) = (id.clone().into(), payload.clone().into());
                     best.insert(rank, Candidate { distance, region: &region.name, id, payload });
                     best.truncate(k);
                 }
-            }
+            };
+            region.unindexed().for_each(&mut consider);
+            has_read_all &= region.unloaded.as_ref().is_none_or(|it| it.visit(|_| true, consider));
         }
         let hits = best.iter().map(|hit| Hit {
-            id: hit.id.to_owned(),
+            id: hit.id.to_string(),
             region: hit.region.clone(),
             score: space.score(hit.distance),
-            payload: owned(hit.payload),
+            payload: owned(&hit.payload),
         });
-        let complete = regions.iter().all(|region| region.is_complete());
+        let complete = has_read_all && regions.iter().all(|region| region.covers_all());
         Ok(Found { hits: hits.collect(), versions: self.versions.clone(), complete, took_us: 0 })
     }
 }

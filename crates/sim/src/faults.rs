@@ -49,6 +49,7 @@ faults! {
     IndexOld: "a tablet's indexes go back, and its captures don't",
     LogBitFlipped: "a bit flips in a tablet's capture log",
     LogSectorUnreadable: "a sector of a tablet's capture log can no longer be read",
+    LogOutOfReach: "a tablet opens while a part of its capture log is away or can't be read",
     TabletDiskOld: "a tablet comes back with an old disk",
     TabletDiskEmpty: "a tablet comes back with an empty disk",
     ClockJumped: "a machine's calendar jumps by up to a month",

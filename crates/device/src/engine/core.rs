@@ -16,6 +16,7 @@ use crate::double_write::DoubleWriteFile;
 use crate::identity::Identity;
 use crate::region::Region;
 use crate::saved_state::{Access, StateFile};
+use crate::stopwatch::Stopwatch;
 
 #[derive(Debug)]
 pub struct Core {
@@ -29,6 +30,8 @@ pub struct Core {
     pub upkeep_errors: Mutex<BTreeMap<Arc<str>, String>>,
     /// Held during a wipe. Says whether one has finished since the open.
     pub has_wiped: Mutex<bool>,
+    /// Counts the time towards the daily check.
+    pub stopwatch: Mutex<Stopwatch>,
     /// Last, so that the folder is released after all its files.
     pub _lock: Lock,
 }

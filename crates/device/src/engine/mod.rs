@@ -2,10 +2,12 @@
 
 mod closed;
 mod core;
+mod get;
 mod list;
 mod open;
 mod seed;
 mod status;
+mod syncing;
 mod upkeep;
 mod wipe;
 mod writes;
@@ -16,7 +18,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_codec::Key;
 use cellsync_protocol::{Collection, Token};
 use cellsync_sync::{Settings, Syncer};
 use rayon::ThreadPool;
@@ -107,17 +108,7 @@ impl Engine {
 
     /// See [`crate::Device::get`].
     pub fn get(&self, id: &str) -> Result<Option<Record>> {
-        let view = self.core.context.view.load();
-        for region in &self.core.regions.load().all {
-            let Some(shown) = view.region(&region.name) else { continue };
-            let Some(found) = shown.get(id) else { continue };
-            // Without its version's receipts, a shared capture may have been overwritten.
-            let slot = region.state().table.capture(Key::of(id)).copied();
-            let slot = slot.filter(|slot| slot.is_live() || shown.version.is_some());
-            let original = slot.map(|slot| region.read_one(slot.number)).transpose()?.flatten();
-            return Ok(Some(Record { vector: original.map(|original| original.vector), ..found }));
-        }
-        Ok(None)
+        get::get(&self.core, id)
     }
 
     /// See [`crate::Device::list`].
@@ -184,23 +175,7 @@ impl Engine {
         }
         let unreachable = || Error::Invalid("a sync needs a token and a cloud's URL".into());
         let syncer = self.syncer.as_ref().ok_or_else(unreachable)?;
-        let regions = self.core.regions.load_full();
-        let goals: Vec<_> = regions.all.iter().map(|region| region.state().table.last()).collect();
-        let outcome = syncer.sync(options).await;
-        // What these would say can be asked of the cloud again.
-        _ = self
-            .offload(|core| {
-                core.regions.load().all.iter().try_for_each(|region| region.save_ledger())?;
-                core.saved.save_if_due()
-            })
-            .await;
-        outcome?;
-        for (region, last) in regions.all.iter().zip(goals) {
-            let table = &region.state().table;
-            if let Some((_, id, reason)) = table.refusals().find(|(slot, ..)| slot.number <= last) {
-                return Err(Error::Refused { id: id.into(), reason: reason.into() });
-            }
-        }
+        syncing::sync(self, syncer, options.clone()).await?;
         Ok(self.status())
     }
 

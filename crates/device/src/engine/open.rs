@@ -21,6 +21,7 @@ use crate::postponed::PostponingDisk;
 use crate::region::Region;
 use crate::reserve::DiskReserve;
 use crate::saved_state::{Access, StateFile};
+use crate::stopwatch::Stopwatch;
 use crate::{Error, Options, Result};
 
 pub const IDENTITY: &str = "identity";
@@ -106,6 +107,7 @@ pub fn open(
     };
     let all = names.iter().enumerate().map(open).collect::<Result<_>>()?;
     let core = Core {
+        stopwatch: Mutex::new(Stopwatch::start(&context.host)),
         context,
         regions: ArcSwap::from_pointee(Regions::new(all, assigned)),
         identity: Mutex::new((file, identity)),

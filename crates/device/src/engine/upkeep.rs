@@ -51,6 +51,12 @@ pub fn maintain(core: &Core) -> Result<bool> {
 /// Takes a step of the daily check, if that is due.
 pub fn scrub_if_due(core: &Core) -> Result<()> {
     let since_ms = core.context.host.clock.unix_ms().abs_diff(core.identity.lock().1.scrubbed_ms);
+    let passed = core.stopwatch.lock().lap(&core.context.host);
+    let mut saved = core.saved.lock();
+    saved.unchecked_ms += passed.as_millis() as u64;
+    // A clock that starts afresh at each boot never gets a day from the last check.
+    let since_ms = since_ms.max(saved.unchecked_ms);
+    drop(saved);
     if Duration::from_millis(since_ms) >= core.context.tuning.scrub_interval {
         scrub(core, SCRUB_STEP_BYTES)?;
     }
@@ -75,6 +81,7 @@ pub fn scrub(core: &Core, bytes: u64) -> Result<bool> {
         return Ok(false);
     }
     saved.lock().scrub = ScrubCursor::default();
+    saved.lock().unchecked_ms = 0;
     let (file, identity) = &mut *identity.lock();
     identity.scrubbed_ms = context.host.clock.unix_ms();
     context.reserve.retry_if_full(|| file.save(identity))?;

@@ -82,13 +82,10 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     };
     let mut plan = vec![(&regions.all[0], batch.clone())];
     for region in &regions.all[1..] {
-        // An id that no region knows may be of a capture that was sent here long ago.
-        let has_forgotten = region.state().table.has_forgotten_some();
+        // An id may be of a capture that was sent here long ago, whatever other regions have.
+        let had = region.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
         let mut deletes = batch.clone();
-        deletes.retain(|delete| {
-            may_have(region, delete)
-                || (has_forgotten && !regions.all.iter().any(|other| may_have(other, delete)))
-        });
+        deletes.retain(|delete| had.contains(&delete.hash) || may_have(region, delete));
         if let Some(delete) = deletes.first().filter(|_| region.state().table.last() == 0) {
             return Err(Error::Invalid(format!(
                 "record {}: {:?} is in region {}, which this device doesn't write to",

@@ -2,9 +2,12 @@
 //! that can't be fetched or computed again.
 //!
 //! Writes are numbered from 1 and appended to *segments*, one sealed [`Entry`] each. A segment that
-//! has been closed gets a *summary*, so that opening reads none of its vectors.
+//! has been closed gets a *summary*, so that opening reads none of its vectors. Its deletes have a
+//! second copy, since losing one would bring a record back.
 
 mod append;
+mod deletes;
+mod forgotten;
 mod scan;
 
 use std::io;
@@ -12,12 +15,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cellsync_codec::Key;
-use cellsync_host::{Advice, Disk, File};
+use cellsync_host::{Advice, Disk, File, is_unreadable};
 use cellsync_protocol::{StreamId, capture_id};
 use serde::{Deserialize, Serialize};
 
 pub use append::Appender;
-pub use scan::{Contents, Known};
+pub use scan::{Contents, Found, Known};
 
 use crate::Result;
 use crate::files::if_found;
@@ -60,6 +63,15 @@ pub struct Original {
     pub vector: Vec<f32>,
 }
 
+/// Why a write couldn't be read. Neither is final: it is tried again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    /// Its file is missing, or the disk refused. That says nothing of its bytes.
+    Unreadable,
+    /// The disk gave other bytes than were written.
+    Destroyed,
+}
+
 /// The writes of one open. Its write with the sequence number `n` has the number `base + n`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stream {
@@ -68,7 +80,7 @@ pub struct Stream {
 }
 
 /// One write on disk. It stands alone, so damage to its neighbours takes nothing from it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Entry<'a> {
     number: u64,
     /// The last write of its call. Without that one, a crash has cut the call short.
@@ -126,6 +138,15 @@ pub struct Segment {
     pub first: u64,
     pub size: u64,
     pub has_summary: bool,
+    /// What reading it last met, if it has been read.
+    pub fault: Option<Fault>,
+}
+
+impl Segment {
+    /// What orders segments. One that was missing for a while may share its serial with a later one.
+    pub fn name(&self) -> (u32, u64) {
+        (self.serial, self.first)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,7 +158,7 @@ struct Summary {
 }
 
 /// The folder of one region's log.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Log {
     pub disk: Arc<dyn Disk>,
     pub dir: PathBuf,
@@ -147,6 +168,7 @@ pub struct Log {
 
 const SEGMENT: &str = "log";
 const SUMMARY: &str = "sum";
+const DELETES: &str = "del";
 const TEMPORARY: &str = "tmp";
 /// Writes reach the disk in pieces of this size, however large a call is.
 const WRITE_BYTES: usize = 1 << 20;
@@ -166,10 +188,14 @@ impl Log {
         Line { number: entry.number, key, location, is_delete }
     }
 
-    /// Reads some writes of one segment. A damaged one comes back as `None`.
-    pub fn read(&self, segment: &Segment, locations: &[Location]) -> Result<Vec<Option<Original>>> {
+    /// Reads some writes of one segment.
+    pub fn read(
+        &self,
+        segment: &Segment,
+        lines: &[Line],
+    ) -> Result<Vec<std::result::Result<Original, Fault>>> {
         let mut originals = Vec::new();
-        self.visit(segment, locations, |entry| {
+        self.visit(segment, lines, |entry| {
             originals.push(entry.map(|Entry { change, .. }| Original {
                 is_delete: change.is_delete(),
                 key: change.key.to_owned(),
@@ -181,26 +207,48 @@ impl Log {
         Ok(originals)
     }
 
+    /// Opens a segment, unless it is missing or the disk refuses.
+    fn open(&self, segment: &Segment) -> Result<Option<Arc<dyn File>>> {
+        match if_found(self.disk.open(&self.path(segment, SEGMENT))) {
+            // If the whole folder is away, no write is to blame.
+            Ok(None) => Ok(self.disk.list(&self.dir).map(|_| None)?),
+            Err(error) if is_unreadable(&error) => Ok(None),
+            outcome => Ok(outcome?),
+        }
+    }
+
     fn visit(
         &self,
         segment: &Segment,
-        locations: &[Location],
-        mut visit: impl FnMut(Option<Entry<'_>>) -> io::Result<()>,
+        lines: &[Line],
+        mut visit: impl FnMut(std::result::Result<Entry<'_>, Fault>) -> io::Result<()>,
     ) -> Result<()> {
-        let file = if_found(self.disk.open(&self.path(segment, SEGMENT)))?;
+        let file = self.open(segment)?;
         let size = file.as_ref().map_or(Ok(0), |file| file.size())?;
-        let mut bytes = Vec::new();
-        for location in locations {
-            bytes.clear();
-            if let Some(file) = file.as_ref().filter(|_| location.end() <= size) {
-                bytes.resize(location.len.into(), 0);
-                file.salvage_at(location.offset(), &mut bytes)?;
+        let (mut bytes, mut copies) = (Vec::new(), None);
+        for &Line { number, location, is_delete, .. } in lines {
+            bytes.resize(location.len.into(), 0);
+            let read = file.as_ref().map(|file| match location.end() <= size {
+                true => file.read_at(location.offset(), &mut bytes).map(|()| &bytes[..]),
+                false => Ok(&[][..]),
+            });
+            let entry = match read {
+                Some(Ok(bytes)) => sealed::unseal(bytes, location.offset())?
+                    .map(|(entry, _): (Entry<'_>, _)| entry)
+                    .filter(|entry| entry.number == number)
+                    .ok_or(Fault::Destroyed),
+                Some(Err(error)) if !is_unreadable(&error) => return Err(error.into()),
+                _ => Err(Fault::Unreadable),
+            };
+            if entry.is_err() && is_delete && copies.is_none() {
+                copies = Some(self.copied_deletes(segment)?);
             }
-            visit(sealed::unseal(&bytes, location.offset())?.map(|(entry, _)| entry))?;
+            let copy = || copies.as_ref()?.entry(number, &self.region).filter(|_| is_delete);
+            visit(entry.or_else(|fault| copy().ok_or(fault)))?;
         }
         // The page cache is for the indexes. Only the newest segment is likely to be read again.
-        if let Some((file, last)) = file.zip(locations.last()).filter(|_| segment.has_summary) {
-            file.advise(0..last.end(), Advice::Passed);
+        if let Some((file, last)) = file.zip(lines.last()).filter(|_| segment.has_summary) {
+            file.advise(0..last.location.end(), Advice::Passed);
         }
         Ok(())
     }
@@ -223,25 +271,27 @@ impl Log {
     }
 
     /// Copies some writes of a closed segment to a temporary file, and returns their locations
-    /// there. A damaged one gets a location that reads as damaged.
+    /// there. A destroyed one gets a location that reads as destroyed. If one is unreadable, there
+    /// is no copy.
     pub fn write_compacted(
         &self,
         segment: &Segment,
-        locations: &[Location],
-    ) -> Result<Vec<Location>> {
+        lines: &[Line],
+    ) -> Result<Option<Vec<Location>>> {
         let path = self.path(segment, TEMPORARY);
         if_found(self.disk.remove_file(&path))?;
         let mut writer = Writer::new(self.disk.create(&path)?, 0);
-        let mut moved = Vec::new();
-        let copied = self.visit(segment, locations, |entry| {
+        let (mut moved, mut is_whole) = (Vec::new(), true);
+        let copied = self.visit(segment, lines, |entry| {
+            is_whole &= !matches!(entry, Err(Fault::Unreadable));
             moved.push(entry.map_or(Ok(Location::new(0, 0)), |entry| writer.push(&entry))?);
             Ok(())
         });
         let outcome = copied.and_then(|()| Ok(writer.flush().and_then(|()| writer.file.sync())?));
-        if outcome.is_err() {
+        if outcome.is_err() || !is_whole {
             self.disk.remove_file(&path)?;
         }
-        outcome.map(|()| moved)
+        outcome.map(|()| is_whole.then_some(moved))
     }
 
     /// Renames that file over its segment. After a crash either is right.
@@ -250,13 +300,40 @@ impl Log {
         Ok(self.disk.rename(&self.path(segment, TEMPORARY), &self.path(segment, SEGMENT))?)
     }
 
+    /// Overwrites with zeros each entry that isn't kept, in a closed segment that can't be copied.
+    pub fn blank(&self, segment: &Segment, is_kept: impl Fn(u64) -> bool) -> Result<()> {
+        let Some(file) = if_found(self.disk.open(&self.path(segment, SEGMENT)))? else {
+            return Ok(());
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        file.salvage_at(0, &mut bytes)?;
+        for (entry, location) in entries(&bytes)? {
+            if !is_kept(entry.number) {
+                file.write_at(location.offset(), &vec![0; location.len.into()])?;
+            }
+        }
+        Ok(file.sync()?)
+    }
+
     /// Removes a closed segment.
     pub fn remove(&self, segment: &Segment) -> Result<()> {
-        for extension in [SUMMARY, SEGMENT] {
+        for extension in [SUMMARY, DELETES, SEGMENT] {
             if_found(self.disk.remove_file(&self.path(segment, extension)))?;
         }
         Ok(())
     }
+}
+
+/// The intact entries in a file's bytes.
+fn entries(bytes: &[u8]) -> Result<Vec<(Entry<'_>, Location)>> {
+    let (mut entries, mut offset) = (Vec::new(), 0);
+    while offset < bytes.len() {
+        let found = sealed::unseal::<Entry>(&bytes[offset..], offset as u64)?;
+        let len = found.as_ref().map_or(ALIGN, |(_, len)| *len);
+        entries.extend(found.map(|(entry, _)| (entry, Location::new(offset as u64, len))));
+        offset += len;
+    }
+    Ok(entries)
 }
 
 /// Buffers entries on their way to a file.

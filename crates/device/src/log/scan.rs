@@ -1,11 +1,13 @@
 //! Reading a log's folder at open, and telling a torn tail from damage.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use cellsync_host::{File, fetch};
 
-use super::{Entry, Line, Location, Log, SEGMENT, SUMMARY, Segment, Stream, Summary, TEMPORARY};
+use super::append::Tail;
+use super::{
+    DELETES, Fault, Line, Log, SEGMENT, SUMMARY, Segment, Stream, Summary, TEMPORARY, entries,
+};
 use crate::sealed::{self, ALIGN};
 use crate::{Result, files};
 
@@ -24,8 +26,19 @@ pub struct Contents {
     pub damage: Vec<String>,
     /// The newest segment's writes that nothing proves to be durable.
     unproven: Range<u64>,
-    /// Whether the newest segment can be appended to.
-    ends_cleanly: bool,
+    /// The size of the copy of the newest segment's deletes, if that segment can be appended to.
+    clean_copies: Option<u64>,
+    /// Whether the newest segment ends in what the disk didn't give, which may be any writes.
+    pub has_unread_end: bool,
+}
+
+/// What a segment holds, when it is read again.
+pub struct Found {
+    pub segment: Segment,
+    /// The numbers that it can hold.
+    pub span: Range<u64>,
+    pub streams: Vec<Stream>,
+    pub lines: Vec<Line>,
 }
 
 /// What is known of a log before it is read.
@@ -53,28 +66,23 @@ impl Log {
         thorough: bool,
         mut take: impl FnMut(Line),
     ) -> Result<Contents> {
-        let mut segments: Vec<_> =
-            self.disk.list(&self.dir)?.iter().filter_map(|n| parse(n)).collect();
-        segments.sort_by_key(|segment| segment.serial);
         let mut contents = Contents::default();
         let mut last = 0;
-        for (i, mut segment) in segments.iter().copied().enumerate() {
-            let end = segments[i + 1..].first().map_or(u64::MAX, |next| next.first);
-            let file = self.disk.open(&self.path(&segment, SEGMENT))?;
-            segment.size = file.size()?;
-            (contents.unproven, contents.ends_cleanly) = (0..0, false);
+        for (mut segment, span) in self.list()? {
+            let end = span.end;
+            let size = self.open(&segment)?.map(|file| file.size()).transpose()?;
+            (contents.unproven, contents.clean_copies, contents.has_unread_end) =
+                (0..0, None, false);
             let saved =
                 files::read(&*self.disk, &self.path(&segment, SUMMARY))?.unwrap_or_default();
             let summary = match sealed::unseal::<Summary>(&saved, 0)? {
-                Some((summary, _)) if summary.size == segment.size && !thorough => {
-                    segment.has_summary = true;
+                Some((summary, _)) if size.is_none_or(|size| size == summary.size && !thorough) => {
+                    segment.size = summary.size;
+                    (segment.has_summary, segment.fault) =
+                        (true, size.is_none().then_some(Fault::Unreadable));
                     summary
                 }
-                _ => {
-                    let bytes = file.map(0..segment.size)?;
-                    fetch(&bytes);
-                    self.scan(&*file, &bytes, segment.first..end, known, &mut contents)?
-                }
+                _ => self.read_through(&mut segment, span, known, &mut contents)?,
             };
             for stream in summary.streams {
                 if contents.streams.last().is_none_or(|before| before.base < stream.base) {
@@ -92,13 +100,69 @@ impl Log {
         Ok(contents)
     }
 
-    /// Makes what [`Log::load`] found durable, and returns the file to go on appending to.
-    pub fn make_durable(&self, contents: &Contents) -> Result<Option<(Arc<dyn File>, u64)>> {
+    /// The segments of which any file is there, each with the numbers that it can hold.
+    fn list(&self) -> Result<Vec<(Segment, Range<u64>)>> {
+        let mut segments: Vec<_> =
+            self.disk.list(&self.dir)?.iter().filter_map(|name| parse(name)).collect();
+        segments.sort_by_key(Segment::name);
+        segments.dedup();
+        let ends = segments.iter().skip(1).map(|next| next.first).chain([u64::MAX]);
+        Ok(segments.iter().zip(ends).map(|(segment, end)| (*segment, segment.first..end)).collect())
+    }
+
+    /// Reads again the segments whose numbers are sought. The writes up to `durable` were synced.
+    pub fn seek(
+        &self,
+        durable: u64,
+        is_sought: impl Fn(&Range<u64>) -> bool,
+    ) -> Result<Vec<Found>> {
+        let known = Known { durable, are_forgotten: &|_| true };
+        let read = |(mut segment, span): (Segment, Range<u64>)| {
+            let Summary { streams, lines, .. } =
+                self.read_through(&mut segment, span.clone(), known, &mut Contents::default())?;
+            Ok(Found { segment, span, streams, lines })
+        };
+        self.list()?.into_iter().filter(|(_, span)| is_sought(span)).map(read).collect()
+    }
+
+    /// Makes a summary from a segment and the copy of its deletes.
+    fn read_through(
+        &self,
+        segment: &mut Segment,
+        numbers: Range<u64>,
+        known: Known<'_>,
+        contents: &mut Contents,
+    ) -> Result<Summary> {
+        // The next segment began after the last write that was synced, or that an open accepted.
+        let durable =
+            if numbers.end == u64::MAX { known.durable } else { numbers.end.saturating_sub(1) };
+        let (mut writes, is_clean) = match self.open(segment)? {
+            Some(file) => {
+                self.scan(&*file, segment, numbers.end, Known { durable, ..known }, contents)?
+            }
+            None => {
+                (segment.fault, contents.has_unread_end) = (Some(Fault::Unreadable), true);
+                (Vec::new(), false)
+            }
+        };
+        let (deletes, intact) = (self.copied_deletes(segment)?, writes.len());
+        self.add_copies(&mut writes, &deletes, durable, numbers.end);
+        let last = writes.last().map_or(0, |(line, _)| line.number);
+        let is_clean = is_clean && writes.len() == intact && deletes.last() <= last;
+        contents.clean_copies = deletes.clean_size.filter(|_| is_clean);
+        let (lines, mut streams): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        streams.dedup();
+        Ok(Summary { size: segment.size, streams, lines })
+    }
+
+    /// Makes what [`Log::load`] found durable, and returns where to go on appending.
+    pub fn make_durable(&self, contents: &Contents) -> Result<Option<Tail>> {
         for name in self.disk.list(&self.dir)?.iter().filter(|name| name.ends_with(TEMPORARY)) {
             self.disk.remove_file(&self.dir.join(name))?;
         }
         let Some(newest) = contents.segments.last() else { return Ok(None) };
-        let file = self.disk.open(&self.path(newest, SEGMENT))?;
+        self.sync_copies(newest)?;
+        let Some(file) = self.open(newest)? else { return Ok(None) };
         // After a failed sync the page cache shows bytes that only writing them again will save.
         let Range { start, end } = contents.unproven;
         for offset in (start..end).step_by(super::WRITE_BYTES) {
@@ -112,39 +176,32 @@ impl Log {
         self.disk.sync_dir(&self.dir)?;
         // Only the region that the device writes to needs its file open.
         file.close_descriptor();
-        Ok(contents.ends_cleanly.then_some((file, newest.size)))
+        Ok(contents.clean_copies.map(|copied| Tail { segment: *newest, file, copied }))
     }
 
+    /// A segment's intact writes below `end`, and whether it has nothing else.
     fn scan(
         &self,
         file: &dyn File,
-        bytes: &[u8],
-        numbers: Range<u64>,
+        segment: &mut Segment,
+        end: u64,
         known: Known<'_>,
         contents: &mut Contents,
-    ) -> Result<Summary> {
-        // The next segment began after the last write that was synced, or that an open accepted.
-        let mut durable =
-            if numbers.end == u64::MAX { known.durable } else { numbers.end.saturating_sub(1) };
-        let mut seen = Vec::new();
+    ) -> Result<(Vec<(Line, Stream)>, bool)> {
+        segment.size = file.size()?;
+        let (bytes, numbers) = (&*file.map(0..segment.size)?, segment.first..end);
+        fetch(bytes);
+        let (mut durable, mut seen, mut offset) = (known.durable, Vec::new(), 0);
         // Each unreadable stretch, and how many entries come before it.
         let mut gaps: Vec<(Range<usize>, usize)> = Vec::new();
-        let mut offset = 0;
-        while offset < bytes.len() {
-            if let Some((entry, len)) = sealed::unseal::<Entry>(&bytes[offset..], offset as u64)? {
-                durable = durable.max(entry.durable);
-                let line = self.line(&entry, Location::new(offset as u64, len));
-                seen.push(ScannedEntry { line, call_end: entry.call_end, stream: entry.stream });
-                offset += len;
-                continue;
-            }
-            let end = bytes.len().min(offset + ALIGN);
-            match gaps.last_mut() {
-                Some((gap, _)) if gap.end == offset => gap.end = end,
-                _ => gaps.push((offset..end, seen.len())),
-            }
-            offset = end;
+        for (entry, location) in entries(bytes)? {
+            gaps.push((offset..location.offset() as usize, seen.len()));
+            (durable, offset) = (durable.max(entry.durable), location.end() as usize);
+            let line = self.line(&entry, location);
+            seen.push(ScannedEntry { line, call_end: entry.call_end, stream: entry.stream });
         }
+        gaps.push((offset..bytes.len(), seen.len()));
+        gaps.retain(|(gap, _)| !gap.is_empty());
 
         let mut kept = seen.partition_point(|seen| seen.line.number < numbers.end);
         let mut ends_in_damage = false;
@@ -158,6 +215,9 @@ impl Log {
                 break;
             }
             ends_in_damage = gap.end == bytes.len();
+            segment.fault =
+                Some(if file.has_bad_sectors() { Fault::Unreadable } else { Fault::Destroyed });
+            contents.has_unread_end = ends_in_damage && file.has_bad_sectors();
             // Only a later entry or segment limits which writes the stretch held.
             let next = seen.get(*before).map_or(u64::MAX, |seen| seen.line.number).min(numbers.end);
             if (known.are_forgotten)(missing..next) {
@@ -177,7 +237,7 @@ impl Log {
             kept = seen[..kept]
                 .partition_point(|seen| seen.call_end < call_end || seen.line.number <= durable);
         }
-        contents.ends_cleanly = gaps.is_empty() && kept == seen.len();
+        let is_clean = gaps.is_empty() && kept == seen.len();
         seen.truncate(kept);
 
         let unproven = &seen[seen.partition_point(|seen| seen.line.number <= durable)..];
@@ -187,20 +247,20 @@ impl Log {
         {
             contents.unproven = first.line.location.offset()..line.location.end();
         }
-        let mut streams: Vec<_> = seen.iter().map(|seen| seen.stream).collect();
-        streams.dedup();
-        let lines = seen.iter().map(|seen| seen.line).collect();
-        Ok(Summary { size: bytes.len() as u64, streams, lines })
+        Ok((seen.iter().map(|seen| (seen.line, seen.stream)).collect(), is_clean))
     }
 }
 
 fn parse(name: &str) -> Option<Segment> {
-    let (serial, first) = name.strip_suffix(SEGMENT)?.strip_suffix('.')?.split_once('-')?;
+    let (stem, _) =
+        name.split_once('.').filter(|(_, it)| [SEGMENT, SUMMARY, DELETES].contains(it))?;
+    let (serial, first) = stem.split_once('-')?;
     Some(Segment {
         serial: serial.parse().ok()?,
         first: first.parse().ok()?,
         size: 0,
         has_summary: false,
+        fault: None,
     })
 }
 
@@ -222,5 +282,18 @@ fn looks_torn(bytes: &[u8], gap: &Range<usize>) -> bool {
     let to_boundary = gap.start.next_multiple_of(SECTOR_BYTES) - gap.start;
     let (head, rest) = entry.split_at(to_boundary.min(entry.len()));
     let is_blank = |sector: &[u8]| !sector.is_empty() && sector.iter().all(|&byte| byte == 0);
-    entry.ends_with(&[0]) || is_blank(head) || rest.chunks(SECTOR_BYTES).any(is_blank)
+    // A vector may have zeros of its own.
+    let has_blank = || rest.chunks(SECTOR_BYTES).any(is_blank) && !is_one_bit_off(entry, gap.start);
+    entry.ends_with(&[0]) || is_blank(head) || has_blank()
+}
+
+/// Whether flipping one bit would make these bytes an intact entry.
+fn is_one_bit_off(entry: &[u8], offset: usize) -> bool {
+    let mut entry = entry[..entry.len().min(MAX_ENTRY_BYTES)].to_vec();
+    (0..8 * entry.len()).any(|bit| {
+        entry[bit / 8] ^= 1 << (bit % 8);
+        let is_intact = sealed::checked_body(&entry, offset as u64).is_some();
+        entry[bit / 8] ^= 1 << (bit % 8);
+        is_intact
+    })
 }

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Region, State};
 use crate::context::Context;
+use crate::log::Segment;
 use crate::table::WriteTable;
+use crate::unloaded::Unloaded;
 use crate::view::Unindexed;
 use crate::{Result, log, sealed};
 
@@ -98,7 +100,7 @@ impl State {
     }
 
     /// Works out what the index lacks, and what it has too much.
-    fn compare_index(&mut self, whole: Snapshot) {
+    pub(super) fn compare_index(&mut self, whole: Snapshot) {
         let State { table, captures, .. } = self;
         let slots = table.within(0..captures.flushed + 1);
         let mut is_indexed = vec![false; slots.len()];
@@ -118,15 +120,20 @@ impl State {
     }
 
     fn extend_memtable(&mut self, originals: Vec<Unindexed>) {
-        // A delete may have come while they were being read.
-        let live = originals.into_iter().filter(|capture| self.table.is_live(capture.number));
+        // A delete, a flush or another add may have come while they were being read.
+        let (flushed, missing) =
+            (self.captures.flushed, BTreeSet::from_iter(self.captures.missing.clone()));
+        let live = originals.into_iter().filter(|Unindexed { number, .. }| {
+            self.table.is_live(*number) && (*number > flushed || missing.contains(number))
+        });
         self.captures.memtable.extend(live.map(Arc::new));
         self.captures.memtable.sort_by_key(|capture| capture.number);
+        self.captures.memtable.dedup_by_key(|capture| capture.number);
         self.captures.is_behind = self.has_backlog();
     }
 
     /// Whether some live captures are neither in the index nor in the memtable.
-    fn has_backlog(&self) -> bool {
+    pub(super) fn has_backlog(&self) -> bool {
         let captures = &self.captures;
         !captures.missing.is_empty()
             || self.table.live_after(captures.flushed).nth(captures.memtable.len()).is_some()
@@ -139,6 +146,32 @@ impl Region {
         captures.memtable.len().max(captures.stale.len()) >= self.context.tuning.tail_records.max(1)
             || captures.is_behind
             || !captures.missing.is_empty()
+    }
+
+    /// The captures that searches have to read from the log.
+    pub(super) fn unloaded(&self, state: &State) -> Option<Unloaded> {
+        let State { table, captures, .. } = state;
+        if !captures.is_behind && captures.missing.is_empty() {
+            return None;
+        }
+        let newer = table.live_after(captures.flushed).filter(|_| captures.is_behind);
+        let mut numbers = Vec::from_iter(captures.missing.iter().copied().chain(newer));
+        numbers.sort_unstable();
+        numbers.dedup();
+        numbers.retain(|number| {
+            captures.memtable.binary_search_by_key(number, |it| it.number).is_err()
+        });
+        let mut segments: Vec<(Segment, Vec<_>)> = Vec::new();
+        for slot in
+            numbers.iter().filter_map(|&number| table.slot(number)).filter(|it| it.is_live())
+        {
+            let Some(segment) = state.segment_of(slot.number) else { continue };
+            match segments.last_mut() {
+                Some((last, lines)) if last == segment => lines.push(slot.line()),
+                _ => segments.push((*segment, vec![slot.line()])),
+            }
+        }
+        Some(Unloaded { log: self.log.clone(), space: self.context.space.clone(), segments })
     }
 
     fn point_bytes(&self) -> usize {
@@ -157,7 +190,6 @@ impl Region {
         drop(state);
         let failed =
             |error: &_| tracing::warn!(%error, "the index of captures can't be rebuilt yet");
-        // Searching the newest beats not opening, and answers say that they are incomplete.
         if fits_memtable || self.flush(&mut index).inspect_err(failed).is_err() {
             self.fill_memtable()?;
         }
@@ -189,7 +221,7 @@ impl Region {
         if has_backlog { self.flush(&mut index) } else { Ok(()) }
     }
 
-    /// Puts the newest captures that the index lacks in the memtable. The caller holds the index.
+    /// Puts the newest captures that the index lacks in the memtable.
     fn fill_memtable(&self) -> Result<()> {
         let state = self.state();
         let State { table, captures, .. } = &*state;
@@ -199,6 +231,8 @@ impl Region {
         let originals = self.read_for_memtable(waiting)?;
         let state = &mut *self.state();
         state.extend_memtable(originals);
+        state.captures.is_rebuilding =
+            state.captures.memtable.len() > self.context.tuning.max_tail_records;
         self.publish(state);
         Ok(())
     }
@@ -216,8 +250,14 @@ impl Region {
     pub fn make_adds_searchable(&self) -> Result<()> {
         let limit = self.context.tuning.max_tail_records;
         let is_due = |state: &State| state.captures.memtable.len() > limit || state.has_backlog();
-        if !is_due(&self.state()) {
+        let state = self.state();
+        if !is_due(&state) {
             return Ok(());
+        }
+        let (is_rebuilding, has_backlog) = (state.captures.is_rebuilding, state.has_backlog());
+        drop(state);
+        if is_rebuilding {
+            return if has_backlog { self.fill_memtable() } else { Ok(()) };
         }
         let mut index = self.index.lock();
         if !is_due(&self.state()) {
@@ -231,10 +271,7 @@ impl Region {
             self.flush(&mut index)
         };
         // The adds are saved already, and a long memtable only slows searches down.
-        flushed.or_else(|error| {
-            self.fill_memtable()?;
-            if self.state().has_backlog() { Err(error) } else { Ok(()) }
-        })
+        flushed.or_else(|_| self.fill_memtable())
     }
 
     pub(super) fn flush_if_due(&self) -> Result<()> {
@@ -332,6 +369,7 @@ impl Region {
             });
         }
         state.show_index(index);
+        state.captures.is_rebuilding &= outcome.is_err() || !is_last;
         state.captures.is_behind =
             (outcome.is_err() || (state.captures.is_behind && !is_last)) && state.has_backlog();
         self.publish(state);
@@ -354,7 +392,7 @@ impl Region {
         Ok(())
     }
 
-    /// Reads and projects captures. One that can't be read stops being live.
+    /// Reads and projects captures. One that can't be read is set aside.
     fn originals(&self, numbers: &[u64]) -> Result<Vec<Unindexed>> {
         let project = |read: Option<log::Original>| {
             read.and_then(|read| self.project(&read.key, &read.payload, &read.vector).ok())
@@ -365,7 +403,7 @@ impl Region {
         for (&number, original) in numbers.iter().zip(projected) {
             match original {
                 Some(original) => originals.push(Unindexed { number, original }),
-                None => self.state().table.lose(number),
+                None => self.state().table.set_aside(number),
             }
         }
         Ok(originals)

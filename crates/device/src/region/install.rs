@@ -69,7 +69,6 @@ impl Region {
     }
 
     /// The same for a region that is still the device's, so answers are incomplete without it.
-    #[allow(dead_code, reason = "wiping is about to use it")]
     pub fn empty(&self) -> Result<()> {
         self.drop_records(true)
     }

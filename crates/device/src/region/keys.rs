@@ -4,7 +4,8 @@
 use cellsync_protocol::{PackedVectors, capture_id};
 
 use super::{Content, Region, Write};
-use crate::table::{Ledger, WriteState};
+use crate::log::Fault;
+use crate::table::WriteState;
 use crate::{Error, Result, payload};
 
 /// A code lies closer than this to its vector, as a share of that vector's squared length.
@@ -29,16 +30,20 @@ impl Region {
     pub fn match_key(&self, add: &Write<'_>) -> Result<KeyMatch> {
         let Some(content) = add.content else { return Ok(KeyMatch::Nothing) };
         let state = self.state();
-        let Ledger { confirmed, covered, .. } = *state.table.ledger();
+        let covered = state.table.ledger().covered;
         let may_lack_originals = state.table.may_lack_originals();
         let (slot, has_replica) = (state.table.newest(add.hash).copied(), state.records.is_some());
         let view = self.context.view.load_full();
         drop(state);
+        let is_held = |state| match state {
+            WriteState::Live | WriteState::Unreadable => true,
+            state => state == WriteState::Shared && has_replica,
+        };
         let only_code_is_left = match slot {
-            Some(slot) if slot.is_live() || (slot.state == WriteState::Shared && has_replica) => {
+            Some(slot) if is_held(slot.state) => {
                 // No receipt tells of a record that went with its whole region.
                 let id = capture_id(&self.context.device, add.key);
-                let shown = view.region(&self.name).filter(|_| !slot.is_live());
+                let shown = view.region(&self.name).filter(|_| slot.state == WriteState::Shared);
                 if let Some(shown) = shown.filter(|shown| shown.get(&id).is_none()) {
                     let is_gone = shown.is_complete();
                     return Ok(if is_gone { KeyMatch::Nothing } else { KeyMatch::Other });
@@ -47,13 +52,23 @@ impl Region {
                     let held = Content { payload: &held.payload, vector: &held.vector };
                     return Ok(KeyMatch::same_if(content == held));
                 }
-                slot.number <= confirmed && !self.context.is_plain
+                return self.match_unread(add.key, content, slot.number);
             }
             // In a region that is joined again, its record comes before the receipt that says so.
             Some(slot) => slot.state == WriteState::Evicted && slot.number > covered && has_replica,
             None => may_lack_originals && has_replica,
         };
         if only_code_is_left { self.match_by_code(add.key, content) } else { Ok(KeyMatch::Nothing) }
+    }
+
+    /// The same for a capture whose original has just failed to be read.
+    fn match_unread(&self, key: &str, add: Content<'_>, number: u64) -> Result<KeyMatch> {
+        let state = self.state();
+        let is_in_cloud = !self.context.is_plain && state.table.is_confirmed(number);
+        let may_be_intact = state.table.fault(number) == Some(Fault::Unreadable);
+        drop(state);
+        let found = if is_in_cloud { self.match_by_code(key, add)? } else { KeyMatch::Nothing };
+        Ok(if found == KeyMatch::Nothing && may_be_intact { KeyMatch::Other } else { found })
     }
 
     fn match_by_code(&self, key: &str, add: Content<'_>) -> Result<KeyMatch> {

@@ -9,12 +9,13 @@ mod flush;
 mod install;
 mod keys;
 mod open;
+mod recover;
 mod sync;
 mod trim;
 mod upload;
 mod write;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 
 use cellsync_codec::Key;
@@ -28,8 +29,8 @@ pub use write::{Content, Write};
 
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
-use crate::log::{Log, Original, Segment};
-use crate::table::{Skip, WriteTable};
+use crate::log::{Fault, Log, Original, Segment};
+use crate::table::WriteTable;
 use crate::view::{RegionView, Unindexed};
 use crate::{Error, Result};
 
@@ -66,12 +67,16 @@ pub struct State {
     /// How many held captures to search, as the last poll said.
     keep_captures: u64,
     segments: Vec<Segment>,
-    /// The serials of segments that are waiting for compaction.
-    to_compact: VecDeque<u32>,
+    /// The names of segments that are waiting for compaction.
+    to_compact: VecDeque<(u32, u64)>,
     captures: Captures,
     records: Option<ReplicaState>,
     /// Whether answers are incomplete while there are no `records`.
     needs_records: bool,
+    /// How many awaited writes a sync's caller has been told of.
+    told_awaited: u64,
+    /// The number of the last write that was logged for an earlier one.
+    logged_again: u64,
 }
 
 /// How the live captures are searched.
@@ -87,8 +92,11 @@ struct Captures {
     stale: Vec<Key>,
     /// Live captures up to `flushed` that the index lacks.
     missing: Vec<u64>,
-    /// Whether captures that should be searchable by now are waiting for a flush.
+    /// Whether captures that should be searchable by now are waiting for a flush. Searches read
+    /// them from the log.
     is_behind: bool,
+    /// Whether upkeep has more to flush than an add should wait for.
+    is_rebuilding: bool,
     is_busy: bool,
 }
 
@@ -133,6 +141,7 @@ impl Region {
     /// Shows `state` to searches.
     fn publish(&self, state: &mut State) {
         state.drop_ended();
+        let unloaded = self.unloaded(state);
         let State { table, captures, records, needs_records, .. } = state;
         let view = records.as_ref().map(|records| &records.view);
         let through = table.ledger().acknowledged();
@@ -148,8 +157,10 @@ impl Region {
             records: current.map(|records| records.view.snapshot.clone()),
             captures: captures.snapshot.clone(),
             memtable: captures.memtable.clone(),
+            unloaded,
             version: manifest.map(|manifest| (manifest.version, manifest.epoch)),
-            complete: is_whole && captures.missing.is_empty() && !captures.is_behind,
+            complete: is_whole,
+            lacks_captures: table.lacks_captures(),
         });
         if self.flush_is_due(state) {
             self.context.upkeep_is_due.notify_one();
@@ -166,6 +177,7 @@ impl Region {
     /// Makes the ledger durable, if it has changed.
     pub fn save_ledger(&self) -> Result<()> {
         let mut file = self.ledger.lock();
+        self.list_forgotten();
         let mut state = self.state();
         if file.copies_agree() && !state.table.is_unsaved() {
             return Ok(());
@@ -177,6 +189,33 @@ impl Region {
         self.context.reserve.retry_borrowing(&self.replica_reserve(), || file.save(&ledger))
     }
 
+    /// Adds newly forgotten keys to the log's list. If that fails, any key may have been forgotten.
+    fn list_forgotten(&self) {
+        let state = self.state();
+        let (keys, len) = (state.table.unlisted().to_vec(), state.table.ledger().forgotten_bytes);
+        drop(state);
+        if !keys.is_empty() {
+            let len = len.filter(|_| !self.context.is_plain);
+            let len = len.and_then(|len| self.log.note_forgotten(len, &keys).ok());
+            self.state().table.note_listed(keys.len(), len);
+        }
+    }
+
+    /// Those of `keys` that may be of adds which the table doesn't have.
+    pub fn may_have_had(&self, keys: Vec<Key>) -> Result<HashSet<Key>> {
+        let state = self.state();
+        let table = &state.table;
+        let is_listed = table.unlisted().is_empty() && !table.has_absent(&(0..u64::MAX));
+        let len = table.ledger().forgotten_bytes.filter(|_| is_listed);
+        let has_all = !table.has_forgotten_some();
+        drop(state);
+        match len {
+            _ if has_all => Ok(HashSet::new()),
+            Some(len) => self.log.among_forgotten(len, keys),
+            None => Ok(keys.into_iter().collect()),
+        }
+    }
+
     /// For work that a full disk must not stop. Upkeep tries again.
     pub fn save_ledger_if_room(&self) -> Result<()> {
         match self.save_ledger() {
@@ -186,29 +225,23 @@ impl Region {
     }
 
     /// Reads writes by rising number. One that is no longer kept comes back as `None`. So does one
-    /// that is damaged, which is reported and left out of uploads from then on.
+    /// that can't be read, which is reported and tried again later.
     pub fn read(&self, numbers: &[u64]) -> Result<Vec<Option<Original>>> {
         let _files = self.files.read();
         let state = self.state();
-        let locate =
-            |&number| Some((*state.segment_of(number)?, state.table.slot(number)?.location));
-        let locations: Vec<_> = numbers.iter().map(locate).collect();
+        let locate = |&number| Some((*state.segment_of(number)?, state.table.slot(number)?.line()));
+        let places: Vec<_> = numbers.iter().map(locate).collect();
         drop(state);
 
         let mut originals = Vec::with_capacity(numbers.len());
-        for run in locations.chunk_by(|a, b| a.map(|a| a.0) == b.map(|b| b.0)) {
-            match run[0] {
-                Some((segment, _)) => {
-                    let locations: Vec<_> =
-                        run.iter().flatten().map(|(_, location)| *location).collect();
-                    originals.extend(self.log.read(&segment, &locations)?);
-                }
-                None => originals.extend(run.iter().map(|_| None)),
-            }
-        }
-        for ((&number, location), original) in numbers.iter().zip(&locations).zip(&originals) {
-            if location.is_some() && original.is_none() {
-                self.note_damaged(number);
+        for run in places.chunk_by(|a, b| a.map(|a| a.0) == b.map(|b| b.0)) {
+            let Some((segment, _)) = run[0] else {
+                originals.extend(run.iter().map(|_| None));
+                continue;
+            };
+            let lines: Vec<_> = run.iter().flatten().map(|(_, line)| *line).collect();
+            for (line, read) in lines.iter().zip(self.log.read(&segment, &lines)?) {
+                originals.push(read.map_err(|fault| self.note_fault(line.number, fault)).ok());
             }
         }
         Ok(originals)
@@ -219,21 +252,18 @@ impl Region {
         Ok(self.read(&[number])?.pop().flatten())
     }
 
-    fn note_damaged(&self, number: u64) {
+    fn note_fault(&self, number: u64, fault: Fault) {
         let table = &mut self.state().table;
-        if !matches!(
-            table.ledger().skipped.get(&number),
-            Some(Skip::Damaged | Skip::DamagedAfterConfirmation)
-        ) {
-            let is_confirmed = number <= table.ledger().confirmed && !self.context.is_plain;
-            let (skip, outlook) =
-                match is_confirmed && !table.ledger().skipped.contains_key(&number) {
-                    true => (Skip::DamagedAfterConfirmation, "the cloud has it"),
-                    false => (Skip::Damaged, "it had no other copy"),
-                };
-            table.edit_ledger().skipped.insert(number, skip);
+        if table.note_fault(number, fault) {
+            let is_in_cloud = !self.context.is_plain && table.is_confirmed(number);
+            let outlook = match fault {
+                _ if is_in_cloud => "the cloud has it",
+                Fault::Unreadable => "it will be tried again",
+                Fault::Destroyed => "it had no other copy",
+            };
+            let finding = if fault == Fault::Destroyed { "is damaged" } else { "can't be read" };
             table.report_damage(format!(
-                "write {number} in the capture log of region {} is damaged; {outlook}",
+                "write {number} in the capture log of region {} {finding}; {outlook}",
                 self.name
             ));
         }

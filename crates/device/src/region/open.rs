@@ -9,16 +9,22 @@ use cellsync_protocol::{Manifest, StreamId};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex};
 
+use super::recover::{seek, take_segments};
+use super::trim::span_of;
 use super::{Captures, READ_WRITES, Region, State, flush, trim::LogUpkeep, write::Writes};
-use crate::Result;
 use crate::context::{Context, Folder, REPLICA};
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::log::{Appender, Contents, Known, Log, Original, Stream};
-use crate::table::{Ledger, Slot, WriteState, WriteTable};
+use crate::table::{Ledger, Retry, Slot, WriteState, WriteTable};
+use crate::{Error, Result};
 
 /// Reads a log and its ledger, changing nothing. Damage is described in the contents.
-fn load(log: &Log, thorough: bool) -> Result<(WriteTable, Contents, DoubleWriteFile)> {
+fn load(
+    log: &Log,
+    thorough: bool,
+    has_cloud: bool,
+) -> Result<(WriteTable, Contents, DoubleWriteFile)> {
     let (file, stored) = DoubleWriteFile::open::<Ledger>(log.disk.clone(), &log.dir, "ledger")?;
     let durable = stored.as_ref().map_or(0, Ledger::written);
     let are_forgotten =
@@ -36,7 +42,20 @@ fn load(log: &Log, thorough: bool) -> Result<(WriteTable, Contents, DoubleWriteF
             ledger
         }
     };
-    let (table, missing) = WriteTable::new(slots, &contents, ledger);
+    let (mut table, mut missing) = WriteTable::new(slots, &contents, ledger);
+    let found = seek(log, table.last(), &table.to_seek(Retry::All))?;
+    take_segments(&mut contents.segments, &found, &table);
+    table.take_back(&found, has_cloud);
+    table.take_ended();
+    for (at, segment) in contents.segments.iter().enumerate() {
+        // Its summary has stood in for it.
+        if segment.has_summary
+            && segment.fault.is_some()
+            && !table.has_absent(&span_of(&contents.segments, at))
+        {
+            missing += table.within(span_of(&contents.segments, at)).len() as u64;
+        }
+    }
     if missing > 0 {
         let region = &log.region;
         contents
@@ -80,7 +99,8 @@ pub fn verify(
     device: &str,
     region: &str,
 ) -> Result<Vec<String>> {
-    let (_, Contents { mut damage, .. }, file) = load(&log_of(host, folder, device, region), true)?;
+    let (_, Contents { mut damage, .. }, file) =
+        load(&log_of(host, folder, device, region), true, true)?;
     damage.extend(file.damage());
     for name in index_names(host, folder, region)? {
         let (disk, dir) = (host.disk.clone(), folder.indexes(region).join(&name));
@@ -104,26 +124,24 @@ pub fn read_captures(
     visit: &mut dyn FnMut(Original) -> Result<()>,
 ) -> Result<Vec<String>> {
     let log = log_of(host, folder, device, region);
-    let (mut table, Contents { mut damage, segments, .. }, _) = load(&log, true)?;
+    let (mut table, Contents { mut damage, segments, .. }, _) = load(&log, true, true)?;
     // The cloud has made these deletes, whether or not their version was installed.
     table.apply_staged();
     for (position, segment) in segments.iter().enumerate() {
-        let end = segments.get(position + 1).map_or(u64::MAX, |next| next.first);
         let is_wanted = |slot: &&Slot| match slot.state {
             _ if only_pending => table.is_pending(slot),
-            state => matches!(state, WriteState::Live | WriteState::Shared | WriteState::Evicted),
+            state => !matches!(
+                state,
+                WriteState::EndedByCloud | WriteState::Deleted | WriteState::Delete
+            ),
         };
-        let locations: Vec<_> = table
-            .within(segment.first..end)
-            .iter()
-            .filter(is_wanted)
-            .map(|slot| slot.location)
-            .collect();
-        for chunk in locations.chunks(READ_WRITES) {
+        let slots = table.within(span_of(&segments, position)).iter();
+        let lines: Vec<_> = slots.filter(is_wanted).map(Slot::line).collect();
+        for chunk in lines.chunks(READ_WRITES) {
             for original in log.read(segment, chunk)? {
                 match original {
-                    Some(original) => visit(original)?,
-                    None => {
+                    Ok(original) => visit(original)?,
+                    Err(_) => {
                         damage.push(format!("a capture in the log of region {region} is damaged"))
                     }
                 }
@@ -158,14 +176,24 @@ impl Region {
         let Context { host, folder, space, .. } = &*context;
         let log = log_of(host, folder, &context.device, name);
         host.disk.create_dir_all(&log.dir)?;
-        let (mut table, contents, file) = load(&log, false)?;
+        let (mut table, contents, file) = load(&log, false, !context.is_plain)?;
+        if file.is_unreadable() {
+            // A new ledger would replace it, and bring back what the cloud has deleted.
+            let dir = log.dir.display();
+            return Err(Error::Damaged(format!(
+                "the disk refuses to read ledger.a and ledger.b in {dir}: try again, or remove them"
+            )));
+        }
         // Whichever open first saved a write or the ledger has done this.
         if contents.segments.is_empty() && !file.copies_agree() {
             sync_parent_folders(host, folder)?;
         }
         let stream = Stream { id: StreamId(host.random()), base: table.last() };
-        let appender =
-            Appender::new(stream, context.reserve.retry_if_full(|| log.make_durable(&contents))?);
+        let tail = context.reserve.retry_if_full(|| log.make_durable(&contents))?;
+        // Absent writes may be in a later file, which would cut off what was appended here.
+        let tail = tail.filter(|tail| !table.has_absent(&(tail.segment.first..u64::MAX)));
+        let appender = Appender::new(stream, tail);
+        table.tick_closed(host.clock.unix_ms(), context.tuning.retention);
         contents.damage.into_iter().for_each(|damage| table.report_damage(damage));
 
         if table.ledger().has_left {
@@ -187,6 +215,7 @@ impl Region {
             stale: Vec::new(),
             missing: Vec::new(),
             is_behind: false,
+            is_rebuilding: false,
             is_busy: index.is_busy(),
         };
         let (segments, to_compact) = (contents.segments, Default::default());
@@ -200,6 +229,8 @@ impl Region {
             captures,
             records: None,
             needs_records: false,
+            told_awaited: 0,
+            logged_again: 0,
         };
         let region = Region {
             name: log.region.clone(),
@@ -207,7 +238,7 @@ impl Region {
             files: Default::default(),
             writes: Mutex::new(Writes::new(appender)),
             synced: Condvar::new(),
-            upkeep: Mutex::new(LogUpkeep::new()),
+            upkeep: Mutex::new(LogUpkeep::new(&context.host)),
             ledger: Mutex::new(file),
             index: Mutex::new(index),
             replica: Mutex::new(replica),
@@ -217,6 +248,9 @@ impl Region {
         region.replica.lock().iter().for_each(|replica| region.show_replica(replica));
         region.recover_captures()?;
         region.save_ledger_if_room()?;
+        if let Err(error) = region.read_again(Retry::All).and_then(|()| region.log_owed()) {
+            tracing::warn!(%error, "writes that couldn't be read can't be recovered yet");
+        }
         Ok(region)
     }
 }

@@ -2,60 +2,92 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
+use cellsync_host::Host;
 use tokio::time::Instant;
 
-use super::{Region, State};
+use super::{READ_WRITES, Region, State};
 use crate::Result;
-use crate::log::Segment;
-use crate::table::Slot;
+use crate::log::{Fault, Segment};
+use crate::stopwatch::Stopwatch;
+use crate::table::{Retry, Slot};
+
+/// The pauses between tries of writes that couldn't be read. Each is twice the last.
+const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 
 /// What the log's upkeep remembers between steps.
 #[derive(Debug)]
 pub(super) struct LogUpkeep {
-    ticked: Instant,
+    stopwatch: Stopwatch,
     /// While the disk is short: the last write and the last confirmed one, as of the last search
     /// for something to free.
     pressure: Option<(u64, u64)>,
+    /// The last write, as of the last step.
+    last: u64,
+    retry_at: Instant,
+    retry_pause: Duration,
 }
 
 impl LogUpkeep {
-    pub fn new() -> LogUpkeep {
-        LogUpkeep { ticked: Instant::now(), pressure: None }
+    pub fn new(host: &Host) -> LogUpkeep {
+        let now = Instant::now();
+        LogUpkeep {
+            stopwatch: Stopwatch::start(host),
+            pressure: None,
+            last: 0,
+            retry_at: now,
+            retry_pause: RETRY_PAUSES.0,
+        }
     }
 }
 
+/// The numbers that a segment can hold.
+pub(super) fn span_of(segments: &[Segment], position: usize) -> Range<u64> {
+    segments[position].first..segments.get(position + 1).map_or(u64::MAX, |next| next.first)
+}
+
 impl State {
-    /// The numbers that a segment can hold.
     fn span(&self, position: usize) -> Range<u64> {
-        let next = self.segments.get(position + 1);
-        self.segments[position].first..next.map_or(u64::MAX, |next| next.first)
+        span_of(&self.segments, position)
+    }
+
+    /// Whether a segment must stay as it is, for writes that the disk may yet give.
+    fn is_pinned(&self, position: usize) -> bool {
+        self.segments[position].fault == Some(Fault::Unreadable)
+            && self.table.has_unread(&self.span(position))
     }
 
     pub fn log_bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.size).sum()
     }
 
-    /// The serials of the segments that compaction would halve, or shrink at all if `is_short`.
-    fn segments_to_compact(&self, is_short: bool) -> VecDeque<u32> {
+    /// The names of the segments that compaction would halve, or shrink at all if `is_short`.
+    fn segments_to_compact(&self, is_short: bool) -> VecDeque<(u32, u64)> {
         let is_worth_compacting = |&(position, segment): &(usize, &Segment)| {
             let slots = self.table.within(self.span(position));
             let kept: u64 = slots.iter().map(|slot| slot.location.bytes()).sum();
             let is_closed = position + 1 < self.segments.len();
             // Damaged writes take no bytes, so a segment of those alone can't get any smaller.
             let would_shrink = kept < segment.size || (is_closed && slots.is_empty());
-            would_shrink && (is_short || (is_closed && kept <= segment.size / 2))
+            would_shrink
+                && !self.is_pinned(position)
+                && (is_short || (is_closed && kept <= segment.size / 2))
         };
         self.segments
             .iter()
             .enumerate()
             .filter(is_worth_compacting)
-            .map(|(_, segment)| segment.serial)
+            .map(|(_, segment)| segment.name())
             .collect()
     }
 
     fn unsummarized(&self) -> Option<usize> {
-        self.segments.split_last()?.1.iter().position(|segment| !segment.has_summary)
+        self.segments
+            .split_last()?
+            .1
+            .iter()
+            .position(|segment| !segment.has_summary && segment.fault != Some(Fault::Unreadable))
     }
 }
 
@@ -74,15 +106,40 @@ impl Region {
     pub(super) fn maintain_log(&self) -> Result<()> {
         let mut upkeep = self.upkeep.lock();
         self.expire(&mut upkeep);
+        let recovered = self.recover_if_due(&mut upkeep);
+        self.vouch_for_last_call(&mut upkeep);
         // The ledger must say that writes are forgotten before the log stops holding them.
         self.save_ledger()?;
-        let serial = self.state().to_compact.pop_front();
-        if let Some(serial) = serial {
+        let name = self.state().to_compact.pop_front();
+        if let Some(name) = name {
             // Compacting an index may make the room that this lacks.
-            let retry = |_: &_| self.state().to_compact.push_back(serial);
-            self.context.reserve.retry_if_full(|| self.compact(serial)).inspect_err(retry)?;
+            let retry = |_: &_| self.state().to_compact.push_back(name);
+            self.context.reserve.retry_if_full(|| self.compact(name)).inspect_err(retry)?;
         }
-        self.summarize()
+        self.summarize().and(recovered)
+    }
+
+    fn recover_if_due(&self, upkeep: &mut LogUpkeep) -> Result<()> {
+        let has_work = self.state().table.has_any_to_recover(Retry::Awaited);
+        if !has_work {
+            upkeep.retry_pause = RETRY_PAUSES.0;
+        }
+        if !has_work || Instant::now() < upkeep.retry_at {
+            return Ok(());
+        }
+        upkeep.retry_at = Instant::now() + upkeep.retry_pause;
+        upkeep.retry_pause = (2 * upkeep.retry_pause).min(RETRY_PAUSES.1);
+        self.recover_in_upkeep(Retry::Awaited)
+    }
+
+    /// Each call's entries show that the one before was synced. Once no more follow, the ledger must,
+    /// or damage to the last could pass for a torn write.
+    fn vouch_for_last_call(&self, upkeep: &mut LogUpkeep) {
+        let has_room = !self.context.reserve.is_short();
+        let table = &mut self.state().table;
+        if std::mem::replace(&mut upkeep.last, table.last()) == table.last() && has_room {
+            table.limit_lag(0);
+        }
     }
 
     /// Leaves the files so that the next open is quick and knows all that this one did.
@@ -105,18 +162,28 @@ impl Region {
         self.rebuild_index()?;
         // An add that is under way keeps the newest segment from being compacted at the first try.
         let next = || self.state().segments_to_compact(true).pop_front();
-        while let Some(serial) = next() {
-            self.context.reserve.retry_if_full(|| self.compact(serial))?;
+        while let Some(name) = next() {
+            self.context.reserve.retry_if_full(|| self.compact(name))?;
+        }
+        let state = self.state();
+        let pinned = (0..state.segments.len()).filter(|&position| state.is_pinned(position));
+        let pinned: Vec<_> = pinned.map(|position| state.segments[position]).collect();
+        drop(state);
+        for segment in pinned {
+            self.log.blank(&segment, |number| {
+                let table = &self.state().table;
+                table.slot(number).is_some() || table.has_absent(&(number..number + 1))
+            })?;
         }
         Ok(self.log.disk.sync_dir(&self.log.dir)?)
     }
 
     fn expire(&self, upkeep: &mut LogUpkeep) {
         let context = &self.context;
-        let running = std::mem::replace(&mut upkeep.ticked, Instant::now()).elapsed();
+        let passed = upkeep.stopwatch.lap(&context.host);
         let (calendar_ms, is_short) = (context.host.clock.unix_ms(), context.reserve.is_short());
         let state = &mut *self.state();
-        let has_aged = state.table.tick(calendar_ms, running, context.tuning.retention);
+        let has_aged = state.table.tick(calendar_ms, passed, context.tuning.retention);
         if context.is_plain {
             state.table.expire_all();
         }
@@ -131,6 +198,14 @@ impl Region {
         if has_aged || is_pressed || state.table.garbage_bytes() > worthwhile {
             state.table.forget(is_short);
             state.to_compact = state.segments_to_compact(is_short);
+        }
+        // Time alone ends the wait for captures that can't be read.
+        let view = context.view.load();
+        if view
+            .region(&self.name)
+            .is_some_and(|it| it.lacks_captures != state.table.lacks_captures())
+        {
+            self.publish(state);
         }
     }
 
@@ -154,31 +229,48 @@ impl Region {
     }
 
     /// Rewrites a segment with only the writes that are still kept, or removes it.
-    fn compact(&self, serial: u32) -> Result<()> {
-        if self.state().segments.last().is_some_and(|newest| newest.serial == serial) {
+    fn compact(&self, name: (u32, u64)) -> Result<()> {
+        if self.state().segments.last().is_some_and(|newest| newest.name() == name) {
             self.close_segment()?;
         }
         let state = self.state();
         let closed = &state.segments[..state.segments.len().saturating_sub(1)];
-        let Some(position) = closed.iter().position(|segment| segment.serial == serial) else {
+        let Some(position) = closed.iter().position(|segment| segment.name() == name) else {
             return Ok(());
         };
-        let (segment, span) = (state.segments[position], state.span(position));
-        let locations: Vec<_> =
-            state.table.within(span.clone()).iter().map(|slot| slot.location).collect();
-        drop(state);
-        if locations.is_empty() {
-            self.log.remove(&segment)?;
-            self.state().segments.remove(position);
+        if state.is_pinned(position) {
             return Ok(());
         }
-        let locations = self.log.write_compacted(&segment, &locations)?;
+        let (segment, span) = (state.segments[position], state.span(position));
+        let lines: Vec<_> = state.table.within(span.clone()).iter().map(Slot::line).collect();
+        drop(state);
+        if lines.is_empty() {
+            self.log.remove(&segment)?;
+            let mut state = self.state();
+            state.segments.remove(position);
+            state.table.drop_destroyed(&span);
+            return Ok(());
+        }
+        let Some(locations) = self.log.write_compacted(&segment, &lines)? else {
+            // Reading them notes which can't be.
+            let numbers: Vec<_> = lines.iter().map(|line| line.number).collect();
+            numbers.chunks(READ_WRITES).try_for_each(|chunk| self.read(chunk).map(drop))?;
+            self.state().segments[position].fault = Some(Fault::Unreadable);
+            return Ok(());
+        };
+        if !lines.iter().any(|line| line.is_delete) {
+            self.log.remove_copies(&segment)?;
+        }
         let _files = self.files.write();
         self.state().segments[position].has_summary = false;
         self.log.install_compacted(&segment)?;
         let mut state = self.state();
+        state.table.drop_destroyed(&span);
         state.table.relocate(span, &locations);
+        state.segments[position].fault = None;
         state.segments[position].size = locations.iter().map(|location| location.bytes()).sum();
+        // Searches may be reading from it.
+        self.publish(&mut state);
         Ok(())
     }
 
@@ -198,6 +290,9 @@ impl Region {
         *checked = numbers.last().copied().filter(|_| !is_done).unwrap_or(0);
         if is_done {
             self.ledger.lock().schedule_rewrite();
+            if let Err(error) = self.recover_in_upkeep(Retry::All) {
+                tracing::warn!(%error, "writes that couldn't be read can't be recovered yet");
+            }
         }
         Ok(is_done)
     }

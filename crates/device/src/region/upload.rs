@@ -26,7 +26,7 @@ impl Region {
             let originals: Vec<_> =
                 self.read(&numbers)?.into_iter().map_while(|read| read).collect();
             let Some(more) = originals.len().checked_sub(1) else {
-                // Reading it has marked it as damaged, so the next frame starts after it.
+                self.state().table.step_over(numbers[0]);
                 batch.skip(numbers[0]);
                 continue;
             };
@@ -45,8 +45,7 @@ impl Region {
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
         }
         // Once a later write is logged, only the ledger tells that a damaged one wasn't.
-        let steps_over =
-            self.state().table.ledger().skipped.range(batch.confirmed() + 1..).next().is_some();
+        let steps_over = self.state().table.steps_over_any(batch.confirmed());
         if steps_over {
             self.save_ledger_if_room()?;
         }

@@ -88,6 +88,15 @@ impl Region {
     /// Makes writes with distinct keys durable: all of them, or none. Many adds at once are
     /// searchable only after [`Region::make_adds_searchable`].
     pub fn write(&self, batch: &[Write<'_>]) -> Result<()> {
+        self.write_chosen(batch, || self.without_repeats(batch))
+    }
+
+    /// Writes those of `batch` that `choose` gives, once no other call can write to their keys.
+    pub(super) fn write_chosen<'a>(
+        &self,
+        batch: &[Write<'a>],
+        choose: impl FnOnce() -> Result<Vec<Write<'a>>>,
+    ) -> Result<()> {
         let tuning = &self.context.tuning;
         let mut writes = self.writes.lock();
         // Whether a key is free isn't known until the calls that use it have been synced.
@@ -100,7 +109,7 @@ impl Region {
             // Even a delete of nothing must make sure that a failed add doesn't turn up later.
             self.start_segment(&mut writes)?;
         }
-        let batch = self.without_repeats(batch)?;
+        let batch = choose()?;
         if batch.is_empty() {
             return Ok(());
         }
@@ -137,7 +146,7 @@ impl Region {
         let mut needed = Vec::with_capacity(batch.len());
         for write in batch {
             let is_needed = if write.content.is_none() {
-                !self.context.is_plain || self.has_capture(write.hash)
+                !self.context.is_plain || self.may_have_capture(write.hash)
             } else {
                 match self.match_key(write)? {
                     KeyMatch::Other => return Err(write.conflict(&self.context.device)),
@@ -149,9 +158,9 @@ impl Region {
         Ok(needed)
     }
 
-    /// Whether the device holds a capture with this key.
-    fn has_capture(&self, key: Key) -> bool {
-        self.state().table.capture(key).is_some()
+    fn may_have_capture(&self, key: Key) -> bool {
+        let table = &self.state().table;
+        table.capture(key).is_some() || table.has_absent(&(0..u64::MAX))
     }
 
     pub(super) fn project(&self, key: &str, payload: &str, vector: &[f32]) -> Result<Original> {
@@ -165,9 +174,11 @@ impl Region {
         if writes.is_syncing {
             return self.synced.wait(writes);
         }
-        let (covered, (file, end)) = (writes.unsynced.len(), writes.appender.begin_sync());
+        let (covered, (files, end)) = (writes.unsynced.len(), writes.appender.begin_sync());
         writes.is_syncing = true;
-        let outcome = MutexGuard::unlocked(writes, || file.sync().map_err(Arc::new));
+        let outcome = MutexGuard::unlocked(writes, || {
+            files.iter().try_for_each(|file| file.sync()).map_err(Arc::new)
+        });
         writes.is_syncing = false;
         writes.appender.end_sync(outcome.is_ok().then_some(end));
 

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
+use cellsync_codec::Key;
 use serde::{Deserialize, Serialize};
 
-use super::{Slot, WriteState, WriteTable};
+use super::{Retry, Slot, WriteState, WriteTable};
+use crate::log::Fault;
 
-/// A jump of the calendar counts for at most this share of the retention, which is padded by as
+/// The time between two opens counts for at most this share of the retention, which is padded by as
 /// much. So a clock that is set wrongly doesn't expire anything early.
 const LONGEST_GAP: u32 = 7;
 /// How finely the times of confirmations are remembered, as a share of the retention.
 const STAMPS: u32 = 32;
+/// How finely the clock is saved while anything waits for it, as a share of the retention.
+const SAVES: u32 = 256;
 /// How long the status lists damage.
 const DAMAGE_LISTED: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -18,12 +22,12 @@ const DAMAGE_LISTED: Duration = Duration::from_secs(7 * 24 * 3600);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RetentionClock {
     pub now_ms: u64,
-    /// The latest date ever seen. Only time beyond it counts, so a clock that swings counts once.
+    /// The date at `now_ms`.
     calendar_ms: u64,
     /// Rising: the writes up to a number had been confirmed at a time.
     stamps: Vec<(u64, u64)>,
     /// The writes up to this one have outlived the retention.
-    expired: u64,
+    pub expired: u64,
 }
 
 impl RetentionClock {
@@ -33,16 +37,44 @@ impl RetentionClock {
     }
 }
 
+fn millis(time: Duration) -> u64 {
+    time.as_millis() as u64
+}
+
 impl WriteTable {
-    /// Lets time pass: `running` for certain, and by the calendar also while the tablet was asleep
-    /// or off. Returns whether more writes have outlived the retention.
-    pub fn tick(&mut self, calendar_ms: u64, running: Duration, retention: Duration) -> bool {
-        let millis = |time: Duration| time.as_millis() as u64;
+    /// Lets the time pass for which the device was closed, of which only the calendar can tell.
+    pub fn tick_closed(&mut self, calendar_ms: u64, retention: Duration) {
+        let (ledger, gap) = (&mut self.ledger, millis(retention / LONGEST_GAP));
+        // A step back is made up for first, so that a clock which swings gains nothing.
+        let step = calendar_ms.abs_diff(ledger.ages.calendar_ms).min(gap);
+        let gained = if calendar_ms < ledger.ages.calendar_ms {
+            ledger.calendar_debt_ms = (ledger.calendar_debt_ms + step).min(gap);
+            0
+        } else {
+            let repaid = step.min(ledger.calendar_debt_ms);
+            ledger.calendar_debt_ms -= repaid;
+            step - repaid
+        };
+        self.advance(calendar_ms, gained, retention);
+    }
+
+    fn advance(&mut self, calendar_ms: u64, passed_ms: u64, retention: Duration) {
+        let is_waiting = !self.ledger.ages.stamps.is_empty()
+            || !self.ledger.damage.is_empty()
+            || self.has_any_to_recover(Retry::Awaited);
+        let (ages, unit) = (&mut self.ledger.ages, millis(retention / SAVES).max(1));
+        let has_moved = ages.now_ms / unit != (ages.now_ms + passed_ms) / unit
+            || calendar_ms.abs_diff(ages.calendar_ms) > unit;
+        self.ledger_changed |= is_waiting && has_moved;
+        (ages.now_ms, ages.calendar_ms) = (ages.now_ms + passed_ms, calendar_ms);
+    }
+
+    /// Lets time pass for which the device has been open, whatever the calendar has done meanwhile.
+    /// Returns whether more writes have outlived the retention.
+    pub fn tick(&mut self, calendar_ms: u64, passed: Duration, retention: Duration) -> bool {
+        self.advance(calendar_ms, millis(passed), retention);
         let (ledger, gap) = (&mut self.ledger, millis(retention / LONGEST_GAP));
         let ages = &mut ledger.ages;
-        ages.now_ms += calendar_ms.saturating_sub(ages.calendar_ms).min(gap).max(millis(running));
-        ages.calendar_ms = ages.calendar_ms.max(calendar_ms);
-
         let (now, bucket) = (ages.now_ms, millis(retention / STAMPS).max(1));
         if ledger.confirmed > ages.stamps.last().map_or(ages.expired, |&(number, _)| number) {
             ages.stamps.pop_if(|(_, then)| *then / bucket == now / bucket);
@@ -70,6 +102,17 @@ impl WriteTable {
         ledger.ages.stamps.clear();
     }
 
+    /// The keys of the forgotten adds that the log's list lacks.
+    pub fn unlisted(&self) -> &[Key] {
+        &self.unlisted
+    }
+
+    /// Notes the list's length with the first `count` of those, or that it is no longer whole.
+    pub fn note_listed(&mut self, count: usize, bytes: Option<u64>) {
+        self.unlisted = self.unlisted.split_off(count);
+        self.edit_ledger().forgotten_bytes = bytes;
+    }
+
     /// Bytes of the log that [`WriteTable::forget`] might free.
     pub fn garbage_bytes(&self) -> u64 {
         self.garbage_bytes
@@ -84,25 +127,35 @@ impl WriteTable {
         let ledger = &self.ledger;
         let is_spent = |slot: &Slot| match slot.state {
             WriteState::Live => false,
+            _ if self.fault(slot.number) == Some(Fault::Destroyed)
+                && slot.state != WriteState::Delete =>
+            {
+                slot.number <= ledger.ages.expired
+            }
+            WriteState::Unreadable => false,
+            _ if self.is_owed(slot) => false,
             WriteState::Deleted if short_of_space => slot.number <= ledger.confirmed,
             WriteState::Delete if slot.number > ledger.covered => false,
             WriteState::Delete if self.is_refused(slot) && self.overrides(slot.key) => false,
             _ => slot.number <= ledger.ages.expired,
         };
-        let spent: Vec<bool> = self.slots.iter().map(is_spent).collect();
+        let spent: Vec<Slot> = self.slots.iter().copied().filter(is_spent).collect();
         self.garbage_bytes = 0;
-        if !spent.contains(&true) {
+        self.forget_absent(&spent);
+        if spent.is_empty() {
             return;
         }
-        let (mut spent, ledger) = (spent.into_iter(), &mut self.ledger);
-        self.slots.retain(|slot| {
-            let is_spent = spent.next() == Some(true);
-            if is_spent {
-                ledger.lacks_shared |= slot.state == WriteState::Shared;
-                ledger.skipped.remove(&slot.number);
-            }
-            !is_spent
-        });
+        for slot in &spent {
+            self.ledger.lacks_shared |= slot.state == WriteState::Shared;
+            self.ledger.skipped.remove(&slot.number);
+            self.ledger.faults.remove(&slot.number);
+        }
+        // The back office may yet undo what it did to an add, but not what the device did.
+        let may_stand =
+            |slot: &&Slot| !matches!(slot.state, WriteState::Delete | WriteState::Deleted);
+        self.unlisted.extend(spent.iter().filter(may_stand).map(|slot| slot.key));
+        let mut spent = spent.iter().peekable();
+        self.slots.retain(|slot| spent.next_if(|next| next.number == slot.number).is_none());
         self.index_keys();
         self.drop_unused_streams();
         (self.states_changed, self.ledger_changed) = (true, true);

@@ -7,8 +7,11 @@ use cellsync_codec::Key;
 use cellsync_protocol::{Digest, Held, Receipt};
 use serde::{Deserialize, Serialize};
 
+use super::absent::Absence;
 use super::expiry::RetentionClock;
+use super::faults::Noted;
 use super::{WriteState, WriteTable};
+use crate::sealed::appended;
 
 /// The most descriptions of damage that are kept.
 const MAX_DAMAGE_REPORTS: usize = 16;
@@ -40,8 +43,22 @@ pub struct Ledger {
     /// Descriptions of damage, each with the age at which it was found.
     pub damage: Vec<(u64, String)>,
     /// Runs of equal states from write 1 on. `None` is for writes that are no longer kept.
-    states: Vec<(u64, Option<WriteState>)>,
+    pub(super) states: Vec<(u64, Option<WriteState>)>,
     pub(super) ages: RetentionClock,
+    /// False if an older release saved it, which gave up the writes that it couldn't read.
+    #[serde(deserialize_with = "appended")]
+    pub(super) is_current: bool,
+    /// The kept writes whose last read failed.
+    #[serde(deserialize_with = "appended")]
+    pub(super) faults: BTreeMap<u64, Noted>,
+    #[serde(deserialize_with = "appended")]
+    pub(super) absence: Absence,
+    /// The length of the log's list of forgotten keys, if that has all of them.
+    #[serde(deserialize_with = "appended")]
+    pub forgotten_bytes: Option<u64>,
+    /// How far the calendar has gone back between opens, and not yet forward again.
+    #[serde(deserialize_with = "appended")]
+    pub(super) calendar_debt_ms: u64,
 }
 
 /// The records that local writes hide in one version of the region.
@@ -59,10 +76,12 @@ pub enum Skip {
         id: String,
         reason: String,
     },
-    /// Its only copy is damaged.
+    /// The cloud lacks it, and it couldn't be read. Once it can, it is logged again as a new write.
     Damaged,
     /// The cloud had confirmed it before its copy here was damaged.
     DamagedAfterConfirmation,
+    /// It was absent for a while, so only its own stream's mark can tell whether the cloud has it.
+    InDoubt,
 }
 
 /// Saved before a version is installed, so that a crash can't part it from its receipts.
@@ -142,29 +161,24 @@ impl WriteTable {
         }
         self.ledger.push_states(self.last - written, None);
         (self.ledger_changed, self.saved) = (false, self.last);
-        self.ledger.clone()
+        let forgotten_bytes = self.ledger.forgotten_bytes.filter(|_| self.unlisted.is_empty());
+        Ledger { forgotten_bytes, ..self.ledger.clone() }
     }
 
-    /// Gives freshly loaded slots their states, and counts the writes that should have had one.
-    pub(super) fn restore_states(&mut self) -> u64 {
+    /// Gives freshly loaded slots their states.
+    pub(super) fn restore_states(&mut self) {
         let mut runs = self.ledger.states.iter();
         let (mut end, mut state) = (0, None);
-        let mut missing: u64 =
-            runs.clone().filter_map(|&(count, state)| state.map(|_| count)).sum();
         self.slots.retain_mut(|slot| {
             while slot.number > end {
                 let Some(&(count, next)) = runs.next() else { return true };
                 (end, state) = (end + count, next);
             }
-            if let Some(state) = state {
-                missing -= 1;
-                if slot.state != WriteState::Delete {
-                    slot.state = state;
-                }
+            if slot.state != WriteState::Delete {
+                slot.state = state.unwrap_or(slot.state);
             }
             state.is_some()
         });
-        missing
     }
 
     /// Notes damage for the status.

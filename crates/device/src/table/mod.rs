@@ -4,7 +4,9 @@
 //! *confirmed* once the cloud has logged it, and *covered* once the device has installed the
 //! version that its receipt belongs to. Both happen in the order of the writes' numbers.
 
+mod absent;
 mod expiry;
+mod faults;
 mod ledger;
 mod receipts;
 mod uploads;
@@ -16,6 +18,7 @@ use cellsync_codec::{CellSum, Key};
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
+pub use faults::Retry;
 pub use ledger::{HiddenKeys, Ledger, Skip, Staged};
 
 use crate::log::{Contents, Line, Location, Stream};
@@ -35,6 +38,8 @@ pub enum WriteState {
     Deleted,
     /// A delete.
     Delete,
+    /// An add that would be live, but can be neither read nor found in the index.
+    Unreadable,
 }
 
 /// One write. With its share of the key table it takes about 30 bytes of heap.
@@ -92,6 +97,8 @@ pub struct WriteTable {
     garbage_bytes: u64,
     ledger_changed: bool,
     states_changed: bool,
+    /// The keys of forgotten adds that the log's list lacks.
+    unlisted: Vec<Key>,
 }
 
 impl WriteTable {
@@ -110,15 +117,25 @@ impl WriteTable {
             states_changed: true,
             ..WriteTable::default()
         };
-        let missing = table.restore_states();
+        table.restore_states();
+        let missing = table.note_absent(contents);
         table.slots.shrink_to_fit();
         table.index_keys();
         table.drop_unused_streams();
+        table.upgrade();
         table.ended.clear();
         let is_garbage = |slot: &&Slot| slot.state != WriteState::Live;
         table.garbage_bytes =
             table.slots.iter().filter(is_garbage).map(|slot| slot.location.bytes()).sum();
         (table, missing)
+    }
+
+    /// Takes over a ledger that is new, lost or of an older release.
+    fn upgrade(&mut self) {
+        if !std::mem::replace(&mut self.ledger.is_current, true) {
+            self.ledger.forgotten_bytes = (!self.has_forgotten_some()).then_some(0);
+            self.retry_skipped();
+        }
     }
 
     fn index_keys(&mut self) {
@@ -267,7 +284,8 @@ impl WriteTable {
 
     /// The capture that the device holds under a key, as its own or as a record of the region.
     pub fn capture(&self, key: Key) -> Option<&Slot> {
-        self.newest(key).filter(|slot| matches!(slot.state, WriteState::Live | WriteState::Shared))
+        use WriteState::{Live, Shared, Unreadable};
+        self.newest(key).filter(|slot| matches!(slot.state, Live | Shared | Unreadable))
     }
 
     /// Whether any write is no longer kept.
@@ -285,9 +303,9 @@ impl WriteTable {
     pub fn overrides(&self, key: Key) -> bool {
         self.newest(key).is_some_and(|slot| match slot.state {
             WriteState::Live => true,
-            WriteState::Delete => slot.number > self.ledger.covered || self.is_refused(slot),
+            WriteState::Delete => slot.number > self.ledger.covered || self.is_withheld(slot),
             // A capture that was lost or let go may have come after a delete, which must still hold.
-            WriteState::Evicted => {
+            WriteState::Evicted | WriteState::Unreadable => {
                 self.replaced_deletes.get(&key).is_some_and(|&delete| delete > self.ledger.covered)
             }
             _ => false,

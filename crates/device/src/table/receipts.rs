@@ -7,13 +7,14 @@ use super::{WriteState, WriteTable};
 impl WriteTable {
     /// Whether the cloud may have anything to say about these writes.
     pub fn expects_receipts(&self) -> bool {
-        !self.slots.is_empty()
+        !self.slots.is_empty() || self.has_absent(&(0..u64::MAX))
     }
 
     /// Applies the staged receipts, now that their version is installed. Returns the captures that
     /// are live again, because what ended them belongs to a lost history.
     pub fn apply_staged(&mut self) -> Vec<u64> {
         let Some(staged) = self.edit_ledger().staged.take() else { return Vec::new() };
+        self.miss_receipts(&staged.receipts, staged.restart);
         let mut revived = Vec::new();
         if staged.restart {
             (self.ledger.covered, self.ledger.receipts_through) = (0, 0);
@@ -29,7 +30,7 @@ impl WriteTable {
                     let Some(position) = self.newest_position(key) else { continue };
                     let slot = &self.slots[position];
                     let is_add = slot.state != WriteState::Delete;
-                    if is_add && slot.number <= self.ledger.covered && !self.is_refused(slot) {
+                    if is_add && slot.number <= self.ledger.covered && !self.is_kept_back(slot) {
                         self.set_state(position, WriteState::EndedByCloud);
                     }
                 }
@@ -47,8 +48,10 @@ impl WriteTable {
             let start = self.ledger.covered.max(self.streams[stream].base);
             for position in self.positions(start + 1..end + 1) {
                 let slot = &self.slots[position];
-                if matches!(slot.state, WriteState::Live | WriteState::Evicted)
-                    && !self.is_refused(slot)
+                if matches!(
+                    slot.state,
+                    WriteState::Live | WriteState::Evicted | WriteState::Unreadable
+                ) && !self.is_kept_back(slot)
                 {
                     self.set_state(position, WriteState::Shared);
                 }
@@ -85,6 +88,9 @@ impl WriteTable {
 
     /// Keeps only the newest `keep` live captures among those up to `held`.
     pub fn evict(&mut self, held: u64, keep: u64) {
+        if keep == 0 {
+            self.evict_unread(held.min(self.ledger.confirmed));
+        }
         if self.live() as u64 <= keep {
             return;
         }
@@ -101,12 +107,16 @@ impl WriteTable {
         }
     }
 
-    /// Stops searching a capture that can be neither read nor found in the index.
-    pub fn lose(&mut self, number: u64) {
-        if let Some(position) =
-            self.position(number).filter(|&p| self.slots[p].state == WriteState::Live)
-        {
-            self.set_state(position, WriteState::Evicted);
+    /// Lets go of the captures up to `held` that aren't searched only because they can't be read.
+    fn evict_unread(&mut self, held: u64) {
+        self.evict_absent();
+        let faulty =
+            self.ledger.faults.range(..=held).filter_map(|(&number, _)| self.position(number));
+        for position in Vec::from_iter(faulty) {
+            let slot = &self.slots[position];
+            if slot.state == WriteState::Unreadable && !self.is_withheld(slot) {
+                self.set_state(position, WriteState::Evicted);
+            }
         }
     }
 }

@@ -1,10 +1,11 @@
 //! Which writes to send, and what the cloud's marks say about them.
 
+use std::collections::BTreeSet;
 use std::iter::successors;
 
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, Position, StreamId};
 
-use super::{Skip, Slot, WriteTable};
+use super::{Skip, Slot, WriteState, WriteTable};
 
 impl WriteTable {
     fn is_sendable(&self, slot: &Slot) -> bool {
@@ -13,7 +14,22 @@ impl WriteTable {
 
     /// Whether the cloud lacks this write, even once later ones are confirmed.
     pub(super) fn is_withheld(&self, slot: &Slot) -> bool {
-        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Refused { .. } | Skip::Damaged))
+        let skip = self.ledger.skipped.get(&slot.number);
+        skip.is_some_and(|skip| !matches!(skip, Skip::DamagedAfterConfirmation))
+    }
+
+    pub(super) fn is_in_doubt(&self, slot: &Slot) -> bool {
+        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::InDoubt))
+    }
+
+    fn in_doubt(&self) -> impl Iterator<Item = &Slot> {
+        let skipped = self.ledger.skipped.iter().filter(|(_, skip)| matches!(skip, Skip::InDoubt));
+        skipped.filter_map(|(&number, _)| self.slot(number))
+    }
+
+    /// Whether receipts say nothing of this write, which is still to reach the cloud.
+    pub(super) fn is_kept_back(&self, slot: &Slot) -> bool {
+        self.is_withheld(slot) && !self.is_in_doubt(slot) && !self.is_given_up(slot.number)
     }
 
     pub(super) fn is_refused(&self, slot: &Slot) -> bool {
@@ -29,9 +45,9 @@ impl WriteTable {
         })
     }
 
-    /// The writes to upload, in order.
+    /// The writes to ask about, and then those to upload.
     pub fn unsent(&self) -> impl Iterator<Item = &Slot> {
-        self.sendable_after(self.ledger.confirmed)
+        self.in_doubt().chain(self.sendable_after(self.ledger.confirmed))
     }
 
     /// The writes above `number` that uploads don't step over.
@@ -39,24 +55,48 @@ impl WriteTable {
         self.after(number).iter().filter(|slot| self.is_sendable(slot))
     }
 
+    /// Whether uploads leave out any write above `number`.
+    pub fn steps_over_any(&self, number: u64) -> bool {
+        self.ledger.skipped.range(number + 1..).next().is_some()
+            || self.has_absent(&(number + 1..u64::MAX))
+    }
+
     /// How many writes the cloud has yet to confirm.
     pub fn pending(&self) -> u64 {
         let confirmed = self.ledger.confirmed;
-        let skipped = self.ledger.skipped.range(confirmed + 1..);
-        let skipped = skipped.filter(|(number, _)| self.slot(**number).is_some()).count();
-        (self.after(confirmed).len() - skipped + self.refusals().count()) as u64
+        let skipped = self.ledger.skipped.range(confirmed + 1..).map(|(&number, _)| number);
+        let faulty = self.ledger.faults.range(confirmed + 1..).map(|(&number, _)| number);
+        let given_up = faulty.filter(|number| {
+            self.is_given_up(*number) && !self.ledger.skipped.contains_key(number)
+        });
+        let left_out =
+            skipped.chain(given_up).filter(|&number| self.slot(number).is_some()).count();
+        (self.after(confirmed).len() - left_out + self.refusals().count()) as u64 + self.awaited()
     }
 
     /// Whether this is a capture that the cloud has yet to confirm, or has refused.
     pub fn is_pending(&self, slot: &Slot) -> bool {
-        slot.is_live() && (slot.number > self.ledger.confirmed || self.is_refused(slot))
+        match slot.state {
+            WriteState::Delete => false,
+            _ if self.is_owed(slot) => !self.is_given_up(slot.number),
+            state => {
+                matches!(state, WriteState::Live | WriteState::Unreadable)
+                    && (slot.number > self.ledger.confirmed || self.is_refused(slot))
+            }
+        }
     }
 
-    /// Those captures.
+    /// Whether the cloud is known to have a write.
+    pub fn is_confirmed(&self, number: u64) -> bool {
+        number <= self.ledger.confirmed && self.slot(number).is_none_or(|it| !self.is_withheld(it))
+    }
+
+    /// The captures that are pending.
     pub fn pending_captures(&self) -> impl Iterator<Item = &Slot> {
         let refused = self
             .refusals()
             .map(|(slot, ..)| slot)
+            .chain(self.owed())
             .filter(|slot| slot.number <= self.ledger.confirmed);
         refused.chain(self.after(self.ledger.confirmed)).filter(|slot| self.is_pending(slot))
     }
@@ -87,23 +127,27 @@ impl WriteTable {
         (self.ledger.confirmed, self.last_confirmed().and_then(|slot| self.name(slot)))
     }
 
-    /// The streams to ask about: that of the last confirmed write, and as many as fit of those that
-    /// have writes to send.
+    /// The streams to ask about, in order: that of the last confirmed write, and as many as fit of
+    /// those that have writes in doubt or to send.
     pub fn streams_to_ask(&self) -> Vec<StreamId> {
-        let first = self.last_confirmed().or_else(|| self.unsent().next());
+        let stream_of = |slot: &Slot| self.stream_position(slot.number);
+        let mut asked = BTreeSet::from_iter(self.in_doubt().filter_map(stream_of));
+        asked = asked.into_iter().take(MAX_UPLOAD_STREAMS / 2).collect();
+        let first =
+            self.last_confirmed().or_else(|| self.sendable_after(self.ledger.confirmed).next());
         let next = |&stream: &usize| {
-            self.stream_position(
-                self.sendable_after(self.number_in(stream, u64::MAX)).next()?.number,
-            )
+            stream_of(self.sendable_after(self.number_in(stream, u64::MAX)).next()?)
         };
-        let streams = successors(first.and_then(|slot| self.stream_position(slot.number)), next);
-        streams.take(MAX_UPLOAD_STREAMS).map(|stream| self.streams[stream].id).collect()
+        let room = MAX_UPLOAD_STREAMS - asked.len();
+        asked.extend(successors(first.and_then(stream_of), next).take(room));
+        asked.into_iter().map(|stream| self.streams[stream].id).collect()
     }
 
     /// Takes the cloud's marks for `asked`. Each write is logged only after the one before it, so
     /// the newest mark speaks for all. If the cloud has none of these streams, and there are
     /// earlier writes, it returns false: they must be asked about next.
     pub fn take_marks(&mut self, asked: &[StreamId], marks: &[u64], confirmed_then: u64) -> bool {
+        self.settle_doubts(asked, marks);
         let find = |id: &StreamId| self.streams.iter().rposition(|stream| stream.id == *id);
         let mut logged = asked.iter().zip(marks).filter(|(_, mark)| **mark > 0);
         let newest =
@@ -133,7 +177,25 @@ impl WriteTable {
                 }
             }
         }
-        newest.is_some() || self.last_confirmed().is_none()
+        let is_known = newest.is_some() || self.last_confirmed().is_none();
+        if is_known {
+            self.step_over_absent();
+        }
+        is_known
+    }
+
+    fn settle_doubts(&mut self, asked: &[StreamId], marks: &[u64]) {
+        let verdict = |slot: &Slot| {
+            let name = self.name(slot)?;
+            let (_, &mark) = asked.iter().zip(marks).find(|(id, _)| **id == name.stream)?;
+            Some((slot.number, name.seq <= mark))
+        };
+        for (number, is_logged) in Vec::from_iter(self.in_doubt().filter_map(verdict)) {
+            self.edit_ledger().skipped.remove(&number);
+            if !is_logged {
+                self.step_over(number);
+            }
+        }
     }
 }
 

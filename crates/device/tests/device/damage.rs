@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cellsync::{Engine, Tuning};
+use cellsync::{Capture, Engine, Metric, Options, Tuning};
 use cellsync_host::{Disk, Fault, MemoryDisk};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -108,6 +108,22 @@ fn a_flipped_bit_just_before_a_torn_call_is_still_damage() {
 }
 
 #[test]
+fn damage_to_a_call_of_vectors_with_many_zeros_is_not_taken_for_a_torn_write() {
+    // One bit is told by the entry alone, and more once upkeep has seen the call.
+    for (bits, steps_of_upkeep) in [(1, 0), (3, 2)] {
+        let (disk, options) = (MemoryDisk::new(1), Options::embedded(384, Metric::L2));
+        let engine = open(&disk, &options).unwrap();
+        let padded = Vec::from_iter((0..20).map(|n| [vector(n), vec![0.0; 376]].concat()));
+        engine.add(&Vec::from_iter(padded.iter().map(|values| Capture::new(values)))).unwrap();
+        (0..steps_of_upkeep).for_each(|_| _ = engine.maintain().unwrap());
+        drop(engine);
+        (0..bits).for_each(|bit| disk.flip_bit(&files(&disk, ".log")[0].0, 640 + bit).unwrap());
+        let status = open(&disk, &options).unwrap().status();
+        assert!(status.count == 19 && !status.damage.is_empty(), "{bits} bits: {status:?}");
+    }
+}
+
+#[test]
 fn a_zeroed_sector_in_the_middle_is_damage_and_both_sides_stay() {
     let disk = MemoryDisk::new(1);
     let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
@@ -146,11 +162,18 @@ fn losing_any_one_file_but_a_segment_loses_nothing() {
 }
 
 #[test]
-fn a_lost_segment_is_reported() {
-    let disk = busy_device();
-    disk.remove_file(&files(&disk, ".log")[2].0).unwrap();
-    let status = open(&disk, &enrolled(tiny())).unwrap().status();
-    assert!(status.last_error.unwrap().contains(&format!("lost {} writes", 72 - status.pending)));
+fn a_lost_segment_is_reported_and_its_writes_stay_pending() {
+    for has_summary in [true, false] {
+        let disk = busy_device();
+        let segment = files(&disk, ".log")[2].0.clone();
+        disk.remove_file(&segment).unwrap();
+        if !has_summary {
+            disk.remove_file(&segment.with_extension("sum")).unwrap();
+        }
+        let status = open(&disk, &enrolled(tiny())).unwrap().status();
+        assert!(status.last_error.as_ref().unwrap().contains("lost 15 writes"), "{status:?}");
+        assert_eq!(status.pending, 72);
+    }
 }
 
 #[test]
@@ -243,6 +266,18 @@ fn a_summary_with_a_bad_sector_is_replaced_by_a_shorter_one() {
     let engine = open(&disk, &options).unwrap();
     finish_upkeep(&engine).unwrap();
     assert_eq!(found(&engine), set((0..80).filter(|number| number % 4 > 0)));
+}
+
+#[test]
+fn an_add_leaves_a_long_rebuild_of_the_index_to_upkeep() {
+    let (disk, options) = (MemoryDisk::new(1), enrolled(tiny()));
+    add(&open(&disk, &options).unwrap(), 0..500).unwrap();
+    disk.remove_dir_all(Path::new(INDEXES)).unwrap();
+    let engine = open(&disk, &options).unwrap();
+    add(&engine, [500]).and_then(|_| add(&engine, 501..520)).unwrap();
+    assert_eq!((files(&disk, INDEXES), found(&engine)), (Vec::new(), set(0..520)));
+    finish_upkeep(&engine).unwrap();
+    assert!(!files(&disk, INDEXES).is_empty() && found(&engine) == set(0..520));
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Telling a retry from another capture with the same key.
 
-use cellsync::{Capture, ErrorKind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use cellsync::{Capture, ErrorKind, Record};
 use cellsync_host::MemoryDisk;
 
 use crate::fixture::*;
@@ -34,4 +36,28 @@ fn payloads_are_the_same_only_if_every_digit_is() {
 fn vectors_are_the_same_only_if_every_bit_is() {
     let [positive, negative] = [0.0, -0.0].map(|zero| [1., 1., 1., 1., 1., 1., 1., zero]);
     assert!(!is_retry(Capture::new(&positive), Capture::new(&negative)));
+}
+
+#[test]
+fn get_gives_one_whole_capture_while_its_key_is_deleted_and_added_again() {
+    let engine = open(&MemoryDisk::new(1), &plain(tiny())).unwrap();
+    let is_done = AtomicBool::new(false);
+    let read = || {
+        while !is_done.load(Relaxed) {
+            if let Some(Record { payload, vector: found, .. }) = engine.get("local/k").unwrap() {
+                assert_eq!(found, Some(vector(payload.unwrap().parse().unwrap())));
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        let readers = [(); 2].map(|()| scope.spawn(read));
+        for number in (0..3000).take_while(|_| !readers.iter().any(|it| it.is_finished())) {
+            engine.delete(&["local/k"]).unwrap();
+            engine
+                .add(&[Capture::new(&vector(number)).key("k").payload(&number.to_string())])
+                .unwrap();
+            engine.maintain().unwrap();
+        }
+        is_done.store(true, Relaxed);
+    });
 }

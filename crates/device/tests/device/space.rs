@@ -1,6 +1,6 @@
 //! A disk that fills up, and files that must not grow for ever.
 
-use cellsync::{Capture, ErrorKind, Metric, Options, Tuning};
+use cellsync::{Capture, ErrorKind, List, Metric, Options, Page, Search, Tuning};
 use cellsync_host::{Disk, MemoryDisk};
 use cellsync_protocol::Token;
 
@@ -38,6 +38,33 @@ fn a_full_disk_refuses_adds_until_a_delete_frees_space() {
         add(&engine, 1000..1010).unwrap();
         assert_eq!(found(&engine), set((0..count).step_by(3).chain(1000..1010)));
     }
+}
+
+#[test]
+fn captures_that_fit_neither_the_index_nor_the_memtable_are_read_from_the_log() {
+    // The memtable takes 2,048 of these.
+    let (disk, options) = (MemoryDisk::new(1), Options::embedded(4096, Metric::L2));
+    let engine = open(&disk, &options).unwrap();
+    add(&engine, 0..2100).unwrap();
+    drop(engine);
+    disk.remove_dir_all("/tablet/index".as_ref()).unwrap();
+    disk.set_capacity(Some(0));
+
+    let engine = open(&disk, &options).unwrap();
+    for number in [0, 51, 52, 2099] {
+        let found = engine.search(Search::new(&vector_of(number, 4096), 1)).unwrap();
+        let id = format!("local/{number}");
+        assert!(found.complete && found.hits[0].id == id, "{number}: {found:?}");
+        assert_eq!(engine.get(&id).unwrap().unwrap().vector, Some(vector_of(number, 4096)));
+    }
+    let (mut listed, mut after) = (0, String::new());
+    while let Page { records, next } =
+        engine.list(List { after: Some(&after), ..List::default() }).unwrap()
+        && !records.is_empty()
+    {
+        (listed, after) = (listed + records.len(), next);
+    }
+    assert_eq!((listed, engine.status().count), (2100, 2100));
 }
 
 #[test]

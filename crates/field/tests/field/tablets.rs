@@ -1,7 +1,9 @@
 //! Tablets that die, fill up, lose files or keep bad time.
 
+mod clocks;
 mod keys;
 mod room;
+mod unreadable;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

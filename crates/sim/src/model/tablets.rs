@@ -67,10 +67,11 @@ impl Model {
         self.own(tablet, since).flat_map(|o| &mut o.author).for_each(|own| own.1 = Saved::No);
     }
 
-    /// A flipped bit may have destroyed a write to any id that `is_near_log_damage`.
+    /// Damage may have destroyed a capture, but never a delete, under any id that `is_near_log_damage`.
     pub fn damaged(&mut self, is_near_log_damage: impl Fn(&str) -> bool) {
         for (_, writes) in self.writes.iter().filter(|(id, _)| is_near_log_damage(id)) {
-            writes.iter().for_each(|(batch, _)| self.outcomes[batch.0].release());
+            let captures = writes.iter().filter(|(_, tag)| tag.is_some());
+            captures.for_each(|(batch, _)| self.outcomes[batch.0].release());
         }
     }
 

@@ -35,7 +35,12 @@ impl Tablet {
             Ok(status) => {
                 ensure!(self.revoked_at.is_none(), "{} syncs with a revoked token", self.name);
                 (self.rolled_back_at, self.forgotten_uploads) = (None, BTreeSet::new());
-                ensure!(status.pending == 0, "a sync left {} writes pending", status.pending);
+                let may_wait = self.has_bad_log_sector() && !self.world.have_faults_ended();
+                ensure!(
+                    status.pending == 0 || may_wait,
+                    "a sync left {} writes pending",
+                    status.pending
+                );
                 for (region, sent) in
                     sent.into_iter().filter(|sent| status.regions.iter().any(|r| r == sent.0))
                 {

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
+use cellsync_host::files::if_found;
 use cellsync_host::{Disk, MemoryDisk};
 
 use super::{Backup, FOLDER, LogDamage, RESERVE_BYTES, Tablet};
@@ -78,6 +79,30 @@ impl Tablet {
         if self.armed.is_some() {
             self.stop();
         }
+        if self.has_bad_log_sector() {
+            self.replace_bad_sectors().expect("the disk has no other fault");
+        }
+    }
+
+    /// Whether the log has had a sector that can't be read. Its writes stay pending meanwhile.
+    pub fn has_bad_log_sector(&self) -> bool {
+        self.log_damage.as_ref().is_some_and(|damage| damage.fault == Fault::LogSectorUnreadable)
+    }
+
+    /// Puts blank sectors in place of the log's bad ones, as a drive does. What they held is lost.
+    fn replace_bad_sectors(&mut self) -> Result<()> {
+        if self.is_dead() {
+            self.stop();
+        }
+        for (path, size) in self.disk.files().iter().filter(|it| it.0.starts_with(LOG_FOLDER)) {
+            let (file, mut bytes) = (self.disk.open(path)?, vec![0; *size as usize]);
+            file.salvage_at(0, &mut bytes)?;
+            if file.has_bad_sectors() {
+                file.write_at(0, &bytes)?;
+                file.sync()?;
+            }
+        }
+        Ok(())
     }
 
     /// Ends the process, and perhaps harms the disk while it is down.
@@ -95,6 +120,8 @@ impl Tablet {
             self.forgotten_uploads = &self.uploads() - &backup.uploads;
         } else if sim.injects(Fault::TabletDiskEmpty, 0.02) {
             self.empty_disk();
+        } else if self.has_opened && sim.plans(Fault::LogOutOfReach, 0.1) {
+            self.live_without_log()?;
         } else if self.has_opened && sim.injects(Fault::IndexLost, 0.05) {
             self.lose_indexes()?;
         } else if let Some(backup) =
@@ -114,6 +141,37 @@ impl Tablet {
             }
         }
         Ok(())
+    }
+
+    /// Opens the device and runs its upkeep while a segment of its log is away or can't be read.
+    fn live_without_log(&mut self) -> Result<()> {
+        let (world, disk) = (self.world.clone(), self.disk.clone());
+        let picked = world.pick_bit(&disk, |path| path.ends_with(".log"));
+        let Some((path, bit)) = picked.filter(|_| !self.has_bad_log_sector()) else {
+            return Ok(());
+        };
+        let (away, is_away) = (path.with_extension("away"), world.sim.chance(0.5));
+        let moved = |from: &Path, to: &Path| {
+            disk.rename(from, to)?;
+            disk.sync_dir(path.parent().context("a file has a folder")?)
+                .map_err(anyhow::Error::from)
+        };
+        if is_away {
+            moved(&path, &away)?
+        } else {
+            disk.break_sector(&path, bit / 8)?
+        }
+        world.sim.record(Fault::LogOutOfReach);
+        if let Some(engine) = self.engine()? {
+            (0..world.sim.range(0..4)).for_each(|_| drop(engine.maintain()));
+        }
+        self.stop();
+        // Upkeep may have removed a segment of which it needed nothing.
+        if is_away {
+            moved(&away, &path)
+        } else {
+            Ok(if_found(disk.mend_sectors(&path)).map(drop)?)
+        }
     }
 
     /// Flips a bit in the capture log's folder, or makes a sector there unreadable.

@@ -2,9 +2,9 @@
 
 use cellsync::{Capture, ErrorKind};
 use cellsync_host::MemoryDisk;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use super::reassign;
+use super::{reassign, rest};
 use crate::site::*;
 
 #[tokio::test(start_paused = true)]
@@ -41,5 +41,28 @@ async fn a_key_is_free_again_in_a_region_that_was_deleted_and_made_anew() {
         assert_eq!(tablet.found(), set([70, number]));
         tablet.sync().await;
         assert_eq!(site.feed("r").await, [number]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_reaches_each_region_that_may_have_the_id() {
+    for has_lost_list in [false, true] {
+        let site = Site::new("share").await;
+        site.call("PUT", "regions/s", json!({})).await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        reassign(&site, &tablet, "s").await;
+        rest(&tablet).await;
+        let tablet = tablet.restart(|disk, _| {
+            if has_lost_list {
+                disk.flip_bit("/tablet/captures/r/forgotten".as_ref(), 80).unwrap();
+            }
+        });
+
+        tablet.add([100]);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        reassign(&site, &tablet, "r").await;
+        assert_eq!(tablet.found(), set(0..50));
     }
 }

@@ -1,0 +1,32 @@
+//! One record by its id.
+
+use cellsync_codec::Key;
+
+use super::Core;
+use crate::region::Region;
+use crate::{Record, Result};
+
+pub fn get(core: &Core, id: &str) -> Result<Option<Record>> {
+    let regions = core.regions.load();
+    regions.all.iter().find_map(|region| get_in(core, region, id).transpose()).transpose()
+}
+
+fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
+    loop {
+        // A view is published under this lock, so the two are of one moment.
+        let state = region.state();
+        let (view, slot) = (core.context.view.load(), state.table.capture(Key::of(id)).copied());
+        drop(state);
+        let Some(shown) = view.region(&region.name) else { return Ok(None) };
+        let Some(found) = shown.get(id) else { return Ok(None) };
+        // Without its version's receipts, a shared capture may have been overwritten.
+        let Some(slot) = slot.filter(|slot| slot.is_live() || shown.version.is_some()) else {
+            return Ok(Some(found));
+        };
+        let vector = region.read_one(slot.number)?.map(|original| original.vector);
+        // Otherwise it has been deleted and forgotten meanwhile.
+        if vector.is_some() || region.state().table.slot(slot.number).is_some() {
+            return Ok(Some(Record { vector, ..found }));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! A sync that a caller waits for, as far as it concerns the capture logs.
+
+use cellsync_sync::{SyncOptions, Syncer};
+use tokio::time::Instant;
+
+use super::{Core, Engine};
+use crate::table::Retry;
+use crate::{Error, Result};
+
+/// Syncs, also the writes that can be read again. It fails if one stays behind.
+pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, mut options: SyncOptions) -> Result<()> {
+    let regions = engine.core.regions.load_full();
+    engine.offload(recover).await;
+    let goals: Vec<_> = regions.all.iter().map(|region| region.state().table.last()).collect();
+    let (started, traffic) = (Instant::now(), syncer.traffic());
+    let mut outcome = syncer.sync(&options).await;
+    // The marks may have shown that the cloud lacks writes which were absent.
+    if outcome.is_ok() && engine.offload(recover).await {
+        let now = syncer.traffic();
+        let used = now.sent + now.received - traffic.sent - traffic.received;
+        options.max_bytes = options.max_bytes.map(|bytes| bytes.saturating_sub(used));
+        options.timeout = options.timeout.map(|time| time.saturating_sub(started.elapsed()));
+        outcome = syncer.sync(&options).await;
+    }
+    // What these would say can be asked of the cloud again.
+    let save = |core: &Core| {
+        core.regions.load().all.iter().try_for_each(|region| region.save_ledger())?;
+        core.saved.save_if_due()
+    };
+    _ = engine.offload(save).await;
+    outcome?;
+
+    for (region, last) in regions.all.iter().zip(goals) {
+        let table = &region.state().table;
+        if let Some((_, id, reason)) = table.refusals().find(|(slot, ..)| slot.number <= last) {
+            return Err(Error::Refused { id: id.into(), reason: reason.into() });
+        }
+    }
+    // A bad sector may never mend, so only one sync fails for it.
+    match regions.all.iter().filter_map(|region| region.newly_awaited()).sum() {
+        0_u64 => Ok(()),
+        count => Err(Error::Damaged(format!(
+            "{count} writes can't be read from the disk for now: they stay pending, and all else is synced"
+        ))),
+    }
+}
+
+/// Tries again what couldn't be read, and says whether there are writes to send on.
+fn recover(core: &Core) -> bool {
+    let mut has_more = false;
+    for region in core.regions.load_full().all.iter() {
+        // The status shows the error, once upkeep has met it too.
+        _ = region.recover(Retry::Awaited);
+        has_more |= region.has_recovered_writes_to_send();
+    }
+    has_more
+}

@@ -1,0 +1,157 @@
+//! Trying again what couldn't be read, and sending on what the cloud lacks of it.
+
+use std::ops::Range;
+
+use cellsync_codec::Key;
+use cellsync_protocol::capture_id;
+
+use super::{Content, READ_WRITES, Region, State, Write};
+use crate::Result;
+use crate::log::{Found, Log, Original, Segment};
+use crate::table::{Retry, WriteTable};
+
+/// Reads the segments that could hold the `sought` writes, of a log that goes up to `last`.
+pub(super) fn seek(log: &Log, last: u64, sought: &[Range<u64>]) -> Result<Vec<Found>> {
+    let is_sought = |span: &Range<u64>| {
+        sought.iter().any(|numbers| numbers.start < span.end && span.start < numbers.end)
+    };
+    if sought.is_empty() { Ok(Vec::new()) } else { log.seek(last, is_sought) }
+}
+
+/// Notes how the segments were found, before `table` takes its writes back from them.
+pub(super) fn take_segments(segments: &mut Vec<Segment>, found: &[Found], table: &WriteTable) {
+    for Found { segment, lines, .. } in found {
+        match segments.binary_search_by_key(&segment.name(), Segment::name) {
+            Err(place) => segments.insert(place, *segment),
+            // Its summary lacks them.
+            Ok(at) if lines.iter().any(|it| table.has_absent(&(it.number..it.number + 1))) => {
+                segments[at] = *segment;
+            }
+            Ok(at) => segments[at].fault = segment.fault,
+        }
+    }
+}
+
+impl Region {
+    /// Tries again the writes that couldn't be read, and logs anew those that the cloud lacks.
+    pub fn recover(&self, retry: Retry) -> Result<()> {
+        if !self.state().table.has_any_to_recover(retry) {
+            return Ok(());
+        }
+        let _upkeep = self.upkeep.lock();
+        self.recover_in_upkeep(retry)
+    }
+
+    /// The same, for a caller that holds the lock of the log's upkeep.
+    pub(super) fn recover_in_upkeep(&self, retry: Retry) -> Result<()> {
+        let state = self.state();
+        let (last, sought) = (state.table.last(), state.table.to_seek(retry));
+        drop(state);
+        let found = seek(&self.log, last, &sought)?;
+        if !found.is_empty() {
+            self.change_captures(|State { table, segments, .. }| {
+                take_segments(segments, &found, table);
+                table.take_back(&found, !self.context.is_plain)
+            })?;
+        }
+        self.read_again(retry)?;
+        self.log_owed()
+    }
+
+    /// Reads the kept writes that have a fault.
+    pub(super) fn read_again(&self, retry: Retry) -> Result<()> {
+        let (numbers, mut readable) = (self.state().table.to_retry(retry), Vec::new());
+        for numbers in numbers.chunks(READ_WRITES) {
+            let read = numbers.iter().zip(self.read(numbers)?);
+            readable.extend(read.filter_map(|(&number, original)| original.map(|_| number)));
+        }
+        if readable.is_empty() {
+            return Ok(());
+        }
+        self.change_captures(|state| {
+            readable.iter().filter(|&&number| state.table.note_readable(number)).count() > 0
+        })
+    }
+
+    /// Makes a change to the table, which says whether it has brought earlier writes back.
+    fn change_captures(&self, change: impl FnOnce(&mut State) -> bool) -> Result<()> {
+        let index = self.index.lock();
+        let mut state = self.state();
+        state.drop_ended();
+        let has_more = change(&mut state);
+        if has_more {
+            // A write that has ended may share its key with a live one, so all is compared afresh.
+            state.table.take_ended();
+            let State { table, captures, records, .. } = &mut *state;
+            captures.memtable.retain(|capture| table.is_live(capture.number));
+            let keys =
+                table.after(0).iter().map(|slot| slot.key).filter(|&key| table.overrides(key));
+            records.iter_mut().for_each(|it| it.hide(&self.context.device, keys.clone()));
+            state.compare_index(index.snapshot());
+            state.captures.is_behind = state.has_backlog();
+        }
+        self.publish(&mut state);
+        drop((state, index));
+        if !has_more {
+            return Ok(());
+        }
+        self.context.upload_is_due.notify_one();
+        self.make_adds_searchable()
+    }
+
+    /// Logs the owed writes again, and the deletes of which only the ledger is left to tell.
+    pub(super) fn log_owed(&self) -> Result<()> {
+        let state = self.state();
+        let owed = Vec::from_iter(state.table.to_log_again().map(|slot| slot.number));
+        let deleted = state.table.lost_deletes();
+        drop(state);
+        if owed.is_empty() && deleted.is_empty() {
+            return Ok(());
+        }
+        // An open must know that the first ones aren't to be sent.
+        self.save_ledger()?;
+        let at_once = self.context.tuning.max_tail_records.clamp(1, READ_WRITES);
+        for (numbers, are_deleted) in [(deleted, true), (owed, false)] {
+            numbers.chunks(at_once).try_for_each(|chunk| self.log_again(chunk, are_deleted))?;
+        }
+        Ok(())
+    }
+
+    /// Logs these writes anew, or else deletes of them, unless their keys have been written since.
+    fn log_again(&self, numbers: &[u64], as_deletes: bool) -> Result<()> {
+        let originals = self.read(numbers)?;
+        let mut batch = Vec::new();
+        for (index, original) in originals.iter().enumerate() {
+            let Some(Original { is_delete, key, payload, vector }) = original else { continue };
+            let hash = Key::of(&capture_id(&self.context.device, key));
+            let content = (!is_delete && !as_deletes).then_some(Content { payload, vector });
+            batch.push(Write { index, hash, key, content });
+        }
+        self.write_chosen(&batch, || {
+            let table = &self.state().table;
+            let still_stands = |write: &Write<'_>| {
+                let newest =
+                    table.newest(write.hash).filter(|it| it.number == numbers[write.index]);
+                newest.is_some_and(|slot| as_deletes || table.is_owed(slot))
+            };
+            Ok(batch.iter().copied().filter(still_stands).collect())
+        })?;
+        let mut state = self.state();
+        state.logged_again = state.table.last();
+        drop(state);
+        self.make_adds_searchable()
+    }
+
+    /// Whether uploads have yet to deal with a write that has been recovered.
+    pub fn has_recovered_writes_to_send(&self) -> bool {
+        let State { table, logged_again, .. } = &*self.state();
+        table.unsent().next().is_some_and(|it| it.number <= *logged_again || table.is_owed(it))
+    }
+
+    /// How many pending writes the disk doesn't give, if that is more than at the last call.
+    pub fn newly_awaited(&self) -> Option<u64> {
+        let state = &mut *self.state();
+        let awaited = state.table.awaited();
+        (awaited > std::mem::replace(&mut state.told_awaited, awaited)).then_some(awaited)
+    }
+}

@@ -1,0 +1,386 @@
+//! Writes that an open didn't find in the log, so that not even their keys are known.
+//!
+//! Their file may be away or unreadable for now. The ledger keeps their states, and what has happened
+//! since that may concern them, so that they take their places again if they turn up.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cellsync_codec::Key;
+use cellsync_protocol::{Position, Receipt};
+use serde::{Deserialize, Serialize};
+
+use super::faults::{Noted, Retry};
+use super::{Skip, Slot, WriteState, WriteTable};
+use crate::log::{Contents, Fault, Found};
+
+/// The numbers left free after an end that couldn't be read, for the writes that it may have.
+const UNSEEN_WRITES: u64 = 1 << 26;
+/// Writes that are no longer awaited are given up once they have missed this many events.
+const MAX_MISSED: usize = 16 << 10;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Absence {
+    /// By rising number.
+    runs: Vec<Run>,
+    /// The receipts that have been applied meanwhile.
+    receipts: Vec<Receipt>,
+    /// The deletes that have been forgotten meanwhile, with their numbers.
+    deletes: BTreeMap<Key, u64>,
+}
+
+/// Absent writes of which the same is known.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Run {
+    numbers: Range<u64>,
+    state: WriteState,
+    evidence: Evidence,
+    is_confirmed: bool,
+    /// Whether later writes may have been uploaded without them.
+    is_passed: bool,
+    /// Receipts had covered the writes up to this one before `receipts[first_missed]`.
+    covered: u64,
+    first_missed: usize,
+    noted: Noted,
+}
+
+/// Why writes are thought to exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Evidence {
+    /// The ledger had them.
+    Ledger,
+    /// The log has room for them, where it couldn't be read.
+    Room,
+    /// An older release forgot them before their time.
+    WrittenOff,
+}
+
+impl Run {
+    fn overlaps(&self, numbers: &Range<u64>) -> bool {
+        self.numbers.start < numbers.end && numbers.start < self.numbers.end
+    }
+
+    fn is_searched(&self) -> bool {
+        matches!(self.state, WriteState::Live | WriteState::Unreadable)
+    }
+}
+
+/// What is left of `numbers` without `taken`, which rise and lie within it.
+fn without(
+    numbers: Range<u64>,
+    taken: impl Iterator<Item = u64>,
+) -> impl Iterator<Item = Range<u64>> {
+    let mut start = numbers.start;
+    let gaps =
+        taken.chain([numbers.end]).map(move |end| std::mem::replace(&mut start, end + 1)..end);
+    gaps.filter(|gap| !gap.is_empty())
+}
+
+impl WriteTable {
+    /// Notes the writes that the log lacks, and returns how many of them the ledger had.
+    pub(super) fn note_absent(&mut self, contents: &Contents) -> u64 {
+        let (written, mut start, mut expected) = (self.ledger.written(), 1, Vec::new());
+        for &(count, state) in &self.ledger.states {
+            match state {
+                Some(state) => expected.push((start..start + count, state, Evidence::Ledger)),
+                None if !self.ledger.is_current => {
+                    let numbers = start.max(self.ledger.ages.expired + 1)..start + count;
+                    expected.push((numbers, WriteState::Live, Evidence::WrittenOff));
+                }
+                None => {}
+            }
+            start += count;
+        }
+        // A file that is missing altogether may have had more writes than the ledger had seen.
+        let has_lost_end = self.slot(self.last).is_none()
+            && self.last == written
+            && self.ledger.states.last().is_some_and(|(_, state)| state.is_some())
+            && contents.segments.last().is_none_or(|newest| newest.fault.is_none());
+        let is_unseen = |run: &Run| run.evidence == Evidence::Room && run.numbers.end > self.last;
+        let mut unread: Vec<_> = (contents.segments.iter().enumerate())
+            .filter(|(_, segment)| segment.fault == Some(Fault::Unreadable))
+            .map(|(at, segment)| {
+                let end = contents.segments.get(at + 1).map_or(self.last + 1, |next| next.first);
+                segment.first.max(written + 1)..end
+            })
+            .collect();
+        // Without its ledger, a log's gaps may be of writes that it has forgotten.
+        if self.ledger.is_current {
+            unread.clear();
+            unread.push(written + 1..self.last + 1);
+        }
+        if (contents.has_unread_end || has_lost_end)
+            && !self.ledger.absence.runs.iter().any(is_unseen)
+        {
+            unread.push(self.last + 1..self.last + 1 + UNSEEN_WRITES);
+            self.last += UNSEEN_WRITES;
+        }
+        expected.extend(unread.into_iter().map(|it| (it, WriteState::Live, Evidence::Room)));
+
+        let (mut runs, mut lost, ledger) = (Vec::new(), 0, &self.ledger);
+        let noted = Noted { fault: Fault::Unreadable, since_ms: ledger.ages.now_ms };
+        let (covered, first_missed) = (ledger.covered, ledger.absence.receipts.len());
+        for (Range { start, end }, state, evidence) in expected {
+            let unconfirmed = ledger.confirmed + 1;
+            for numbers in [start..end.min(unconfirmed), start.max(unconfirmed)..end] {
+                if numbers.is_empty() {
+                    continue;
+                }
+                let is_behind = numbers.start < unconfirmed;
+                // Uploads went on after those that were written off, and their receipts are gone.
+                let is_stale = is_behind && evidence == Evidence::WrittenOff;
+                let state = if is_stale { WriteState::Evicted } else { state };
+                let is_confirmed = is_behind && evidence == Evidence::Ledger;
+                let kept = self.within(numbers.clone()).iter().map(|slot| slot.number);
+                for numbers in without(numbers, kept) {
+                    lost += (numbers.end - numbers.start) * u64::from(evidence == Evidence::Ledger);
+                    runs.push(Run {
+                        numbers,
+                        state,
+                        evidence,
+                        is_confirmed,
+                        is_passed: is_behind,
+                        covered,
+                        first_missed,
+                        noted,
+                    });
+                }
+            }
+        }
+        if !runs.is_empty() {
+            let all = &mut self.edit_ledger().absence.runs;
+            all.extend(runs);
+            all.sort_by_key(|run| run.numbers.start);
+        }
+        lost
+    }
+
+    /// Whether any of these writes is absent.
+    pub fn has_absent(&self, numbers: &Range<u64>) -> bool {
+        self.ledger.absence.runs.iter().any(|run| run.overlaps(numbers))
+    }
+
+    /// The numbers of the absent writes to look for.
+    pub fn to_seek(&self, retry: Retry) -> Vec<Range<u64>> {
+        let is_due = |run: &&Run| retry == Retry::All || self.is_awaited(&run.noted);
+        self.ledger.absence.runs.iter().filter(is_due).map(|run| run.numbers.clone()).collect()
+    }
+
+    fn awaited_runs(&self) -> impl Iterator<Item = &Run> {
+        let runs = self.ledger.absence.runs.iter();
+        runs.filter(|run| run.evidence == Evidence::Ledger && self.is_awaited(&run.noted))
+    }
+
+    pub(super) fn absent_and_pending(&self) -> u64 {
+        let pending = self.awaited_runs().filter(|run| !run.is_confirmed);
+        pending.map(|run| run.numbers.end - run.numbers.start).sum()
+    }
+
+    pub(super) fn lacks_absent_captures(&self) -> bool {
+        self.awaited_runs().any(Run::is_searched)
+    }
+
+    /// Takes back the absent writes among those `found`, and says whether there were any. With
+    /// `has_cloud`, each that uploads may have gone past is in doubt.
+    pub fn take_back(&mut self, found: &[Found], has_cloud: bool) -> bool {
+        let lines = Vec::from_iter(found.iter().flat_map(|found| &found.lines));
+        let lines_of = |run: &Run| {
+            let [start, end] = [run.numbers.start, run.numbers.end]
+                .map(|number| lines.partition_point(|line| line.number < number));
+            &lines[start..end]
+        };
+        let mut runs = std::mem::take(&mut self.ledger.absence.runs);
+        // An older release may have been right to forget an add, whose delete has left the log.
+        let written_off = runs.iter().filter(|run| run.evidence == Evidence::WrittenOff);
+        let gaps = written_off
+            .flat_map(|run| without(run.numbers.clone(), lines_of(run).iter().map(|it| it.number)));
+        let is_gone = |gap: &Range<u64>| {
+            let segment = found.iter().find(|found| found.span.contains(&(gap.end - 1)));
+            segment.is_none_or(|found| found.segment.fault != Some(Fault::Destroyed))
+        };
+        let trusted_from = gaps.filter(is_gone).last().map_or(0, |gap| gap.end);
+
+        let (had, mut left) = (self.slots.len(), Vec::new());
+        for run in runs.drain(..) {
+            let is_trusted =
+                |number| run.evidence != Evidence::WrittenOff || number >= trusted_from;
+            let back = lines_of(&run).iter().filter(|line| is_trusted(line.number));
+            for &&line in back.clone() {
+                let streams = found.iter().flat_map(|found| &found.streams);
+                let stream = streams.filter(|it| it.base < line.number).max_by_key(|it| it.base);
+                let Some(&stream) = stream else { continue };
+                let name = Position { stream: stream.id, seq: line.number - stream.base };
+                self.slots.push(self.catch_up(line.into(), name, &run));
+                if self.streams.last() != Some(&stream) {
+                    self.streams.push(stream);
+                }
+                let is_passed = run.is_passed || line.number <= self.ledger.confirmed;
+                if has_cloud && is_passed && !run.is_confirmed {
+                    self.ledger.skipped.entry(line.number).or_insert(Skip::InDoubt);
+                }
+            }
+            let has_returned = back.clone().next().is_some();
+            for numbers in without(run.numbers.clone(), back.map(|line| line.number)) {
+                let mut rest = Run { numbers, ..run.clone() };
+                let holders = found.iter().filter(|found| rest.overlaps(&found.span));
+                let was_sought = holders.clone().next().is_some();
+                let faults = Vec::from_iter(holders.filter_map(|found| found.segment.fault));
+                let is_unread = faults.contains(&Fault::Unreadable);
+                // If no segment has a fault, their file is missing.
+                if !faults.is_empty() {
+                    rest.noted.fault = if is_unread { Fault::Unreadable } else { Fault::Destroyed };
+                }
+                let is_disproved = match run.evidence {
+                    Evidence::Ledger => false,
+                    Evidence::Room if has_returned => true,
+                    _ => !self.is_awaited(&Noted { fault: Fault::Unreadable, ..rest.noted }),
+                };
+                left.extend((is_unread || !was_sought || !is_disproved).then_some(rest));
+            }
+        }
+        self.ledger.absence.runs = left;
+        let has_any = self.slots.len() > had;
+        if has_any {
+            self.slots.sort_by_key(|slot| slot.number);
+            self.streams.sort_by_key(|stream| stream.base);
+            self.streams.dedup();
+            self.index_keys();
+            self.ledger.hidden_keys = None;
+            (self.states_changed, self.ledger_changed) = (true, true);
+        }
+        self.tidy_absence();
+        has_any
+    }
+
+    /// Gives a write that has turned up the state that it would have had.
+    fn catch_up(&self, mut slot: Slot, name: Position, run: &Run) -> Slot {
+        if slot.state == WriteState::Delete {
+            return slot;
+        }
+        let Absence { receipts, deletes, .. } = &self.ledger.absence;
+        slot.state = if run.is_searched() { WriteState::Live } else { run.state };
+        let mut is_covered = run.is_confirmed && slot.number <= run.covered;
+        let missed = if self.is_withheld(&slot) { &[] } else { &receipts[run.first_missed..] };
+        for receipt in missed {
+            match *receipt {
+                Receipt::Logged { upto, shared } if !is_covered => {
+                    is_covered = upto.stream == name.stream && upto.seq >= name.seq;
+                    if is_covered
+                        && shared
+                        && matches!(slot.state, WriteState::Live | WriteState::Evicted)
+                    {
+                        slot.state = WriteState::Shared;
+                    }
+                }
+                Receipt::Touched(key) if is_covered && key == slot.key => {
+                    slot.state = WriteState::EndedByCloud;
+                }
+                _ => {}
+            }
+        }
+        if deletes.get(&slot.key).is_some_and(|&delete| delete > slot.number) {
+            slot.state = WriteState::EndedByCloud;
+        }
+        slot
+    }
+
+    /// Keeps receipts for the absent writes. With `restart` they replace all earlier ones.
+    pub(super) fn miss_receipts(&mut self, missed: &[Receipt], restart: bool) {
+        let Absence { runs, receipts, .. } = &mut self.ledger.absence;
+        if restart {
+            receipts.clear();
+            for run in runs.iter_mut() {
+                (run.covered, run.first_missed) = (0, 0);
+                if matches!(run.state, WriteState::Shared | WriteState::EndedByCloud) {
+                    run.state = WriteState::Live;
+                }
+            }
+        }
+        let Some(settled) = runs.iter().map(|run| run.first_missed).max() else { return };
+        for &receipt in missed {
+            if let Receipt::Logged { upto: later, shared } = receipt
+                && let Some(&Receipt::Logged { upto, shared: was_shared }) =
+                    receipts[settled..].last()
+                && (upto.stream, was_shared) == (later.stream, shared)
+            {
+                receipts.pop();
+            }
+            receipts.push(receipt);
+        }
+        self.tidy_absence();
+    }
+
+    /// Keeps what is left to know of the `forgotten` writes, and lets absent ones expire.
+    pub(super) fn forget_absent(&mut self, forgotten: &[Slot]) {
+        let (expired, Absence { runs, deletes, .. }) =
+            (self.ledger.ages.expired, &mut self.ledger.absence);
+        runs.retain(|run| run.is_searched() || !run.is_confirmed || run.numbers.end > expired + 1);
+        let forgotten = forgotten.iter().filter(|slot| slot.state == WriteState::Delete);
+        deletes.extend(forgotten.map(|slot| (slot.key, slot.number)));
+        self.tidy_absence();
+    }
+
+    fn tidy_absence(&mut self) {
+        let Absence { runs, receipts, deletes } = &self.ledger.absence;
+        let is_hopeless = receipts.len() + deletes.len() > MAX_MISSED
+            && !runs.iter().any(|run| self.is_awaited(&run.noted));
+        if runs.is_empty() || is_hopeless {
+            self.ledger.absence = Absence::default();
+        }
+    }
+
+    /// Gives up the destroyed writes of a segment that has been copied without them.
+    pub fn drop_destroyed(&mut self, span: &Range<u64>) {
+        let is_gone = |run: &Run| {
+            run.noted.fault == Fault::Destroyed
+                && span.contains(&run.numbers.start)
+                && run.numbers.end <= span.end
+        };
+        self.ledger.absence.runs.retain(|run| !is_gone(run));
+        self.tidy_absence();
+    }
+
+    /// Lets go of the absent captures that the cloud has.
+    pub(super) fn evict_absent(&mut self) {
+        for run in &mut self.ledger.absence.runs {
+            if run.is_confirmed && run.is_searched() {
+                (run.state, self.ledger_changed) = (WriteState::Evicted, true);
+            }
+        }
+    }
+
+    /// Takes in how far the cloud has got. Uploads will step over the absent writes after that, and
+    /// where they go on in the same stream, its mark will no longer show it.
+    pub(super) fn step_over_absent(&mut self) {
+        let (confirmed, mut hidden) = (self.ledger.confirmed, Vec::new());
+        for run in self.ledger.absence.runs.iter().filter(|run| run.numbers.end > confirmed + 1) {
+            let next = self.after(run.numbers.end - 1).first().and_then(|it| self.stream_of(it));
+            let from = next.map_or(u64::MAX, |stream| stream.base.max(confirmed) + 1);
+            hidden.extend(run.numbers.start.max(from)..run.numbers.end);
+        }
+        hidden.retain(|number| !self.ledger.skipped.contains_key(number));
+        hidden.into_iter().for_each(|number| self.step_over(number));
+        for run in &mut self.ledger.absence.runs {
+            run.is_confirmed &= run.numbers.end <= confirmed + 1;
+            self.ledger_changed |= !std::mem::replace(&mut run.is_passed, true);
+        }
+    }
+
+    /// The adds that were deleted by a write which is destroyed, and had no second copy.
+    pub fn lost_deletes(&self) -> Vec<u64> {
+        let may_be_unsent = |run: &&Run| {
+            run.noted.fault == Fault::Destroyed
+                && (run.evidence != Evidence::Ledger || !run.is_confirmed)
+        };
+        let last = self.ledger.absence.runs.iter().rfind(may_be_unsent);
+        let earlier = self.within(0..last.map_or(0, |run| run.numbers.end)).iter();
+        let is_last_word = |slot: &&Slot| {
+            slot.state == WriteState::Deleted
+                && self.newest(slot.key).is_some_and(|newest| newest.number == slot.number)
+        };
+        earlier.filter(is_last_word).map(|slot| slot.number).collect()
+    }
+}

@@ -1,0 +1,61 @@
+//! What an older release gave up, as its ledger shows it.
+
+use cellsync_protocol::StreamId;
+
+use super::*;
+use crate::log::{Line, Location, Segment, Stream};
+use crate::table::Ledger;
+
+const FIRST: Stream = Stream { id: StreamId([1; 12]), base: 0 };
+const SECOND: Stream = Stream { id: StreamId([2; 12]), base: 4 };
+
+fn add(number: u64) -> Line {
+    Line { number, key: Key(number), location: Location::default(), is_delete: false }
+}
+
+/// The table of a log with five adds, of which `lines` are left, and whose last is confirmed.
+fn upgraded(mut ledger: Ledger, lines: Vec<Line>) -> WriteTable {
+    ledger.confirmed = 5;
+    let segment = Segment { serial: 1, first: 1, size: 0, has_summary: false, fault: None };
+    let mut contents = Contents::default();
+    (contents.segments, contents.streams) = (vec![segment], vec![FIRST, SECOND]);
+    let slots = lines.iter().map(|&line| line.into()).collect();
+    let (mut table, _) = WriteTable::new(slots, &contents, ledger);
+    table
+        .take_back(&[Found { segment, span: 1..u64::MAX, streams: contents.streams, lines }], true);
+    table
+}
+
+fn without_the_first_stream() -> Ledger {
+    Ledger { states: vec![(4, None), (1, Some(WriteState::Live))], ..Ledger::default() }
+}
+
+fn to_log_again(table: &WriteTable) -> Vec<u64> {
+    table.to_log_again().map(|slot| slot.number).collect()
+}
+
+#[test]
+fn adds_that_an_open_dropped_are_logged_again_if_the_cloud_lacks_them() {
+    let mut table = upgraded(without_the_first_stream(), (1..=5).map(add).collect());
+    assert_eq!((table.pending(), to_log_again(&table)), (4, Vec::new()));
+    assert_eq!(table.streams_to_ask(), [FIRST.id, SECOND.id]);
+    table.take_marks(&[FIRST.id, SECOND.id], &[2, 1], 5);
+    assert_eq!((table.pending(), to_log_again(&table)), (2, vec![3, 4]));
+}
+
+#[test]
+fn an_add_stays_forgotten_if_a_later_write_that_may_have_deleted_it_is_gone() {
+    let mut table = upgraded(without_the_first_stream(), [1, 2, 4, 5].map(add).into());
+    table.take_marks(&[FIRST.id, SECOND.id], &[0, 1], 5);
+    assert_eq!(to_log_again(&table), [4]);
+}
+
+#[test]
+fn an_add_that_an_upload_skipped_is_logged_again_once_it_has_been_read() {
+    let states = vec![(4, Some(WriteState::Shared)), (1, Some(WriteState::Live))];
+    let ledger = Ledger { states, skipped: [(3, Skip::Damaged)].into(), ..Ledger::default() };
+    let mut table = upgraded(ledger, (1..=5).map(add).collect());
+    assert_eq!((table.to_retry(Retry::Awaited), to_log_again(&table)), (vec![3], Vec::new()));
+    table.note_readable(3);
+    assert_eq!(to_log_again(&table), [3]);
+}

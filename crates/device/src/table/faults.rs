@@ -1,0 +1,145 @@
+//! Kept writes that couldn't be read. That holds up no other write, and is never final.
+//!
+//! Uploads step over such a write, and then the cloud takes nothing under its name. So once it can
+//! be read, it is *owed*, and is logged again as a new write.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Skip, Slot, WriteState, WriteTable};
+use crate::log::Fault;
+
+/// How long a write that the disk doesn't give is *awaited*: it counts as pending, and is tried
+/// often. After that it is tried at each open and each daily check.
+pub(super) const PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Why a write couldn't be read, and the age of the table when that began.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Noted {
+    pub(super) fault: Fault,
+    pub(super) since_ms: u64,
+}
+
+/// Which of the writes that couldn't be read to try again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    Awaited,
+    All,
+}
+
+impl WriteTable {
+    pub(super) fn is_awaited(&self, noted: &Noted) -> bool {
+        let waited = Duration::from_millis(self.ledger.ages.now_ms - noted.since_ms);
+        noted.fault == Fault::Unreadable && waited <= PATIENCE
+    }
+
+    /// Why the last read of a write failed, if it did.
+    pub fn fault(&self, number: u64) -> Option<Fault> {
+        self.ledger.faults.get(&number).map(|noted| noted.fault)
+    }
+
+    pub(super) fn is_given_up(&self, number: u64) -> bool {
+        self.ledger.faults.get(&number).is_some_and(|noted| !self.is_awaited(noted))
+    }
+
+    /// Notes a failed read, and says whether that is news.
+    pub fn note_fault(&mut self, number: u64, fault: Fault) -> bool {
+        let is_news = self.fault(number) != Some(fault) && self.slot(number).is_some();
+        if is_news {
+            let ledger = self.edit_ledger();
+            ledger.faults.insert(number, Noted { fault, since_ms: ledger.ages.now_ms });
+            if number <= ledger.confirmed {
+                ledger.skipped.entry(number).or_insert(Skip::DamagedAfterConfirmation);
+            }
+        }
+        is_news
+    }
+
+    /// Notes that a write with a fault has been read. Returns whether it is to be searched again.
+    pub fn note_readable(&mut self, number: u64) -> bool {
+        let ledger = self.edit_ledger();
+        ledger.faults.remove(&number);
+        if let Some(Skip::DamagedAfterConfirmation) = ledger.skipped.get(&number) {
+            ledger.skipped.remove(&number);
+        }
+        let is_unreadable = |&at: &usize| self.slots[at].state == WriteState::Unreadable;
+        let position = self.position(number).filter(is_unreadable);
+        position.inspect(|&at| self.set_state(at, WriteState::Live)).is_some()
+    }
+
+    /// Stops searching a capture that can be neither read nor found in the index, until it can.
+    pub fn set_aside(&mut self, number: u64) {
+        if let Some(position) = self.position(number).filter(|&at| self.slots[at].is_live()) {
+            self.set_state(position, WriteState::Unreadable);
+        }
+    }
+
+    /// Has uploads go on without a write that can't be read. Call it only once the marks have shown
+    /// that the cloud lacks it.
+    pub fn step_over(&mut self, number: u64) {
+        self.edit_ledger().skipped.entry(number).or_insert(Skip::Damaged);
+    }
+
+    /// Has the writes tried again that an older release gave up.
+    pub(super) fn retry_skipped(&mut self) {
+        let (ledger, fault) = (&mut self.ledger, Fault::Unreadable);
+        for (&number, skip) in &ledger.skipped {
+            if matches!(skip, Skip::Damaged | Skip::DamagedAfterConfirmation) {
+                ledger.faults.insert(number, Noted { fault, since_ms: ledger.ages.now_ms });
+            }
+        }
+    }
+
+    /// The writes to read again.
+    pub fn to_retry(&self, retry: Retry) -> Vec<u64> {
+        let faults = self.ledger.faults.iter();
+        let due = faults.filter(|(_, noted)| retry == Retry::All || self.is_awaited(noted));
+        due.map(|(&number, _)| number).collect()
+    }
+
+    /// Whether uploads have gone past this write, which the cloud may lack and nothing has ended.
+    pub fn is_owed(&self, slot: &Slot) -> bool {
+        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Damaged | Skip::InDoubt))
+            && !matches!(slot.state, WriteState::EndedByCloud | WriteState::Deleted)
+            && self.newest(slot.key).is_some_and(|newest| newest.number == slot.number)
+    }
+
+    pub(super) fn owed(&self) -> impl Iterator<Item = &Slot> {
+        let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
+        skipped.filter(|slot| self.is_owed(slot))
+    }
+
+    /// The owed writes that can be read, and that the cloud is known to lack.
+    pub fn to_log_again(&self) -> impl Iterator<Item = &Slot> {
+        self.owed().filter(|slot| self.fault(slot.number).is_none() && !self.is_in_doubt(slot))
+    }
+
+    /// Whether there is anything to read again, to look for or to log again.
+    pub fn has_any_to_recover(&self, retry: Retry) -> bool {
+        !self.to_retry(retry).is_empty()
+            || !self.to_seek(retry).is_empty()
+            || self.to_log_again().next().is_some()
+    }
+
+    /// How many pending writes are waiting for the disk to give them.
+    pub fn awaited(&self) -> u64 {
+        let is_awaited = |slot: &&Slot| !self.is_given_up(slot.number);
+        self.owed().filter(is_awaited).count() as u64 + self.absent_and_pending()
+    }
+
+    /// Whether searches lack captures that may well be intact.
+    pub fn lacks_captures(&self) -> bool {
+        let is_lacking = |(&number, noted): (&u64, &Noted)| {
+            self.is_awaited(noted)
+                && self.slot(number).is_some_and(|slot| slot.state == WriteState::Unreadable)
+        };
+        self.ledger.faults.iter().any(is_lacking) || self.lacks_absent_captures()
+    }
+
+    /// Whether copying a segment's kept writes could leave some behind that are only unreadable.
+    pub fn has_unread(&self, numbers: &std::ops::Range<u64>) -> bool {
+        let mut faults = self.ledger.faults.range(numbers.clone());
+        faults.any(|(_, noted)| noted.fault == Fault::Unreadable) || self.has_absent(numbers)
+    }
+}

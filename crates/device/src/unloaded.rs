@@ -1,0 +1,46 @@
+//! Live captures that neither the index nor the memtable has room for. Searches read them from the
+//! log, which is slow but leaves none out.
+
+use cellsync_codec::{Key, Space};
+use cellsync_index::Original;
+use cellsync_protocol::capture_id;
+
+use crate::log::{Line, Log, Segment};
+use crate::region::READ_WRITES;
+
+/// Where they lay when a view was made.
+#[derive(Debug)]
+pub struct Unloaded {
+    pub log: Log,
+    pub space: Space,
+    pub segments: Vec<(Segment, Vec<Line>)>,
+}
+
+impl Unloaded {
+    pub fn count(&self) -> usize {
+        self.segments.iter().map(|(_, lines)| lines.len()).sum()
+    }
+
+    /// Passes on each whose key is wanted, and says whether all could be read. It takes no lock, so
+    /// compaction may have moved some.
+    pub fn visit(&self, is_wanted: impl Fn(Key) -> bool, mut visit: impl FnMut(&Original)) -> bool {
+        let (mut point, mut has_all) = (vec![0.0; self.space.width()], true);
+        for (segment, lines) in &self.segments {
+            let lines = Vec::from_iter(lines.iter().copied().filter(|line| is_wanted(line.key)));
+            for lines in lines.chunks(READ_WRITES) {
+                let read = self.log.read(segment, lines).unwrap_or_default();
+                let mut passed = 0;
+                for read in read.into_iter().flatten() {
+                    if self.space.project(&read.vector, &mut point).is_ok() {
+                        let id = capture_id(&self.log.device, &read.key);
+                        let original = Original { id, payload: read.payload, point };
+                        visit(&original);
+                        (point, passed) = (original.point, passed + 1);
+                    }
+                }
+                has_all &= passed == lines.len();
+            }
+        }
+        has_all
+    }
+}

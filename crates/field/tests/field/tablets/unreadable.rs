@@ -1,0 +1,234 @@
+//! A capture log that can't be read for a while, or in part for good.
+
+use std::path::{Path, PathBuf};
+
+use cellsync::ErrorKind;
+use cellsync_host::{Disk, MemoryDisk};
+use serde_json::json;
+
+use super::rest;
+use crate::site::*;
+
+const LOG: &str = "/tablet/captures/r";
+
+fn files(disk: &MemoryDisk, extension: &str) -> Vec<(PathBuf, u64)> {
+    let mut files = disk.files();
+    files.retain(|(path, size)| *size > 0 && path.extension() == Some(extension.as_ref()));
+    files
+}
+
+/// How a segment is out of reach.
+#[derive(Clone, Copy, Debug)]
+enum Outage {
+    ReadError,
+    Away,
+}
+
+const OUTAGES: [Outage; 2] = [Outage::ReadError, Outage::Away];
+
+impl Outage {
+    fn begin(self, disk: &MemoryDisk, path: &Path) {
+        match self {
+            Outage::ReadError => disk.break_sector(path, 0).unwrap(),
+            Outage::Away => disk.rename(path, &path.with_extension("away")).unwrap(),
+        }
+    }
+
+    fn end(self, disk: &MemoryDisk, path: &Path) {
+        match self {
+            Outage::ReadError => disk.mend_sectors(path).unwrap(),
+            Outage::Away => disk.rename(&path.with_extension("away"), path).unwrap(),
+        }
+    }
+}
+
+async fn sorted_feed(site: &Site) -> Vec<u64> {
+    let mut feed = site.feed("r").await;
+    feed.sort_unstable();
+    feed
+}
+
+/// The first sync to miss a write says so. The next goes through.
+async fn sync_past(tablet: &Tablet) -> cellsync::Status {
+    if let Err(error) = tablet.try_sync(MINUTE).await {
+        assert_eq!(error.kind(), ErrorKind::Storage, "{error}");
+    }
+    tablet.try_sync(MINUTE).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_an_upload_could_not_read_stay_pending_and_follow_later() {
+    for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..140);
+        tablet.finish_upkeep();
+        let (segment, _) = files(&tablet.disk, "log").swap_remove(1);
+        outage.begin(&tablet.disk, &segment);
+        assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::Storage);
+        let (status, arrived) = (sync_past(&tablet).await, site.feed("r").await);
+        assert!(arrived.contains(&139) && status.pending > 0, "{mode}, {outage:?}");
+        assert_eq!(arrived.len() as u64 + status.pending, 40);
+        assert_eq!(tablet.found(), set((0..50).chain(100..140)));
+
+        // Neither time nor trimming makes it final.
+        rest(&tablet).await;
+        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140), "{mode}, {outage:?}");
+        assert_eq!(tablet.found(), set((0..50).chain(100..140)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_an_open_could_not_read_come_back_as_the_cloud_has_left_them() {
+    for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
+        for (has_closed, restarts) in [(true, true), (true, false), (false, true), (false, false)] {
+            let story = format!("{mode}, {outage:?}, {has_closed}, {restarts}");
+            let site = Site::new(mode).await;
+            let tablet = site.tablet().await;
+            tablet.add(100..103);
+            tablet.sync().await;
+            // The cloud gets this one, and the tablet doesn't hear of it.
+            tablet.add([103]);
+            tablet.copy(1).sync().await;
+            tablet.add(104..107);
+            if has_closed {
+                tablet.engine.flush().unwrap();
+            }
+            let [(segment, _)] = &files(&tablet.disk, "log")[..] else { panic!("it has grown") };
+
+            let mut tablet = tablet.restart(|disk, _| outage.begin(disk, segment));
+            let status = tablet.engine.status();
+            assert!(!has_closed || (status.pending == 4 && !status.complete), "{story}");
+            tablet.add([107]);
+            tablet.engine.delete(&["t/104"]).unwrap();
+            site.delete(&["t/100"]).await;
+            sync_past(&tablet).await;
+            tablet.finish_upkeep();
+
+            outage.end(&tablet.disk, segment);
+            if restarts {
+                tablet = tablet.restart(|_, _| {});
+            }
+            tablet.sync().await;
+            assert_eq!(sorted_feed(&site).await, [100, 101, 102, 103, 105, 106, 107], "{story}");
+            let kept = set((0..50).chain([101, 102, 103, 105, 106, 107]));
+            assert_eq!(tablet.found(), kept, "{story}");
+            assert_eq!(tablet.restart(|disk, _| disk.lose_power()).found(), kept, "{story}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_were_absent_in_the_middle_of_a_stream_are_sent_with_no_call() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    let (segment, _) = files(&tablet.disk, "log").swap_remove(1);
+    let tablet = tablet.restart(|disk, _| Outage::ReadError.begin(disk, &segment));
+    sync_past(&tablet).await;
+    assert!(site.feed("r").await.len() < 40);
+
+    Outage::ReadError.end(&tablet.disk, &segment);
+    tablet.run_in_background();
+    tokio::time::timeout(5 * MINUTE, tablet.engine.maintain_forever()).await.unwrap_err();
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_was_unreadable_while_its_index_was_built_is_searched_again() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+    let tablet = tablet.restart(|disk, _| {
+        disk.remove_dir_all(Path::new("/tablet/index/r/own")).unwrap();
+        Outage::ReadError.begin(disk, &segment);
+    });
+    assert!(!tablet.found().contains(&100) && !tablet.engine.status().complete);
+    assert_eq!(tablet.try_add("100", 999).unwrap_err().kind(), ErrorKind::Conflict);
+    Outage::ReadError.end(&tablet.disk, &segment);
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set((0..50).chain(100..140)));
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..140));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_keeps_the_unsent_captures_of_a_segment_that_it_cannot_read() {
+    let site = Site::with_dim("hold", 256).await;
+    let tablet = site.tablet().await;
+    tablet.add(100..110);
+    tablet.sync().await;
+    tablet.add(110..120);
+    let (segment, size) = files(&tablet.disk, "log").swap_remove(0);
+    tablet.disk.break_sector(&segment, size - 1).unwrap();
+    site.call("DELETE", "devices/t?wipe=true", json!(null)).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert!(tablet.engine.status().wiped);
+    tablet.disk.mend_sectors(&segment).unwrap();
+    let erased = vector(105, 256).iter().flat_map(|value| value.to_le_bytes()).collect::<Vec<_>>();
+    for (path, size) in files(&tablet.disk, "log") {
+        let bytes = tablet.disk.open(&path).unwrap().map(0..size).unwrap();
+        assert!(!bytes.windows(erased.len()).any(|window| window == erased));
+    }
+
+    let token = site.token("t", &["r"]).await;
+    tablet.restart(|_, options| options.token = Some(token)).sync().await;
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..120));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_outlives_damage_to_its_entry() {
+    // With no second copy, as an older release wrote it, the ledger must have seen it.
+    for (has_closed, has_copy, is_sector) in
+        [(false, true, false), (false, true, true), (true, true, true), (true, false, false)]
+    {
+        let story = format!("{has_closed}, {has_copy}, {is_sector}");
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        if has_closed {
+            tablet.engine.flush().unwrap();
+        }
+        let tablet = tablet.restart(|disk, _| {
+            let (segment, size) = files(disk, "log").swap_remove(0);
+            match is_sector {
+                true => disk.break_sector(&segment, 0).unwrap(),
+                false => disk.flip_bit(&segment, 8 * (size - 20)).unwrap(),
+            }
+            for (copy, _) in files(disk, "del").iter().filter(|_| !has_copy) {
+                disk.remove_file(copy).unwrap();
+            }
+        });
+        assert_eq!(tablet.found(), set(0..50), "{story}");
+        tablet.sync().await;
+        assert_eq!(site.call("GET", "regions/r", json!(null)).await["count"], 50, "{story}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_the_disk_refuses_is_not_replaced() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    site.delete(&["t/100"]).await;
+    tablet.sync().await;
+    let ledgers = ["ledger.a", "ledger.b"].map(|name| Path::new(LOG).join(name));
+    let link = tablet.link.clone();
+    let tablet = tablet.restart(|disk, options| {
+        for (path, offset) in ledgers.iter().flat_map(|path| [(path, 0), (path, 4096)]) {
+            disk.break_sector(path, offset).unwrap();
+        }
+        let host = cellsync_host::Host::simulated(std::sync::Arc::new(disk.clone()), 7);
+        let opened = cellsync::Engine::open(host, link, Path::new("/tablet"), options);
+        assert_eq!(opened.unwrap_err().kind(), ErrorKind::Storage);
+        ledgers.iter().for_each(|path| disk.mend_sectors(path).unwrap());
+    });
+    assert_eq!(tablet.found(), set(0..50));
+}

@@ -1,0 +1,30 @@
+# One flipped bit undid a delete
+
+## How it showed
+
+A bit flipped in the log entry of a tablet's delete. The record was back on that tablet, and stayed on every other.
+
+## Cause
+
+The entry was the only place that had the delete's key. The simulator excused every write near damage, and so never saw
+it.
+
+## Fix
+
+Each segment's deletes have a second copy in a file of their own, synced with the log. Reads and opens fall back on it.
+For a log of an older release, an add that the ledger has as deleted, with a destroyed write after it and no later write
+to its key, is deleted again. The simulator now excuses only captures.
+
+## What lost
+
+Keeping the keys in the ledger was weighed. That is rewritten whole at each save, so many deletes made offline would
+take quadratic time.
+
+## Test
+
+`a_delete_outlives_damage_to_its_entry` in the field tests.
+
+## Cost
+
+A delete syncs two files where it synced one, and the first of an open or a segment also syncs the folder. On a disk
+with no room for the copy, it has only one.

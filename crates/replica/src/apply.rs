@@ -7,6 +7,7 @@ use cellsync_protocol::{AnchorList, Pack, RecordLists, open};
 
 use crate::compare::Plan;
 use crate::read_ahead::ReadAhead;
+use crate::spare::Spare;
 use crate::{Error, Result};
 
 /// `base` is what `change` began with.
@@ -54,6 +55,7 @@ pub(crate) fn pack(
 }
 
 /// Leaves exactly the target's anchors, and only records that the target has, each in its cell.
+/// Those include the spare ones.
 pub(crate) fn plan(change: &mut Transaction, versions: &mut Vec<u64>, plan: &Plan) -> Result<()> {
     for envelope in &plan.anchors {
         for anchor in open::<AnchorList>(envelope)?.0 {
@@ -67,6 +69,14 @@ pub(crate) fn plan(change: &mut Transaction, versions: &mut Vec<u64>, plan: &Pla
     let held = change.anchors().iter().map(|(id, _)| id);
     for id in held.filter(|id| !is_kept(id)).collect::<Vec<_>>() {
         change.drop_anchor(id);
+    }
+    let mut unused = plan.placement.spare.clone();
+    for list in plan.spares.iter().filter_map(Spare::read::<RecordLists>).flat_map(|all| all.0) {
+        for record in list.records {
+            if let Some(cell) = unused.take(record.digest()) {
+                change.insert(cell, record)?;
+            }
+        }
     }
     *versions = plan.table.cells.iter().map(|state| state.version).collect();
     Ok(())

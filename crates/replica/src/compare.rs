@@ -1,15 +1,18 @@
 //! Reaching a version with no pack: finding the cells that differ, and the records that they lack.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellsync_codec::{Anchors, Cell, Member};
+use cellsync_codec::{Anchors, Cell, CellSum, Member};
 use cellsync_index::Snapshot;
 use cellsync_protocol::{
-    AnchorList, Manifest, MemberLists, Pick, Resource, Table, WireError, content_digest, open,
+    Anchor, AnchorList, CellMembers, Manifest, MemberLists, Pick, RecordLists, Resource, Table,
+    WireError, content_digest, open, seal,
 };
 
 use crate::batches::{self, whole_cells};
+use crate::spare::Spare;
 use crate::staging::Staging;
 use crate::{Error, Result, Source};
 
@@ -20,23 +23,56 @@ pub(crate) struct Plan {
     /// Envelopes of the anchors that the snapshot lacks.
     pub anchors: Vec<Bytes>,
     pub placement: Placement,
-    /// The records that it lacks.
+    /// What it uses of earlier downloads.
+    pub spares: Vec<Spare>,
+    /// The records that neither they nor the snapshot have.
     pub wanted: Vec<Pick>,
 }
 
-/// Where the records that a snapshot has belong in the target.
-#[derive(Debug)]
-pub(crate) struct Placement {
-    /// By cell.
-    differs: Vec<bool>,
-    /// The digests of the records in those cells, sorted.
+/// Where some records belong in the target.
+#[derive(Clone, Debug)]
+pub(crate) struct Claims {
+    /// Sorted.
     digests: Vec<u64>,
     /// The target's cell for each digest, if it has that record.
     cells: Vec<Option<Cell>>,
 }
 
+impl Claims {
+    fn new(mut digests: Vec<u64>) -> Claims {
+        digests.sort_unstable();
+        digests.dedup();
+        Claims { cells: vec![None; digests.len()], digests }
+    }
+
+    /// Puts a record in a cell, if it is one of these.
+    fn claim(&mut self, digest: u64, cell: Cell) -> bool {
+        self.digests.binary_search(&digest).map(|found| self.cells[found] = Some(cell)).is_ok()
+    }
+
+    fn cell_of(&self, digest: u64) -> Option<Cell> {
+        self.cells[self.digests.binary_search(&digest).ok()?]
+    }
+
+    /// A record's cell, the first time that it is asked for.
+    pub fn take(&mut self, digest: u64) -> Option<Cell> {
+        self.cells[self.digests.binary_search(&digest).ok()?].take()
+    }
+}
+
+/// Where the records that we have belong in the target.
+#[derive(Debug)]
+pub(crate) struct Placement {
+    /// By cell.
+    differs: Vec<bool>,
+    /// The snapshot's records in those cells.
+    held: Claims,
+    /// The records of earlier downloads.
+    pub spare: Claims,
+}
+
 impl Placement {
-    fn new(base: &Snapshot, table: &Table) -> Placement {
+    fn new(base: &Snapshot, table: &Table, spare: Claims) -> Placement {
         let differs: Vec<bool> = (0..base.cells().len().max(table.cells.len()))
             .map(|cell| {
                 let theirs = table.cells.get(cell).map(|state| state.sum).unwrap_or_default();
@@ -44,40 +80,39 @@ impl Placement {
             })
             .collect();
         let unsettled = base.members().filter(|member| differs[usize::from(member.cell)]);
-        let mut digests: Vec<u64> = unsettled.map(|member| member.digest).collect();
-        digests.sort_unstable();
-        Placement { differs, cells: vec![None; digests.len()], digests }
+        let held = Claims::new(unsettled.map(|member| member.digest).collect());
+        Placement { differs, held, spare }
     }
 
-    /// Whether every record stays where it is.
+    /// Whether every record of the snapshot stays where it is.
     pub fn is_settled(&self) -> bool {
-        self.digests.is_empty()
+        self.held.digests.is_empty()
     }
 
-    /// Whether the target lacks any of the records.
+    /// Whether the target lacks any of the snapshot's records.
     pub fn drops_any(&self) -> bool {
-        self.cells.contains(&None)
+        self.held.cells.contains(&None)
     }
 
-    /// The cell that a record belongs in, or none if the target doesn't have it.
+    /// The cell that a record of the snapshot belongs in, or none if the target doesn't have it.
     pub fn cell_of(&self, member: Member) -> Option<Cell> {
         if self.differs.get(usize::from(member.cell)) != Some(&true) {
             return Some(member.cell);
         }
-        self.cells[self.digests.binary_search(&member.digest).ok()?]
+        self.held.cell_of(member.digest)
     }
 
-    /// Puts the records that we have of a cell's `members` there, and returns the others' positions.
-    fn claim(&mut self, cell: Cell, members: &[[u8; 8]]) -> Vec<Range<u32>> {
-        let mut lacking: Vec<Range<u32>> = Vec::new();
-        for (position, &digest) in (0..).zip(members) {
-            match (self.digests.binary_search(&u64::from_le_bytes(digest)), lacking.last_mut()) {
-                (Ok(found), _) => self.cells[found] = Some(cell),
-                (Err(_), Some(run)) if run.end == position => run.end += 1,
-                (Err(_), _) => lacking.push(position..position + 1),
+    /// Puts the records that we have of a cell's members there, and picks the others.
+    fn claim(&mut self, &CellMembers { cell, ref digests }: &CellMembers) -> Pick {
+        let mut positions: Vec<Range<u32>> = Vec::new();
+        for (position, digest) in (0..).zip(digests.iter().copied().map(u64::from_le_bytes)) {
+            match positions.last_mut() {
+                _ if self.held.claim(digest, cell) || self.spare.claim(digest, cell) => {}
+                Some(run) if run.end == position => run.end += 1,
+                _ => positions.push(position..position + 1),
             }
         }
-        lacking
+        Pick { cell, positions }
     }
 }
 
@@ -90,37 +125,77 @@ impl Plan {
         staging: &Staging,
         source: &dyn Source,
     ) -> Result<Plan> {
-        let version = target.version;
+        let (version, spares) = (target.version, staging.spares.load());
         let was_staged = staging.has(&Resource::Table { version });
-        let (table, anchors) = match fetch_table(base, target, staging, source).await {
+        let (table, anchors) = match fetch_table(base, target, &spares, staging, source).await {
             // What was staged may have come from another source than this one.
             Err(Error::Wire(_)) if was_staged => {
                 staging.clear()?;
-                fetch_table(base, target, staging, source).await?
+                fetch_table(base, target, &spares, staging, source).await?
             }
             outcome => outcome?,
         };
 
+        let (mut spare_cells, mut digests) = (BTreeSet::new(), Vec::new());
+        for list in spares.iter().filter_map(Spare::read::<RecordLists>).flat_map(|all| all.0) {
+            spare_cells.extend(list.records.first().map(|_| list.cell));
+            digests.extend(list.records.iter().map(|record| record.digest()));
+        }
         // Listing a cell costs 8 bytes a record, so it is done only where it can save a download.
-        let mut placement = Placement::new(base, &table);
+        let mut placement = Placement::new(base, &table, Claims::new(digests));
         let may_have_some = |cell: Cell| {
             let has_some = base.cells().get(usize::from(cell)).is_some_and(|sum| sum.count > 0);
-            has_some || (epochs_differ && !placement.is_settled())
+            has_some || spare_cells.contains(&cell) || (epochs_differ && !placement.is_settled())
         };
         let (listed, mut picks): (Vec<Pick>, Vec<Pick>) = whole_cells(&table)
             .filter(|pick| placement.differs[usize::from(pick.cell)])
             .partition(|pick| may_have_some(pick.cell));
-        for resource in batches::of_members(version, &listed) {
+        let mut unlisted = BTreeMap::from_iter(listed.into_iter().map(|pick| (pick.cell, pick)));
+        for list in spares.iter().filter_map(Spare::read::<MemberLists>).flat_map(|all| all.0) {
+            if is_current(&table, &list) && unlisted.remove(&list.cell).is_some() {
+                picks.push(placement.claim(&list));
+            }
+        }
+        for resource in batches::of_members(version, &Vec::from_iter(unlisted.into_values())) {
             let lists: MemberLists = open(&staging.fetch(source, &resource).await?)?;
-            picks.extend(lists.0.iter().map(|list| Pick {
-                cell: list.cell,
-                positions: placement.claim(list.cell, &list.digests),
-            }));
+            if !lists.0.iter().all(|list| is_current(&table, list)) {
+                return Err(WireError::Malformed("its members are not the table's").into());
+            }
+            picks.extend(lists.0.iter().map(|list| placement.claim(list)));
         }
         picks.sort_by_key(|pick| pick.cell);
 
-        Ok(Plan { table, anchors, placement, wanted: picks })
+        let mut plan = Plan { table, anchors, placement, spares: Vec::new(), wanted: picks };
+        plan.spares = spares.into_iter().filter(|spare| plan.uses(spare)).collect();
+        staging.spares.retain(&plan.spares)?;
+        Ok(plan)
     }
+
+    fn uses(&self, spare: &Spare) -> bool {
+        if let Some(RecordLists(lists)) = spare.read() {
+            let mut records = lists.iter().flat_map(|list| &list.records);
+            records.any(|record| self.placement.spare.cell_of(record.digest()).is_some())
+        } else if let Some(MemberLists(lists)) = spare.read() {
+            lists.iter().any(|list| !list.digests.is_empty() && is_current(&self.table, list))
+        } else {
+            spare_anchors(&self.table, spare).next().is_some()
+        }
+    }
+}
+
+/// Whether these are the members that their cell has in `table`.
+fn is_current(table: &Table, list: &CellMembers) -> bool {
+    let mut sum = CellSum::default();
+    list.digests.iter().for_each(|&digest| sum.add(u64::from_le_bytes(digest)));
+    table.cells.get(usize::from(list.cell)).is_some_and(|state| state.sum == sum)
+}
+
+/// Those of an earlier download's anchors that `table` has.
+fn spare_anchors<'a>(table: &Table, spare: &'a Spare) -> impl Iterator<Item = Anchor<'a>> {
+    let is_listed = |anchor: &Anchor<'_>| {
+        table.anchors.binary_search(&(anchor.id, Table::anchor_hash(anchor.bytes))).is_ok()
+    };
+    spare.read::<AnchorList>().into_iter().flat_map(|list| list.0).filter(is_listed)
 }
 
 /// The target's table, and envelopes of the anchors that `base` lacks. They are asked for by a
@@ -128,26 +203,32 @@ impl Plan {
 async fn fetch_table(
     base: &Snapshot,
     target: &Manifest,
+    spares: &[Spare],
     staging: &Staging,
     source: &dyn Source,
 ) -> Result<(Table, Vec<Bytes>)> {
     const FOREIGN: WireError = WireError::Malformed("its table is not the manifest's");
     let version = target.version;
     let table: Table = open(&staging.fetch(source, &Resource::Table { version }).await?)?;
-    let (mut anchors, mut lacking) = (Anchors::new(base.anchors().space().clone()), Vec::new());
+    let (mut anchors, mut lacking) =
+        (Anchors::new(base.anchors().space().clone()), BTreeSet::new());
     for &(id, hash) in &table.anchors {
         match base.anchors().get(id).filter(|held| Table::anchor_hash(held) == hash) {
             Some(held) => anchors.insert(id, held.clone()).map_err(|_| FOREIGN)?,
-            None => lacking.push(id),
+            None => _ = lacking.insert(id),
         }
     }
-    let mut envelopes = Vec::new();
-    for resource in batches::of_anchors(version, &table, lacking) {
-        let envelope = staging.fetch(source, &resource).await?;
-        for anchor in open::<AnchorList>(&envelope)?.0 {
+    let spare = spares.iter().flat_map(|spare| spare_anchors(&table, spare));
+    let mut spare = Vec::from_iter(spare.filter(|anchor| lacking.remove(&anchor.id)));
+    spare.sort_by_key(|anchor| anchor.id);
+    let mut envelopes = vec![Bytes::from(seal(&AnchorList(spare)))];
+    for resource in batches::of_anchors(version, &table, Vec::from_iter(lacking)) {
+        envelopes.push(staging.fetch(source, &resource).await?);
+    }
+    for envelope in &envelopes {
+        for anchor in open::<AnchorList>(envelope)?.0 {
             anchors.insert(anchor.id, envelope.slice_ref(anchor.bytes)).map_err(|_| FOREIGN)?;
         }
-        envelopes.push(envelope);
     }
     let content = content_digest(table.cells.iter().copied(), anchors.digest());
     if content == target.content { Ok((table, envelopes)) } else { Err(FOREIGN.into()) }

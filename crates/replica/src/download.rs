@@ -115,6 +115,7 @@ impl Part {
 
     /// Frees its space on the disk. What was staged for later parts before a restart stays.
     pub(crate) fn free_staged(&self) -> Result<()> {
+        self.staging.spares.retain(&[])?;
         match &self.content {
             Content::Batches { batches, .. } if !self.is_last => {
                 batches.iter().try_for_each(|batch| self.staging.remove(&batch.resource))
@@ -128,7 +129,7 @@ impl Download {
     /// Downloads until there is something to install. It can be cancelled and called again.
     pub async fn next(&mut self, source: &dyn Source) -> Result<Part> {
         let outcome = self.next_part(source).await;
-        if let Err(Error::Wire(_) | Error::Gone) = outcome {
+        if let Err(Error::Wire(_)) = outcome {
             // A whole envelope that makes no sense would be found here again at every try.
             self.staging.clear()?;
         }

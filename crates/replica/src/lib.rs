@@ -17,6 +17,7 @@ mod provenance;
 mod read_ahead;
 mod replica;
 mod source;
+mod spare;
 mod staging;
 
 pub use bundle::{Bundle, BundleHead};

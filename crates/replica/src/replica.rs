@@ -119,7 +119,7 @@ impl Replica {
         self.note.pending = Some(step.clone());
 
         let parent = self.dir.join(STAGING_DIR);
-        let staging = Staging::open(self.disk.clone(), parent, step.target.digest())?;
+        let staging = Staging::open(self.disk.clone(), parent, &step)?;
         let epochs_differ = self.note.epoch != step.target.epoch || step.restored;
         let progress = Progress::Begun { base: Box::new(self.index.snapshot()), epochs_differ };
         Ok(Download { step, staging, from: self.version(), progress })
@@ -154,6 +154,7 @@ impl Replica {
                 let retry = is_pack && part.from == self.version();
                 self.note.pending = retry.then_some(Step { route: Route::Compare, ..part.step });
                 part.staging.clear()?;
+                part.staging.spares.retain(&[])?;
                 if !is_pack {
                     // Damage that nothing has found yet would spoil every later comparison too.
                     self.check_all()?;

@@ -2,14 +2,17 @@
 //!
 //! Nothing here is synced. What a power loss spoils fails its checksum and is fetched again.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_host::files::{if_found, open_or_create};
 use cellsync_host::{Disk, File};
-use cellsync_protocol::{Digest, HEADER_BYTES, Resource, WireError, sealed_len, unseal};
+use cellsync_protocol::{
+    Digest, HEADER_BYTES, Resource, Route, Step, WireError, sealed_len, unseal,
+};
 
+use crate::spare::{SPARE_DIR, Spares};
 use crate::{Error, Result, Source};
 
 /// The folder of one step's downloads.
@@ -17,17 +20,33 @@ use crate::{Error, Result, Source};
 pub(crate) struct Staging {
     disk: Arc<dyn Disk>,
     dir: PathBuf,
+    /// The length of the step's pack, or 0.
+    pack_bytes: u64,
+    pub spares: Spares,
 }
 
 impl Staging {
-    /// Opens the folder for the step that leads to `target`, and removes those of other steps.
-    pub fn open(disk: Arc<dyn Disk>, parent: PathBuf, target: Digest) -> Result<Staging> {
-        let own = target.to_string();
-        disk.create_dir_all(&parent.join(&own))?;
-        for name in disk.list(&parent)?.into_iter().filter(|name| *name != own) {
-            disk.remove_dir_all(&parent.join(name))?;
+    /// Opens the folder for `step`, and removes those of other steps. A comparison keeps what it
+    /// may use of them.
+    pub fn open(disk: Arc<dyn Disk>, parent: PathBuf, step: &Step) -> Result<Staging> {
+        let (own, compares) = (step.target.digest().to_string(), step.route == Route::Compare);
+        let pack_bytes = if let Route::Pack { bytes, .. } = step.route { bytes } else { 0 };
+        let spares = Spares::new(disk.clone(), &parent);
+        let staging = Staging { disk, dir: parent.join(&own), pack_bytes, spares };
+        staging.disk.create_dir_all(&staging.dir)?;
+        let is_kept = |name: &String| *name == own || (compares && name == SPARE_DIR);
+        for name in staging.disk.list(&parent)?.into_iter().filter(|name| !is_kept(name)) {
+            if compares {
+                // What can't be kept is fetched again.
+                let _ = staging.set_aside(&parent.join(&name));
+            }
+            staging.disk.remove_dir_all(&parent.join(name))?;
         }
-        Ok(Staging { disk, dir: parent.join(own) })
+        Ok(staging)
+    }
+
+    fn set_aside(&self, dir: &Path) -> Result<()> {
+        self.disk.list(dir)?.iter().try_for_each(|name| self.spares.take(&dir.join(name)))
     }
 
     /// A whole, checked envelope. Only the part that isn't here yet is read from `source`.
@@ -47,8 +66,17 @@ impl Staging {
             let file = open_or_create(&*self.disk, &path)?;
             let resumed = file.size()? > 0;
             match complete(&*file, source, resource, name).await {
+                // A poll may have the cloud make the same pack again.
+                Err(Error::Gone)
+                    if matches!(resource, Resource::Pack(_)) && file.size()? < self.pack_bytes =>
+                {
+                    return Err(Error::Gone);
+                }
                 Err(error) if spoils_file(&error) => {
-                    self.disk.remove_file(&path)?;
+                    match error {
+                        Error::Gone => self.spares.take(&path)?,
+                        _ => self.disk.remove_file(&path)?,
+                    }
                     // The fault may lie in what was here before, such as a length that reaches past
                     // the end, or in a cache's copy. So the source gets a fresh try.
                     if !resumed && name.take().is_none() {

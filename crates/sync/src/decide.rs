@@ -62,6 +62,14 @@ impl Cursor {
         Some(step)
     }
 
+    /// Whether most of the records that the pending step adds are gone again, as after a rollback.
+    pub(crate) fn is_overtaken_by(&self, next: &Next) -> bool {
+        let (Some(pending), Next::Step(next)) = (&self.pending, next) else { return false };
+        let held = self.manifest.as_ref().map_or(0, |manifest| manifest.count);
+        let added = |step: &Step| step.target.count.saturating_sub(held);
+        next.target.version > pending.target.version && added(next) < added(pending) / 2
+    }
+
     /// Whether the reply to a poll from `earlier` still fits. Later confirmations don't matter.
     pub(crate) fn is_where(&self, earlier: &Cursor) -> bool {
         let place = |c: &Cursor| {

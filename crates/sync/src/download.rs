@@ -171,6 +171,11 @@ impl<T: Tablet> Syncer<T> {
     ) -> Attempt<()> {
         match order {
             Order::Assign(names) => self.reassign(turn, region, names).await,
+            Order::Abandon => {
+                turn.lane().work.remove(region.name());
+                self.offload_in(turn, region, |_, region| region.abandon()).await;
+                Ok(())
+            }
             Order::Wipe => {
                 turn.lane().work.clear();
                 self.offload_in(turn, region, |tablet, _| tablet.wipe()).await?;
@@ -329,6 +334,10 @@ impl<T: Tablet> Syncer<T> {
             }
             Err(error @ cellsync_replica::Error::Index(_)) => return Err(error.into()),
             Err(error) => {
+                if matches!(step.route, Route::Pack { .. }) {
+                    // The cloud then makes the same pack again, and what has arrived of it counts.
+                    self.goals.lock().insert(region.name().clone(), step.target.version);
+                }
                 self.offload_in(turn, region, |_, region| region.abandon()).await;
                 return Err(error.into());
             }

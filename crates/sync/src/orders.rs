@@ -21,6 +21,8 @@ pub enum Order {
     Wipe,
     /// These are the device's regions now.
     Assign(Vec<String>),
+    /// The step is no longer worth finishing.
+    Abandon,
 }
 
 impl<T: Tablet> Syncer<T> {
@@ -58,14 +60,18 @@ impl<T: Tablet> Syncer<T> {
         // A device that can't tell how it stands must hear of a wipe all the same.
         let (cursor, health) =
             self.offload(region, |tablet, region| (region.cursor(), tablet.health())).await;
-        let poll = self.poll_with(&cursor.unwrap_or_default(), health.unwrap_or_default());
+        let cursor = cursor.unwrap_or_default();
+        let poll = self.poll_with(&cursor, health.unwrap_or_default());
         let Answer::Reply(reply) = self.poll(region, &poll, None).await.ok()? else {
             return Some(Order::Wipe);
         };
         if reply.lost_writes {
             self.recheck_marks(region);
         }
-        (!self.is_assigned_to(&reply.assigned)).then_some(Order::Assign(reply.assigned))
+        if !self.is_assigned_to(&reply.assigned) {
+            return Some(Order::Assign(reply.assigned));
+        }
+        cursor.is_overtaken_by(&reply.next).then_some(Order::Abandon)
     }
 
     /// Whether the device's regions are exactly these.

@@ -1,6 +1,7 @@
-//! Steps that meet damage which no check has found, or what another history has left behind.
+//! Steps that meet damage which no check has found, or what an earlier step has left behind.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use cellsync_host::MemoryDisk;
 use cellsync_protocol::{Resource, Step};
@@ -74,4 +75,75 @@ fn no_record_is_installed_from_another_history_with_the_same_version() {
     let mut replica = open(&MemoryDisk::new(1));
     take(&mut replica, ours.comparison(), &other).unwrap_err();
     assert_eq!(replica.view().snapshot.count(), 0);
+}
+
+/// Serves only an origin's newest version, and only until its bytes are used up.
+struct Visit<'a> {
+    origin: &'a Origin,
+    bytes_left: AtomicUsize,
+}
+
+#[async_trait::async_trait]
+impl Source for Visit<'_> {
+    async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
+        if let Resource::Table { version }
+        | Resource::Anchors { version, .. }
+        | Resource::Members { version, .. }
+        | Resource::Records { version, .. } = *resource
+            && version != self.origin.manifest.version
+        {
+            return Err(Error::Gone);
+        }
+        let mut limited = |bytes: &[u8]| {
+            let passed = bytes.len().min(self.bytes_left.load(Relaxed));
+            self.bytes_left.fetch_sub(passed, Relaxed);
+            sink(&bytes[..passed])?;
+            if passed < bytes.len() { Err(Error::Source("offline".into())) } else { Ok(()) }
+        };
+        self.origin.read(resource, offset, &mut limited).await
+    }
+}
+
+/// Goes on with the pending step, and then towards the newest version. Says whether it got there.
+fn visit(replica: &mut Replica, origin: &Origin, bytes: usize) -> bool {
+    let source = Visit { origin, bytes_left: bytes.into() };
+    let steps = replica.pending().cloned().into_iter().chain([origin.comparison()]);
+    for step in steps {
+        let download = replica.begin(step).unwrap();
+        match block_on(download.finish(&source, |part| std::future::ready(replica.install(part)))) {
+            Ok(()) => return true,
+            Err(Error::Gone) => replica.abandon(),
+            Err(Error::Source(_)) => return false,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    false
+}
+
+#[test]
+fn short_visits_add_up_though_each_finds_the_last_ones_version_gone() {
+    for (is_first, flips_bits) in [(false, false), (true, false), (false, true)] {
+        let mut origin = Origin::new(0..100);
+        let disk = if is_first { MemoryDisk::new(1) } else { in_step_with(&origin).0 };
+        origin.publish(0..10, 100..2100, false);
+        origin.bytes_sent.store(0, Relaxed);
+        in_step_with(&origin);
+        // Less than the anchors, or the lists of members, take alone.
+        let bytes = origin.bytes_sent.load(Relaxed) / 12;
+        let arrives = (0..60).any(|day| {
+            if day % 4 == 0 {
+                origin.publish(10 + day..11 + day, 3000 + day..3001 + day, false);
+            } else {
+                origin.publish(0..0, 0..0, false);
+            }
+            let staged = disk.files().into_iter().rfind(|file| file.0.starts_with("/r/staging"));
+            if let Some((path, size)) = staged.filter(|file| flips_bits && file.1 > 0) {
+                disk.flip_bit(&path, 4 * size).unwrap();
+            }
+            visit(&mut open(&disk), &origin, bytes)
+        });
+        assert!(arrives, "first: {is_first}, flips: {flips_bits}");
+        assert_holds(&open(&disk), &origin);
+        assert!(disk.files().iter().all(|file| !file.0.starts_with("/r/staging")));
+    }
 }

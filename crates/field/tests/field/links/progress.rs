@@ -6,7 +6,7 @@ use cellsync::{Error, ErrorKind, Scope};
 use serde_json::json;
 use tokio::time::Instant;
 
-use crate::link::Stretches;
+use crate::link::{Delivery, Stretches, reply};
 use crate::site::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -117,4 +117,41 @@ async fn a_refusal_that_only_an_upload_meets_shows_as_revoked() {
     site.call("DELETE", "devices/t", json!(null)).await;
     tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await.unwrap_err();
     assert!(tablet.engine.status().revoked);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_the_cloud_has_dropped_goes_on_from_the_same_byte() {
+    let site = Site::with_dim("hold", 128).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    site.insert("r", 50..1500).await;
+    let whole = tablet.copy(1).sync().await.received_bytes;
+    tablet.link.pace.lock().0 = MILLISECOND;
+    tablet.try_sync(MILLISECOND * whole as u32 * 3 / 4).await.unwrap_err();
+
+    site.insert("r", [1500]).await;
+    // Only a poll has the cloud make the pack again.
+    let mut is_kept = false;
+    tablet.link.intercept(move |request| {
+        is_kept |= request.uri().path().ends_with("/poll");
+        if is_kept { Delivery::Passes } else { Delivery::Answered(reply(410, &[], "")) }
+    });
+    let rest = tablet.restart(|_, _| {}).sync().await.received_bytes;
+    assert!(rest < whole / 2, "{rest} of {whole} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_comparison_is_given_up_once_most_of_its_records_are_gone_again() {
+    let site = Site::with_dim("hold", 128).await;
+    site.insert("r", 50..3000).await;
+    let tablet = site.tablet().await;
+    let whole = tablet.copy(1).sync().await.received_bytes;
+    tablet.link.pace.lock().0 = MILLISECOND;
+    tablet.try_sync(10 * SECOND).await.unwrap_err();
+
+    let ids = Vec::from_iter((100..3000).map(|number| format!("r{number}")));
+    site.call("POST", "regions/r/changes", json!({"delete": ids})).await;
+    let bytes = tablet.sync().await.received_bytes;
+    assert!(bytes < whole / 2, "{bytes} of {whole} bytes");
+    assert_eq!(tablet.found(), set(0..100));
 }

@@ -1,0 +1,15 @@
+# A tablet with short visits never finished a large step
+
+**How it showed.** A tablet was online for minutes every three days, while a large change waited. It downloaded at each visit and gained nothing, so deletes never arrived.
+
+**Cause.** The cloud keeps a version for eight days and a merged pack for one. Once the step was gone, all that had been staged for it was thrown away.
+A step whose version had been rolled back was downloaded to its end.
+
+**Fix.** Anchors, lists of members and records can all be checked by hash against any later version, so a comparison now takes what it can from earlier ones. A reply that was
+cut is filled up with zeros and read as far as it goes. A pack that is gone stays staged, and the next poll names its version as the goal, so the cloud makes it again.
+The polls beside a step show when most of its records are gone again. Longer retentions in the cloud would only have moved the limit.
+
+**Tests.** `short_visits_add_up_though_each_finds_the_last_ones_version_gone`, `a_pack_that_the_cloud_has_dropped_goes_on_from_the_same_byte` and
+`a_comparison_is_given_up_once_most_of_its_records_are_gone_again`.
+
+**Cost.** Earlier downloads stay on the disk until the next commit. A visit must still carry the table, and the lists of the cells that have changed since the last.

@@ -73,7 +73,7 @@ pub async fn first_healthy(transport: &dyn Transport, urls: &[String]) -> (usize
     }
 }
 
-async fn is_healthy(transport: &dyn Transport, url: &str) -> bool {
+pub async fn is_healthy(transport: &dyn Transport, url: &str) -> bool {
     let Ok(request) = http::Request::get(format!("{url}/healthz")).body(Bytes::new()) else {
         return false;
     };

@@ -205,3 +205,24 @@ async fn a_bundle_needs_no_network_and_gives_a_version_only_to_a_tablet_that_has
     let stranger = Site::new("hold").await.tablet().await;
     assert_eq!(stranger.engine.seed(&bundle).await.unwrap_err().kind(), ErrorKind::Invalid);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "Forked")]
+    async fn a_tablet_that_has_met_the_node_of_a_restore_drill_follows_the_live_cloud_again() {
+        let mut site = Site::new("hold").await;
+        let (tablet, drill) = (site.tablet().await, site.store.fork());
+        site.delete(&["r0"]).await;
+        tablet.sync().await;
+        let live = site.store.fork();
+        site.go_back_to(drill).await;
+        site.call("POST", "restore", serde_json::json!({"accept_loss": true})).await;
+        _ = tablet.try_sync(MINUTE).await;
+
+        site.go_back_to(live).await;
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set(1..50));
+    }
+}

@@ -66,6 +66,8 @@ pub struct Link {
     interceptor: Mutex<Box<Interceptor>>,
     /// A host from which no reply comes any more, even to a request that is under way.
     pub silent: Mutex<Option<String>>,
+    /// A host whose replies wait until then.
+    pub paused: Mutex<Option<(String, Instant)>>,
     /// When each request was made, and to which URL.
     pub requests: Mutex<Vec<(Instant, String)>>,
     /// When each upload that the node has answered set off.
@@ -104,6 +106,7 @@ impl Link {
             downlink: Arc::default(),
             interceptor: Mutex::new(Box::new(|_| Delivery::Passes)),
             silent: Mutex::default(),
+            paused: Mutex::default(),
             requests: Mutex::default(),
             uploads_that_arrived: Mutex::default(),
             confirmation_time: Mutex::default(),
@@ -252,6 +255,10 @@ impl Link {
             sleep(confirmation_time).await;
             head.headers
                 .insert("cellsync-logging-ms", (confirmation_time.as_millis() as u64).into());
+        }
+        let pause = self.paused.lock().clone().filter(|pause| Some(&pause.0) == host.as_ref());
+        if let Some((_, end)) = pause {
+            sleep_until(end).await;
         }
         sleep(round_trip / 2).await;
         if is_silent() {

@@ -135,6 +135,25 @@ async fn a_node_that_goes_silent_in_mid_upload_is_soon_left() {
     assert!(waits[31] < 5 * SECOND, "{waits:?}");
 }
 
+/// The times here are virtual, so they are the same on every machine.
+#[tokio::test(start_paused = true)]
+async fn the_late_replies_of_a_paused_node_do_not_put_off_the_next_failover() {
+    for seconds in 4..12 {
+        let (site, began) = (Site::with_dim("hold", 384).await, Instant::now());
+        let tablet = draining_for(&site, 30 * SECOND).await;
+        let current = || hosts_of_uploads_since(&tablet, began).pop().unwrap().1;
+        *tablet.link.paused.lock() = Some((current(), Instant::now() + seconds * SECOND));
+        sleep(20 * SECOND).await;
+
+        let (silent, since) = (current(), Instant::now());
+        *tablet.link.silent.lock() = Some(silent.clone());
+        sleep(20 * SECOND).await;
+        let mut uploads = hosts_of_uploads_since(&tablet, since).into_iter();
+        let (wait, _) = uploads.find(|(_, host)| *host != silent).unwrap();
+        assert!(wait < 5 * SECOND, "{wait:?} after a pause of {seconds} s");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_is_not_left_because_the_link_to_all_of_them_slows_down() {
     let (site, began) = (Site::with_dim("hold", 384).await, Instant::now());
@@ -253,9 +272,18 @@ async fn three_days_of_captures_drain_within_their_raw_time_through_cuts() {
 
 #[tokio::test(start_paused = true)]
 async fn overlapped_uploads_waste_little_on_lost_replies_or_a_link_that_changes_speed() {
+    for more_urls in [&[][..], &["https://b"]] {
+        drain_on_a_link_that_changes_speed(more_urls).await;
+    }
+}
+
+async fn drain_on_a_link_that_changes_speed(more_urls: &[&str]) {
     const CAPTURES: u64 = 6_000;
     let site = Site::with_dim("hold", 384).await;
-    let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    let tablet = site.tablet().await.restart(|_, options| {
+        options.cloud.extend(more_urls.iter().map(|&url| url.into()));
+        options.tuning = Default::default();
+    });
     tablet.add(0..CAPTURES);
     let (steady, backup) = (tablet.copy(1), site.store.fork());
     tablet.link.throttle();

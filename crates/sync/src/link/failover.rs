@@ -1,18 +1,19 @@
 //! Leaving a node that has gone silent, long before a request's deadline.
 
 use std::future::pending;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::Deferred;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Link, Purpose, Request};
 use crate::failure::{Attempt, Failure};
-use crate::probe::{Allowance, PROBE_TIME, first_healthy};
+use crate::probe::{Allowance, PROBE_TIME, first_healthy, is_healthy};
 use crate::reply::{MessageBytes, Reply};
 use crate::urls::Visit;
 
@@ -23,6 +24,8 @@ const LEAST_ALLOWANCE_IF_DEFERRED: Duration = Duration::from_millis(1100);
 
 /// The longest that a probe takes on a good link, with its handshake and beside an upload.
 const USUAL_PROBE_TIME: Duration = Duration::from_secs(2);
+/// How much longer than another a live node may take to answer a probe.
+const PROBE_SPREAD: Duration = Duration::from_millis(400);
 
 impl Link {
     /// Sends a request until some node has answered it, and makes `visit` the one to that node.
@@ -83,8 +86,10 @@ impl Link {
         patience: Duration,
         is_oldest: &CancellationToken,
     ) -> Attempt<Reply> {
-        let (purpose, allowance) = (request.purpose, self.allowance(request.purpose));
+        let (purpose, moves) = (request.purpose, self.moves.load(Relaxed));
         let (mut copies, mut url) = (FuturesUnordered::new(), visit.url.clone());
+        // A probe of the first URL, sent with a copy that goes elsewhere.
+        let (mut checks, mut is_link_slow) = (FuturesUnordered::new(), false);
         loop {
             let (due, earlier, to) =
                 (Instant::now() + purpose.sending_time(), copies.len(), url.clone());
@@ -93,18 +98,38 @@ impl Link {
                 is_oldest.cancelled().await;
                 self.until_overdue(&url, purpose, due, 1 << earlier.min(8)).await
             };
+            let check = async {
+                is_link_slow |= checks.next().await == Some(Ok(true));
+                pending().await
+            };
             let (reply, url, due, is_copy) = tokio::select! {
                 biased;
+                never = check => never,
                 Some(answered) = copies.next() => answered,
-                other = overdue => { url = other; continue }
+                (other, took) = overdue => {
+                    if other == visit.url {
+                        is_link_slow = true;
+                    } else if earlier == 0 {
+                        let first = visit.url.clone();
+                        let probe = async move { is_healthy(&*self.transport, &first).await };
+                        checks.push(timeout(took + PROBE_SPREAD, probe));
+                    }
+                    url = other;
+                    continue;
+                }
             };
             let reply = Reply::new(reply?, patience, None);
             // The due time allows for the cloud's own. If that is deferred, a delay counts only once
             // it has led to a needless copy, or each handshake would put off the next failover.
-            let is_raised = self.allowed_delay(purpose) > LEAST_ALLOWANCE_IF_DEFERRED;
-            allowance.answered(match self.is_deferred(purpose) {
+            let (allowed, was_copied) = (self.allowed_delay(purpose), !copies.is_empty());
+            self.allowance(purpose).answered(match self.is_deferred(purpose) {
+                // A paused node answers late too, which says nothing of the link or the next node.
+                _ if !is_copy && self.moves.load(Relaxed) != moves => Duration::ZERO,
                 false => due.elapsed().saturating_sub(reply.logging_time()),
-                true if (!is_copy && !copies.is_empty()) || is_raised => due.elapsed(),
+                true if !is_copy && is_link_slow => due.elapsed(),
+                true if (!is_copy && was_copied) || allowed > LEAST_ALLOWANCE_IF_DEFERRED => {
+                    due.elapsed().min(allowed)
+                }
                 true => Duration::ZERO,
             });
             if is_copy {
@@ -135,7 +160,7 @@ impl Link {
                     Some(chunk) => { message.push(&chunk.map_err(Failure::Cut)?)?; continue }
                     None => return Ok(Some(message)),
                 },
-                other = overdue => other,
+                (other, _) = overdue => other,
             };
             self.move_to(&other, visit, purpose);
             return Ok(None);
@@ -143,25 +168,27 @@ impl Link {
     }
 
     /// Resolves once `factor` allowances have passed since `due`, and some URL has answered a probe.
-    /// That is `silent` itself only if it is the one URL, or the others have failed.
+    /// That is `silent` itself only if it is the one URL, or the others have failed. It also gives
+    /// the time that the probe took.
     async fn until_overdue(
         &self,
         silent: &str,
         purpose: Purpose,
         due: Instant,
         factor: u32,
-    ) -> String {
+    ) -> (String, Duration) {
         let overdue = due + factor * self.allowed_delay(purpose);
         sleep_until(overdue - PROBE_TIME).await;
         let mut urls = self.urls(purpose).after(silent);
         let (healthy, took) = Box::pin(first_healthy(&*self.transport, &urls)).await;
         // A slow probe shows a slow link, on which the reply may still be on its way.
         sleep_until(overdue.max(Instant::now() + took.saturating_sub(USUAL_PROBE_TIME))).await;
-        urls.swap_remove(healthy)
+        (urls.swap_remove(healthy), took)
     }
 
     fn move_to(&self, url: &str, visit: &mut Visit, purpose: Purpose) {
         *visit = self.urls(purpose).replace(visit, url);
+        self.moves.fetch_add(1, Relaxed);
         // A held poll may be waiting on the same lost node.
         self.interrupted.notify_waiters();
     }

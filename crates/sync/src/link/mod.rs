@@ -45,6 +45,10 @@ pub struct Link {
     stall_timeout: Duration,
     /// Stalls since the last whole reply.
     stalls: AtomicU32,
+    /// How often a failure has led to new connections.
+    reconnects: AtomicU32,
+    /// How often a silent node has been left.
+    moves: AtomicU32,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
     /// Wakes whoever watches those counts.
@@ -128,6 +132,8 @@ impl Link {
             features: Mutex::default(),
             stall_timeout,
             stalls: 0.into(),
+            moves: 0.into(),
+            reconnects: 0.into(),
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
             moved: Notify::new(),
@@ -185,6 +191,7 @@ impl Link {
         sink: impl FnMut(&[u8]) -> Attempt<()>,
     ) -> Attempt<()> {
         let (mut visit, mut hint) = (self.urls(request.purpose).current(), None);
+        let reconnects = self.reconnects.load(Relaxed);
         let outcome = self.exchange(&mut visit, &request, &mut hint, sink).await;
         let mut urls = self.urls(request.purpose);
         match &outcome {
@@ -200,7 +207,13 @@ impl Link {
                 self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
                 urls.failed(&visit, matches!(failure, Failure::Cut(_)));
                 if failure.calls_for_new_connections() {
-                    self.transport.reconnect();
+                    // One cut fails every request under way. Reconnecting for each would throw away
+                    // the connection that the first one's retry has just opened.
+                    let next = reconnects.wrapping_add(1);
+                    if self.reconnects.compare_exchange(reconnects, next, Relaxed, Relaxed).is_ok()
+                    {
+                        self.transport.reconnect();
+                    }
                     if request.purpose.hold().is_none() {
                         self.interrupted.notify_waiters();
                     }

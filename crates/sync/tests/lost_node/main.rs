@@ -61,7 +61,6 @@ async fn so_do_most_behind_a_balancer() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "p99 < Duration::from_millis(7500)")]
 async fn and_behind_one_that_closes_the_connections_to_a_lost_node() {
     drain_through_a_loss(&["https://resetting-balancer".into()]).await;
 }

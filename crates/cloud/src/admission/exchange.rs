@@ -18,6 +18,8 @@ const MAX_UNCLAIMED: usize = 16;
 /// What one connection has under way.
 #[derive(Default)]
 pub(crate) struct Connection {
+    /// Requests that the server has read, but whose tasks have yet to run.
+    unbegun: AtomicUsize,
     unclaimed: AtomicUsize,
     is_exempt: AtomicBool,
     has_room: AtomicWaker,
@@ -34,11 +36,14 @@ impl Connection {
         self.has_room.wake();
     }
 
-    /// Ready while another request may be read.
-    pub fn poll_room(&self, context: &Context) -> Poll<()> {
+    /// Ready once another request may be read, which it then counts.
+    pub fn poll_next_request(&self, context: &Context) -> Poll<()> {
         self.has_room.register(context.waker());
-        let has_room = self.is_exempt() || self.unclaimed.load(SeqCst) < MAX_UNCLAIMED;
-        if has_room { Poll::Ready(()) } else { Poll::Pending }
+        if self.unbegun.load(SeqCst) + self.unclaimed.load(SeqCst) >= MAX_UNCLAIMED {
+            return Poll::Pending;
+        }
+        self.unbegun.fetch_add(1, SeqCst);
+        Poll::Ready(())
     }
 }
 
@@ -60,6 +65,8 @@ struct Claim {
 impl Exchange {
     pub fn begin(connection: Arc<Connection>) -> Exchange {
         connection.unclaimed.fetch_add(1, SeqCst);
+        _ = connection.unbegun.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
+        connection.has_room.wake();
         Exchange(Arc::new(Shared { connection, claim: Mutex::default() }))
     }
 

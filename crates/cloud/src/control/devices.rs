@@ -106,7 +106,6 @@ impl Control {
 
     /// The secret of a new token, made of one that was `derived` from its request. It is marked if
     /// no node `may_forget` it, unless an earlier copy of the request has issued it as it is.
-    #[allow(dead_code, reason = "enrolment takes it up next")]
     pub fn secret_to_issue(&self, name: &str, mut derived: [u8; 32], may_forget: bool) -> [u8; 32] {
         let plain = Digest::of(&derived);
         let is_issued = self.devices.get(name).is_some_and(|device| device.secret == Some(plain));

@@ -160,12 +160,18 @@ async fn a_wipe_reaches_a_token_that_an_older_release_forgot() {
     let mut token: Token = tablet.token.parse().unwrap();
     token.secret = [7; 32];
     let forgotten = Tablet { token: token.expose(), ..tablet.clone() };
+    // One of this release's that it doesn't know was issued after the backup that it now runs on.
+    let mut later: Token = tablet.token.parse().unwrap();
+    later.secret[0] ^= 1;
+    let later = Tablet { token: later.expose(), ..tablet.clone() };
     token.collection.id += 1;
     let strangers = Tablet { token: token.expose(), ..tablet.clone() };
     assert!(!is_ordered_to_wipe(&forgotten, &node).await);
     node.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
     let heir = replace(&node, &tablet).await;
     assert!(is_ordered_to_wipe(&forgotten, &node).await);
-    assert!(!is_ordered_to_wipe(&strangers, &node).await);
+    assert!(
+        !is_ordered_to_wipe(&strangers, &node).await && !is_ordered_to_wipe(&later, &node).await
+    );
     heir.poll(&node, &Poll::default()).await.unwrap();
 }

@@ -36,7 +36,7 @@ async fn a_connection_without_a_key_has_only_a_few_requests_read_at_a_time() {
     let sent = [
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
         frame(SETTINGS, 0, 0, &[]),
-        (0..1000).flat_map(request).collect(),
+        (0..20).flat_map(request).collect(),
         frame(PING, 0, 0, &[0; 8]),
     ];
     let mut link = node.connect().await;

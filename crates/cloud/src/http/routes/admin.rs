@@ -20,7 +20,6 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/v1/restore", serve.cloud_wide(post(operate::restore))),
         ("/v1/verify", serve.cloud_wide(get(operate::verify))),
         ("/v1/regions/{region}", serve.at_writer(READ, get(regions::info))),
-        // Settings have no ticket. A copy left with a paused writer could undo later ones.
         ("/v1/regions/{region}", serve.here(ADMIN, put(regions::put))),
         ("/v1/regions/{region}", serve.once(delete(regions::delete))),
         ("/v1/regions/{region}/promote", serve.long(serve.once(post(feed::promote)))),

@@ -24,9 +24,10 @@ use crate::admission::{Connection, Exchange};
 
 /// A connection that has had no room for this long is closed. A refusal takes at most half of it.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// HTTP/2 has a fixed preface, and then frames whose heads begin with their length in three bytes.
+/// HTTP/2 has a fixed preface, and then frames. A frame's head has its length, kind, flags and stream.
 const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
+const HEADERS_FRAME: u8 = 1;
 
 /// Limits the connections that another acceptor has set up.
 #[derive(Clone)]
@@ -45,7 +46,8 @@ impl<I, S, A: Accept<I, S>> Accept<I, S> for Limit<A> {
                 connection: connection.clone(),
                 head: Vec::new(),
                 left_in_frame: PREFACE_BYTES,
-                has_frame: false,
+                last_stream: 0,
+                is_at_request: false,
                 closing: None,
             };
             (limited, Counting { router, connection })
@@ -89,20 +91,27 @@ pub(super) struct Limited<S> {
     /// What has come of the next frame's head.
     head: Vec<u8>,
     left_in_frame: usize,
-    /// The server has read a frame since it last had to pause.
-    has_frame: bool,
+    last_stream: u32,
+    /// The head that was read last begins a request, which is yet to be counted.
+    is_at_request: bool,
     closing: Option<Pin<Box<Sleep>>>,
 }
 
 impl<S> Limited<S> {
-    fn poll_next_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        // The server passes on the requests that it has read only once a read makes it wait.
-        if std::mem::take(&mut self.has_frame) {
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+    fn note_head(&mut self) {
+        let [a, b, c, kind, _, d, e, f, g] = self.head[..] else { return };
+        self.head.clear();
+        self.left_in_frame = u32::from_be_bytes([0, a, b, c]) as usize;
+        // The first bit is reserved.
+        let stream = u32::from_be_bytes([d & 0x7f, e, f, g]);
+        if kind == HEADERS_FRAME && stream > self.last_stream {
+            (self.last_stream, self.is_at_request) = (stream, true);
         }
-        if self.connection.poll_room(context).is_ready() {
-            self.closing = None;
+    }
+
+    fn poll_room(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.connection.poll_next_request(context).is_ready() {
+            (self.is_at_request, self.closing) = (false, None);
             return Poll::Ready(Ok(()));
         }
         ready!(self.closing.get_or_insert_with(|| Box::pin(sleep(PATIENCE))).poll_unpin(context));
@@ -120,10 +129,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
         if this.connection.is_exempt() {
             return Pin::new(&mut this.stream).poll_read(context, buffer);
         }
-        let is_head = this.left_in_frame == 0;
-        if is_head && this.head.is_empty() {
-            ready!(this.poll_next_frame(context))?;
+        if this.is_at_request {
+            ready!(this.poll_room(context))?;
         }
+        let is_head = this.left_in_frame == 0;
         let most = if is_head { HEAD_BYTES - this.head.len() } else { this.left_in_frame };
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most.min(buffer.remaining())));
         ready!(Pin::new(&mut this.stream).poll_read(context, &mut part))?;
@@ -132,11 +141,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
             true => this.head.extend_from_slice(part.filled()),
             false => this.left_in_frame -= read,
         }
-        if let [a, b, c, _, _, _, _, _, _] = this.head[..] {
-            (this.left_in_frame, this.has_frame) =
-                (u32::from_be_bytes([0, a, b, c]) as usize, true);
-            this.head.clear();
-        }
+        this.note_head();
         buffer.advance(read);
         Poll::Ready(Ok(()))
     }

@@ -81,3 +81,42 @@ fn io_error(error: reqwest::Error) -> io::Error {
     let kind = causes.filter_map(|cause| cause.downcast_ref().map(io::Error::kind)).last();
     io::Error::new(kind.unwrap_or(io::ErrorKind::Other), error)
 }
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::post;
+    use axum::{Extension, Router};
+    use tokio::time::timeout;
+
+    use super::super::{bind, serve};
+    use super::*;
+    use crate::admission::Exchange;
+
+    #[tokio::test]
+    async fn an_upload_passes_more_held_polls_than_a_connection_takes() {
+        let held = Arc::new(Semaphore::new(0));
+        let arrived = held.clone();
+        let hold = move |Extension(exchange): Extension<Exchange>| async move {
+            exchange.connection().exempt();
+            arrived.add_permits(1);
+            std::future::pending::<()>().await
+        };
+        let router = Router::new().route("/poll", post(hold)).route("/upload", post(async || ()));
+        let listener = bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(serve(listener, None, router, Default::default()));
+
+        let peers = Arc::new(HttpPeers::new(None).unwrap());
+        let send = |path| {
+            let (peers, url) = (peers.clone(), url.clone());
+            async move { peers.send(&url, Request::post(path).body(Bytes::new()).unwrap()).await }
+        };
+        // In small groups, so that no ping waits behind them on a busy machine.
+        for _ in 0..PEER_STREAMS / 64 {
+            (0..64).for_each(|_| drop(tokio::spawn(send("/poll"))));
+            held.acquire_many(64).await.unwrap().forget();
+        }
+        let reply = timeout(Duration::from_secs(60), send("/upload")).await;
+        assert_eq!(reply.expect("it waits behind the polls").unwrap().status(), 200);
+    }
+}

@@ -17,7 +17,7 @@ use crate::{Error, Result};
 /// A region needs its first epoch once it has records for this many cells.
 pub(super) const OUTGROWN: u64 = 8;
 /// It needs a new one early once a cell has doubled, and has this many times the usual records.
-const SWOLLEN: u64 = 32;
+pub(super) const SWOLLEN: u64 = 32;
 /// The most reads of the log that go into a snapshot with no new version.
 const MOST_READS: usize = 16;
 

@@ -16,9 +16,10 @@ use serde::{Deserialize, Serialize};
 use super::Draft;
 use super::route::Arrivals;
 use crate::publisher::metadata::{Router, points, project};
+use crate::publisher::publish::SWOLLEN;
 use crate::publisher::snapshot::{Coded, IdHash, Original};
 use crate::publisher::storage::{Blobs, Chunk, Entry, decode, decode_each, encode};
-use crate::{Error, Result};
+use crate::{Error, PublishTuning, Result};
 
 /// The most fresh records in a batch. However short one is, it takes some hundreds of bytes.
 const BATCH_RECORDS: usize = 1 << 16;
@@ -149,6 +150,8 @@ impl Draft<'_> {
                 groups[group_of[&IdHash::split(key).0]].settled.push((key, coded));
             }
         }
+        let most = most_settled(&self.shared.tuning, self.shared.space.width());
+        groups.iter_mut().for_each(|group| thin(&mut group.settled, most));
         Ok(groups)
     }
 
@@ -228,6 +231,22 @@ impl Group {
     }
 }
 
+/// The most settled records that a group's fresh ones are compared with, as each is decoded for that.
+/// Only a swollen cell has more, such as one that a faulty tablet has filled with one vector.
+fn most_settled(tuning: &PublishTuning, width: usize) -> usize {
+    let swollen = (SWOLLEN * tuning.cell_records) as usize;
+    swollen.max(2 * tuning.batch_bytes / (width * size_of::<f32>()))
+}
+
+/// Keeps at most `most` of `entries`, evenly spread.
+fn thin<T>(entries: &mut Vec<T>, most: usize) {
+    let (count, mut at) = (entries.len(), 0);
+    entries.retain(|_| {
+        at += 1;
+        count <= most || at * most % count < most
+    });
+}
+
 async fn load(blobs: &Blobs, batch: Option<Batch>) -> Result<Option<Loaded>> {
     let Some(Batch { chunks, cells, is_cut }) = batch else { return Ok(None) };
     let chunks = Chunk::load(blobs, chunks).await?;
@@ -278,4 +297,19 @@ fn pool(
         group_of.extend(members.into_iter().map(|member| (member, group)));
     }
     group_of
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_swollen_cell_is_thinned_to_what_fits_in_memory_and_no_other() {
+        let most = most_settled(&PublishTuning::default(), 4096);
+        for (count, kept) in [(20_000, 20_000), (700_000, 32_000)] {
+            let mut entries = Vec::from_iter(0..count);
+            thin(&mut entries, most);
+            assert_eq!((entries.len(), entries.last()), (kept, Some(&(count - 1))));
+        }
+    }
 }

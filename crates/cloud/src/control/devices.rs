@@ -234,3 +234,44 @@ impl Control {
         self.retired_tokens.get(name).map_or(&[], Vec::as_slice)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::Entry;
+    use crate::log::State;
+
+    fn apply(control: &mut Control, edits: Vec<Edit>) {
+        control.apply(0, &Entry { edits, ..Entry::default() });
+    }
+
+    fn enroll(control: &mut Control, secret: u8, region: &str) {
+        let asked = Enrolment { name: "t".into(), regions: vec![region.into()], replace: true };
+        let edit = control.enroll(&asked, &[secret], Digest::of(&[secret])).unwrap();
+        apply(control, Vec::from_iter(edit));
+    }
+
+    #[test]
+    fn a_restore_takes_over_every_token_and_region_of_a_device() {
+        for (was_edited, working) in [(false, 3), (true, 4)] {
+            let mut own = Control::default();
+            enroll(&mut own, 0, "north");
+            enroll(&mut own, 1, "north");
+            let mut lost = own.clone();
+            enroll(&mut lost, 2, "south");
+            enroll(&mut lost, 3, "north");
+            if was_edited {
+                enroll(&mut own, 4, "west");
+            }
+            let edits = own.adopt_device(&lost, "t", was_edited);
+            apply(&mut own, edits);
+
+            let device = &own.devices["t"];
+            assert_eq!(device.secret, Some(Digest::of(&[working])));
+            assert!(device.writes("south") && device.writes("west") == was_edited);
+            assert!((0..working).all(|secret| own.has_retired("t", Digest::of(&[secret]))));
+            assert_eq!(own.count_retired_tokens(), usize::from(working));
+            assert!(own.adopt_device(&lost, "t", true).is_empty(), "a second restore changes it");
+        }
+    }
+}

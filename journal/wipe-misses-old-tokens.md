@@ -1,0 +1,23 @@
+# A wipe reported success and never reached a tablet with an old token
+
+**How it showed.** A tablet kept its records if its token had been replaced five times, or under 0.1.0, or between a backup and a
+restore. The status could also say that the order was sent, when only another tablet of that name had had it.
+
+**Cause.** The control log kept a name's last four tokens, and 0.1.0 kept none. A restore took over only the lost history's tokens that
+had a wipe. The status compared times, and not tokens.
+
+**Fix.** Every retired token is kept, and a restore takes over all of them, with both histories' regions to upload to. The status
+speaks of the name's last token, and says so if only an earlier one has had the order.
+
+Tokens that are already forgotten can't be recovered: the control log keeps 30 days, and a token is usually older. So a wipe also
+covers any unknown token of that name and collection. Alone, that would be dangerous. After a restore from an old backup, a healthy
+tablet's newer token is unknown too, and a wipe would erase captures that only it still has. So a token that is issued in store
+format 3, where no node forgets, ends in a mark, and an unknown token with the mark is only refused.
+
+**What remains.** After a restore without the lost store, a token that was issued after the backup can't be wiped.
+
+**Tests.** `a_wipe_reaches_every_earlier_token_and_the_status_speaks_of_the_last`, `a_wipe_reaches_a_token_that_an_older_release_forgot`
+and `a_restore_takes_over_every_token_and_region_of_a_device`.
+
+**Cost.** 17 bytes of the control log's state for each replaced token. A secret has 224 random bits instead of 256. Health records have an
+appended field. A restore that takes over retired tokens needs store format 2.

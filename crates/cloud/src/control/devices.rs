@@ -242,7 +242,7 @@ mod tests {
     use crate::log::State;
 
     fn apply(control: &mut Control, edits: Vec<Edit>) {
-        control.apply(0, &Entry { edits, ..Entry::default() });
+        control.apply(1, &Entry { edits, ..Entry::default() });
     }
 
     fn enroll(control: &mut Control, secret: u8, region: &str) {

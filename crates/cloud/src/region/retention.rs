@@ -6,14 +6,20 @@
 
 use std::sync::Arc;
 
+use cellsync_protocol::Digest;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use super::state::{Entry, Op};
-use super::{Cursor, Region, Ticket, Write};
+use super::{Cursor, Head, Region, Ticket, Write};
 pub(super) use crate::error::overtaken;
 use crate::log::{ATTEMPTS, Slot};
 use crate::store::Format;
 use crate::{Error, Result};
+
+/// How a long search for held captures is split.
+const SEARCHED_AT_ONCE: u64 = 256;
+const PARALLEL_SEARCHES: usize = 4;
 
 impl Region {
     /// Collects the slots up to `published_slot` that have passed their retention.
@@ -75,14 +81,8 @@ impl Region {
             if let Some(version) = head.state.answer_to(ticket.request) {
                 return Ok(version);
             }
-            let (acknowledged, captures) = (self.acknowledged().await?, head.state.captures);
-            let is_needed = |entry: &Entry| entry.holds_captures_past(acknowledged.passed());
-            let unchecked = acknowledged.slot().max(head.state.deleted_slot)..=head.slot;
-            if acknowledged.passed() < captures
-                && (self.log.find(unchecked, |slot| is_needed(&slot.entry)).await)
-                    .map_err(overtaken)?
-                    .is_some()
-            {
+            let captures = head.state.captures;
+            if self.holds_unacknowledged(&head).await.map_err(overtaken)? {
                 return Err(Error::Conflict(
                     "the region has held captures that are not acknowledged: read its feed to the \
                      end, and acknowledge the last cursor"
@@ -94,6 +94,53 @@ impl Region {
             }
         }
         Err(self.log.contended())
+    }
+
+    /// Whether a capture that was held since the region's last deletion is not acknowledged.
+    async fn holds_unacknowledged(&self, head: &Head) -> Result<bool> {
+        let acknowledged = self.acknowledged().await?;
+        let is_needed = |slot: &Slot<Entry>| slot.entry.holds_captures_past(acknowledged.passed());
+        let first = acknowledged.slot().max(head.state.deleted_slot).max(self.log.floor().await?);
+        let last = head.state.last_held_slot.unwrap_or(head.slot);
+        if acknowledged.passed() >= head.state.captures || first > last {
+            return Ok(false);
+        }
+        if self.kept_slot(last).await?.is_some_and(|slot| is_needed(&slot)) {
+            return Ok(true);
+        }
+        // Only slots from an older release are many. Reading them may outlast a request, so each
+        // attempt notes how far it got.
+        let searched = self.folder.clone().join("searched");
+        let first = first.max(self.searched_slot(&searched).await?);
+        let parts = (first..=last).step_by(SEARCHED_AT_ONCE as usize).map(|start| async move {
+            let end = last.min(start + SEARCHED_AT_ONCE - 1);
+            Ok::<_, Error>((end, self.log.find(start..=end, is_needed).await?))
+        });
+        let mut parts = stream::iter(Vec::from_iter(parts)).buffered(PARALLEL_SEARCHES);
+        while let Some((end, found)) = parts.try_next().await? {
+            if found.is_some() {
+                return Ok(true);
+            }
+            if end < last
+                && let Some(slot) = self.kept_slot(end).await?
+            {
+                self.context.store.put_value(&searched, &(slot.number, slot.digest)).await?;
+            }
+        }
+        Ok(false)
+    }
+
+    /// The slot that the note at `path` names, or 0 if that isn't among this history's kept slots.
+    async fn searched_slot(&self, path: &Path) -> Result<u64> {
+        let read = async {
+            let stored = self.context.store.get_value::<(u64, Digest)>(path).await?;
+            let (number, digest) = stored.unwrap_or_default();
+            Ok(self.kept_slot(number).await?.filter(|slot| slot.digest == digest).map(|_| number))
+        };
+        match read.await {
+            Err(Error::Damaged(_)) => Ok(0),
+            read => read.map(Option::unwrap_or_default),
+        }
     }
 
     /// The acknowledged cursor, or the feed's start if that isn't in this history's kept slots.

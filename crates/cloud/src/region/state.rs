@@ -240,6 +240,9 @@ pub(crate) struct RegionState {
     /// Whether the log has no op yet.
     #[serde(deserialize_with = "appended")]
     pub is_new: bool,
+    /// No later slot holds a capture. After an older release's checkpoint, any slot up to that may.
+    #[serde(deserialize_with = "appended")]
+    pub last_held_slot: Option<u64>,
     #[serde(skip)]
     pub verdicts: Verdicts,
 }
@@ -279,6 +282,7 @@ impl Default for RegionState {
             upload_periods: OrdMap::new(),
             carried: Vec::new(),
             is_new: true,
+            last_held_slot: None,
             verdicts: Verdicts::default(),
         }
     }
@@ -382,6 +386,8 @@ impl State for RegionState {
         for op in &entry.ops {
             self.apply_op(slot, op);
         }
+        let last_held = self.last_held_slot.unwrap_or(slot - 1);
+        self.last_held_slot = Some(if entry.holds_captures_past(0) { slot } else { last_held });
         self.verdicts.note(slot, entry.verdicts.iter().copied());
         self.verdicts.keep_newest(entry.recent_requests);
         while self.requests.len() > entry.recent_requests

@@ -1,6 +1,8 @@
 //! How regions come and go.
 
 use cellsync_cloud::Tuning;
+use cellsync_protocol::Digest;
+use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -115,4 +117,47 @@ async fn of_deleting_a_region_and_moving_a_tablet_to_it_only_one_succeeds() {
             assert_eq!(quick.ask("GET /v1/regions/north", Value::Null).await.0 == 200, is_moved);
         }
     }
+}
+
+/// A region with no tablet, whose log has 3,000 shared captures in a slot each.
+async fn busy_region() -> Cluster {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    for seq in 1..=3000 {
+        tablet.capture(&node, seq).await;
+    }
+    node.ok("DELETE /v1/devices/t", Value::Null).await;
+    cluster
+}
+
+/// How many requests of two minutes each it takes to delete the region, when a read takes a second.
+async fn attempts_to_delete(cluster: &Cluster) -> Option<u32> {
+    let node = cluster.start_idle().await;
+    *node.link.read_delay.lock() = seconds(1);
+    for attempt in 1..=8 {
+        if tokio::time::timeout(seconds(120), node.ok(DELETE, Value::Null)).await.is_ok() {
+            return Some(attempt);
+        }
+    }
+    None
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_is_deleted_without_reading_what_it_has_shared() {
+    assert_eq!(attempts_to_delete(&busy_region().await).await, Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_for_an_older_releases_held_captures_goes_on_from_where_it_stopped() {
+    let cluster = busy_region().await;
+    for (path, sealed) in cluster.stored("regions/north/checkpoints").await {
+        // Without its last two bytes, the state doesn't say which slot last held a capture.
+        let value = &sealed[9..sealed.len() - size_of::<Digest>() - 2];
+        let mut older = [b"CSOB\x02", &(value.len() as u32).to_le_bytes()[..], value].concat();
+        older.extend(Digest::of(&older).0);
+        cluster.objects.put(&path.into(), older.into()).await.unwrap();
+    }
+    let attempts = attempts_to_delete(&cluster).await;
+    assert!(attempts.is_some_and(|attempts| attempts > 1), "{attempts:?}");
 }

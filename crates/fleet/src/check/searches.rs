@@ -143,8 +143,8 @@ impl<'a> SearchChecker<'a> {
         let found = match answer {
             Ok(found) => found,
             Err(failure) => {
-                // A node may refuse work, but it may not talk nonsense.
-                let excused = !matches!(failure, Failure::Malformed(_))
+                // A node may be away or refuse work, but it may not fail a search or talk nonsense.
+                let excused = matches!(failure, Failure::Silent(_) | Failure::Status(429 | 503, _))
                     && (event.party == Party::Cloud || self.in_outage(event));
                 if !excused {
                     verdicts.expect(Promise::AlwaysSearches, false, || at(failure.to_string()));

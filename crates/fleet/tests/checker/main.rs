@@ -173,13 +173,21 @@ fn versions_must_only_go_forward() {
 
 #[test]
 fn a_search_may_fail_only_while_its_tablet_is_down() {
-    let failed = || Call::Search {
+    let search = |answer| Call::Search {
         query: FIRST_QUERY,
         k: 10,
         filter: Filter::new(),
         due: Duration::ZERO,
-        answer: lost(),
+        answer,
     };
+    let (failed, refused) =
+        (|| search(lost()), |code| search(Err(Failure::Status(code, "".into()))));
+    for status in [429, 503] {
+        holding().call(Party::Cloud, refused(status)).is_honest();
+    }
+    for status in [400, 404, 500] {
+        holding().call(Party::Cloud, refused(status)).breaks(AlwaysSearches);
+    }
     holding().call(A, Call::Outage).call(A, failed()).concurrently().is_honest();
     holding().call(Party::Cloud, failed()).is_honest();
     holding().call(A, Call::Outage).call(A, failed()).breaks(AlwaysSearches);

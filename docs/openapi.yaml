@@ -5,7 +5,8 @@ info:
   description: |
     The admin API. Any node takes any request, and every answer covers every write that was
     confirmed before the request arrived. After a 4xx nothing has changed; after a 5xx the outcome
-    is unknown. 429 and 503 come with `Retry-After`. An empty body where one is expected, an unknown
+    is unknown. Send each write with an `Idempotency-Key`, and it is safe to send again.
+    429 and 503 come with `Retry-After`. An empty body where one is expected, an unknown
     field and an unknown query parameter are refused with 400.
 
     Devices use a binary protocol under `/sync/v1`, which is not described here.
@@ -28,6 +29,7 @@ paths:
       description: |
         `captures` can change at any time, and a body with nothing else changes nothing else. In any
         other body an absent `metric`, `model` or `dtype` stands for its default.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
           application/json:
@@ -46,6 +48,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     put:
       summary: Creates a region, or changes the settings that are given
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
           application/json:
@@ -447,6 +450,7 @@ paths:
     put:
       summary: Reassigns a device, which can still upload what it captured for earlier regions
       description: A region that neither exists nor is the device's already is 404.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
           application/json:
@@ -468,6 +472,7 @@ paths:
     delete:
       summary: Revokes a device's token, on every node at once
       parameters:
+        - {$ref: "#/components/parameters/idempotencyKey"}
         - name: wipe
           in: query
           schema: {type: boolean, default: false}
@@ -533,6 +538,7 @@ paths:
     parameters: [{name: key_id, in: path, required: true, schema: {type: string}, description: Its id or its name.}]
     delete:
       summary: Revokes any key but the one that asks, on every node at once
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -662,8 +668,10 @@ components:
       name: Idempotency-Key
       in: header
       description: |
-        Random text. The same request with the same text gets the first one's answer and changes
-        nothing more. A region remembers its last 1,024 writes.
+        Random text. For at least seven days, the same request with the same text gets the first one's
+        answer and changes nothing more, at any node and however many writes have come between. That holds
+        for a refusal too, other than 401, 403 and 429, so send a corrected attempt with new text. If the first
+        answer can't be given again, the repeat gets a 409 that says whether the request may have taken effect.
       schema: {type: string}
     checkedEnd:
       name: cellsync-checked-end

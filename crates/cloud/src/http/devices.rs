@@ -15,7 +15,7 @@ use cellsync_server::{
 use serde::Deserialize;
 
 use super::auth::{Access, Need};
-use super::keys::secret_for;
+use super::keys::{secret_for, secret_lost};
 use super::relay::Repeats;
 use super::{Answer, Shared, refuse, sync};
 use crate::Error;
@@ -60,8 +60,10 @@ pub(super) async fn enroll(
         };
         let control = assign(&cloud, access.control(), attempt, edits).await?;
         // A repeat is refused if its tokens have been replaced since.
-        edits(&control)?;
-        Ok(control)
+        match edits(&control)?.is_empty() {
+            true => Ok(control),
+            false => Err(secret_lost()),
+        }
     };
     let once = repeats.of(Action::Enroll, Scope::Control, &body);
     let control = cloud.once_unkept(once, enroll).await?;

@@ -32,6 +32,11 @@ pub(super) async fn secret_for(
     Ok(blake3::keyed_hash(&salt, &request.0).into())
 }
 
+/// The refusal of a repeat that works out another secret, as in a backup, which has another salt.
+pub(super) fn secret_lost() -> Error {
+    Error::Conflict("this request took effect already, and its secret can't be given again".into())
+}
+
 /// The hashes of the keys that this node has heard of.
 fn hashes(cloud: &Cloud, control: &Control) -> Vec<Digest> {
     let mut hashes: Vec<Digest> = control.keys.keys().copied().chain([cloud.startup_key]).collect();
@@ -64,7 +69,10 @@ pub(super) async fn create(
     let asked: KeyRequest = parse(&body)?;
     let key = blake3::Hash::from(secret_for(&cloud, &headers, &body).await?).to_string();
     let hash = Digest::of(key.as_bytes());
-    let create = |attempt| cloud.edit_once(attempt, |control| control.create_key(hash, &asked));
+    let create = async |attempt| {
+        let control = cloud.edit_once(attempt, |control| control.create_key(hash, &asked)).await?;
+        control.keys.contains_key(&hash).then_some(()).ok_or_else(secret_lost)
+    };
     cloud.once_unkept(repeats.of(Action::CreateKey, Scope::Control, &body), create).await?;
     let id = KeyId::of_hash(hash).to_string();
     tracing::info!(id, role = ?asked.role, "made a key");

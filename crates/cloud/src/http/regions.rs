@@ -150,12 +150,13 @@ pub(super) async fn change(
         });
         let space: Option<Space> = space.transpose()?;
         let once = repeats.of_records(Action::Change, "", &body);
-        Ok((Batch::new(changes, space.as_ref())?, draft, once))
+        // A refusal is kept like any other, as the collection's settings may yet change.
+        Ok((Batch::new(changes, space.as_ref()), draft, once))
     };
     let (batch, draft, once) = cloud.compute(check).await?;
     let change = async |Attempt { ticket, earlier, .. }| match earlier {
         Some(done) => Ok(done.version),
-        None => cloud.change(access.control(), &region, draft.as_ref(), ticket, batch).await,
+        None => cloud.change(access.control(), &region, draft.as_ref(), ticket, batch?).await,
     };
     let once = Once { scope: Scope::Region(&region), ..once };
     Ok(Json(Written { version: cloud.once_unkept(once, change).await? }))

@@ -160,11 +160,6 @@ impl<S: State> Log<S> {
         self.append_as(self.context.store.format(), tip, entry, body).await
     }
 
-    #[allow(dead_code)]
-    pub async fn switch_format(&self, empty: impl Fn() -> S::Entry) -> Result<()> {
-        self.switch_to(Format::Current, empty).await
-    }
-
     /// Appends an `empty` entry in `format`, unless the store has that or a later one already.
     pub async fn switch_to(&self, format: Format, empty: impl Fn() -> S::Entry) -> Result<()> {
         for _ in 0..ATTEMPTS {

@@ -20,8 +20,6 @@ impl Format {
     /// Oldest first.
     pub const ALL: [Format; 3] = [Format::First, Format::Second, Format::Third];
     pub const NEWEST: Format = Format::Third;
-    #[allow(non_upper_case_globals, dead_code)]
-    pub const Current: Format = Format::NEWEST;
 
     #[allow(dead_code)]
     pub fn is_current(self) -> bool {

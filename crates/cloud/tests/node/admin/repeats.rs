@@ -1,6 +1,7 @@
 //! Copies of an admin write's request that come late, when the logs' states have forgotten it.
 
 use cellsync_cloud::{ImportPart, Tuning};
+use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -206,4 +207,16 @@ async fn a_request_is_known_for_seven_days_and_then_its_claim_is_removed() {
     }
     wait(12 * day).await;
     assert!(cluster.stored("requests").await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_gets_no_secret_that_was_never_issued() {
+    let issues_secret = |(line, _): &Call| ["POST /v1/devices", "POST /v1/keys"].contains(line);
+    for mut write in writes().into_iter().map(|(write, _)| write).filter(issues_secret) {
+        let (cluster, node) = cluster_for(&mut write).await;
+        assert_eq!(send(node.clone(), write.clone()).await.0, 200);
+        // A backup lacks it.
+        cluster.objects.delete(&"salt".into()).await.unwrap();
+        assert_eq!(send(node, write).await.0, 409);
+    }
 }

@@ -202,7 +202,11 @@ paths:
               type: object
               additionalProperties: false
               required: [ids]
-              properties: {ids: {type: array, maxItems: 10000, items: {type: string}}}
+              properties:
+                ids: {type: array, maxItems: 10000, items: {type: string}}
+                cursor:
+                  type: string
+                  description: How far the feed has been read. A later capture with one of the ids is skipped.
             example: {ids: [tablet-1/photo-17]}
       responses:
         "200":

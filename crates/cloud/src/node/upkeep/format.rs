@@ -27,11 +27,6 @@ impl Cloud {
         }
     }
 
-    #[allow(dead_code)]
-    pub async fn require_current_format(&self) -> Result<()> {
-        self.require_format(Format::Second).await
-    }
-
     /// A store that nothing was written to has no upgrade to take back.
     pub async fn start_new_store_in_current_format(&self) -> Result<()> {
         if self.control.seen().is_some_and(|tip| tip.slot == 0) {

@@ -155,10 +155,7 @@ async fn a_repeat_changes_nothing_though_the_first_copys_node_died_before_it_ans
         let before = move_on(&cluster.start_idle().await, later).await;
         let heir = cluster.start_idle().await;
         let (status, answer) = send(heir.clone(), write.clone()).await;
-        assert!(
-            status == 200 || answer.to_string().contains("took effect already"),
-            "{write:?}: {answer}"
-        );
+        assert_eq!(status, 200, "{write:?}: {answer}");
         assert_eq!(visible(&heir).await, before, "{write:?}");
     }
 }

@@ -45,6 +45,10 @@ These were weighed on paper, and none was built.
 The first version also made claims for requests without a key, as the node makes one up. Two tests that expect a
 refusal to leave the store as it was showed that. Now such a request has a claim only once another node has seen it.
 
+The test of an idle cloud's cost then rose from $22 to $34 a month. The node that took its writes no longer read
+each region's log to stamp them, and that node happened to keep the audit, so it opened 275 logs inside the measured ten minutes.
+Opening a log that was never collected now takes one listing instead of two.
+
 ## Tests
 
 `crates/cloud/tests/node/admin/repeats.rs` sends fourteen writes and four that are refused. It repeats each after

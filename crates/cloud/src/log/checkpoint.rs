@@ -31,7 +31,12 @@ impl<S: State> Log<S> {
         let (store, folder) = (&self.context.store, self.checkpoints());
         self.slots.forget();
         self.floor.forget();
-        for slot in store.list_numbers(&folder).await?.into_iter().rev() {
+        let saved = store.list_numbers(&folder).await?;
+        // A collection saves a checkpoint before it raises the floor.
+        if saved.is_empty() {
+            self.floor.search_from_start();
+        }
+        for slot in saved.into_iter().rev() {
             match store.get_value(&numbered(&folder, slot)).await {
                 Ok(Some(tip)) if self.is_stored(&tip).await? => return Ok(Arc::new(tip)),
                 Ok(_) => {}

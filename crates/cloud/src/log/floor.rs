@@ -49,6 +49,11 @@ impl Floor {
         self.known.lock().take();
     }
 
+    /// Spares the next read its `LIST`, where there is no reason to expect many raises.
+    pub fn search_from_start(&self) {
+        self.known.lock().get_or_insert(Raise { number: 0, floor: 1 });
+    }
+
     async fn newest(&self) -> Result<Raise> {
         let known = *self.known.lock();
         let mut newest = match known {

@@ -60,7 +60,8 @@ impl Cluster {
             store_timeout: world.sim.millis(3000..30_000),
             heartbeat_interval: Duration::from_secs(1),
             health_interval: Duration::from_secs(20),
-            recent_requests: Tuning::default().recent_requests,
+            // Late copies of requests outlast the smaller ones.
+            recent_requests: world.sim.pick([4, 16, 1024]).unwrap_or_default(),
             publish: PublishTuning {
                 rollback_window: world.rollback_window,
                 version_retention: world.rollback_window + world.sim.millis(2000..10_000),

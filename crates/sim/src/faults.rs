@@ -77,6 +77,7 @@ faults! {
     StoreInOldFormat: "nodes start on a store in the format of 0.1.0",
     FormatSwitched: "such a store gets the current format among the writes",
     Retrained: "a retrain runs among the writes",
+    RequestRepeatedLate: "a copy of an admin's write arrives long after its answer",
     Collected: "garbage collection deletes an object among the writes",
     KeyReused: "a tablet adds a key whose capture it searches",
     OperatorMistake: "an operator misspells a region or a parameter, or sends an empty write",

@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::RwLock;
 
+use crate::admin::Answered;
 use crate::env::balancer::Balancer;
 use crate::env::network::Network;
 use crate::faults::Fault;
@@ -45,6 +46,8 @@ pub(crate) struct World {
     /// The back office shares this for its writes, and holds it alone for a rollback, whose result
     /// depends on their order.
     pub admin_writes: RwLock<()>,
+    /// The writes that may be repeated late. A restore may lose those of an earlier period of faults.
+    pub answered: Mutex<Vec<Answered>>,
     models: Mutex<BTreeMap<&'static str, Model>>,
     tags: AtomicU64,
     /// For a write that changed only a payload, the tag that seeds its vector.
@@ -75,6 +78,7 @@ impl World {
             short_retention: sim.chance(0.5),
             rollback_window: sim.millis(3000..30_000),
             admin_writes: RwLock::default(),
+            answered: Mutex::default(),
             models: Mutex::new(models.into()),
             tags: AtomicU64::new(1),
             vector_tags: Mutex::default(),
@@ -109,6 +113,7 @@ impl World {
     /// Lets clients work and faults strike for a while.
     pub async fn fault_period(&self, millis: Range<u64>) -> Result<()> {
         self.have_faults_ended.store(false, Relaxed);
+        self.answered.lock().clear();
         self.sim.enable_faults();
         self.sim.sleep_ms(millis).await;
         self.sim.disable_faults();

@@ -3,6 +3,7 @@
 mod feed;
 mod mistakes;
 mod reads;
+mod repeats;
 mod reply;
 mod writes;
 
@@ -17,6 +18,7 @@ use cellsync_protocol::{Digest, routes};
 pub(crate) use feed::Feed;
 use http::{Request, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+pub(crate) use repeats::Answered;
 pub(crate) use reply::Reply;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -26,9 +28,20 @@ use crate::model::Mode;
 use crate::world::{ADMIN_KEY, REGIONS, World};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// The refusals of a repeat that don't give its first answer.
+const LEAVES_OPEN: [&str; 3] = ["may have taken effect", "took effect already", "refused before"];
 
 #[derive(Clone)]
 pub(crate) struct Admin(pub Arc<World>);
+
+/// A request, of which there may be several copies.
+#[derive(Clone)]
+pub(crate) struct Sent {
+    method: String,
+    path: String,
+    body: Bytes,
+    id: u64,
+}
 
 impl Admin {
     pub async fn call<T: DeserializeOwned>(
@@ -41,15 +54,30 @@ impl Admin {
         self.send(method, path, body).await.parsed()
     }
 
-    /// Tries up to three nodes, under one request id.
     async fn send(&self, method: &str, path: &str, body: Vec<u8>) -> Reply<Bytes> {
+        let (body, id) = (body.into(), self.0.sim.seed());
+        let sent = Sent { method: method.into(), path: path.into(), body, id };
+        let reply = self.deliver(&sent, false).await;
+        let answer = match &reply {
+            _ if method == "GET" || path.ends_with("/search") || path.ends_with("/parts") => {
+                return reply;
+            }
+            Reply::Unknown(_) | Reply::Refused(StatusCode::TOO_MANY_REQUESTS, _) => return reply,
+            Reply::Refused(..) => None,
+            Reply::Done(answer) => Some(answer.clone()),
+        };
+        self.0.answered.lock().push(Answered { sent, answer });
+        reply
+    }
+
+    /// Tries up to three nodes.
+    async fn deliver(&self, sent: &Sent, is_repeat: bool) -> Reply<Bytes> {
+        let Sent { method, path, body, id } = sent;
         let (world, mut failure) = (&self.0, None);
-        let request_id = world.sim.seed();
         for _ in 0..world.sim.range(1..4) {
-            let request = Request::builder().method(method).uri(format!("/v1/{path}"));
+            let request = Request::builder().method(&**method).uri(format!("/v1/{path}"));
             let request = request.header("authorization", format!("Bearer {ADMIN_KEY}"));
-            let request =
-                request.header(IDEMPOTENCY_KEY, request_id).body(Body::from(body.clone()));
+            let request = request.header(IDEMPOTENCY_KEY, *id).body(Body::from(body.clone()));
             let url = world.sim.pick(&world.urls).expect("there is a node");
             let exchange =
                 world.network.exchange(url, request.expect("the request is well formed"));
@@ -60,9 +88,13 @@ impl Admin {
             let (status, text) = (reply.status(), String::from_utf8_lossy(reply.body()));
             let why = format!("{method} {path}: {status} {text:.200}");
             world.sim.trace(format_args!("admin, at {url}: {why}"));
+            // Any other refusal holds for every copy.
+            let is_open = (is_repeat || failure.is_some())
+                && (status == StatusCode::TOO_MANY_REQUESTS
+                    || LEAVES_OPEN.iter().any(|words| text.contains(words)));
             if status.is_success() {
                 return Reply::Done(reply.into_body());
-            } else if status.is_client_error() && failure.is_none() {
+            } else if status.is_client_error() && !is_open {
                 return Reply::Refused(status, why);
             }
             failure = Some(why);
@@ -134,6 +166,9 @@ impl Admin {
             }
             if sim.plans(Fault::RolledBack, 0.03) {
                 self.roll_back(region).await?;
+            }
+            if sim.plans(Fault::RequestRepeatedLate, 0.2) {
+                self.repeat_late().await?;
             }
             let _no_rollback = world.admin_writes.read().await;
             if world.have_faults_ended() {

@@ -74,7 +74,7 @@ impl Admin {
             return Ok(());
         }
         sim.record(Fault::Patched);
-        self.write(region, "changes", json!({"patch": patch, "upsert": upsert}), &writes).await
+        self.write_changes(region, json!({"patch": patch, "upsert": upsert}), &writes).await
     }
 
     /// Promotes a few captures, whether or not their tablets have deleted them since.
@@ -208,13 +208,13 @@ impl Admin {
                 None => delete.push(id),
             }
         }
-        self.write(region, "changes", json!({"upsert": upsert, "delete": delete}), writes).await
+        self.write_changes(region, json!({"upsert": upsert, "delete": delete}), writes).await
     }
 
     pub async fn import(&self, region: &str, records: u64) -> Result<()> {
         // Staging takes time, in which old ids might stop being safe to write, so these are new.
         let tags: Vec<Tag> = (0..records).map(|_| self.0.new_tag()).collect();
-        let mut parts = Vec::new();
+        let (mut parts, began) = (Vec::new(), self.0.sim.elapsed());
         for tags in tags.chunks(self.0.sim.range(10..200) as usize) {
             let mut part = ImportPart::new();
             for &tag in tags {
@@ -227,7 +227,25 @@ impl Admin {
             parts.push(staged.part);
         }
         let writes: Vec<_> = tags.iter().map(|&tag| (format!("r{tag}"), Some(tag))).collect();
-        self.write(region, "import", json!({"parts": parts, "overwrite": true}), &writes).await
+        let body = json!({"parts": parts, "overwrite": true});
+        match self.write(region, "import", body, &writes).await? {
+            // Staged parts are kept for longer than a rollback reaches, which is seconds here.
+            Reply::Refused(StatusCode::BAD_REQUEST, _)
+                if self.0.sim.elapsed() - began > self.0.rollback_window =>
+            {
+                Ok(())
+            }
+            reply => reply.or_none().map(drop),
+        }
+    }
+
+    async fn write_changes(
+        &self,
+        region: &str,
+        body: Value,
+        writes: &[(String, Option<Tag>)],
+    ) -> Result<()> {
+        self.write(region, "changes", body, writes).await?.or_none().map(drop)
     }
 
     async fn write(
@@ -236,16 +254,16 @@ impl Admin {
         verb: &str,
         body: Value,
         writes: &[(String, Option<Tag>)],
-    ) -> Result<()> {
+    ) -> Result<Reply<Written>> {
         let batch = self.0.model(region).admin_writes(writes);
         self.0.sim.trace(format_args!("admin writes to {region}: {writes:?}"));
-        match self.call::<Written>("POST", &format!("regions/{region}/{verb}"), body).await {
-            Reply::Done(Written { version }) => self.0.model(region).answered(batch, version),
-            Reply::Unknown(_) => Ok(()),
-            // Staged parts expire within seconds here.
-            Reply::Refused(..) if verb == "import" => self.0.model(region).refused(batch),
-            refusal => refusal.or_none().and_then(|_| self.0.model(region).refused(batch)),
+        let reply = self.call("POST", &format!("regions/{region}/{verb}"), body).await;
+        match reply {
+            Reply::Done(Written { version }) => self.0.model(region).answered(batch, version)?,
+            Reply::Refused(..) => self.0.model(region).refused(batch)?,
+            Reply::Unknown(_) => {}
         }
+        Ok(reply)
     }
 
     /// Writes on in a store that went back, perhaps past the versions that it has lost. Returns the

@@ -1,24 +1,33 @@
 //! Passing a request to its region's writer, and noticing quickly when that has gone.
 //!
-//! A deadline can't tell a dead writer from a busy one, and giving up on a busy one starts a race
-//! that makes it busier. So a request waits for as long as the writer shows any sign of life.
+//! A short deadline can't tell a dead writer from a busy one, and giving up on a busy one starts a
+//! race that makes it busier. So a request waits while the writer is [fit](super::fitness) and
+//! [has it in hand](super::relays), up to a long deadline. A node that is itself in trouble would do
+//! no better, and leaves it to the deadlines of the writer's own calls.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use axum::http::{HeaderValue, Request, Response};
+use axum::http::{HeaderValue, Request, Response, StatusCode};
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::fitness::BEATS_AWAY;
+use super::relays::{NUMBER, Waiting, Work};
 use super::{Cluster, Peer};
+use crate::store::usual_time;
 
 /// On a request, the key of the node that it is meant for. On the answer, the same key again.
 pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
 
 /// A node that still beats is out of reach once it has answered nothing at all for this long.
 pub(super) const BEATS_OF_SILENCE: u32 = 7;
+/// How long a writer may have a request in hand, unless that is a job.
+const BEATS_TO_WORK: u32 = 30;
 /// How long a question to all the nodes waits for each.
 const BEATS_TO_ANSWER: u32 = 3;
 
@@ -46,31 +55,58 @@ impl Peers for NoPeers {
 pub(crate) struct Forwarded {
     /// The writer's. There is none if this node should do the work.
     pub answer: Option<Response<Bytes>>,
-    /// Some copy of the request went unanswered, and may take effect.
+    /// Some copy of the request went unanswered or failed, and may take effect.
     pub in_doubt: bool,
+}
+
+/// Why a request stops waiting for a writer.
+#[derive(Debug)]
+enum Fault {
+    /// It refuses connections, or answers nothing.
+    Gone,
+    /// It has stood aside, or is given up already.
+    Withdrawn,
+    /// It answers pings, but requests don't reach it, or it commits none of them.
+    Stuck,
+    /// This request alone has taken too long. The writer keeps its regions.
+    Late,
 }
 
 impl Cluster {
     /// Passes a request to `region`'s writer, or to the next if that is lost.
     pub async fn forward(&self, region: &str, request: &Request<Bytes>) -> Forwarded {
-        let mut unanswered = 0;
+        let (work, number) = (Work::of(request), self.next_relay.fetch_add(1, Relaxed));
+        let (mut request, mut unanswered) = (request.clone(), 0);
+        request.headers_mut().insert(NUMBER, number.into());
         while let Some(peer) = self.writer(region) {
-            let answer = tokio::select! {
+            let waiting = peer.relays.begin(number, work.hold());
+            let outcome = tokio::select! {
                 biased;
-                answer = self.deliver(&peer, request, &mut unanswered) => answer,
-                () = self.until_lost(&peer) => None,
+                answer = self.deliver(&peer, &request, &mut unanswered) => answer.ok_or(Fault::Gone),
+                fault = self.until_fault(&peer, &waiting, work, request.body().len()) => Err(fault),
             };
-            if let Some(answer) = answer {
-                // It has reached the store, however late its heartbeats are.
-                if answer.status().is_success() {
-                    peer.liveness.lock().missed_beats = 0;
+            match outcome {
+                // The request's body never came through.
+                Ok(answer) if answer.status() == StatusCode::REQUEST_TIMEOUT => {
+                    self.give_up(&peer, Fault::Stuck);
                 }
-                self.context.metrics.forwards.inc();
-                return Forwarded { answer: Some(answer), in_doubt: unanswered > 0 };
-            }
-            if !std::mem::replace(&mut peer.liveness.lock().suspect, true) {
-                self.context.metrics.failovers.inc();
-                tracing::warn!(node = peer.info.url, "a node doesn't answer; its regions move on");
+                Ok(answer)
+                    if answer.status().is_server_error()
+                        && self.has_been_well_for(self.beats(BEATS_OF_SILENCE)) =>
+                {
+                    return Forwarded { answer: None, in_doubt: true };
+                }
+                Ok(answer) => {
+                    // It can write to the store, however late its heartbeats are.
+                    if answer.status().is_success() && work == Work::Commit {
+                        let mut liveness = peer.liveness.lock();
+                        (liveness.missed_beats, liveness.committed) = (0, Instant::now());
+                    }
+                    self.context.metrics.forwards.inc();
+                    return Forwarded { answer: Some(answer), in_doubt: unanswered > 0 };
+                }
+                Err(Fault::Late) => break,
+                Err(fault) => self.give_up(&peer, fault),
             }
         }
         Forwarded { answer: None, in_doubt: unanswered > 0 }
@@ -124,11 +160,51 @@ impl Cluster {
         }
     }
 
-    async fn until_lost(&self, peer: &Peer) {
-        let asked = Instant::now();
-        let silence = || peer.liveness.lock().answered.max(asked).elapsed();
-        while peer.takes_requests() && silence() < self.beats(BEATS_OF_SILENCE) {
+    /// Resolves once a request of `bytes` should wait no longer for `peer`.
+    async fn until_fault(
+        &self,
+        peer: &Peer,
+        waiting: &Waiting<'_>,
+        work: Work,
+        bytes: usize,
+    ) -> Fault {
+        let (asked, sending) = (Instant::now(), usual_time(bytes as u64));
+        let (silence, patience) =
+            (self.beats(BEATS_OF_SILENCE), self.beats(BEATS_TO_WORK) + sending);
+        loop {
+            if !peer.takes_requests() {
+                return Fault::Withdrawn;
+            }
+            if peer.liveness.lock().answered.max(asked).elapsed() >= silence {
+                return Fault::Gone;
+            }
+            if waiting.time_missing() >= silence + sending && self.has_been_well_for(Duration::ZERO)
+            {
+                return Fault::Stuck;
+            }
+            let is_late = work != Work::Job && asked.elapsed() >= work.hold() + patience;
+            if is_late && self.has_been_well_for(patience) && self.is_quick_here(bytes as u64) {
+                let has_committed = peer.liveness.lock().committed > asked;
+                return if work == Work::Commit && !has_committed {
+                    Fault::Stuck
+                } else {
+                    Fault::Late
+                };
+            }
             sleep(self.beats(1) / 2).await;
+        }
+    }
+
+    fn give_up(&self, peer: &Peer, fault: Fault) {
+        let mut liveness = peer.liveness.lock();
+        let is_news = !liveness.suspect && liveness.absence.is_over();
+        match fault {
+            Fault::Stuck => liveness.absence.begin(self.beats(BEATS_AWAY)),
+            _ => liveness.suspect = true,
+        }
+        if is_news {
+            self.context.metrics.failovers.inc();
+            tracing::warn!(node = peer.info.url, ?fault, "a node's regions move on");
         }
     }
 

@@ -8,22 +8,47 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use axum::http::{HeaderMap, Request, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, Request, StatusCode};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
+use super::fitness::Condition;
 use super::forward::BEATS_OF_SILENCE;
 use super::{Cluster, Peer};
 
 pub(crate) const PING_PATH: &str = "/peer/v1/ping";
 /// On a ping, the URL of the node that sends it. Release 0.1.0 doesn't say.
 const SENDER: &str = "cellsync-node";
+/// On a ping, its [`Question`]. On the answer, a [`Report`]. Earlier releases have neither.
+const DETAILS: &str = "cellsync-ping";
 /// How long a steady answer holds, and how long a node is steady after it has last kept watch.
 const BEATS_TO_DOUBT: u32 = 2;
 /// With no doubt, a node still beats in the store this often.
 const BEATS_BETWEEN_IDLE_WRITES: u32 = 240;
+
+/// What a ping says and asks.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Question {
+    /// The numbers of relayed requests that the sender waits for.
+    relays: Vec<u64>,
+    /// The size of a trial of the store that the sender would like made.
+    trial_bytes: Option<u64>,
+    /// The sender has found the receiver stuck, and passes it no requests.
+    passes_over: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Report {
+    condition: Condition,
+    /// Those of the question's relayed requests that the node works on.
+    in_hand: Vec<u64>,
+}
 
 impl Peer {
     /// One that was never seen to beat may only be resting, and learns of this node from a ping
@@ -36,8 +61,13 @@ impl Peer {
 }
 
 impl Cluster {
-    /// Pings the other nodes. It never returns, and no silent one holds up the pings of the rest.
+    /// Pings the other nodes, and compares this one with them. It never returns.
     pub async fn keep_pinging(&self) {
+        tokio::join!(biased; self.ping_each_beat(), self.keep_fit());
+    }
+
+    /// No silent node holds up the pings of the rest.
+    async fn ping_each_beat(&self) {
         let (mut beats, mut pings) = (interval(self.beats(1)), FuturesUnordered::new());
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let ping = |peer: Arc<Peer>| async move { self.ping(&peer).await };
@@ -72,26 +102,56 @@ impl Cluster {
     ///
     /// A sender that this node takes for dead is told "not steady". Then both beat in the store and
     /// find each other, where each would otherwise go on writing the same regions.
-    pub fn answer_ping(&self, is_from_newcomer: bool, headers: &HeaderMap) -> StatusCode {
+    pub fn answer_ping(
+        &self,
+        is_from_newcomer: bool,
+        headers: &HeaderMap,
+    ) -> (StatusCode, [(&'static str, HeaderValue); 1]) {
         let is_unknown = headers.get(SENDER).is_some_and(|url| {
             let is_sender = |peer: &Arc<Peer>| *url == peer.info.url && peer.is_alive();
             !self.peers().iter().any(|peer| is_sender(peer) && peer.liveness.lock().proven)
         });
         self.has_newcomer.fetch_or(is_from_newcomer || is_unknown, Relaxed);
         let is_steady = !is_unknown && self.is_recent(*self.watched.lock()) && !self.is_stalled();
-        if is_steady { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
+        let status = if is_steady { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+
+        let Question { mut relays, trial_bytes, passes_over } =
+            details(headers).unwrap_or_default();
+        self.note_asked_trial(trial_bytes);
+        for peer in self
+            .peers()
+            .iter()
+            .filter(|peer| headers.get(SENDER).is_some_and(|url| *url == peer.info.url))
+        {
+            peer.liveness.lock().passes_this_over = passes_over;
+        }
+        relays.retain(|number| self.in_hand.lock().contains_key(number));
+        (status, [(DETAILS, to_header(&Report { condition: self.condition(), in_hand: relays }))])
     }
 
     async fn ping(&self, peer: &Peer) {
         let ping = || async {
             let path = format!("{PING_PATH}?new={}", !peer.liveness.lock().proven);
+            let passes_over = !peer.liveness.lock().absence.is_over();
+            let question = Question {
+                relays: peer.relays.due(),
+                trial_bytes: self.trial_for(peer),
+                passes_over,
+            };
             let request = Request::get(path)
+                .header(DETAILS, to_header(&question))
                 .header(SENDER, &self.info.url)
                 .body(Bytes::new())
                 .expect("a URL is fit for a header");
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
-            let (status, mut liveness) = (answer.ok().and_then(Result::ok), peer.liveness.lock());
-            let status = status.map(|answer| answer.status());
+            let answer = answer.ok().and_then(Result::ok);
+            let report = answer.as_ref().and_then(|answer| details(answer.headers()));
+            if let Some(Report { condition, in_hand }) = report {
+                peer.relays.heard(&question.relays, &in_hand);
+                peer.liveness.lock().said = Some((condition, Instant::now()));
+            }
+            let (status, mut liveness) =
+                (answer.map(|answer| answer.status()), peer.liveness.lock());
             liveness.steady =
                 (liveness.proven && status == Some(StatusCode::OK)).then(Instant::now);
             if liveness.steady.is_some() {
@@ -104,7 +164,9 @@ impl Cluster {
     }
 
     fn has_doubts(&self) -> bool {
-        let is_doubted = |peer: &Arc<Peer>| peer.is_alive() && !self.is_steady(peer);
+        let is_doubted = |peer: &Arc<Peer>| {
+            peer.is_alive() && !(self.is_steady(peer) && peer.liveness.lock().absence.is_over())
+        };
         self.is_stalled() || self.peers().iter().any(is_doubted)
     }
 
@@ -123,4 +185,13 @@ impl Cluster {
     pub(super) fn beats(&self, count: u32) -> Duration {
         self.context.tuning.heartbeat_interval * count
     }
+}
+
+fn details<T: DeserializeOwned>(headers: &HeaderMap) -> Option<T> {
+    serde_json::from_slice(headers.get(DETAILS)?.as_bytes()).ok()
+}
+
+fn to_header(details: &impl Serialize) -> HeaderValue {
+    let text = serde_json::to_string(details).expect("it is made of numbers and flags");
+    text.try_into().expect("it has no text but its names")
 }

@@ -2,20 +2,23 @@
 //!
 //! Racing writers are slow and each node's cache is small, so a region's requests go to one node,
 //! chosen by rendezvous hashing. That is for speed only. Nodes may disagree about it, and any that
-//! can't reach the writer does the work itself.
+//! gets no work done by the writer does it itself. A node that is [unfit](fitness) has no regions.
 //!
 //! Each run of a node rewrites `nodes/RUN`, twice a second if [pings](heartbeat) leave any doubt. No
 //! clocks are compared: a node is dead once it has shown no sign of life over several of this node's
 //! own successful beats.
 
+mod absence;
 mod crowds;
+mod fitness;
 mod forward;
 mod heartbeat;
+mod relays;
 mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use cellsync_protocol::Digest;
 use futures::future::try_join_all;
@@ -30,10 +33,13 @@ use crate::context::Context;
 use crate::log::Coalesced;
 use crate::store::{Format, Store, stored};
 use crate::{Error, Result};
+use absence::Absence;
 pub(crate) use crowds::Crowds;
+use fitness::{Condition, Fitness};
 pub(crate) use forward::{Forwarded, PEER_KEY};
 pub use forward::{NoPeers, Peers};
 pub(crate) use heartbeat::PING_PATH;
+use relays::Relays;
 
 const FOLDER: &str = "nodes";
 const BEATS_TO_DEATH: u32 = 5;
@@ -68,6 +74,7 @@ pub(crate) struct Peer {
     format: Format,
     liveness: Mutex<Liveness>,
     pings: Coalesced<()>,
+    relays: Relays,
 }
 
 struct Liveness {
@@ -85,6 +92,14 @@ struct Liveness {
     has_had_ping: bool,
     /// It failed to answer this node, and hasn't answered a ping since.
     suspect: bool,
+    /// It was found stuck, which no ping can disprove.
+    absence: Absence,
+    /// When it last committed a write for this node.
+    committed: Instant,
+    /// What it last said of itself, and when.
+    said: Option<(Condition, Instant)>,
+    /// It has found this node stuck.
+    passes_this_over: bool,
 }
 
 impl Peer {
@@ -92,9 +107,18 @@ impl Peer {
         self.liveness.lock().missed_beats < BEATS_TO_DEATH
     }
 
+    fn stands_aside(&self) -> bool {
+        self.liveness.lock().said.is_some_and(|(condition, _)| condition.stands_aside)
+    }
+
+    fn passes_this_over(&self) -> bool {
+        self.liveness.lock().passes_this_over
+    }
+
     fn takes_requests(&self) -> bool {
+        let is_able = self.is_alive() && !self.stands_aside();
         let liveness = self.liveness.lock();
-        liveness.proven && !liveness.suspect && liveness.missed_beats < BEATS_TO_DEATH
+        is_able && liveness.proven && !liveness.suspect && liveness.absence.is_over()
     }
 }
 
@@ -116,6 +140,11 @@ pub(crate) struct Cluster {
     doubted: Mutex<Instant>,
     /// When this node started, or last saw a live one that can't read each format.
     last_lacked: Mutex<BTreeMap<Format, Instant>>,
+    fitness: Mutex<Fitness>,
+    /// The number of the next request that this node relays. Each run starts at its own.
+    next_relay: AtomicU64,
+    /// How many copies of each relayed request this node works on.
+    in_hand: Mutex<BTreeMap<u64, u32>>,
 }
 
 impl Cluster {
@@ -125,6 +154,7 @@ impl Cluster {
         let path = Path::from_iter([FOLDER, &Digest(context.host.random()).to_string()]);
         Cluster {
             store: context.store.with_own_queue(),
+            next_relay: xxh3_64(path.as_ref().as_bytes()).into(),
             context,
             transport,
             info,
@@ -135,17 +165,19 @@ impl Cluster {
             has_left: AtomicBool::default(),
             doubted: Mutex::new(Instant::now()),
             last_lacked: Mutex::new(Format::ALL.map(|format| (format, Instant::now())).into()),
+            fitness: Mutex::default(),
+            in_hand: Mutex::default(),
         }
     }
 
     /// The node that should write `region`, unless that is this one.
     pub fn writer(&self, region: &str) -> Option<Arc<Peer>> {
         let rank = |url: &str| xxh3_64_with_seed(region.as_bytes(), xxh3_64(url.as_bytes()));
-        let peers = self.peers.lock();
+        let (stands_aside, peers) = (self.stands_aside(), self.peers.lock());
         let is_shut_out = |peer: &Peer| peer.format < self.store.format();
         let able = peers.as_ref()?.values().filter(|p| p.takes_requests() && !is_shut_out(p));
         let best = able.max_by_key(|peer| rank(&peer.info.url))?;
-        (rank(&best.info.url) > rank(&self.info.url)).then(|| best.clone())
+        (stands_aside || rank(&best.info.url) > rank(&self.info.url)).then(|| best.clone())
     }
 
     /// Whether this node can suppose that no other writes `region`: it is the writer, and every node
@@ -236,12 +268,17 @@ impl Cluster {
                 proven,
                 has_had_ping: false,
                 suspect: false,
+                absence: Absence::default(),
+                committed: now,
+                said: None,
+                passes_this_over: false,
             };
             let peer = Peer {
                 info,
                 format: Format::up_to(format),
                 liveness: Mutex::new(liveness),
                 pings: Coalesced::default(),
+                relays: Relays::default(),
             };
             return Ok(Some((location, Arc::new(peer))));
         };

@@ -69,6 +69,7 @@ async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
         let error = ApiError::new(StatusCode::MISDIRECTED_REQUEST, "misdirected", "wrong node");
         return refuse(request, error).await;
     }
+    let _in_hand = cloud.cluster.take_in_hand(request.headers());
     if let Some(exchange) = peer_key.as_ref().and(request.extensions().get::<Exchange>()) {
         exchange.connection().exempt();
     }

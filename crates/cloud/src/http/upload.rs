@@ -157,7 +157,8 @@ impl Receiver {
     async fn log_by_reference(&self, head: &[u8], frames: &[Bytes]) -> Answer<Option<UploadReply>> {
         let (cloud, region, headers) = (&self.cloud, &self.region, &self.parts.headers);
         if total_bytes(frames) < cloud.context.tuning.shared_upload_bytes
-            || !cloud.context.store.format().is_current()
+            || cloud.cluster.stands_aside()
+            || !cloud.has_format(Format::Second)
         {
             return Ok(None);
         }

@@ -9,6 +9,7 @@ mod identity;
 mod probe;
 mod progress;
 pub(crate) mod stored;
+mod trouble;
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -32,6 +33,8 @@ pub(crate) use identity::IDENTITY;
 use identity::Identity;
 pub(crate) use probe::probe;
 use progress::Progress;
+use trouble::Trouble;
+pub(crate) use trouble::{MOST_TRIAL_BYTES, usual_time};
 
 /// The objects that S3 lists in one call.
 const LIST_PAGE: usize = 1000;
@@ -53,6 +56,8 @@ pub(crate) struct Store {
     timeout: Duration,
     metrics: Arc<Metrics>,
     progress: Arc<Progress>,
+    /// Of reads, and of writes.
+    trouble: Arc<[Trouble; 2]>,
     hedger: Arc<Hedger>,
     format: Arc<NewestFormat>,
     identity: Arc<OnceLock<Identity>>,
@@ -71,6 +76,7 @@ impl Store {
             timeout,
             metrics,
             progress,
+            trouble: Arc::default(),
             hedger,
             format,
             identity: Arc::default(),
@@ -97,6 +103,11 @@ impl Store {
     /// Whether calls are failing, or have waited for `patience` while none was answered.
     pub fn is_stalled(&self, patience: Duration) -> bool {
         self.progress.is_stalled(patience)
+    }
+
+    /// Has the store count as stalled and unreachable, while other nodes would serve clients better.
+    pub fn set_unfit(&self, is_unfit: bool) {
+        self.progress.set_unfit(is_unfit);
     }
 
     /// Whether the node can work with the store. It asks the store about once a second at most.
@@ -275,7 +286,8 @@ impl Store {
             let options = GetOptions::default().with_range(range.clone());
             self.objects.get_opts(path, options).await?.bytes().await
         };
-        let bytes = self.call("get", expected, || read().map(found)).await?;
+        let call = self.call("get", expected, || read().map(found));
+        let bytes = Box::pin(self.trouble[0].watch(expected, call)).await?;
         self.metrics.store_read_bytes.inc_by(bytes.as_ref().map_or(0, Bytes::len) as u64);
         Ok(bytes)
     }
@@ -315,7 +327,7 @@ impl Store {
             };
             outcome.inspect(|_| self.hedger.wrote(len, began.elapsed()))
         };
-        let outcome = self.call(kind, len, hedged).await;
+        let outcome = Box::pin(self.trouble[1].watch(len, self.call(kind, len, hedged))).await;
         self.progress.wrote(outcome.is_ok());
         outcome
     }

@@ -31,6 +31,8 @@ struct State {
     first_after_outage: Instant,
     /// A call has failed, and no write has succeeded since.
     is_failing: bool,
+    /// The node has stood aside.
+    is_unfit: bool,
     /// The first and the last of the writes that have failed since one succeeded.
     failed_writes: Option<(Instant, Instant)>,
 }
@@ -50,6 +52,7 @@ impl Progress {
             waiting_since: now,
             first_after_outage: now,
             is_failing: false,
+            is_unfit: false,
             failed_writes: None,
         };
         Progress { state: Mutex::new(state), changed: Notify::new() }
@@ -72,15 +75,22 @@ impl Progress {
         state.failed_writes = (!has_succeeded).then_some((first, now));
     }
 
-    /// Whether every write has failed for this long.
+    pub fn set_unfit(&self, is_unfit: bool) {
+        self.state.lock().is_unfit = is_unfit;
+    }
+
+    /// Whether every write has failed for this long, or the node is unfit.
     pub fn has_failed_for(&self, time: Duration) -> bool {
-        self.state.lock().failed_writes.is_some_and(|(first, last)| last - first >= time)
+        let state = self.state.lock();
+        state.is_unfit || state.failed_writes.is_some_and(|(first, last)| last - first >= time)
     }
 
     /// Whether the store is failing, or calls have waited for `patience` with no quick answer.
     pub fn is_stalled(&self, patience: Duration) -> bool {
         let state = self.state.lock();
-        state.is_failing || (state.under_way > 0 && state.waiting_since.elapsed() >= patience)
+        state.is_failing
+            || state.is_unfit
+            || (state.under_way > 0 && state.waiting_since.elapsed() >= patience)
     }
 
     /// Resolves once a call of `bytes` that begins now should have ended: an outage is over, or

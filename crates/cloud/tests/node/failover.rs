@@ -1,5 +1,7 @@
 //! Nodes that die, pause and lose touch, and stores that answer ambiguously.
 
+mod unfit;
+
 use cellsync_cloud::Tuning;
 use cellsync_protocol::routes::{FEATURES_HEADER, WRITER_HEADER, upload};
 use cellsync_protocol::{Deferred, Features, UploadReply, open};
@@ -77,17 +79,6 @@ async fn a_lost_writers_regions_take_writes_again_within_five_simulated_seconds(
         assert_eq!(other.region("north").await, (4, 1));
         assert_eq!(other.captured("north").await, ["t/1"]);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_writer_that_is_only_slow_keeps_its_regions() {
-    let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
-    *writer.link.wire.lock().await = seconds(1);
-    let ids: Vec<String> = (0..200).map(|n| n.to_string()).collect();
-    let started = Instant::now();
-    other.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
-    assert!(started.elapsed() > seconds(10));
-    assert_eq!(other.metric("cellsync_commits_total").await, 0.0);
 }
 
 #[tokio::test(start_paused = true)]

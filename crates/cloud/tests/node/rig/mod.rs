@@ -60,6 +60,8 @@ pub struct Member {
     pub calendar: Arc<Calendar>,
     /// Requests from other nodes wait while it is true.
     pub deaf: watch::Sender<bool>,
+    /// The same, but pings are answered.
+    pub takes_only_pings: watch::Sender<bool>,
     router: Router,
     key: String,
 }
@@ -72,6 +74,8 @@ impl Peers for Network {
         // A request that was sent arrives, even if its sender has given up.
         let arrive = async move {
             _ = member.deaf.subscribe().wait_for(|deaf| !deaf).await;
+            let is_ping = request.uri().path().ends_with("/ping");
+            _ = member.takes_only_pings.subscribe().wait_for(|only| is_ping || !only).await;
             member.send(request.map(Body::from)).await
         };
         Ok(tokio::spawn(arrive).await?)
@@ -140,8 +144,16 @@ impl Cluster {
         };
         let node = Node::start(parts).await?;
         let (router, deaf) = (node.router(), watch::Sender::new(false));
-        let member =
-            Member { url: url.clone(), node, link, calendar, deaf, router, key: KEY.into() };
+        let member = Member {
+            url: url.clone(),
+            node,
+            link,
+            calendar,
+            deaf,
+            takes_only_pings: watch::Sender::new(false),
+            router,
+            key: KEY.into(),
+        };
         self.network.0.lock().insert(url, member.clone());
         Ok(member)
     }

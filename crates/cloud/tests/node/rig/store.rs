@@ -63,6 +63,10 @@ pub struct Link {
     pub tail: Mutex<Option<Tail>>,
     /// Every read fails with this text.
     pub complaint: Mutex<Option<&'static str>>,
+    /// Every write whose name has this text is refused.
+    pub refused: Mutex<Option<&'static str>>,
+    /// A longer write is never answered.
+    pub longest_write: Mutex<Option<usize>>,
     pub ignores_conditions: bool,
     /// What it says is the version of every object.
     pub version: Option<&'static str>,
@@ -95,6 +99,12 @@ impl ObjectStore for Link {
         mut options: PutOptions,
     ) -> Result<PutResult> {
         self.connect().await;
+        if self.refused.lock().is_some_and(|text| path.as_ref().contains(text)) {
+            return Err(Error::PermissionDenied { path: path.to_string(), source: "403".into() });
+        }
+        if self.longest_write.lock().is_some_and(|longest| bytes.content_length() > longest) {
+            std::future::pending::<()>().await;
+        }
         if self.contended.lock().as_ref() == Some(path) {
             return Err(Error::AlreadyExists { path: path.to_string(), source: "409".into() });
         }

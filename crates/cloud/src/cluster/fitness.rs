@@ -1,0 +1,233 @@
+//! A node that can't do a writer's work stands aside, and has no regions until it can.
+//!
+//! It judges itself, so that all nodes agree, and only against the others: when the store is slow
+//! for all, or all are overloaded, moving regions would only add to the trouble.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::absence::Absence;
+use super::{Cluster, Peer};
+use crate::store::{MOST_TRIAL_BYTES, usual_time};
+
+/// The least time for which a node goes without regions.
+pub(super) const BEATS_AWAY: u32 = 20;
+/// A node is starved if its tasks mostly run this late. One that is only busy sheds load sooner.
+const STARVED: Duration = Duration::from_millis(200);
+/// The lateness of a node that has time to spare.
+const PROMPT: Duration = Duration::from_millis(40);
+/// Lateness is the median of so many samples, so that one pause of the machine doesn't count.
+const SAMPLES: usize = 5;
+const BEATS_TO_NOTICE: u32 = 3;
+/// A region may be too busy for any node. So only one node in so many stands aside for lateness.
+const NODES_PER_STARVED: usize = 4;
+/// How long what another node has said of itself holds. A starved node gets few answers in time.
+const BEATS_OF_HEARSAY: u32 = 20;
+
+/// What a node says of itself, in answer to a ping.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Condition {
+    pub stands_aside: bool,
+    is_prompt: bool,
+    /// Some of its own calls of the store have gone wrong.
+    has_trouble: bool,
+    /// The size of a trial that it has just made, if the store was quick about it.
+    quick_bytes: Option<u64>,
+}
+
+/// What a node knows of its own condition.
+#[derive(Default)]
+pub(super) struct Fitness {
+    stands_aside: bool,
+    absence: Absence,
+    lateness: VecDeque<Duration>,
+    starved_since: Option<Instant>,
+    /// The size of the last trial, unless that was quick enough.
+    failed_bytes: Option<u64>,
+    /// The size of the last trial if it was quick, and until when that holds.
+    quick: Option<(u64, Instant)>,
+    /// The longest trial that was asked for since the last.
+    asked_bytes: Option<u64>,
+    /// When the store was last seen to be slow or failing for this node.
+    store_stalled: Option<Instant>,
+}
+
+impl Fitness {
+    fn lateness(&self) -> Duration {
+        let mut samples = Vec::from(self.lateness.clone());
+        samples.sort();
+        samples.into_iter().rev().nth(SAMPLES / 2).unwrap_or_default()
+    }
+}
+
+impl Cluster {
+    /// Whether this node has left its regions to the others.
+    pub fn stands_aside(&self) -> bool {
+        self.fitness.lock().stands_aside
+    }
+
+    /// Stands aside and comes back, as this node's condition calls for. It never returns.
+    pub(super) async fn keep_fit(&self) {
+        tokio::join!(biased; self.watch_own_pace(), self.watch_store());
+    }
+
+    pub(super) fn condition(&self) -> Condition {
+        let fitness = self.fitness.lock();
+        let quick = fitness.quick.filter(|(_, until)| Instant::now() < *until);
+        Condition {
+            stands_aside: fitness.stands_aside,
+            is_prompt: fitness.lateness() <= PROMPT,
+            has_trouble: self.store.trouble().is_some(),
+            quick_bytes: quick.map(|(bytes, _)| bytes),
+        }
+    }
+
+    /// The trial that `peer` should make, to show whether this node's trouble is its own.
+    pub(super) fn trial_for(&self, peer: &Peer) -> Option<u64> {
+        let bytes = self.store.trouble().filter(|_| !self.stands_aside())?;
+        let (witness, _) = self.heirs().into_iter().min_by_key(|(_, said)| said.has_trouble)?;
+        (witness.info.key == peer.info.key).then_some(bytes)
+    }
+
+    pub(super) fn note_asked_trial(&self, bytes: Option<u64>) {
+        let mut fitness = self.fitness.lock();
+        fitness.asked_bytes = fitness.asked_bytes.max(bytes);
+    }
+
+    /// Whether the store has just been quick to take `bytes` from this node. If not, it is tried.
+    pub(super) fn is_quick_here(&self, bytes: u64) -> bool {
+        let bytes = Some(bytes.min(MOST_TRIAL_BYTES));
+        let is_quick = self.condition().quick_bytes >= bytes;
+        self.note_asked_trial(bytes.filter(|_| !is_quick));
+        is_quick
+    }
+
+    /// Whether this node has been in good order for `time`. Otherwise it would do no better than a
+    /// writer that keeps it waiting.
+    pub(super) fn has_been_well_for(&self, time: Duration) -> bool {
+        let fitness = self.fitness.lock();
+        fitness.lateness() < STARVED
+            && fitness.store_stalled.is_none_or(|stalled| stalled.elapsed() >= time)
+            && !self.store.is_stalled(self.beats(1))
+    }
+
+    async fn watch_own_pace(&self) {
+        loop {
+            let (began, tick) = (Instant::now(), self.beats(1) / 32);
+            sleep(tick).await;
+            let lateness = began.elapsed().saturating_sub(tick);
+            {
+                let mut fitness = self.fitness.lock();
+                fitness.lateness.push_front(lateness);
+                fitness.lateness.truncate(SAMPLES);
+                let is_starved = fitness.lateness() >= STARVED;
+                fitness.starved_since = is_starved.then(|| fitness.starved_since.unwrap_or(began));
+                if self.store.is_stalled(self.beats(1)) {
+                    fitness.store_stalled = Some(Instant::now());
+                }
+            }
+            self.judge();
+            if lateness < STARVED {
+                sleep(self.beats(1)).await;
+            }
+        }
+    }
+
+    async fn watch_store(&self) {
+        let path = Path::from_iter(["probes", self.path.filename().expect("a run has a name")]);
+        loop {
+            sleep(self.beats(if self.stands_aside() { 4 } else { 1 })).await;
+            let (failed, asked) = {
+                let mut fitness = self.fitness.lock();
+                (fitness.failed_bytes, fitness.asked_bytes.take())
+            };
+            // A trial would only burden a store that is slow for all.
+            let is_worth_it = |&bytes: &u64| self.stands_aside() || self.is_quick_elsewhere(bytes);
+            let failed = failed.filter(|_| self.stands_aside());
+            let own = self.store.trouble().max(failed).filter(is_worth_it);
+            let Some(bytes) = own.max(asked) else {
+                self.fitness.lock().failed_bytes = None;
+                continue;
+            };
+            // A stall of the whole store may begin or end during the trial.
+            let was_witnessed = self.is_quick_elsewhere(bytes);
+            let took = self.store.trial(&path, bytes).await;
+            {
+                let (mut fitness, quick) = (self.fitness.lock(), usual_time(bytes) / 2);
+                let until = Instant::now() + self.beats(1) + quick;
+                fitness.quick = took.filter(|took| *took <= quick).map(|_| (bytes, until));
+                fitness.failed_bytes = took.is_none().then_some(bytes);
+            }
+            if took.is_none() && was_witnessed && self.is_quick_elsewhere(bytes) {
+                self.stand_aside("its calls of the store fail or hang, and another node's don't");
+            } else if took.is_none() && own.is_none() {
+                sleep(self.beats(BEATS_AWAY)).await;
+            }
+        }
+    }
+
+    fn judge(&self) {
+        let (heirs, peers) = (self.heirs(), self.peers());
+        let alive = Vec::from_iter(peers.iter().filter(|peer| peer.is_alive()));
+        let (starved_since, is_mended) = {
+            let fitness = self.fitness.lock();
+            let is_mended = fitness.absence.is_over() && fitness.failed_bytes.is_none();
+            (fitness.starved_since, is_mended)
+        };
+        // The others may have fallen behind together with this one, and take a moment to notice.
+        let is_since = |peer: &Peer| {
+            let heard = peer.liveness.lock().said.map(|(_, at)| at);
+            starved_since.is_some_and(|since| heard >= Some(since + self.beats(BEATS_TO_NOTICE)))
+        };
+        let prompt = heirs.iter().filter(|(peer, said)| said.is_prompt && is_since(peer)).count();
+        let is_slowest = 2 * prompt >= alive.len().max(1);
+        if self.stands_aside() {
+            if heirs.is_empty() || (is_mended && !is_slowest) {
+                self.set_aside(false);
+                tracing::info!("this node takes its regions back");
+            }
+            return;
+        }
+        let aside = alive.iter().filter(|peer| peer.stands_aside()).count();
+        let passing_over = heirs.iter().filter(|(peer, _)| peer.passes_this_over()).count();
+        if is_slowest && aside <= alive.len() / NODES_PER_STARVED {
+            self.stand_aside("it is far slower than the others");
+        } else if 2 * passing_over > alive.len() {
+            self.stand_aside("most other nodes get no work done by it");
+        }
+    }
+
+    fn stand_aside(&self, reason: &str) {
+        if !self.stands_aside() {
+            self.fitness.lock().absence.begin(self.beats(BEATS_AWAY));
+            self.set_aside(true);
+            tracing::warn!("this node leaves its regions to the others for now: {reason}");
+        }
+    }
+
+    fn set_aside(&self, stands_aside: bool) {
+        self.fitness.lock().stands_aside = stands_aside;
+        self.store.set_unfit(stands_aside);
+    }
+
+    fn is_quick_elsewhere(&self, bytes: u64) -> bool {
+        let is_fresh = |peer: &Peer| self.is_recent(peer.liveness.lock().said.map(|(_, at)| at));
+        self.heirs().iter().any(|(peer, said)| said.quick_bytes >= Some(bytes) && is_fresh(peer))
+    }
+
+    /// The nodes that could take this one's regions, and what they have said. Those of earlier
+    /// releases say nothing, and would go on passing requests to this one.
+    fn heirs(&self) -> Vec<(Arc<Peer>, Condition)> {
+        let heard = |peer: Arc<Peer>| {
+            let (said, at) = peer.liveness.lock().said?;
+            (at.elapsed() < self.beats(BEATS_OF_HEARSAY)).then_some((peer, said))
+        };
+        self.peers().into_iter().filter(|peer| peer.takes_requests()).filter_map(heard).collect()
+    }
+}

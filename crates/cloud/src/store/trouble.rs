@@ -1,0 +1,77 @@
+//! Calls that have failed or are overdue, and a trial that shows whether their like still does.
+//!
+//! A path to the store may pass reads alone, or short writes alone. So trouble has a size, and only
+//! a write that is as long shows it to be over.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::Store;
+use crate::Result;
+
+/// A call is overdue after this long, and as long again for each [`USUAL_BYTES`].
+const USUAL_TIME: Duration = Duration::from_secs(1);
+const USUAL_BYTES: u64 = 1 << 20;
+/// No trial is longer than a stripe of a commit.
+pub(crate) const MOST_TRIAL_BYTES: u64 = 4 << 20;
+
+/// How long a call of `bytes` takes at most, on a store in good order.
+pub(crate) fn usual_time(bytes: u64) -> Duration {
+    USUAL_TIME.mul_f64(1.0 + bytes as f64 / USUAL_BYTES as f64)
+}
+
+/// The size of the longest call that went wrong, until one as long has gone well.
+#[derive(Debug, Default)]
+pub(super) struct Trouble(Mutex<Option<u64>>);
+
+impl Trouble {
+    /// Runs a call of `bytes`, and notes how it fares.
+    pub async fn watch<T>(&self, bytes: u64, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let (mut call, mut is_overdue) = (pin!(call), false);
+        let note = || {
+            let mut longest = self.0.lock();
+            *longest = (*longest).max(Some(bytes.min(MOST_TRIAL_BYTES)));
+        };
+        let outcome = loop {
+            match timeout(usual_time(bytes), &mut call).await {
+                Ok(outcome) => break outcome,
+                Err(_) => is_overdue = true,
+            }
+            note();
+        };
+        if outcome.is_err() {
+            note();
+        } else if !is_overdue {
+            self.0.lock().take_if(|longest| *longest <= bytes);
+        }
+        outcome
+    }
+}
+
+impl Store {
+    /// The size of the trial that is called for, if reads or writes have lately gone wrong.
+    pub fn trouble(&self) -> Option<u64> {
+        let [reads, writes] = self.trouble.each_ref().map(|trouble| *trouble.0.lock());
+        writes.or(reads)
+    }
+
+    /// How long it takes to make a read, and to write `bytes` at `path`. There is no time if either
+    /// fails, or they take twice the [`usual_time`].
+    pub async fn trial(&self, path: &Path, bytes: u64) -> Option<Duration> {
+        let (bytes, began) = (bytes.min(MOST_TRIAL_BYTES), Instant::now());
+        let calls = async {
+            self.check_identity().await?;
+            self.put(path, Bytes::from(vec![0; bytes as usize])).await
+        };
+        timeout(2 * usual_time(bytes), calls).await.ok()?.ok()?;
+        let took = began.elapsed();
+        // One that stays is overwritten by the next.
+        _ = timeout(USUAL_TIME, self.delete(path)).await;
+        Some(took)
+    }
+}

@@ -1,0 +1,240 @@
+//! Writers that answer pings, but get no work done.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+use cellsync_cloud::Tuning;
+use cellsync_protocol::routes::WRITER_HEADER;
+use cellsync_protocol::{Action, Write};
+use futures::future::join_all;
+use serde_json::json;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::writer_first;
+use crate::rig::*;
+
+/// Upserts about 10 KB.
+async fn upsert_many(node: &Member) {
+    let ids = Vec::from_iter((0..200).map(|n| n.to_string()));
+    node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+}
+
+async fn within<T>(limit: u64, work: impl Future<Output = T>) -> T {
+    timeout(seconds(limit), work).await.expect("the region hangs")
+}
+
+async fn metrics(nodes: &[Member], name: &str) -> Vec<f64> {
+    join_all(nodes.iter().map(|node| node.metric(name))).await
+}
+
+/// The writers of `north` that the nodes name to a tablet, without repeats.
+async fn named_writers(tablet: &Tablet, nodes: &[Member]) -> Vec<String> {
+    let mut named = Vec::new();
+    for node in nodes {
+        let answer = tablet.send(node, Tablet::body(&[1], &[])).await;
+        named.push(answer.headers()[WRITER_HEADER].to_str().unwrap().to_owned());
+    }
+    named.dedup();
+    named
+}
+
+async fn health(node: &Member) -> u16 {
+    node.send_bytes("GET /healthz", ()).await.status().as_u16()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_can_only_read_loses_its_regions_until_it_can_write() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    let [writer, one, other] = &nodes;
+    let tablet = Tablet::enroll(one, "t", "north").await;
+    wait(10).await;
+    *writer.link.refused.lock() = Some("");
+    let read = async {
+        for _ in 0..100 {
+            tokio::join!(one.region("north"), other.region("north"), sleep(seconds(1) / 4));
+        }
+    };
+    let write = async {
+        within(5, one.upsert("north", &["a"])).await;
+        within(5, tablet.capture(other, 1)).await;
+    };
+    tokio::join!(read, write);
+    let named = named_writers(&tablet, &nodes).await;
+    assert!(named.len() == 1 && named[0] != writer.url, "{named:?}");
+    // It passes on what it is sent itself.
+    writer.upsert("north", &["b"]).await;
+
+    *writer.link.refused.lock() = None;
+    wait(10).await;
+    assert_eq!(named_writers(&tablet, &nodes).await, [&*writer.url]);
+    assert_eq!((health(writer).await, writer.region("north").await), (200, (4, 4)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_fails_at_the_writer_alone_is_made_by_the_node_that_was_asked() {
+    let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
+    wait(10).await;
+    *writer.link.refused.lock() = Some("regions/");
+    assert_eq!(within(5, other.upsert("north", &["a"])).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_whose_long_writes_hang_loses_its_regions_and_its_devices() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    let [writer, one, _] = &nodes;
+    let tablet = Tablet::enroll(one, "t", "north").await;
+    *writer.link.longest_write.lock() = Some(1400);
+    within(10, upsert_many(one)).await;
+    wait(120).await;
+    assert_eq!(health(writer).await, 503);
+    let payload = json!("p".repeat(400)).to_string();
+    let long_add =
+        |n: u32| Write { key: n.to_string(), action: Action::Add { payload: payload.clone() } };
+    let writes = Vec::from_iter((0..60).map(long_add));
+    let frames = [Tablet::frame((1, 1), None, &writes)];
+    assert_eq!(within(2, tablet.upload(writer, &[1], &frames)).await.marks, [60]);
+
+    *writer.link.longest_write.lock() = None;
+    wait(40).await;
+    assert_eq!(named_writers(&tablet, &nodes).await, [&*writer.url]);
+    assert_eq!(one.region("north").await.1, 261);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_whose_own_link_is_very_slow_loses_its_regions() {
+    let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
+    *writer.link.wire.lock().await = seconds(1);
+    within(10, upsert_many(&other)).await;
+    wait(60).await;
+    assert_eq!(other.region("north").await, (2, 201));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_takes_only_pings_holds_up_no_write_and_no_job() {
+    for is_job in [false, true] {
+        let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+        let [writer, one, other] = &nodes;
+        let tablet = Tablet::enroll(one, "t", "north").await;
+        one.upsert("north", &["a"]).await;
+        writer.takes_only_pings.send_replace(true);
+        let write = async {
+            match is_job {
+                true => _ = one.ok("POST /v1/regions/north/rollback", json!({"version": 1})).await,
+                false => {
+                    _ = one.ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await
+                }
+            }
+        };
+        within(8, async { tokio::join!(write, tablet.capture(other, 1)) }).await;
+        wait(2).await;
+        let named = named_writers(&tablet, &nodes).await;
+        assert!(named.len() == 1 && named[0] != writer.url, "{named:?}");
+
+        // The copies that were stuck now arrive.
+        writer.takes_only_pings.send_replace(false);
+        wait(30).await;
+        assert_eq!(named_writers(&tablet, &nodes).await, [&*writer.url]);
+        assert_eq!(one.region("north").await, (4, 2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_hangs_for_no_known_reason_is_taken_back() {
+    let tuning = Tuning { store_timeout: seconds(3600), ..Tuning::default() };
+    let [writer, other, _] = writer_first(&Cluster::new(tuning)).await;
+    let until = tokio::time::Instant::now() + seconds(600);
+    *writer.link.mishap.lock() = Some((super::SLOTS, Mishap::Frozen(until)));
+    assert_eq!(within(20, other.upsert("north", &["a"])).await, 2);
+    assert_eq!(within(1, other.upsert("north", &["b"])).await, 3);
+    wait(600).await;
+    assert_eq!(writer.region("north").await, (3, 3));
+}
+
+/// Three nodes whose upkeep gets the processor only as often as each one's sender says.
+async fn starvable(cluster: &Cluster) -> (Vec<Member>, Vec<watch::Sender<Duration>>) {
+    let (mut nodes, mut pauses) = (Vec::new(), Vec::new());
+    for _ in 0..3 {
+        let (node, (sender, pause)) = (cluster.start_idle().await, watch::channel(Duration::ZERO));
+        let upkeep = node.node.background();
+        tokio::spawn(async move {
+            let mut upkeep = pin!(upkeep);
+            loop {
+                let mut is_woken = false;
+                poll_fn(|context| match std::mem::replace(&mut is_woken, true) {
+                    true => Poll::Ready(()),
+                    false => upkeep.as_mut().poll(context),
+                })
+                .await;
+                let pause = *pause.borrow();
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
+            }
+        });
+        wait(1).await;
+        nodes.push(node);
+        pauses.push(sender);
+    }
+    (nodes, pauses)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_writer_loses_its_regions_unless_all_are_starved() {
+    let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
+    let tablet = Tablet::enroll(&nodes[0], "t", "north").await;
+    let writer = named_writers(&tablet, &nodes).await;
+    let at = nodes.iter().position(|node| node.url == writer[0]).unwrap();
+    let pause = Duration::from_millis(300);
+
+    pauses.iter().for_each(|node| _ = node.send_replace(pause));
+    for _ in 0..30 {
+        wait(1).await;
+        assert_eq!(named_writers(&tablet, &nodes).await, writer);
+    }
+    (1..3).for_each(|n| _ = pauses[(at + n) % 3].send_replace(Duration::ZERO));
+    wait(8).await;
+    for _ in 0..30 {
+        let named = named_writers(&tablet, &nodes).await;
+        assert!(named.len() == 1 && named != writer, "{named:?}");
+        wait(1).await;
+    }
+    pauses[at].send_replace(Duration::ZERO);
+    wait(6).await;
+    assert_eq!(named_writers(&tablet, &nodes).await, writer);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_slow_for_all_moves_no_region_and_repeats_no_request() {
+    for (read_ms, write_ms, wire_ms) in
+        [(0, 0, 1000), (400, 400, 0), (0, 1500, 0), (0, 5000, 0), (1200, 1200, 0)]
+    {
+        let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+        for node in &nodes {
+            *node.link.read_delay.lock() = Duration::from_millis(read_ms);
+            *node.link.write_delay.lock() = Duration::from_millis(write_ms);
+            *node.link.wire.lock().await = Duration::from_millis(wire_ms);
+        }
+        for _ in 0..5 {
+            tokio::join!(nodes[1].upsert("north", &["a"]), nodes[2].upsert("north", &["b"]));
+            upsert_many(&nodes[1]).await;
+        }
+        let case = (read_ms, write_ms, wire_ms);
+        assert_eq!(metrics(&nodes[1..], "cellsync_commits_total").await, [0.0; 2], "{case:?}");
+        assert_eq!(metrics(&nodes, "cellsync_failovers_total").await, [0.0; 3], "{case:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_node_never_stands_aside() {
+    let cluster = Cluster::new(Tuning::default());
+    let [writer, one, other] = writer_first(&cluster).await;
+    *writer.link.longest_write.lock() = Some(1400);
+    within(10, upsert_many(&one)).await;
+    cluster.kill(&one);
+    cluster.kill(&other);
+    wait(5).await;
+    assert_eq!(health(&writer).await, 200);
+}

@@ -100,7 +100,7 @@ impl Access {
         if !matches!(need, Need::Peer) {
             bearer(headers)?;
         }
-        Access::check(cloud, promptly(cloud.control.refresh()).await?, need, headers)
+        Access::check(cloud, promptly(cloud, cloud.control.refresh()).await?, need, headers)
     }
 
     /// Lets in a request that this node has no reason to refuse, without asking the store. That
@@ -155,7 +155,7 @@ pub(super) async fn guard(
     if may_write || response.status().is_server_error() {
         return response;
     }
-    match promptly(caller.has_access()).await {
+    match promptly(&cloud, caller.has_access()).await {
         Ok(true) => response,
         Ok(false) => revoked().into_response(),
         Err(error) => error.into_response(),
@@ -191,8 +191,11 @@ pub(super) fn busy(limit: usize) -> ApiError {
 }
 
 /// Bounds a request's first read of the store.
-pub(super) async fn promptly<T>(read: impl Future<Output = crate::Result<T>>) -> Answer<T> {
-    Ok(tokio::time::timeout(STORE_PATIENCE, read).await.map_err(|_| cut_off())??)
+pub(super) async fn promptly<T>(
+    cloud: &Cloud,
+    read: impl Future<Output = crate::Result<T>>,
+) -> Answer<T> {
+    Ok(cloud.context.store.while_answering(STORE_PATIENCE, read).await.ok_or_else(cut_off)??)
 }
 
 pub(super) fn cut_off() -> ApiError {

@@ -105,6 +105,20 @@ impl Store {
         self.progress.is_stalled(patience)
     }
 
+    /// The outcome of `calls`, unless the store answers no read for `patience`, or they take longer in all
+    /// than one call may.
+    pub async fn while_answering<T>(
+        &self,
+        patience: Duration,
+        calls: impl Future<Output = T>,
+    ) -> Option<T> {
+        tokio::select! {
+            biased;
+            outcome = calls => Some(outcome),
+            _ = timeout(self.timeout, self.progress.falls_silent(patience)) => None,
+        }
+    }
+
     /// Has the store count as stalled and unreachable, while other nodes would serve clients better.
     pub fn set_unfit(&self, is_unfit: bool) {
         self.progress.set_unfit(is_unfit);
@@ -286,8 +300,9 @@ impl Store {
             let options = GetOptions::default().with_range(range.clone());
             self.objects.get_opts(path, options).await?.bytes().await
         };
-        let call = self.call("get", expected, || read().map(found));
+        let (began, call) = (Instant::now(), self.call("get", expected, || read().map(found)));
         let bytes = Box::pin(self.trouble[0].watch(expected, call)).await?;
+        self.progress.read(began);
         self.metrics.store_read_bytes.inc_by(bytes.as_ref().map_or(0, Bytes::len) as u64);
         Ok(bytes)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// An answer is quick if it takes less. A stalled node's heartbeats get several quick answers in
 /// this time, so as long without one is an outage.
@@ -29,6 +29,8 @@ struct State {
     /// The last quick answer, or the first call after a pause if that is later.
     waiting_since: Instant,
     first_after_outage: Instant,
+    /// When the last read was answered, however slowly, and how long it took.
+    last_answer: (Instant, Duration),
     /// A call has failed, and no write has succeeded since.
     is_failing: bool,
     /// The node has stood aside.
@@ -51,6 +53,7 @@ impl Progress {
             under_way: 0,
             waiting_since: now,
             first_after_outage: now,
+            last_answer: (now, Duration::ZERO),
             is_failing: false,
             is_unfit: false,
             failed_writes: None,
@@ -91,6 +94,24 @@ impl Progress {
         state.is_failing
             || state.is_unfit
             || (state.under_way > 0 && state.waiting_since.elapsed() >= patience)
+    }
+
+    /// Notes the success of a read that `began` then.
+    pub fn read(&self, began: Instant) {
+        self.state.lock().last_answer = (Instant::now(), began.elapsed());
+    }
+
+    /// Resolves once no read has been answered for `least`, or for twice as long as the last took.
+    pub async fn falls_silent(&self, least: Duration) {
+        let began = Instant::now();
+        loop {
+            let (at, took) = self.state.lock().last_answer;
+            let due = (began + least).max(at + least.max(2 * took));
+            if Instant::now() >= due {
+                return;
+            }
+            sleep_until(due).await;
+        }
     }
 
     /// Resolves once a call of `bytes` that begins now should have ended: an outage is over, or

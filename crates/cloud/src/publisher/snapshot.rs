@@ -182,6 +182,21 @@ pub struct Link {
     pub is_shared: bool,
     /// Whether the target is the first version of an epoch.
     pub begins_epoch: bool,
+    /// Earlier releases neither write nor read it.
+    #[serde(deserialize_with = "crate::store::stored::appended")]
+    pub savings: Savings,
+}
+
+/// The bytes of a link's pack, and of those before it, that some devices can do without.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Savings {
+    /// Codes that come with a new payload, and that the device has already.
+    pub known_codes: u64,
+    /// The records that a rollback removes, and those that it brings back.
+    pub undone: u64,
+    pub restored: u64,
+    /// [`Snapshot::pack_offset`] at the version that it goes back to.
+    pub restored_from: u64,
 }
 
 /// Stands for an id: its [`Key`], and 48 more bits that tell apart ids with one key.

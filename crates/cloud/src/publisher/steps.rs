@@ -161,8 +161,10 @@ impl Publication {
         way: Range<u64>,
         features: Features,
     ) -> Result<(Manifest, Route)> {
-        let name = (&self.name, way.clone(), snapshot.manifest.digest(), snapshot.epoch_ends.len());
-        let plan = async { Ok((self.next_span(snapshot, way).await?, size_of::<Span>())) };
+        let state = (snapshot.manifest.digest(), snapshot.epoch_ends.len());
+        let name = (&self.name, way.clone(), state, features.patch);
+        let plan =
+            async { Ok((self.next_span(snapshot, way, features).await?, size_of::<Span>())) };
         Ok(match self.shared.cache.get_or_load(&name, plan).await? {
             Some(span) => (span.target.clone(), self.offer_pack(snapshot, &span, features).await?),
             None => (snapshot.manifest.clone(), Route::Compare),
@@ -170,22 +172,45 @@ impl Publication {
     }
 
     /// The versions of the first step of a `way`, unless comparing cells costs less.
-    async fn next_span(&self, snapshot: &Snapshot, way: Range<u64>) -> Result<Option<Span>> {
-        let (version, step_bytes) = (way.start, self.shared.tuning.step_bytes);
+    async fn next_span(
+        &self,
+        snapshot: &Snapshot,
+        way: Range<u64>,
+        features: Features,
+    ) -> Result<Option<Span>> {
+        let version = way.start;
         let mut scan = snapshot.trees.links.scan(version.into(), LINK_BYTES);
         let links = scan.next(&self.blobs).await?.unwrap_or_default();
         let hops = links.iter().map(|(from, link)| Ok((*from as u64, decode(link)?)));
         let hops: Vec<Hop> = hops.collect::<Result<_>>()?;
-        let start = hops.first().filter(|hop| hop.0 == version).map(|hop| hop.1.pack_offset.0);
-        // Comparing never fetches more than the region, and a list of its members.
-        let compared_bytes = snapshot.record_bytes + 8 * snapshot.manifest.count + step_bytes;
-        if start.is_none_or(|start| snapshot.pack_offset - start > compared_bytes) {
+        let is_linked = hops.first().is_some_and(|hop| hop.0 == version);
+        if !is_linked || self.is_comparing_cheaper(snapshot, &hops, features) {
             return Ok(None);
         }
         let count = self.step_len(snapshot, &hops[..hops.partition_point(|hop| hop.0 < way.end)]);
         let (last, Link { target, pack_offset, begins_epoch, .. }) = hops[count - 1].clone();
         let bytes = pack_offset.1 - hops[0].1.pack_offset.0;
         Ok(Some(Span { from: version, last, count, bytes, target, begins_epoch }))
+    }
+
+    /// Whether a device at the start of `hops` gets to the newest version with fewer bytes so.
+    fn is_comparing_cheaper(&self, snapshot: &Snapshot, hops: &[Hop], features: Features) -> bool {
+        let (tuning, start) = (&self.shared.tuning, hops[0].1.pack_offset.0);
+        let (mut known_codes, mut cancelled) = (0, 0);
+        for (_, Link { pack_offset, savings, .. }) in hops {
+            known_codes += savings.known_codes;
+            // The device may have taken some of what the rollback undoes.
+            let (taken, ahead) =
+                (start.saturating_sub(savings.restored_from), pack_offset.0 - start);
+            cancelled += savings.undone.min(ahead) + savings.restored.saturating_sub(taken);
+        }
+        let whole = snapshot.pack_offset - start;
+        let by_packs = whole - if features.patch { known_codes } else { 0 };
+        // Comparing fetches a list of members, and the records that differ: the region at most.
+        // Packs are shared between devices, so it must save more than a little.
+        let differing = whole.saturating_sub(cancelled) + tuning.milestone_bytes();
+        by_packs
+            > 8 * snapshot.manifest.count + differing.min(snapshot.record_bytes + tuning.step_bytes)
     }
 
     /// How many of `hops` make the next step.

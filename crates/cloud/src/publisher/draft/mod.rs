@@ -267,6 +267,7 @@ impl<'a> Draft<'a> {
             pack_offset: (before, after),
             is_shared,
             begins_epoch,
+            savings: self.pack.savings,
         };
         edits.links.insert(from.into(), Some(encode(&link)));
         Ok(())

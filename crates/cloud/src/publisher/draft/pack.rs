@@ -8,7 +8,7 @@ use cellsync_protocol::{Anchor, CellDelta, Moves, Pack, seal};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
-use crate::publisher::snapshot::{Coded, IdHash};
+use crate::publisher::snapshot::{Coded, IdHash, Savings};
 use crate::publisher::storage::decode;
 use crate::publisher::stored_pack::StoredPack;
 
@@ -25,6 +25,7 @@ pub struct PackDraft {
     new_anchors: BTreeMap<AnchorId, Bytes>,
     dropped_anchors: Vec<AnchorId>,
     pub moves: Option<Moves>,
+    pub savings: Savings,
 }
 
 impl PackDraft {
@@ -70,7 +71,7 @@ impl PackDraft {
     }
 
     /// The pack's envelope, unless it grew too large.
-    pub fn seal(&self, from: u64, to: u64) -> Result<Option<Bytes>> {
+    pub fn seal(&mut self, from: u64, to: u64) -> Result<Option<Bytes>> {
         if self.room_bytes.is_none() {
             return Ok(None);
         }
@@ -82,8 +83,12 @@ impl PackDraft {
         let mut same_codes = Vec::new();
         for (key, (coded, code)) in &self.inserted {
             let (cell, id) = IdHash::split(*key);
-            cells.entry(cell).or_default().inserted.push(decode::<Coded>(coded)?.record);
-            same_codes.extend((self.removed.get(key) == Some(code)).then(|| id.key()));
+            let record = decode::<Coded>(coded)?.record;
+            cells.entry(cell).or_default().inserted.push(record);
+            if self.removed.get(key) == Some(code) {
+                same_codes.push(id.key());
+                self.savings.known_codes += record.code.len() as u64;
+            }
         }
         same_codes.sort_unstable();
         let pack = Pack {

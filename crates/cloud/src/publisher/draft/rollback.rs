@@ -11,7 +11,7 @@ use cellsync_protocol::split_capture_id;
 use super::Draft;
 use super::changes::NetChanges;
 use crate::publisher::metadata::RegionMetadata;
-use crate::publisher::snapshot::{CatalogEntry, Coded, IdHash, Snapshot};
+use crate::publisher::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Snapshot};
 use crate::publisher::storage::{Entry, decode};
 use crate::region::carried::Writer;
 use crate::region::history::{Change, History};
@@ -104,26 +104,42 @@ impl Draft<'_> {
         }
     }
 
-    /// Gives every id that is not spared the record that it has in `base`, or none.
+    /// Gives every id that is not spared the record that it has in `base`, or none. If what is
+    /// undone had the whole region encoded anew, that is undone too.
     async fn restore(&mut self, base: &Snapshot, since: &Since) -> Result<()> {
         let (blobs, bytes) = (self.blobs.clone(), self.shared.tuning.blob_bytes);
         let (mut removed, mut keys, mut serials) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut unchanged, mut spared) = (Vec::new(), Vec::new());
+        let was_encoded_anew = self.snapshot.codes.extra_bits != base.codes.extra_bits;
         let catalogs = [&self.snapshot.trees.catalog, &base.trees.catalog];
         let mut scan = catalogs[0].scan_beside(catalogs[1], bytes);
         while let Some(pairs) = scan.next(&blobs).await? {
-            for (id, pair) in pairs.into_iter().filter(|(id, _)| !since.spares(&IdHash(*id))) {
+            for (id, pair) in pairs {
                 let [now, then] =
                     pair.map(|entry| entry.map(|e| decode::<CatalogEntry>(&e)).transpose());
                 let (now, then) = (now?, then?);
+                if since.spares(&IdHash(id)) {
+                    spared.extend(now.map(|now| u128::from(now.serial)));
                 // A serial number stands for one content, for good.
-                if now.map(|now| now.serial) != then.map(|then| then.serial) {
+                } else if now.map(|now| now.serial) != then.map(|then| then.serial) {
                     removed.extend(now.map(|_| id));
                     keys.extend(then.map(|then| IdHash(id).within(then.cell)));
                     serials.extend(then.map(|then| u128::from(then.serial)));
+                } else if was_encoded_anew {
+                    unchanged.extend(then.map(|then| IdHash(id).within(then.cell)));
                 }
             }
         }
+        let bytes_before = self.snapshot.record_bytes;
         self.delete(&removed, &BTreeMap::new()).await?;
+        let bytes_kept = self.snapshot.record_bytes;
+        if was_encoded_anew && self.take_quality_of(base, spared.len(), keys.len()) {
+            self.flush().await?;
+            self.drop_codes();
+            keys.append(&mut unchanged);
+        } else {
+            spared.clear();
+        }
 
         keys.sort_unstable();
         let anchors = RegionMetadata::load(&self.shared.space, &blobs, base).await?.anchors;
@@ -135,6 +151,11 @@ impl Draft<'_> {
             self.restore_codes(&anchors, entries)?;
             self.flush_if_large().await?;
         }
+        let savings = &mut self.pack.savings;
+        savings.undone += bytes_before - bytes_kept;
+        savings.restored += self.snapshot.record_bytes.saturating_sub(bytes_kept);
+        savings.restored_from = base.pack_offset;
+
         serials.sort_unstable();
         for serials in base.trees.originals.batches(&blobs, &serials).await? {
             for (serial, original) in base.trees.originals.get_many(&blobs, serials).await? {
@@ -142,6 +163,32 @@ impl Draft<'_> {
                 self.edits.originals.insert(serial, Some(original));
             }
             self.flush_if_large().await?;
+        }
+        self.encode_stored(spared).await
+    }
+
+    /// Goes back to codes as fine as those of `base`, and says so, unless the `spared` records alone
+    /// would have had the region measured again. It is yet to get so many `returning` ones.
+    fn take_quality_of(&mut self, base: &Snapshot, spared: usize, returning: usize) -> bool {
+        let undone = (self.snapshot.next_serial - base.next_serial).saturating_sub(spared as u64);
+        let then =
+            CodeQuality { measured_at: base.codes.measured_at + undone, ..base.codes.clone() };
+        let now = std::mem::replace(&mut self.snapshot.codes, then);
+        let is_due = self.is_recall_check_due(returning as u64);
+        if is_due {
+            self.snapshot.codes = now;
+        }
+        !is_due
+    }
+
+    /// Encodes the originals with these `serials`, which have lost their codes.
+    async fn encode_stored(&mut self, mut serials: Vec<u128>) -> Result<()> {
+        serials.sort_unstable();
+        let (blobs, originals) = (self.blobs.clone(), self.snapshot.trees.originals.clone());
+        for serials in originals.batches(&blobs, &serials).await? {
+            self.flush().await?;
+            let arrivals = self.route(originals.get_many(&blobs, serials).await?).await?;
+            self.encode(arrivals).await?;
         }
         Ok(())
     }

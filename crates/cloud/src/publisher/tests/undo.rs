@@ -89,6 +89,71 @@ async fn a_tablet_that_missed_a_bad_import_downloads_no_record_after_its_rollbac
 }
 
 #[tokio::test(start_paused = true)]
+async fn patching_every_record_sends_no_code_though_the_stored_packs_outgrow_the_region() {
+    let (world, node, mut tablet) =
+        started(PublishTuning { step_bytes: 8 << 10, ..small() }, RECORDS).await;
+    for ids in Vec::from_iter(0..RECORDS).chunks(100) {
+        world.log(ids.iter().map(|id| Change::Patch { id: id.to_string(), payload: "2".into() }));
+        world.publish(&node).await;
+    }
+    // The first hundred have had many payloads, which no step would send a code for either.
+    for payload in 0..8 {
+        world.log(
+            (0..100).map(|id| Change::Patch { id: id.to_string(), payload: payload.to_string() }),
+        );
+        world.publish(&node).await;
+    }
+    assert!(!tablet.sync(&world, &node).await.contains(&Route::Compare));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_takes_no_packs_that_a_rollback_cancels() {
+    let tuning = PublishTuning { step_bytes: 16 << 10, ..small() };
+    let (mut world, node, mut offline) = started(tuning, RECORDS).await;
+    let (good, mut online) = (world.head(), Tablet::new("bo"));
+    for first in [0, 200, 400] {
+        let bad = world.records(first..first + 200).into_iter();
+        world
+            .log(bad.map(|record| Change::Upsert(RawRecord { payload: "1".repeat(20), ..record })));
+        cost(&mut online, &world, &node).await;
+    }
+    world.log([Change::Rollback { to: good }]);
+
+    let members = 8 * RECORDS as usize;
+    let bytes = cost(&mut offline, &world, &node).await;
+    assert!(bytes < members * 5 / 4, "{bytes}");
+    assert!(!online.sync(&world, &node).await.contains(&Route::Compare));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_brings_back_the_codes_that_a_bad_import_had_replaced() {
+    for (shared, is_undone) in [(0, true), (20, true), (1000, false)] {
+        let (mut world, node, mut offline) = started(small(), RECORDS).await;
+        let (region, good, whole) = (node.region(REGION), world.head(), offline.downloaded);
+        let captures = world.records(5000..5000 + shared);
+        let usual = std::mem::replace(&mut world.tuning.most_code_loss, -1.0);
+        let (strict, bad) = (world.node(), world.records(RECORDS..RECORDS + 1000));
+        world.tuning.most_code_loss = usual;
+        world.log(
+            bad.into_iter().map(Change::Upsert).chain(captures.into_iter().map(Change::Share)),
+        );
+        world.publish(&strict).await;
+        let finer = world.head();
+        assert!(region.refresh().await.unwrap().codes.extra_bits > 0);
+
+        world.log([Change::Rollback { to: good }]);
+        let bytes = cost(&mut offline, &world, &node).await;
+        assert_eq!(bytes < 8 * RECORDS as usize + whole / 20, is_undone, "{shared}: {bytes}");
+        assert_eq!(region.refresh().await.unwrap().codes.extra_bits == 0, is_undone);
+        assert_eq!(region.verify().await.unwrap(), [""; 0]);
+
+        world.log([Change::Rollback { to: finer }]);
+        cost(&mut offline, &world, &node).await;
+        assert_eq!(region.verify().await.unwrap(), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_version_can_be_rolled_back_to_for_seven_days() {
     let (mut world, node, mut tablet) = started(small(), 50).await;
     let (region, good) = (node.region(REGION), world.head());

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH};
 
-use super::Group;
+use super::{Group, Member};
 
 /// The share of its true neighbours that a query in a featureless crowd may lose to one width's
 /// codes. Widths are rounded up, so the usual loss is 0.7 times this.
@@ -61,7 +61,7 @@ pub(super) fn survey(
                 }
             }
         }
-        for (&position, balls) in batch.iter().zip(balls(&table)) {
+        for (&position, balls) in batch.iter().zip(balls(&table, &group.members)) {
             let tolerance = tolerance(&balls, group.length(position)) / group.fineness;
             neighbourhoods.push(Neighbourhood { balls, tolerance });
         }
@@ -70,7 +70,7 @@ pub(super) fn survey(
 }
 
 /// The balls around each point of a batch, from a histogram of its squared distances.
-fn balls(table: &[[f32; BATCH]]) -> [Vec<Ball>; BATCH] {
+fn balls(table: &[[f32; BATCH]], members: &[Member]) -> [Vec<Ball>; BATCH] {
     let shell_of = |distance: &f32| (distance.to_bits() >> SHELL_SHIFT) as i32;
     let all = || table.as_flattened().iter().map(shell_of);
     let last = all().fold(0, i32::max);
@@ -78,9 +78,9 @@ fn balls(table: &[[f32; BATCH]]) -> [Vec<Ball>; BATCH] {
     let first =
         (all().map(|shell| if shell == 0 { last } else { shell }).fold(last, i32::min) - 1).max(0);
     let mut shells = vec![[0; BATCH]; (last - first + 1) as usize];
-    for distances in table {
+    for (distances, member) in table.iter().zip(members) {
         for (i, distance) in distances.iter().enumerate() {
-            shells[(shell_of(distance) - first).max(0) as usize][i] += 1;
+            shells[(shell_of(distance) - first).max(0) as usize][i] += member.copies;
         }
     }
     from_fn(|i| {

@@ -1,13 +1,16 @@
 //! Choosing an anchor and a width for each point.
 //!
 //! [`density`] finds how large an error each point can bear, [`placement`] finds the anchor that
-//! makes that cheapest, and [`viterbi`] writes the bits. All pairs of a group are compared, so a
-//! big group is first cut into parts.
+//! makes that cheapest, and [`viterbi`] writes the bits. All pairs of a group are compared, so exact
+//! copies are taken as one point, and a group that is still big is cut into parts.
 
 mod budget;
+mod copies;
 mod density;
 mod placement;
 mod viterbi;
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use cellsync_kernels::{Isa, dense};
@@ -19,6 +22,7 @@ use crate::kmeans::{self, Centroids};
 use crate::{AnchorId, Anchors};
 
 pub use budget::Budget;
+use copies::Copies;
 use density::Neighbourhood;
 
 /// The most pairs that are compared without cutting a group into parts.
@@ -89,13 +93,20 @@ pub fn encode_group_within(
     if fresh.is_empty() {
         return Encoded::default();
     }
-    let group = Group::new(anchors, settled, fresh, budget);
-    let mut encoded = encode(anchors, first_free, &group, MAX_CUTS);
-    encoded.too_coarse.sort_unstable();
-    encoded
+    let fresh = Copies::among(fresh.chunks(anchors.space().width()));
+    let settled = Copies::among(settled.iter().copied());
+    let group = Group::new(anchors, &settled, &fresh, budget);
+    let Encoded { codes, anchors, too_coarse } = encode(anchors, first_free, &group, MAX_CUTS);
+    let too_coarse = BTreeSet::from_iter(too_coarse);
+    let is_too_coarse = |&at: &usize| too_coarse.contains(&settled.kinds[at]);
+    Encoded {
+        codes: fresh.kinds.iter().map(|&kind| codes[kind].clone()).collect(),
+        anchors,
+        too_coarse: (0..settled.kinds.len()).filter(is_too_coarse).collect(),
+    }
 }
 
-/// Fresh points, and after them the decoded settled ones.
+/// Distinct fresh points, and after them the decoded settled ones.
 struct Group {
     width: usize,
     points: Vec<f32>,
@@ -106,11 +117,13 @@ struct Group {
     fineness: f32,
 }
 
-/// What is known of a point besides its place. Only a settled one has more than a fingerprint.
+/// What is known of a point besides its place. Only a settled one has more than the first two.
 #[derive(Clone, Copy, Default)]
 struct Member {
     fingerprint: u16,
-    /// Its place among the caller's settled codes.
+    /// How many of the caller's points or codes it stands for.
+    copies: u32,
+    /// Its place among the distinct settled codes.
     position: usize,
     anchor: Option<AnchorId>,
     /// Roughly its distance to that anchor.
@@ -120,26 +133,28 @@ struct Member {
 }
 
 impl Group {
-    fn new(anchors: &Anchors, settled: &[&[u8]], fresh: &[f32], budget: Budget) -> Group {
-        let width = anchors.space().width();
-        let mut points = Vec::with_capacity(fresh.len() + settled.len() * width);
-        points.extend_from_slice(fresh);
-        let fingerprints = fresh.chunks(width).map(fingerprint);
-        let mut members: Vec<_> =
-            fingerprints.map(|fingerprint| Member { fingerprint, ..Member::default() }).collect();
+    fn new(anchors: &Anchors, settled: &Copies<u8>, fresh: &Copies<f32>, budget: Budget) -> Group {
+        let (width, mut members) = (anchors.space().width(), Vec::new());
+        let mut points =
+            Vec::with_capacity((fresh.distinct.len() + settled.distinct.len()) * width);
+        for &(point, copies) in &fresh.distinct {
+            members.push(Member { fingerprint: fingerprint(point), copies, ..Member::default() });
+            points.extend_from_slice(point);
+        }
         let mut point = vec![0.0; width];
-        for (position, bytes) in settled.iter().enumerate() {
+        for (position, &(bytes, copies)) in settled.distinct.iter().enumerate() {
             let code = anchors
                 .decode(bytes, &mut point)
                 .and_then(|()| Code::parse(anchors.space(), bytes));
             if let Ok(code @ Code { anchor, fingerprint, .. }) = code {
                 let (reach, error) = (code.reach(anchors.space()), code.error(anchors.space()));
-                members.push(Member { fingerprint, position, anchor, reach, error });
+                members.push(Member { fingerprint, copies, position, anchor, reach, error });
                 points.extend_from_slice(&point);
             }
         }
-        let fineness = budget.fineness(width, members.len());
-        Group { width, points, members, fresh: fresh.len() / width, fineness }
+        let count = members.iter().map(|member| member.copies as usize).sum();
+        let fineness = budget.fineness(width, count);
+        Group { width, points, members, fresh: fresh.distinct.len(), fineness }
     }
 
     fn len(&self) -> usize {

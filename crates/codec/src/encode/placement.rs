@@ -1,6 +1,7 @@
 //! Choosing each fresh point's anchor, adding anchors where they save bytes, and writing codes.
 
 use std::collections::BTreeSet;
+use std::iter::repeat_n;
 
 use bytes::Bytes;
 use cellsync_kernels::trellis::MAX_BITS;
@@ -140,16 +141,18 @@ impl Placement<'_> {
     /// the first of them fresh.
     fn try_anchor(&mut self, members: &[usize]) {
         let group = self.group;
-        let centre = mean(members.iter().map(|&i| group.point(i)));
+        let copies = |&i: &usize| repeat_n(group.point(i), group.members[i].copies as usize);
+        let centre = mean(members.iter().flat_map(copies));
         let (fresh, settled) = members.split_at(members.partition_point(|&i| i < group.fresh));
         let (mut saving, mut tolerance) = (0.0, f32::INFINITY);
-        let share = (members.len() as f32).sqrt().recip().max(FINEST_ANCHOR);
+        let count: u32 = members.iter().map(|&i| group.members[i].copies).sum();
+        let share = (count as f32).sqrt().recip().max(FINEST_ANCHOR);
         for &i in fresh {
             let (after, own) =
                 (distance(group.point(i), &centre), self.neighbourhoods[i].tolerance);
             let saved = bits_needed(self.choices[i].distance, own) - bits_needed(after, own);
             if saved > 0.0 {
-                saving += saved;
+                saving += group.members[i].copies as f32 * saved;
                 tolerance = tolerance.min((after * share).max(own / 2.0));
             }
         }
@@ -161,7 +164,7 @@ impl Placement<'_> {
         for &i in settled {
             let member = &group.members[i];
             let after = distance(group.point(i), &centre).max(member.error).max(f32::MIN_POSITIVE);
-            saving += (log2(member.reach / after) - 1.0).max(0.0);
+            saving += member.copies as f32 * (log2(member.reach / after) - 1.0).max(0.0);
         }
         if saving
             < ANCHOR_OVERHEAD + bits_needed(self.nearest(&centre, MAX_DEPTH).distance, tolerance)

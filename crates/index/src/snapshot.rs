@@ -83,6 +83,13 @@ impl Snapshot {
         self.search_index.hint(&self.records)
     }
 
+    /// The same commit, for a disk of which nothing is assumed. A search checks all the leaves and
+    /// shards that it reads, and not only those that it is the first to.
+    pub fn distrusted(mut self) -> Snapshot {
+        self.records.is_distrusted = true;
+        self
+    }
+
     /// Whether a reader has met damage that [`crate::Index::maintain`] has yet to drop.
     pub fn is_damaged(&self) -> bool {
         self.records.is_damaged()

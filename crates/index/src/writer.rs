@@ -144,7 +144,11 @@ impl Index {
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, search_index, .. } = &mut change;
         match task {
-            Task::Repair => draft.repair(store)?,
+            Task::Repair => {
+                draft.repair(store)?;
+                let damaged = search_index.damaged(store);
+                change.apply_findings(&Findings::of_damage(damaged))?;
+            }
             Task::Warm => {
                 store.warm();
                 return Ok(());
@@ -218,8 +222,8 @@ impl Transaction<'_> {
         for &id in &findings.moved {
             if !id.is_of_leaves() {
                 draft.records.moved(id, store);
-            } else if let Some(bytes) = store.get(id).filter(|_| !findings.damaged.contains(&id)) {
-                search_index.moved(id, bytes);
+            } else if let Some(blob) = store.blob(id).filter(|_| !findings.damaged.contains(&id)) {
+                search_index.moved(id, blob);
             }
         }
         findings.to_repack.iter().try_for_each(|&id| draft.repack_page(id, store))?;

@@ -92,7 +92,9 @@ impl SearchQuery {
     /// The hits in a replica, unless that turns out to be damaged.
     fn search_in(&self, snapshot: &cellsync_index::Snapshot) -> Option<Vec<Hit>> {
         let query = Query { point: &self.point, k: self.k, filter: self.filter.as_ref() };
-        let hits = cellsync_index::search(&[snapshot], query).hits.into_iter();
+        // Nothing is assumed of a node's disk, so its cache may go bad at any time.
+        let snapshot = snapshot.clone().distrusted();
+        let hits = cellsync_index::search(&[&snapshot], query).hits.into_iter();
         (!snapshot.is_damaged())
             .then(|| hits.map(|hit| Hit::new(hit.distance, hit.record.as_record())).collect())
     }

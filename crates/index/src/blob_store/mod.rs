@@ -4,6 +4,7 @@
 //! files, then the journal, and only then deletes files. `docs/index-format.md` has the rest.
 
 mod cache;
+mod check;
 mod claims;
 mod folder;
 mod garbage;
@@ -28,6 +29,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Result;
 use crate::error::is_lack_of_room;
 use cache::Cache;
+pub(crate) use check::{Check, Trust};
 use folder::Folder;
 pub(crate) use garbage::Garbage;
 use journal::{Commit, Condition, Journal};
@@ -103,6 +105,11 @@ impl Blob {
     pub fn checked(&self) -> Option<&Bytes> {
         self.fetch();
         (xxh3_64(&self.bytes) == self.checksum).then_some(&self.bytes)
+    }
+
+    /// The bytes, and what a search checks them by.
+    pub fn into_parts(self) -> (Bytes, Check) {
+        (self.bytes, Check::new(self.checksum))
     }
 
     /// The bytes, which may hold flipped bits.

@@ -18,8 +18,8 @@ thread_local! {
     static PAGING: RefCell<Paging> = RefCell::default();
 }
 
-/// The live rows that match. The field index has no hashes, so it is exact unless the disk has
-/// flipped a bit. For that case [`Filter::accepts`] has the last word on each hit.
+/// The live rows that match. The field index has no hashes, so it is exact unless a shard has
+/// gone bad since its check. For that case [`Filter::accepts`] has the last word on each hit.
 pub(crate) struct Selection {
     bits: Vec<u64>,
     count: usize,
@@ -30,15 +30,20 @@ impl Selection {
         let mut bits = Vec::with_capacity(records.live_words().len() + 1);
         bits.extend(records.live_words());
         if !filter.is_empty() {
-            let shards = Vec::from_iter(records.shards());
+            let (shards, damaged): (Vec<_>, Vec<_>) =
+                records.shards().partition(|shard| records.is_shard_intact(shard));
             let (first, rest) = shards.split_at(shards.len().min(FIRST_SHARDS));
             for shards in [first, rest].into_iter().filter(|shards| !shards.is_empty()) {
                 let apply =
                     |is_paging| apply_to_shards(filter, records, shards, is_paging, &mut bits);
                 PAGING.with_borrow_mut(|paging| paging.watch(shards.len(), apply));
             }
-            records.unindexed_rows().for_each(|row| bits[row as usize / 64] &= !(1 << (row % 64)));
-            records.visit(records.unindexed_rows(), |row, record| {
+            let unindexed = || {
+                let rows = damaged.iter().flat_map(|shard| shard.rows());
+                rows.filter(|&row| records.is_live(row)).chain(records.unindexed_rows())
+            };
+            unindexed().for_each(|row| bits[row as usize / 64] &= !(1 << (row % 64)));
+            records.visit(unindexed(), |row, record| {
                 bits[row as usize / 64] |= u64::from(filter.accepts(record)) << (row % 64);
             });
         }

@@ -19,6 +19,7 @@ use cellsync_kernels::signs::{LANES, block_bytes};
 use super::centroid::{Centroid, Encoder, Shape};
 use super::points::Points;
 use super::posting_list::{Blocks, PostingList};
+use crate::blob_store::{Blob, Check, Trust};
 
 /// The records that are nearest to one centroid, and spilled copies of others nearby.
 #[derive(Clone, Debug)]
@@ -26,6 +27,8 @@ use super::posting_list::{Blocks, PostingList};
 pub(crate) struct Leaf {
     pub centroid: Centroid,
     pub number: u32,
+    /// One for each of `blobs`.
+    checks: [Check; 2],
     /// Two [`PostingList`]s: the *base*, and a short or empty *delta* that takes inserts so that the
     /// base needn't be written again.
     pub blobs: [Bytes; 2],
@@ -38,7 +41,18 @@ impl Leaf {
 
     /// A leaf whose blobs are yet to be attached.
     pub fn bare(number: u32, centroid: Centroid) -> Leaf {
-        Leaf { centroid, number, blobs: Default::default() }
+        Leaf { centroid, number, checks: Default::default(), blobs: Default::default() }
+    }
+
+    /// Takes one of its blobs, or does without it.
+    pub fn set(&mut self, which: usize, blob: Option<Blob>) {
+        (self.blobs[which], self.checks[which]) = blob.map(Blob::into_parts).unwrap_or_default();
+    }
+
+    #[inline]
+    pub fn is_intact(&self, trust: Trust) -> bool {
+        let mut blobs = self.blobs.iter().zip(&self.checks);
+        blobs.all(|(blob, check)| blob.is_empty() || check.passes(blob, trust))
     }
 
     #[inline]
@@ -64,6 +78,8 @@ struct Head {
 pub(crate) struct Branch {
     pub centroid: Centroid,
     pub number: u32,
+    blob: Bytes,
+    check: Check,
     by_distance: Bytes,
     by_product: Bytes,
     /// Each leaf's [`Shape::variance`], padded to whole blocks.
@@ -127,7 +143,18 @@ impl Branch {
         variances.resize(leaves.len().next_multiple_of(LANES), 0.0);
         let loose = (0..).zip(&leaves).filter(|(_, leaf)| leaf.centroid.shape.is_loose());
         let loose = loose.map(|(position, _)| position).collect();
-        Some(Branch { centroid, number, by_distance, by_product, variances, loose, leaves })
+        let (blob, check) = (blob.clone(), Check::of(blob));
+        Some(Branch {
+            centroid,
+            number,
+            blob,
+            check,
+            by_distance,
+            by_product,
+            variances,
+            loose,
+            leaves,
+        })
     }
 
     /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.
@@ -135,10 +162,16 @@ impl Branch {
         let mut branch = Branch::read(space, blob)?;
         let same = |(read, leaf): (&mut Leaf, &Leaf)| {
             read.blobs.clone_from(&leaf.blobs);
+            read.checks.clone_from(&leaf.checks);
             read.number == leaf.number
         };
         let complete = branch.leaves.len() == leaves.len();
         (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
+    }
+
+    /// Whether its own blob is still as it was read.
+    pub fn is_intact(&self, trust: Trust) -> bool {
+        self.check.passes(&self.blob, trust)
     }
 
     /// The mean squared distance of a leaf's members from its centroid, which isn't kept under dot.

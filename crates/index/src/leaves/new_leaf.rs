@@ -117,7 +117,7 @@ impl NewLeaf {
     pub fn store(self, tree: &mut Tree, store: &mut BlobStore) -> Result<Leaf> {
         let mut leaf = Leaf::bare(tree.take_number(), self.centroid);
         let id = BlobId { kind: LISTS[Leaf::BASE], number: leaf.number };
-        leaf.blobs[Leaf::BASE] = store.put(id, &self.blob)?;
+        leaf.set(Leaf::BASE, Some(store.put_blob(id, &self.blob)?));
         Ok(leaf)
     }
 }

@@ -194,7 +194,8 @@ impl Rebuild {
         for leaf in groups.flat_map_iter(new_leaves).collect::<Vec<_>>() {
             self.unplaced.extend(&leaf.evicted);
             // Compaction may move a stored blob, so it is looked up at the swap.
-            leaves.push(Leaf { blobs: Default::default(), ..leaf.store(tree, store)? });
+            let Leaf { number, centroid, .. } = leaf.store(tree, store)?;
+            leaves.push(Leaf::bare(number, centroid));
         }
         self.leaves.push(leaves);
         Ok(())

@@ -11,7 +11,7 @@ use super::branch::{Branch, Leaf};
 use super::points::{Points, divide};
 use super::posting_list::PostingList;
 use super::route::LeafPosition;
-use crate::blob_store::{BlobId, BlobStore};
+use crate::blob_store::{Blob, BlobId, BlobStore};
 use crate::{Error, Result};
 
 /// The kind of a branch's blob. Leaves and branches are numbered from one counter.
@@ -74,6 +74,21 @@ impl Tree {
             tree.drop_unused_blobs(store);
         }
         tree
+    }
+
+    /// Its blobs that fail their checksums. It reads them all.
+    pub fn damaged(&self, store: &mut BlobStore) -> Vec<BlobId> {
+        let mut damaged = Vec::new();
+        for branch in self.branches.iter() {
+            let lists = |leaf: &Leaf| LISTS.map(|kind| BlobId { kind, number: leaf.number });
+            let own = BlobId { kind: BRANCH, number: branch.number };
+            let ids = branch.leaves.iter().flat_map(lists).chain([own]);
+            damaged.extend(ids.filter(|&id| store.is_damaged(id)));
+            store.note_passing(
+                branch.leaves.iter().flat_map(|leaf| &leaf.blobs).map(Bytes::len).sum(),
+            );
+        }
+        damaged
     }
 
     /// Carries on without some `damaged` blobs, which the store has dropped. That may leave gaps.
@@ -146,11 +161,12 @@ impl Tree {
         let id = BlobId { kind: LISTS[which], number: self.leaf(position).number };
         let stored = if blob.is_empty() {
             store.remove(id);
-            Bytes::new()
+            None
         } else {
-            store.put(id, blob)?
+            Some(store.put_blob(id, blob)?)
         };
-        let old = std::mem::replace(&mut self.leaf_mut(position).blobs[which], stored);
+        let old = self.leaf(position).blobs[which].clone();
+        self.leaf_mut(position).set(which, stored);
         let primaries = |blob| PostingList::new(blob, self.space.width()).primaries();
         self.totals.primaries =
             (self.totals.primaries + primaries(blob)).saturating_sub(primaries(&old));
@@ -243,11 +259,12 @@ impl Tree {
     }
 
     /// Follows a blob that the blob store has moved.
-    pub fn moved(&mut self, id: BlobId, blob: Bytes) {
+    pub fn moved(&mut self, id: BlobId, blob: Blob) {
         for (at, branch) in (0..).zip(self.branches.iter()) {
             if id.kind == BRANCH && id.number == branch.number {
                 // If the copy is damaged, the old bytes serve until the scrub finds it.
-                if let Some(moved) = Branch::read_for(&self.space, &blob, &branch.leaves) {
+                let read = |bytes| Branch::read_for(&self.space, bytes, &branch.leaves);
+                if let Some(moved) = blob.checked().and_then(read) {
                     Arc::make_mut(&mut self.branches)[at as usize] = Arc::new(moved);
                 }
                 return;
@@ -255,7 +272,8 @@ impl Tree {
             if let Some(which) = LISTS.iter().position(|&kind| kind == id.kind)
                 && let Ok(leaf) = branch.leaves.binary_search_by_key(&id.number, |leaf| leaf.number)
             {
-                self.leaf_mut(LeafPosition { branch: at, leaf: leaf as u32 }).blobs[which] = blob;
+                self.leaf_mut(LeafPosition { branch: at, leaf: leaf as u32 })
+                    .set(which, Some(blob));
                 return;
             }
         }
@@ -264,8 +282,9 @@ impl Tree {
 
 /// Gives a leaf the blobs that the blob store has for it.
 pub(super) fn attach(leaf: &mut Leaf, store: &BlobStore) {
-    leaf.blobs =
-        LISTS.map(|kind| store.get(BlobId { kind, number: leaf.number }).unwrap_or_default());
+    for (which, kind) in LISTS.into_iter().enumerate() {
+        leaf.set(which, store.blob(BlobId { kind, number: leaf.number }));
+    }
 }
 
 /// Sorts leaves into groups of a branch's size.

@@ -27,7 +27,7 @@ use cellsync_host::Paging;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::blob_store::{BlobId, BlobStore, kind};
+use crate::blob_store::{BlobId, BlobStore, Trust, kind};
 use crate::{Error, Result};
 use cells::Cells;
 use column::Column;
@@ -78,6 +78,8 @@ pub(crate) struct Records {
     owners: Column<u64, { kind::OWNERS }>,
     /// Shared by all commits since the last repair, so that any reader can call for the next.
     is_damaged: Arc<AtomicBool>,
+    /// See [`crate::Snapshot::distrusted`].
+    pub is_distrusted: bool,
     /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
     anchors_swept_at: Option<usize>,
 }
@@ -113,6 +115,7 @@ impl Records {
             dead_in_pages: Column::load(store, &mut is_intact),
             owners: Column::load(store, &mut is_intact),
             is_damaged: Arc::new(head.is_damaged.into()),
+            is_distrusted: false,
             anchors_swept_at: head.anchors_swept_at,
         };
         Ok((records, is_intact))
@@ -140,7 +143,7 @@ impl Records {
         match id.kind {
             _ if pages::stripe_of(id).is_some() => self.pages.moved(id, blob.unchecked().clone()),
             kind::ANCHORS => drop(anchors::load_group(&mut self.anchors, &blob)),
-            kind::SHARD => self.field_index.moved(id.number, blob.unchecked().clone()),
+            kind::SHARD => self.field_index.moved(id.number, blob),
             kind::KEYS => self.keys.moved(id.number, blob),
             kind::CELLS => self.cells.set(id.number, Some(blob)),
             _ => {}
@@ -187,6 +190,11 @@ impl Records {
             *self.live.at(row as usize / 64) ^= 1 << (row % 64);
             self.count = if is_live { self.count + 1 } else { self.count - 1 };
         }
+    }
+
+    /// Which earlier checks of the leaves and shards a search may rely on.
+    pub fn trust(&self) -> Trust {
+        if self.is_distrusted { Trust::NONE } else { Trust::current() }
     }
 
     /// Calls for a repair.

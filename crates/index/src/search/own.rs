@@ -40,6 +40,10 @@ pub(super) fn rank_leaves(
 ) -> OwnLeaves {
     let (query, branches, mut loose) = (scope.query, scope.part.branches, Vec::new());
     let is_ranked = scope.part.rule != StopRule::EXHAUSTIVE;
+    let trust = scope.part.records.trust();
+    if !branches.iter().all(|branch| branch.is_intact(trust)) {
+        scope.note_damage();
+    }
     let mut picked = Vec::from_iter(0..branches.len() as u32);
     lanes.estimate(branches, &picked, query, |branch, estimator| {
         let start = leaves.lanes() as u32;

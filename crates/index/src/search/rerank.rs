@@ -3,7 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use super::Part;
-use super::score::Share;
+use super::score::{Share, Wanted};
 use super::workers::{SHARES, Workers};
 use crate::records::Row;
 
@@ -17,6 +17,9 @@ const KEPT_ROWS: usize = 2048;
 /// A batch is chosen from a sample that has about this many of its rows.
 const SAMPLED_ROWS: usize = 16;
 
+/// A full code that is this many margins farther than its one-bit code said may be damaged.
+const SUSPECT_MARGINS: f32 = 2.5;
+
 /// A row that a scan reported.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Candidate {
@@ -25,6 +28,13 @@ pub(super) struct Candidate {
     pub bound: f32,
     pub part: u32,
     pub row: Row,
+}
+
+impl Candidate {
+    fn wanted(&self) -> Wanted {
+        let at_most = self.estimate + SUSPECT_MARGINS * (self.estimate - self.bound);
+        Wanted { part: self.part, row: self.row, at_most }
+    }
 }
 
 /// A row, and a distance. They sort by distance, and equals by part and row.
@@ -48,7 +58,7 @@ pub(super) struct Reranker {
     /// How many codes have been scored.
     pub scored: usize,
     /// Scratch.
-    queue: Vec<Scored>,
+    queue: Vec<(f32, Wanted)>,
 }
 
 impl Reranker {
@@ -84,29 +94,27 @@ impl Reranker {
         workers: &mut Workers,
     ) {
         let (mut queue, limit) = (std::mem::take(&mut self.queue), self.limit());
-        let scored =
-            |one: &Candidate| Scored { distance: distance(one), part: one.part, row: one.row };
-        queue.extend(candidates.iter().map(scored));
-        keep(&mut queue, |one| one.distance < limit);
+        queue.extend(candidates.iter().map(|one| (distance(one), one.wanted())));
+        keep(&mut queue, |one| one.0 < limit);
         let (mut batch, mut count) = (Vec::new(), self.k + self.k / 2);
         // The best go first, since they lower the limit and so spare many of the rest.
         while !queue.is_empty() {
             let worst = nth_distance(&queue, count);
-            let best = queue.iter().filter(|one| one.distance <= worst);
+            let best = queue.iter().filter(|one| one.0 <= worst);
             batch.clear();
-            batch.extend(best.map(|one| (one.part, one.row)));
+            batch.extend(best.map(|one| one.1));
             self.seen.reserve(batch.len());
-            keep(&mut batch, |&row| self.seen.insert(row));
+            keep(&mut batch, |one| self.seen.insert((one.part, one.row)));
             self.score(parts, &batch, workers);
             let limit = self.limit();
-            keep(&mut queue, |one| (one.distance > worst) & (one.distance < limit));
+            keep(&mut queue, |one| (one.0 > worst) & (one.0 < limit));
             count *= 4;
         }
         self.queue = queue;
     }
 
-    /// Scores `rows`, each with its part. None may have been scored before.
-    pub fn score(&mut self, parts: &[Part<'_>], rows: &[(u32, Row)], workers: &mut Workers) {
+    /// Scores `rows`. None may have been scored before.
+    pub fn score(&mut self, parts: &[Part<'_>], rows: &[Wanted], workers: &mut Workers) {
         if rows.len() >= WAKING_ROWS {
             workers.share();
         }
@@ -127,12 +135,12 @@ impl Reranker {
 }
 
 /// A distance that about `count` of the `queue` are within, going by a sample.
-fn nth_distance(queue: &[Scored], count: usize) -> f32 {
+fn nth_distance(queue: &[(f32, Wanted)], count: usize) -> f32 {
     if queue.len() <= count + count / 2 {
         return f32::INFINITY;
     }
     let stride = count.div_ceil(SAMPLED_ROWS);
-    let mut sample = Vec::from_iter(queue.iter().step_by(stride).map(|one| one.distance));
+    let mut sample = Vec::from_iter(queue.iter().step_by(stride).map(|one| one.0));
     *sample.select_nth_unstable_by(count / stride, f32::total_cmp).1
 }
 

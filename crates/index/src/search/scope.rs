@@ -1,5 +1,7 @@
 //! One part, as one search sees it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use cellsync_host::{Paging, fetch_all};
 
 use super::Part;
@@ -18,6 +20,8 @@ pub(super) struct Scope<'a> {
     pub selection: Option<&'a Selection>,
     /// How many standard errors a row's lower bound lies under its estimate.
     pub margin: f32,
+    /// Set once the search has met a damaged leaf or branch.
+    pub has_met_damage: &'a AtomicBool,
 }
 
 impl<'a> Scope<'a> {
@@ -47,12 +51,22 @@ impl<'a> Scope<'a> {
         self.squared_distance(probe) <= own_distance
     }
 
-    /// Runs `work` on some leaves. If they are likely to be on the disk, it first asks for them all.
+    /// Calls for a repair, and for this search to do without the leaves.
+    pub fn note_damage(&self) {
+        self.part.records.note_damage();
+        self.has_met_damage.store(true, Ordering::Relaxed);
+    }
+
+    /// Checks some leaves and runs `work` on them. If they are likely to be on the disk, it first asks for them all.
     pub fn read_leaves(&self, paging: &mut Paging, probes: &[Probe], work: impl FnOnce()) {
         self.part.watch(paging, probes.len(), |is_paging| {
             if is_paging {
                 let blobs = probes.iter().flat_map(|probe| &self.leaf(probe.position).blobs);
                 fetch_all(blobs.map(|blob| &blob[..]), 0);
+            }
+            let trust = self.part.records.trust();
+            if !probes.iter().all(|probe| self.leaf(probe.position).is_intact(trust)) {
+                self.note_damage();
             }
             work();
         });

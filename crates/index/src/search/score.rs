@@ -11,6 +11,15 @@ use crate::records::Row;
 /// How many codes are loaded together. Their pages are then looked up together too.
 const WAVE: usize = 16;
 
+/// A row to score.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wanted {
+    pub part: u32,
+    pub row: Row,
+    /// If it seems farther than this, its record is checked before it is passed over.
+    pub at_most: f32,
+}
+
 /// One thread's share of the scoring.
 #[derive(Debug, Default)]
 #[repr(align(128))]
@@ -26,12 +35,12 @@ pub(super) struct Share {
 
 impl Share {
     /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.
-    pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[(u32, Row)], limit: f32) {
+    pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[Wanted], limit: f32) {
         let Share { scorers, has_query, paging, count, scored } = self;
         let records = |part: u32| parts[part as usize].records;
-        rows.iter().for_each(|&(part, row)| records(part).prefetch_place(row));
+        rows.iter().for_each(|one| records(one.part).prefetch_place(one.row));
         let mut rows = rows.to_vec();
-        keep(&mut rows, |&(part, row)| records(part).is_live(row));
+        keep(&mut rows, |one| records(one.part).is_live(one.row));
         *count = rows.len();
         if !std::mem::replace(has_query, true) {
             scorers.resize_with(parts.len().max(scorers.len()), Scorer::default);
@@ -42,7 +51,7 @@ impl Share {
         let largest = parts.iter().max_by_key(|part| part.rows).expect("a search has a part");
         largest.watch(paging, rows.len(), |is_paging| {
             if is_paging {
-                fetch_all(rows.iter().filter_map(|&(part, row)| records(part).code(row)), 0);
+                fetch_all(rows.iter().filter_map(|one| records(one.part).code(one.row)), 0);
             }
             score_in_waves(parts, scorers, &rows, limit, scored);
         });
@@ -53,14 +62,14 @@ impl Share {
 fn score_in_waves(
     parts: &[Part<'_>],
     scorers: &mut [Scorer],
-    rows: &[(u32, Row)],
+    rows: &[Wanted],
     limit: f32,
     scored: &mut Vec<Scored>,
 ) {
     let records = |part: u32| parts[part as usize].records;
-    let load = |wave: &[(u32, Row)]| {
+    let load = |wave: &[Wanted]| {
         let mut codes = [&[][..]; WAVE];
-        for (code, &(part, row)) in codes.iter_mut().zip(wave) {
+        for (code, &Wanted { part, row, .. }) in codes.iter_mut().zip(wave) {
             *code = records(part).code(row).unwrap_or_default();
         }
         codes[..wave.len()].iter().for_each(|code| prefetch_start(code));
@@ -71,14 +80,22 @@ fn score_in_waves(
     let mut loaded = later.next();
     for wave in rows.chunks(WAVE) {
         let codes = std::mem::replace(&mut loaded, later.next()).unwrap_or_default();
-        for (&(part, _), code) in wave.iter().zip(codes) {
+        for (&Wanted { part, .. }, code) in wave.iter().zip(codes) {
             scorers[part as usize].prefetch(records(part).anchors(), code);
         }
-        for (&(part, row), code) in wave.iter().zip(codes) {
+        for (&Wanted { part, row, at_most }, code) in wave.iter().zip(codes) {
             let distance = scorers[part as usize].distance(records(part).anchors(), code);
             if distance <= limit && distance.is_finite() {
                 scored.push(Scored { distance, part, row });
+            } else if distance > at_most || is_blank(code) {
+                // This notes any damage, which the answer must own up to.
+                records(part).checked(row);
             }
         }
     }
+}
+
+/// Whether a code starts or ends with zeros, as one does that lies in an unreadable page.
+fn is_blank(code: &[u8]) -> bool {
+    [code.first_chunk(), code.last_chunk()].contains(&Some(&[0; 10]))
 }

@@ -1,6 +1,7 @@
 //! The search loop: scan, rerank, and ask the stop rule for the next budget.
 
 use std::cell::RefCell;
+use std::sync::atomic::AtomicBool;
 
 use rustc_hash::FxHashSet;
 
@@ -8,9 +9,11 @@ use super::blocks::Harvest;
 use super::rerank::{Candidate, Reranker, Scored};
 use super::scan::{Scan, ScanMemory, margin};
 use super::scope::Scope;
+use super::score::Wanted;
 use super::stop::Progress;
 use super::workers::Workers;
 use super::{Part, Work};
+use crate::blob_store::Trust;
 use crate::filter::Selection;
 use crate::leaves::PreparedQuery;
 use crate::records::{Records, Row};
@@ -59,7 +62,8 @@ impl Searcher {
     }
 
     /// Searches the leaves. Between rounds, `budget` is given a part, its progress and the number
-    /// of candidates so far, and says how many of that part's codes to scan in all.
+    /// of candidates so far, and says how many of that part's codes to scan in all. If the leaves
+    /// prove damaged, it scores every row instead.
     pub fn scan(
         &mut self,
         task: Task<'_>,
@@ -70,6 +74,7 @@ impl Searcher {
         let Searcher { query, memories, harvest, reranker } = self;
         query.set(point, parts[0].records.anchors().space().metric());
         let rows: usize = parts.iter().map(|part| part.rows).sum();
+        let (trust, has_met_damage) = (Trust::current(), AtomicBool::new(false));
         let scopes = (0..).zip(parts).map(|(number, &part)| Scope {
             part,
             number,
@@ -77,6 +82,7 @@ impl Searcher {
             query,
             selection: selections.map(|selections| &selections[number as usize]),
             margin: margin(part.rows, 0),
+            has_met_damage: &has_met_damage,
         });
         let start = |scope| Scan::start(scope, memories.pop().unwrap_or_default(), harvest);
         let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
@@ -109,6 +115,11 @@ impl Searcher {
         let leaves: usize = scans.iter().map(Scan::leaves).sum();
         memories.extend(scans.into_iter().rev().map(Scan::into_memory));
         reranker.rerank(parts, &harvest.candidates, |one| one.bound, &mut workers);
+        // A page that failed just now may be of a leaf that had passed its check.
+        if has_met_damage.into_inner() || trust != Trust::current() {
+            drop(workers);
+            return self.score_all(task, |_, _| true);
+        }
         Work {
             leaves: leaves as u32,
             scanned: harvest.scanned as u32,
@@ -125,7 +136,9 @@ impl Searcher {
                 Some(selections) => &mut selections[part as usize].rows(),
                 None => &mut (0..records.end()).filter(|&row| records.is_live(row)),
             };
-            let mut rows = rows.filter(|&row| wanted(part, row)).map(|row| (part, row)).peekable();
+            let rows =
+                rows.filter(|&row| wanted(part, row) && (part, Some(row)) != (0, task.hidden));
+            let mut rows = rows.map(|row| Wanted { part, row, at_most: f32::MAX }).peekable();
             while rows.peek().is_some() {
                 self.reranker.score(
                     task.parts,

@@ -6,14 +6,13 @@ mod maintenance;
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use cellsync_codec::Space;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::maintenance::Maintenance;
 use crate::Result;
-use crate::blob_store::{BlobId, BlobStore};
+use crate::blob_store::{Blob, BlobId, BlobStore};
 use crate::leaves::{Assignment, Load, Totals, Tree};
 use crate::records::{Records, Row};
 use crate::search::{Calibrated, Part, StopRule};
@@ -157,8 +156,13 @@ impl SearchIndex {
     }
 
     /// Compaction has moved one of its blobs.
-    pub fn moved(&mut self, id: BlobId, bytes: Bytes) {
-        self.tree.moved(id, bytes);
+    pub fn moved(&mut self, id: BlobId, blob: Blob) {
+        self.tree.moved(id, blob);
+    }
+
+    /// The blobs of the leaves that fail their checksums. It reads them all.
+    pub fn damaged(&self, store: &mut BlobStore) -> Vec<BlobId> {
+        self.tree.damaged(store)
     }
 
     /// Makes up for blobs that failed their checksums.

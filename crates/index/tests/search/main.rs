@@ -1,5 +1,6 @@
 //! Recall and the other promises of search, on every shape of data, through every kind of change.
 
+mod damage;
 mod drift;
 
 use std::collections::{BTreeMap, BTreeSet};

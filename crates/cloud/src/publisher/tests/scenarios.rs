@@ -320,6 +320,33 @@ async fn a_search_that_scans_the_store_finds_what_the_replica_does() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leaves_that_go_bad_in_a_nodes_cache_hide_no_record() {
+    let (mut world, disk) = (World::new(1, small()), MemoryDisk::new(0));
+    let (node, records) = (world.node_on(disk.clone()), world.records(0..1500));
+    world.import(&node, records.clone()).await;
+    world.publish(&node).await;
+    let (region, space) = (node.region(REGION), collection().space().unwrap());
+    let assert_all_are_found = async || {
+        for record in records.iter().step_by(25) {
+            let mut point = vec![0.0; space.width()];
+            space.project(&record.vector, &mut point).unwrap();
+            let hits = region.search(SearchQuery { point, k: 10, filter: None }).await.unwrap().1;
+            assert!(hits.iter().any(|hit| hit.id == record.id), "{} is missed", record.id);
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(region.search_replica(0).at(world.head()).is_some());
+    };
+    assert_all_are_found().await;
+    assert_all_are_found().await;
+    for (path, size) in disk.files() {
+        if path.extension().is_some_and(|it| it == "leaves") {
+            disk.break_sector(&path, size / 2).unwrap();
+        }
+    }
+    assert_all_are_found().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_with_no_room_on_its_disk_publishes_imports_and_epochs() {
     for capacity in [0, 40 << 10] {
         let (mut world, disk) = (World::new(1, PublishTuning::tiny()), MemoryDisk::new(0));

@@ -11,13 +11,15 @@ mod postings;
 mod shard;
 mod value;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::{Records, Row, kind};
 use crate::Result;
-use crate::blob_store::{BlobId, BlobStore};
+use crate::blob_store::{Blob, BlobId, BlobStore, Check};
 pub(crate) use dictionary::Dictionary;
 pub(crate) use places::{Circle, Places};
 pub(crate) use postings::{Bitmap, Matches};
@@ -32,18 +34,22 @@ const WORD_ROWS: Row = 64;
 pub(super) struct FieldIndex {
     /// In order. Each one's first row is also its blob's number.
     shards: Vec<Shard>,
+    /// Each one's bytes, by its first row. Every commit that has the shard shares its check.
+    checks: BTreeMap<Row, Arc<(Bytes, Check)>>,
     /// The rows from here on are not indexed.
     pub end: Row,
 }
 
 impl FieldIndex {
     pub fn load(store: &BlobStore, end: Row) -> FieldIndex {
-        let shards = store.list(kind::SHARD).into_iter();
-        FieldIndex { shards: shards.map(|(first, bytes)| Shard::new(first, bytes)).collect(), end }
+        let mut index = FieldIndex { end, ..FieldIndex::default() };
+        store.blobs(kind::SHARD).for_each(|(first, blob)| index.moved(first, blob));
+        index
     }
 
-    pub fn moved(&mut self, first: Row, bytes: Bytes) {
-        let shard = Shard::new(first, bytes);
+    pub fn moved(&mut self, first: Row, blob: Blob) {
+        let shard = Shard::new(first, blob.unchecked().clone());
+        self.checks.insert(first, Arc::new(blob.into_parts()));
         match self.shards.binary_search_by_key(&first, |shard| shard.rows().start) {
             Ok(position) => self.shards[position] = shard,
             Err(position) => self.shards.insert(position, shard),
@@ -66,6 +72,16 @@ impl Records {
     /// The field index's shards, in order.
     pub fn shards(&self) -> impl Iterator<Item = &Shard> {
         self.field_index.readable()
+    }
+
+    /// Whether a search may go by one of the shards. If not, the damage is noted.
+    pub fn is_shard_intact(&self, shard: &Shard) -> bool {
+        let (bytes, check) = &*self.field_index.checks[&shard.rows().start];
+        let is_intact = check.passes(bytes, self.trust());
+        if !is_intact {
+            self.note_damage();
+        }
+        is_intact
     }
 
     /// The live rows that no shard covers, in order.
@@ -112,6 +128,7 @@ impl Records {
         let is_replaced = |shard: &mut Shard| rows.contains(&shard.rows().start);
         for shard in self.field_index.shards.extract_if(.., is_replaced) {
             store.remove(BlobId { kind: kind::SHARD, number: shard.rows().start });
+            self.field_index.checks.remove(&shard.rows().start);
         }
         while !rows.is_empty() {
             let Range { start: first, end } = first_shard_of(rows.clone());
@@ -122,7 +139,7 @@ impl Records {
                 rows.start += WORD_ROWS;
             }
             let id = BlobId { kind: kind::SHARD, number: first };
-            self.field_index.moved(first, store.put(id, &shard.finish(rows.start - first))?);
+            self.field_index.moved(first, store.put_blob(id, &shard.finish(rows.start - first))?);
         }
         Ok(())
     }

@@ -1,0 +1,64 @@
+//! Checking a blob as searches first read it, so that damage can't hide a record from them.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cellsync_host::{fetch, unreadable_pages};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::FETCH_BYTES;
+
+/// The bits of a [`Check`] that say under which [`Trust`] it last passed. The rest are a checksum's.
+const PASSED: u32 = 0xff;
+
+/// Which earlier checks a search relies on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Trust(u32);
+
+impl Trust {
+    pub const NONE: Trust = Trust(0);
+
+    /// Those since the process last met a page that the disk couldn't read.
+    pub fn current() -> Trust {
+        Trust(1 + unreadable_pages() as u32 % PASSED)
+    }
+}
+
+/// What a blob should hash to, and whether it has. It is small enough to share a leaf's cache lines.
+#[derive(Debug, Default)]
+pub(crate) struct Check(AtomicU32);
+
+impl Check {
+    pub(super) fn new(checksum: u64) -> Check {
+        Check(AtomicU32::new(checksum as u32 & !PASSED))
+    }
+
+    /// For bytes that are known to be right.
+    pub fn of(bytes: &[u8]) -> Check {
+        Check::new(xxh3_64(bytes))
+    }
+
+    /// Whether the blob's `bytes` are intact. It reads them unless it may `trust` an earlier check.
+    #[inline]
+    pub fn passes(&self, bytes: &[u8], trust: Trust) -> bool {
+        let state = self.0.load(Relaxed);
+        if trust != Trust::NONE && state & PASSED == trust.0 {
+            return true;
+        }
+        // A search asks for a leaf's pages itself, but only for a few of a shard's.
+        if trust != Trust::NONE && bytes.len() >= 16 * FETCH_BYTES {
+            fetch(bytes);
+        }
+        let is_intact = xxh3_64(bytes) as u32 & !PASSED == state & !PASSED;
+        if trust != Trust::NONE {
+            self.0.store(state & !PASSED | if is_intact { trust.0 } else { 0 }, Relaxed);
+        }
+        is_intact
+    }
+}
+
+impl Clone for Check {
+    fn clone(&self) -> Check {
+        Check(AtomicU32::new(self.0.load(Relaxed)))
+    }
+}

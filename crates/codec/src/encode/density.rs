@@ -14,10 +14,16 @@ const LOSS: f32 = 0.02;
 const MAX_PRESSURE: f32 = 2.0;
 /// The size of a crowd that has half of that pressure.
 const HALF_PRESSURE_COUNT: f32 = 24.0;
+/// A ball that is this many times smaller than the top ten's holds near-duplicates. It counts for so
+/// many at least, since more of their kind may lie in another region, or among a tablet's captures.
+const APART: f32 = 12.0;
+const LEAST_APART: f32 = 4.0;
 /// The most that a top ten's standing out counts for. Queries far from all points see none of it.
 const MAX_CONTRAST: f32 = 1.15;
 /// The hits that recall is promised for.
 const TOP: u32 = 10;
+/// So many copies of a point repay an anchor of any precision.
+const MANY_COPIES: u32 = 16;
 /// Squared distances are counted by their top bits: 32 shells to a doubling.
 const SHELL_SHIFT: u32 = 18;
 
@@ -106,16 +112,21 @@ fn tolerance(balls: &[Ball], length: f32) -> f32 {
     // Users see scores, so these stay near the truth. Below the floor, rounding is all there is.
     let (floor, ceiling) = ((length * f32::EPSILON / 8.0).max(1e-30), length / 32.0);
     let (copies, all) = (balls[0].count - 1, balls[balls.len() - 1].count);
+    // So many copies fill a top ten, all of which is lost to any rival that another group holds. They
+    // share an anchor, so they can be all but exact at little cost.
+    let ceiling = if copies >= MANY_COPIES { length / (1 << 20) as f32 } else { ceiling };
     let others = &balls[1..];
     let radius_of =
         |count: u32| others.iter().find(|ball| ball.count >= count).map(|ball| ball.radius);
     let Some(median) = radius_of((all + copies).div_ceil(2)) else {
-        return (length / 4096.0).max(floor);
+        return (length / 4096.0).min(ceiling).max(floor);
     };
     let top = radius_of(copies + TOP + 1);
     let tightest = others.iter().map(|ball| {
         // A pair seldom straddles the tenth place, so it hardly counts.
         let count = (ball.count - copies) as f32 - 1.5;
+        let is_apart = top.is_some_and(|top| APART * ball.radius < top);
+        let count = if is_apart { count.max(LEAST_APART) } else { count };
         // Where the top ten stand out from a ball, few of its points compete with them.
         let contrast = top.map_or(1.0, |top| (ball.radius / top).clamp(1.0, MAX_CONTRAST));
         least_tolerance(ball.radius) * (count + HALF_PRESSURE_COUNT) / count * contrast * contrast

@@ -7,6 +7,7 @@
 mod budget;
 mod copies;
 mod density;
+mod length;
 mod placement;
 mod viterbi;
 

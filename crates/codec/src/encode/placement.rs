@@ -221,7 +221,8 @@ impl Placement<'_> {
         let residual = self.residual(point, site);
         let length = dense::dot(Isa::best(), &residual, &residual).sqrt();
         let bits = bits_needed(length, tolerance).ceil() as usize;
-        (Quantized::new(&residual, length, bits.min(MAX_BITS)), bits <= MAX_BITS)
+        let whole = (self.space.metric() == Metric::L2).then_some(point);
+        (Quantized::new(&residual, length, bits.min(MAX_BITS), whole), bits <= MAX_BITS)
     }
 
     fn code(&mut self, i: usize) -> Vec<u8> {

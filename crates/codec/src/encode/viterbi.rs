@@ -7,6 +7,7 @@ use std::array::from_fn;
 
 use cellsync_kernels::trellis::{CURVE, Coded, position, subsets};
 
+use super::length::keep_length;
 use crate::code::{ERROR_PER_LENGTH, SCALE_PER_DEVIATION, storable_scale};
 
 const STATES: usize = 8;
@@ -45,8 +46,9 @@ pub(super) struct Quantized {
 }
 
 impl Quantized {
-    /// Codes `residual`, which has the given `length`, in `bits` bits a value.
-    pub fn new(residual: &[f32], length: f32, bits: usize) -> Quantized {
+    /// Codes `residual`, which has the given `length`, in `bits` bits a value. If the `point` that
+    /// it is left of is given, the code keeps that point's length.
+    pub fn new(residual: &[f32], length: f32, bits: usize, point: Option<&[f32]>) -> Quantized {
         let deviation = length / (residual.len() as f32).sqrt();
         if bits == 0 {
             let scale = storable_scale(SCALE_PER_DEVIATION * deviation);
@@ -55,7 +57,15 @@ impl Quantized {
         let peak =
             residual.iter().map(|value| value.abs().to_bits()).max().map_or(0.0, f32::from_bits);
         let scale = storable_scale((peak * SCALE_PER_PEAK).max(f32::MIN_POSITIVE));
-        Quantized { planes: best_planes(residual, bits, scale), bits, scale }
+        let mut levels = best_levels(residual, bits, scale);
+        if let Some(point) = point {
+            keep_length(levels.as_flattened_mut(), point, residual, bits, scale);
+        }
+        let mut planes = vec![[0; 8]; levels.len() * bits];
+        for (levels, planes) in levels.iter().zip(planes.chunks_mut(bits)) {
+            transpose(&levels.map(|level| level.quarter << 1 | level.path), planes);
+        }
+        Quantized { planes, bits, scale }
     }
 
     pub fn coded(&self) -> Coded<'_> {
@@ -70,7 +80,33 @@ struct Choices {
     squared_errors: [[f32; 64]; 4],
 }
 
-fn best_planes(residual: &[f32], bits: usize, scale: f32) -> Vec<[u8; 8]> {
+/// One value's level, in the order of the planes' bits.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Level {
+    /// Its number, divided by four. This can change without a change to any other level.
+    pub quarter: u16,
+    subset: u16,
+    /// The path's bit.
+    path: u16,
+}
+
+impl Level {
+    /// What it stands for, over the scale.
+    pub fn value(self, bits: usize) -> f32 {
+        let half = (1 << bits) as f32;
+        curve((f32::from(4 * self.quarter + self.subset) + 0.5 - half) * half.recip())
+    }
+}
+
+fn fourth(t: f32) -> f32 {
+    (t * t) * (t * t)
+}
+
+fn curve(t: f32) -> f32 {
+    t * (CURVE[0] + CURVE[1] * fourth(t))
+}
+
+fn best_levels(residual: &[f32], bits: usize, scale: f32) -> Vec<[Level; 64]> {
     let blocks: Vec<_> =
         residual.as_chunks().0.iter().map(|block| choices(block, bits, scale)).collect();
 
@@ -89,31 +125,26 @@ fn best_planes(residual: &[f32], bits: usize, scale: f32) -> Vec<[u8; 8]> {
     }
 
     let mut state = (0..STATES).min_by_key(|&state| costs[state].to_bits()).unwrap_or(0);
-    let mut planes = vec![[0; 8]; blocks.len() * bits];
-    for ((block, origins), planes) in blocks.iter().zip(&origins).zip(planes.chunks_mut(bits)).rev()
-    {
-        // Each value's bits, in the order of the planes.
-        let mut values = [0u16; 64];
+    let mut levels = vec![[Level::default(); 64]; blocks.len()];
+    for ((block, origins), levels) in blocks.iter().zip(&origins).zip(&mut levels).rev() {
         for i in (0..64).rev() {
             let recent = state + STATES * usize::from(origins[i] >> state & 1);
-            values[i] = block.quarters[SUBSET[recent]][i] << 1 | state as u16 & 1;
+            let (subset, path) = (SUBSET[recent], state as u16 & 1);
+            levels[i] = Level { quarter: block.quarters[subset][i], subset: subset as u16, path };
             state = recent / 2;
         }
-        transpose(&values, planes);
     }
-    planes
+    levels
 }
 
 fn choices(block: &[f32; 64], bits: usize, scale: f32) -> Choices {
     let [linear, steep] = CURVE;
-    let fourth = |t: f32| (t * t) * (t * t);
-    let level = |t: f32| t * (linear + steep * fourth(t));
     let values: [f32; 64] = from_fn(|i| block[position(i)] / scale);
     // Newton's method finds where on the curve each value lies.
     let mut places = values.map(|value| (value / linear).clamp(-1.0, 1.0));
     for _ in 0..3 + bits / 6 {
         for (t, value) in places.iter_mut().zip(values) {
-            *t -= (level(*t) - value) / (linear + 5.0 * steep * fourth(*t));
+            *t -= (curve(*t) - value) / (linear + 5.0 * steep * fourth(*t));
         }
     }
     let half = (1 << bits) as f32;
@@ -124,7 +155,7 @@ fn choices(block: &[f32; 64], bits: usize, scale: f32) -> Choices {
             /// Adding this leaves a small number, rounded, in the low bits of the sum.
             const ROUNDER: f32 = (1 << 23) as f32;
             let quarter = ((places[i] * half - first) / 4.0).clamp(0.0, half / 2.0 - 1.0) + ROUNDER;
-            let error = values[i] - level((first + 4.0 * (quarter - ROUNDER)) * half.recip());
+            let error = values[i] - curve((first + 4.0 * (quarter - ROUNDER)) * half.recip());
             choices.quarters[subset][i] = quarter.to_bits() as u16;
             choices.squared_errors[subset][i] = error * error;
         }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "it runs on real threads and clocks")]
 
+mod crowds;
 mod damage;
 mod encoding;
 mod format;

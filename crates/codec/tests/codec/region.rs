@@ -31,9 +31,18 @@ impl Region {
     }
 
     pub fn add(&mut self, vectors: &[Vec<f32>]) {
-        let mut settled = Vec::from_iter(0..self.points.len());
+        self.add_beside(Vec::from_iter(0..self.points.len()), vectors);
+    }
+
+    /// Adds vectors that are encoded as another region's are, with no sight of the rest.
+    pub fn take_in(&mut self, vectors: &[Vec<f32>]) {
+        self.add_beside(Vec::new(), vectors);
+    }
+
+    fn add_beside(&mut self, mut settled: Vec<usize>, vectors: &[Vec<f32>]) {
+        let first = self.points.len();
         self.points.extend(vectors.iter().map(|vector| self.project(vector)).collect::<Vec<_>>());
-        let mut fresh = Vec::from_iter(settled.len()..self.points.len());
+        let mut fresh = Vec::from_iter(first..self.points.len());
         let mut encoded = self.encode(&settled, &fresh);
         if !encoded.too_coarse.is_empty() {
             self.mended += encoded.too_coarse.len();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cellsync_codec::Space;
+use cellsync_codec::{Space, probes};
 use rayon::prelude::*;
 
 use crate::publisher::Shared;
@@ -21,6 +21,8 @@ pub type Nearest = Vec<Vec<(f32, u128)>>;
 pub struct GroundTruth {
     /// Points, end to end.
     pub queries: Arc<[f32]>,
+    /// How many of those values are of the region's own records. Any others are of [`probes`].
+    pub own_values: usize,
     nearest: Nearest,
 }
 
@@ -34,8 +36,9 @@ impl GroundTruth {
     ) -> Result<GroundTruth> {
         let blocks = originals.block_ranges(blobs).await?;
         let sample = originals.read(blobs, spread(&blocks, QUERIES)).await?;
-        let queries: Arc<[f32]> = points_of(&shared.space, &spread(&sample, QUERIES))?.into();
-        let mut truth = GroundTruth { queries, nearest: Nearest::new() };
+        let own = points_of(&shared.space, &spread(&sample, QUERIES))?;
+        let queries = [&own[..], &probes(&shared.space, &own)].concat().into();
+        let mut truth = GroundTruth { queries, own_values: own.len(), nearest: Nearest::new() };
         drop(sample);
 
         let mut scan = originals.scan(0, shared.tuning.batch_bytes / 2).before(end.into());

@@ -334,16 +334,20 @@ async fn leaves_that_go_bad_in_a_nodes_cache_hide_no_record() {
             assert!(hits.iter().any(|hit| hit.id == record.id), "{} is missed", record.id);
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
-        assert!(region.search_replica(0).at(world.head()).is_some());
     };
+    let has_replica = || region.search_replica(0).at(world.head()).is_some();
     assert_all_are_found().await;
+    assert!(has_replica());
     assert_all_are_found().await;
     for (path, size) in disk.files() {
         if path.extension().is_some_and(|it| it == "leaves") {
             disk.break_sector(&path, size / 2).unwrap();
         }
     }
+    // The first searches have the replica dropped, and the next have it made again.
     assert_all_are_found().await;
+    assert_all_are_found().await;
+    assert!(has_replica());
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,72 @@
+//! Giving an l2 code the length of its original.
+//!
+//! A short query, such as a mean of many records, ranks points mostly by their lengths. So an error
+//! along the point counts for far more than any other. The other metrics stretch it away when they
+//! score. Here a few values move to their next levels instead, which needs nothing of a reader.
+
+use cellsync_kernels::trellis::position;
+use cellsync_kernels::{Isa, dense};
+
+use super::viterbi::Level;
+
+/// A squared error along the point counts this many times as much as one in each of the other directions.
+const ALONG_WEIGHT: f32 = 5.0;
+const MOST_MOVES: usize = 8;
+
+/// Putting one value a level of its subset up or down. Lengths are in units of the scale.
+struct Move {
+    at: usize,
+    quarter: u16,
+    /// What it adds to the squared error, and to the code's length.
+    cost: f32,
+    along: f32,
+}
+
+/// Moves some of the `levels` of the `residual` of a `point`.
+pub(super) fn keep_length(
+    levels: &mut [Level],
+    point: &[f32],
+    residual: &[f32],
+    bits: usize,
+    scale: f32,
+) {
+    let length = dense::dot(Isa::best(), point, point).sqrt();
+    let (mut shortfall, mut squares, mut moves) = (0.0, 0.0, Vec::with_capacity(levels.len()));
+    for (at, &level) in levels.iter().enumerate() {
+        let place = at / 64 * 64 + position(at % 64);
+        let (direction, value) = (point[place] / length, level.value(bits));
+        let error = residual[place] / scale - value;
+        shortfall += direction * error;
+        squares += error * error;
+        // Only the level on the other side of the true value is near enough.
+        let next = level.quarter.checked_add_signed(if error > 0.0 { 1 } else { -1 });
+        if let Some(quarter) = next.filter(|&quarter| quarter < 1 << (bits - 1)) {
+            let mut moved = level;
+            moved.quarter = quarter;
+            let step = moved.value(bits) - value;
+            moves.push(Move {
+                at,
+                quarter,
+                cost: step * (step - 2.0 * error),
+                along: direction * step,
+            });
+        }
+    }
+    // Errors at right angles to the point lengthen the code too.
+    shortfall -= squares * scale / (2.0 * length);
+    let weight = ALONG_WEIGHT * levels.len() as f32;
+    for _ in 0..MOST_MOVES {
+        let (mut most, mut best) = (0.0, None);
+        for (number, Move { cost, along, .. }) in moves.iter().enumerate() {
+            let gain = weight * along * (2.0 * shortfall - along) - cost;
+            if gain > most {
+                (most, best) = (gain, Some(number));
+            }
+        }
+        let Some(Move { at, quarter, along, .. }) = best.map(|best| moves.swap_remove(best)) else {
+            return;
+        };
+        levels[at].quarter = quarter;
+        shortfall -= along;
+    }
+}

@@ -1,0 +1,97 @@
+//! Codes keep recall where the distances within a group say too little of what it takes.
+
+use cellsync_codec::{Metric, RecallSample, Space, probes};
+
+use crate::region::Region;
+use crate::{near, nested, seeded};
+
+const DIM: usize = 320;
+
+#[test]
+fn copies_are_refined_once_for_the_writes_beside_them() {
+    let mut random = seeded(1);
+    let note = near(&[0.0; DIM], 1.0, &mut random);
+    let mut vectors = nested(&[0.0; DIM], &[(300, 1.0)], &mut random);
+    vectors.extend(vec![note.clone(); 5000]);
+    let mut region = Region::of(Metric::Cosine, &vectors);
+    region.add(&[near(&note, 1e-5, &mut random)]);
+    let mended = region.mended;
+    region.add(&[near(&note, 1e-5, &mut random)]);
+    assert_eq!(region.mended, mended);
+}
+
+#[test]
+fn large_families_of_copies_are_told_apart() {
+    let mut random = seeded(2);
+    let note = near(&[0.0; DIM], 1.0, &mut random);
+    let region = Region::of(Metric::Cosine, &nested(&note, &[(8, 3e-4), (2500, 0.0)], &mut random));
+    let mut apart = Region::new(DIM, Metric::Cosine);
+    nested(&note, &[(8, 3e-4), (100, 0.0)], &mut random)
+        .chunks(100)
+        .for_each(|family| apart.take_in(family));
+    let queries = nested(&note, &[(60, 0.7)], &mut random);
+    for recall in [region, apart].map(|region| region.recall(&queries)) {
+        assert!(recall >= 0.96, "{recall}");
+    }
+}
+
+#[test]
+fn a_short_query_under_l2_ranks_points_of_one_length() {
+    let mut random = seeded(3);
+    let mut vectors = nested(&[0.0; DIM], &[(20, 1.0), (100, 1.0)], &mut random);
+    for vector in &mut vectors {
+        let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        vector.iter_mut().for_each(|value| *value /= length);
+    }
+    let queries = nested(&[0.0; DIM], &[(200, 0.1)], &mut random);
+    let recall = Region::of(Metric::L2, &vectors).recall(&queries);
+    assert!(recall >= 0.96, "{recall}");
+}
+
+#[test]
+fn probes_show_what_a_few_huge_dimensions_cost_under_dot() {
+    let mut random = seeded(4);
+    let mut vectors = nested(&[0.0; DIM], &[(2000, 1.0)], &mut random);
+    let space = Space::new(DIM, Metric::Dot, 1).unwrap();
+    assert_eq!(probes(&space, &vectors[..128].concat()), [0.0; 0]);
+
+    vectors.iter_mut().flat_map(|vector| &mut vector[..3]).for_each(|value| *value *= 500.0);
+    let region = Region::of(Metric::Dot, &vectors);
+    let (own, codes) =
+        (region.points[..128].concat(), Vec::from_iter(region.codes.iter().map(Vec::as_slice)));
+    let loss = |queries| {
+        RecallSample::take(&region.anchors, queries, &region.points.concat(), &codes).loss()
+    };
+    let probes = probes(&space, &own);
+    assert!(loss(&own) < 0.02 && loss(&probes) > 0.05, "{} and {}", loss(&own), loss(&probes));
+}
+
+/// The recall among near-duplicates of which each of several regions has so `many`.
+fn recall_over_regions(regions: usize, many: usize) -> f64 {
+    let mut random = seeded(5);
+    let things = nested(&[0.0; DIM], &[(60, 1.0)], &mut random);
+    let mut variants = |each| -> Vec<_> {
+        things.iter().flat_map(|thing| nested(thing, &[(each, 0.02)], &mut random)).collect()
+    };
+    let mut whole = Region::new(DIM, Metric::Cosine);
+    for number in 0..regions {
+        let others = nested(&[0.0; DIM], &[(300, 1.0)], &mut seeded(100 + number as u64));
+        whole.take_in(&[variants(many), others].concat());
+    }
+    whole.recall(&variants(2))
+}
+
+#[test]
+fn pairs_of_near_duplicates_are_told_from_those_of_other_regions() {
+    let recall = recall_over_regions(8, 2);
+    assert!(recall >= 0.96, "{recall}");
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "recall is only")]
+    fn lone_near_duplicates_are_told_from_those_of_other_regions() {
+        let recall = super::recall_over_regions(16, 1);
+        assert!(recall >= 0.95, "recall is only {recall}");
+    }
+}

@@ -10,3 +10,16 @@ for language in kotlin swift; do
     cargo run --quiet --locked -p cellsync-mobile --features bindgen -- \
         generate --no-format --language $language --out-dir "$target/bindings/$language" "$library"
 done
+
+# UniFFI frees an object only after its calls have returned, and has no hook for closing one. So
+# `close` and `use` would leave a sync running, and the folder in use.
+kotlin=$(find "$target/bindings/kotlin" -name '*.kt')
+awk '/^open class / { is_device = /^open class Device:/ }
+    { print }
+    is_device && /wasDestroyed.compareAndSet/ {
+        print "            if (this.handle != 0L) this.shutDown()"
+        patched++
+    }
+    END { if (patched != 1) { print "Device.destroy was not found" > "/dev/stderr"; exit 1 } }
+' "$kotlin" > "$target/bindings/patched"
+mv "$target/bindings/patched" "$kotlin"

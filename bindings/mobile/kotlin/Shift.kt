@@ -11,7 +11,10 @@ import cellsync.Scope
 import cellsync.SyncProgress
 import cellsync.SyncWatcher
 import cellsync.exportCaptures
+import java.net.InetAddress
+import java.net.ServerSocket
 import java.time.Duration
+import java.util.concurrent.CompletableFuture
 import kotlin.math.abs
 
 val MINUTE: Duration = Duration.ofMinutes(1)
@@ -42,6 +45,17 @@ fun main(args: Array<String>) {
         check("2 values" in refused<CellsyncException.Invalid> { device.search(floatArrayOf(1f, 2f)) })
         val cancelled = Cancellation().apply { cancel() }
         refused<CellsyncException.Stopped> { device.sync(MINUTE, cancellation = cancelled) }
+    }
+
+    // Closing ends a sync that is under way, here with a cloud that never answers, and frees the folder.
+    ServerSocket(0, 50, InetAddress.getByName("127.0.0.1")).use { silent ->
+        val device = Device.open(folder, options.copy(cloud = listOf("http://127.0.0.1:${silent.localPort}")))
+        val sync = CompletableFuture.runAsync { refused<CellsyncException.Closed> { device.sync(MINUTE) } }
+        silent.accept().use {
+            device.close()
+            Device.open(folder, options).close()
+            sync.get()
+        }
     }
     check(exportCaptures(folder, "$folder.jsonl").captures == 1uL)
 

@@ -188,9 +188,16 @@ class Cloud:
             after = str(page["next"])
             yield Page([_capture(capture) for capture in page["captures"]], after)
 
-    def promote(self, region: str, ids: str | Iterable[str]) -> Promoted:
-        """Make records of up to 10,000 held captures, except those that were deleted meanwhile."""
-        answer = self._http.call("POST", _path("regions", region, "promote"), ids=_strings(ids))
+    def promote(
+        self, region: str, ids: str | Iterable[str], *, cursor: str | None = None
+    ) -> Promoted:
+        """Make records of up to 10,000 held captures, except those that were deleted meanwhile.
+
+        Given the `cursor` that the feed was read up to, it skips captures that came after it.
+        """
+        bound = {} if cursor is None else {"cursor": cursor}
+        path = _path("regions", region, "promote")
+        answer = self._http.call("POST", path, ids=_strings(ids), **bound)
         return Promoted(answer["version"], answer["promoted"], answer["skipped"])
 
     def ack(self, region: str, cursor: str) -> None:

@@ -27,13 +27,16 @@ use super::auth::Access;
 use super::regions::existing;
 use super::{Answer, RegionName, Shared};
 use crate::api::{CHECKED_END_HEADER, Record, VERSION_HEADER, stream_end};
+use crate::audit::KeyId;
 use crate::node::{Cloud, Served};
 use crate::publisher::Published;
 use crate::region::history::RawRecord;
 use crate::{Error, Result};
 
 /// How many streams a node makes at once. Each takes about 40 MB.
-const MAX_STREAMS: usize = 16;
+const MAX_STREAMS: usize = 24;
+/// One key's share, which leaves some for the others.
+const MAX_STREAMS_OF_KEY: usize = 16;
 const CHUNK_BYTES: usize = 64 << 10;
 /// How long a reader may take for one chunk.
 const READER_PATIENCE: Duration = Duration::from_secs(60);
@@ -91,7 +94,10 @@ pub(super) async fn bundle(
     let served = existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
     let newest = caught_up(&served, &region).await?.manifest;
     let manifest = match version {
-        Some(version) => served.publication.manifest(version).await?,
+        Some(version) => {
+            served.log().check_version(&served.log().head().await?, version).await?;
+            served.publication.manifest(version).await?
+        }
         None if offset == 0 => newest,
         None => return Err(ApiError::invalid("an offset needs the version that it is in")),
     };
@@ -142,10 +148,12 @@ fn send(
 ) -> Answer<Response> {
     let busy = || {
         ApiError::overloaded(format!(
-            "this node is sending {MAX_STREAMS} exports and bundles already"
+            "this node is sending as many exports and bundles as it can: {MAX_STREAMS_OF_KEY} for \
+             a key, or {MAX_STREAMS} in all"
         ))
     };
-    let turn = cloud.streams.enter("", MAX_STREAMS).ok_or_else(busy)?;
+    let of_key = cloud.streams.enter(&KeyId::of_request(asked).to_string(), MAX_STREAMS_OF_KEY);
+    let turn = of_key.zip(cloud.streams.enter("", MAX_STREAMS)).ok_or_else(busy)?;
     let is_checked = asked.contains_key(CHECKED_END_HEADER);
     // `None` is the end. Without it the stream was cut.
     let (sender, receiver) = mpsc::channel::<Option<Bytes>>(2);

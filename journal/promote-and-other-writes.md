@@ -13,3 +13,6 @@ import wrote the id. The index of ids marks slots with an import or a rollback, 
 
 **Cost.** A promotion waits until an import after its capture is published, and gets 503 if an import or a rollback is logged while it is under way.
 After a rollback the capture returns to its tablet only when it is promoted again: no receipt can take back an earlier one.
+
+**The history checker still had the old rule,** and now and then failed a fault run in which a rollback fell between two promotions of one capture.
+It now asks whether the first still holds at the second's version, and so also fails a cloud that skips such a capture.

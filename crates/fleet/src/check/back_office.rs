@@ -1,6 +1,6 @@
 //! Checks the answers to promotions and patches, which depend on what the region held just then.
 
-use super::model::{Known, Model, Needs, Write};
+use super::model::{Known, Model, Needs, View, Write};
 use super::{Promise, Verdicts, locate};
 use crate::history::{Call, Event, Failure, Promoted};
 
@@ -35,7 +35,7 @@ pub fn check(model: &Model, verdicts: &mut Verdicts) {
     }
 }
 
-/// A capture is promoted if it is held and its add is the last write to its id.
+/// A capture is promoted if it is held and no other write to its id has ended it.
 fn check_promotion(
     model: &Model,
     event: &Event,
@@ -48,15 +48,30 @@ fn check_promotion(
         let writes = model.writes.get(id.as_str()).map_or(&[][..], Vec::as_slice);
         let held = writes.iter().find(|write| write.is_add() && !model.history.shares);
         let is_this = |write: &Write| write.needs == Needs::HeldCapture && write.sent == event.sent;
-        let mut others = writes.iter().filter(|write| !write.is_add() && !is_this(write));
+        let others = writes.iter().filter(|write| !write.is_add() && !is_this(write));
+        let is_ended = others.map(|other| has_ended_capture(model, other, event, answer)).max();
         if answer.promoted.contains(id) {
-            let was_live = held.is_some() && others.all(|other| other.logged > event.sent);
+            let was_live = held.is_some() && is_ended != Some(Known::Yes);
             verdicts
                 .expect(Promise::LastingDeletes, was_live, || at("was promoted, but wasn't held"));
         } else {
             let was_live = held.is_some_and(|add| add.logged < event.sent)
-                && others.all(|other| other.sent > event.ended);
+                && is_ended.is_none_or(|known| known == Known::No);
             verdicts.expect(Promise::DurableWrites, !was_live, || at("was skipped, but was held"));
         }
+    }
+}
+
+/// Whether `write` had ended a held capture by the time of a promotion. A delete does so for good,
+/// and an upsert or another promotion only while no rollback has undone it.
+fn has_ended_capture(model: &Model, write: &Write, event: &Event, answer: &Promoted) -> Known {
+    if write.record.is_some() && write.needs != Needs::Record {
+        model.is_in_effect(View::named(event, Some(answer.version.saturating_sub(1))), write)
+    } else if write.logged <= event.sent {
+        Known::Yes
+    } else if write.sent > event.ended {
+        Known::No
+    } else {
+        Known::Maybe
     }
 }

@@ -202,6 +202,11 @@ impl<'a> Model<'a> {
         })
     }
 
+    /// Whether a write has reached a view, and no rollback has undone it there.
+    pub fn is_in_effect(&self, view: View, write: &Write) -> Known {
+        self.reached(view, write, &self.rollbacks)
+    }
+
     /// Whether `other` has reached a view as far as `write` goes. No rollback revives a held capture.
     fn bears_on(&self, view: View, other: &Write, write: &Write) -> Known {
         let is_held = write.is_add() && !self.history.shares;

@@ -43,6 +43,24 @@ fn a_promotion_makes_a_record_of_a_live_capture_alone() {
 }
 
 #[test]
+fn a_rollback_lets_a_promoted_capture_be_promoted_again_but_not_a_deleted_one() {
+    let pole = capture();
+    let undone = || {
+        let mut script = uploaded(false);
+        script.promote(&pole, Ok((2, true))).roll_back(1, 3);
+        script
+    };
+    undone().promote(&pole, Ok((4, true))).misses(B, 3, &pole).finds(B, 4, &pole).is_honest();
+    undone().promote(&pole, Ok((4, false))).breaks(DurableWrites);
+    undone().roll_back(2, 4).promote(&pole, Ok((5, true))).breaks(LastingDeletes);
+    uploaded(false)
+        .change(&[], &[&pole.id], Ok(2))
+        .roll_back(1, 3)
+        .promote(&pole, Ok((4, true)))
+        .breaks(LastingDeletes);
+}
+
+#[test]
 fn a_promotion_with_a_lost_answer_cannot_outlast_a_delete() {
     let pole = capture();
     uploaded(false).promote(&pole, lost()).finds(B, 2, &pole).is_honest();

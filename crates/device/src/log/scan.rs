@@ -30,6 +30,8 @@ pub struct Contents {
     clean_copies: Option<u64>,
     /// Whether the newest segment ends in what the disk didn't give, which may be any writes.
     pub has_unread_end: bool,
+    /// The same as `unproven`, for writes that an earlier open had missed.
+    pub returned: Vec<Unproven>,
 }
 
 /// What a segment holds, when it is read again.
@@ -40,6 +42,9 @@ pub struct Found {
     pub streams: Vec<Stream>,
     pub lines: Vec<Line>,
 }
+
+/// The bytes of a segment that was read again, whose writes nothing proves to be durable.
+type Unproven = (Segment, Range<u64>);
 
 /// What is known of a log before it is read.
 #[derive(Clone, Copy)]
@@ -82,7 +87,13 @@ impl Log {
                         (true, size.is_none().then_some(Fault::Unreadable));
                     summary
                 }
-                _ => self.read_through(&mut segment, span, known, &mut contents)?,
+                _ => {
+                    // The next segment began after the last write that was synced, or that an open
+                    // accepted.
+                    let durable =
+                        if end == u64::MAX { known.durable } else { end.saturating_sub(1) };
+                    self.read_through(&mut segment, end, Known { durable, ..known }, &mut contents)?
+                }
             };
             for stream in summary.streams {
                 if contents.streams.last().is_none_or(|before| before.base < stream.base) {
@@ -110,43 +121,40 @@ impl Log {
         Ok(segments.iter().zip(ends).map(|(segment, end)| (*segment, segment.first..end)).collect())
     }
 
-    /// Reads again the segments whose numbers are sought. The writes up to `durable` were synced.
+    /// Reads again the segments whose numbers are sought. `last_durable` gives the last of some
+    /// numbers that is known to have been synced.
     pub fn seek(
         &self,
-        durable: u64,
+        last_durable: impl Fn(&Range<u64>) -> u64,
         is_sought: impl Fn(&Range<u64>) -> bool,
-    ) -> Result<Vec<Found>> {
-        let known = Known { durable, are_forgotten: &|_| true };
+    ) -> Result<(Vec<Found>, Vec<Unproven>)> {
         let read = |(mut segment, span): (Segment, Range<u64>)| {
+            let known = Known { durable: last_durable(&span), are_forgotten: &|_| true };
+            let mut contents = Contents::default();
             let Summary { streams, lines, .. } =
-                self.read_through(&mut segment, span.clone(), known, &mut Contents::default())?;
-            Ok(Found { segment, span, streams, lines })
+                self.read_through(&mut segment, span.end, known, &mut contents)?;
+            Ok((Found { segment, span, streams, lines }, (segment, contents.unproven)))
         };
         self.list()?.into_iter().filter(|(_, span)| is_sought(span)).map(read).collect()
     }
 
-    /// Makes a summary from a segment and the copy of its deletes.
+    /// Makes a summary of the writes below `end`, from a segment and the copy of its deletes.
     fn read_through(
         &self,
         segment: &mut Segment,
-        numbers: Range<u64>,
+        end: u64,
         known: Known<'_>,
         contents: &mut Contents,
     ) -> Result<Summary> {
-        // The next segment began after the last write that was synced, or that an open accepted.
-        let durable =
-            if numbers.end == u64::MAX { known.durable } else { numbers.end.saturating_sub(1) };
         let (mut writes, is_clean) = match self.open(segment)? {
-            Some(file) => {
-                self.scan(&*file, segment, numbers.end, Known { durable, ..known }, contents)?
-            }
+            Some(file) => self.scan(&*file, segment, end, known, contents)?,
             None => {
                 (segment.fault, contents.has_unread_end) = (Some(Fault::Unreadable), true);
                 (Vec::new(), false)
             }
         };
         let (deletes, intact) = (self.copied_deletes(segment)?, writes.len());
-        self.add_copies(&mut writes, &deletes, durable, numbers.end);
+        self.add_copies(&mut writes, &deletes, known.durable, end);
         let last = writes.last().map_or(0, |(line, _)| line.number);
         let is_clean = is_clean && writes.len() == intact && deletes.last() <= last;
         contents.clean_copies = deletes.clean_size.filter(|_| is_clean);
@@ -160,23 +168,24 @@ impl Log {
         for name in self.disk.list(&self.dir)?.iter().filter(|name| name.ends_with(TEMPORARY)) {
             self.disk.remove_file(&self.dir.join(name))?;
         }
+        self.make_found_durable(&contents.returned)?;
         let Some(newest) = contents.segments.last() else { return Ok(None) };
         self.sync_copies(newest)?;
         let Some(file) = self.open(newest)? else { return Ok(None) };
-        // After a failed sync the page cache shows bytes that only writing them again will save.
-        let Range { start, end } = contents.unproven;
-        for offset in (start..end).step_by(super::WRITE_BYTES) {
-            let mut bytes = vec![0; super::WRITE_BYTES.min((end - offset) as usize)];
-            file.read_at(offset, &mut bytes)?;
-            file.write_at(offset, &bytes)?;
-        }
-        if start < end {
-            file.sync()?;
-        }
+        sync_again(&*file, contents.unproven.clone())?;
         self.disk.sync_dir(&self.dir)?;
         // Only the region that the device writes to needs its file open.
         file.close_descriptor();
         Ok(contents.clean_copies.map(|copied| Tail { segment: *newest, file, copied }))
+    }
+
+    /// Makes what [`Log::seek`] found durable. The open that missed it couldn't.
+    pub fn make_found_durable(&self, unproven: &[Unproven]) -> Result<()> {
+        for (segment, bytes) in unproven.iter().filter(|it| !it.1.is_empty()) {
+            self.sync_copies(segment)?;
+            sync_again(&*self.disk.open(&self.path(segment, SEGMENT))?, bytes.clone())?;
+        }
+        Ok(())
     }
 
     /// A segment's intact writes below `end`, and whether it has nothing else.
@@ -249,6 +258,19 @@ impl Log {
         }
         Ok((seen.iter().map(|seen| (seen.line, seen.stream)).collect(), is_clean))
     }
+}
+
+fn sync_again(file: &dyn File, Range { start, end }: Range<u64>) -> Result<()> {
+    // After a failed sync the page cache shows bytes that only writing them again will save.
+    for offset in (start..end).step_by(super::WRITE_BYTES) {
+        let mut bytes = vec![0; super::WRITE_BYTES.min((end - offset) as usize)];
+        file.read_at(offset, &mut bytes)?;
+        file.write_at(offset, &bytes)?;
+    }
+    if start < end {
+        file.sync()?;
+    }
+    Ok(())
 }
 
 fn parse(name: &str) -> Option<Segment> {

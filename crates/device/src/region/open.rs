@@ -43,10 +43,11 @@ fn load(
         }
     };
     let (mut table, mut missing) = WriteTable::new(slots, &contents, ledger);
-    let found = seek(log, table.last(), &table.to_seek(Retry::All))?;
+    let (found, unproven) = seek(log, table.last(), &table.to_seek(Retry::All))?;
     take_segments(&mut contents.segments, &found, &table);
     table.take_back(&found, has_cloud);
     table.take_ended();
+    contents.returned = unproven;
     for (at, segment) in contents.segments.iter().enumerate() {
         // Its summary has stood in for it.
         if segment.has_summary

@@ -10,12 +10,22 @@ use crate::Result;
 use crate::log::{Found, Log, Original, Segment};
 use crate::table::{Retry, WriteTable};
 
+/// What segments hold, and which of their bytes may not be durable.
+type Sought = (Vec<Found>, Vec<(Segment, Range<u64>)>);
+
 /// Reads the segments that could hold the `sought` writes, of a log that goes up to `last`.
-pub(super) fn seek(log: &Log, last: u64, sought: &[Range<u64>]) -> Result<Vec<Found>> {
+pub(super) fn seek(log: &Log, last: u64, sought: &[Range<u64>]) -> Result<Sought> {
     let is_sought = |span: &Range<u64>| {
         sought.iter().any(|numbers| numbers.start < span.end && span.start < numbers.end)
     };
-    if sought.is_empty() { Ok(Vec::new()) } else { log.seek(last, is_sought) }
+    // No open has accepted an end that it couldn't read, so a crash may have cut that short.
+    let last_durable = |span: &Range<u64>| {
+        let mut unseen =
+            sought.iter().filter(|it| WriteTable::is_unseen_end(it) && span.start < it.end);
+        let end = unseen.next().map_or(last + 1, |unseen| unseen.start);
+        end.min(span.end).saturating_sub(1)
+    };
+    if sought.is_empty() { Ok(Default::default()) } else { log.seek(last_durable, is_sought) }
 }
 
 /// Notes how the segments were found, before `table` takes its writes back from them.
@@ -47,8 +57,9 @@ impl Region {
         let state = self.state();
         let (last, sought) = (state.table.last(), state.table.to_seek(retry));
         drop(state);
-        let found = seek(&self.log, last, &sought)?;
+        let (found, unproven) = seek(&self.log, last, &sought)?;
         if !found.is_empty() {
+            self.log.make_found_durable(&unproven)?;
             self.change_captures(|State { table, segments, .. }| {
                 take_segments(segments, &found, table);
                 table.take_back(&found, !self.context.is_plain)

@@ -158,6 +158,11 @@ impl WriteTable {
         lost
     }
 
+    /// Whether these absent numbers are the ones left free after an end that couldn't be read.
+    pub fn is_unseen_end(numbers: &Range<u64>) -> bool {
+        numbers.end - numbers.start > UNSEEN_WRITES / 2
+    }
+
     /// Whether any of these writes is absent.
     pub fn has_absent(&self, numbers: &Range<u64>) -> bool {
         self.ledger.absence.runs.iter().any(|run| run.overlaps(numbers))

@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use cellsync::ErrorKind;
-use cellsync_host::{Disk, MemoryDisk};
+use cellsync::{Capture, ErrorKind};
+use cellsync_host::{Disk, Fault, MemoryDisk};
 use serde_json::json;
 
 use super::rest;
@@ -231,4 +231,37 @@ async fn a_ledger_that_the_disk_refuses_is_not_replaced() {
         ledgers.iter().for_each(|path| disk.mend_sectors(path).unwrap());
     });
     assert_eq!(tablet.found(), set(0..50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_was_cut_short_before_an_outage_comes_back_durable_and_whole_or_not_at_all() {
+    let site = Site::with_dim("hold", 64).await;
+    let original = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    original.add([100]);
+    original.engine.flush().unwrap();
+    let records = Vec::from_iter((101..107).map(|n| (n.to_string(), vector(n, 64))));
+    let captures = records.iter().map(|(n, vector)| Capture::new(vector).key(n).payload(n));
+    let captures = Vec::from_iter(captures);
+    for seed in 0..96 {
+        let (outage, restarts) = (OUTAGES[seed as usize % 2], seed / 2 % 2 == 0);
+        let tablet = original.copy(seed);
+        tablet.disk.inject(seed / 4 % 2, [Fault::Kill, Fault::PowerLoss][seed as usize / 8 % 2]);
+        tablet.engine.add(&captures).unwrap_err();
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        let mut tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
+        outage.end(&tablet.disk, &segment);
+        tablet.disk.sync_dir(Path::new(LOG)).unwrap();
+        if restarts {
+            tablet = tablet.restart(|_, _| {});
+        }
+        tablet.finish_upkeep();
+        let found = tablet.found();
+        assert!(found == set([100]) || found == set(100..107), "{seed}: {found:?}");
+
+        // The app tries again, and is told that all is saved.
+        tablet.engine.add(&captures).unwrap();
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        let pending = tablet.engine.list(cellsync::List { pending: true, ..Default::default() });
+        assert_eq!((tablet.found(), pending.unwrap().records.len()), (set(100..107), 7), "{seed}");
+    }
 }

@@ -36,11 +36,16 @@ impl Cloud {
         version: u64,
     ) -> Result<Imported> {
         let served = self.served(control, region)?;
-        let count = served.publish(version).await?.manifest.count;
+        served.publish(version).await?;
         // The log holds only the parts' names, so an import is confirmed by its publication.
         if !served.publication.accepts(parts).await? {
             return Err(Error::Unavailable("the import's parts expired meanwhile".into()));
         }
+        // Later writes may be published by now, and every copy of the request gets one answer.
+        let count = served.publication.count_at(version).await?.ok_or_else(|| {
+            let why = "and the version that it made is no longer kept";
+            Error::Conflict(format!("this request took effect already, {why}"))
+        })?;
         Ok(Imported { version, count })
     }
 

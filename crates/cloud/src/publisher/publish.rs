@@ -9,7 +9,8 @@ use tokio::sync::SemaphorePermit;
 use super::Publication;
 use super::draft::Draft;
 use super::metadata::RegionMetadata;
-use super::snapshot::Snapshot;
+use super::snapshot::{Link, Snapshot};
+use super::storage::decode;
 use crate::log::{Body, Tip};
 use crate::region::history::{Change, Commit, History, PackedRecord};
 use crate::{Error, Result};
@@ -68,6 +69,22 @@ impl Publication {
     /// What is published, from memory if that covers `version`, and else from the store.
     pub async fn published(&self, version: u64) -> Result<Published> {
         Ok(self.describe(&*self.covering(version).await?))
+    }
+
+    /// The records of a `version` that has been published, for as long as a link leads to it.
+    pub async fn count_at(&self, version: u64) -> Result<Option<u64>> {
+        let mut newest = self.covering(version).await?;
+        while newest.manifest.version != version {
+            match newest.trees.links.last_up_to(&self.blobs, (version - 1).into()).await {
+                Ok(link) => {
+                    let link = link.map(|(_, link)| decode::<Link>(&link)).transpose()?;
+                    let target = link.map(|link| link.target);
+                    return Ok(target.filter(|it| it.version == version).map(|it| it.count));
+                }
+                Err(error) => newest = self.newer_if_gone(&newest, error).await?,
+            }
+        }
+        Ok(Some(newest.manifest.count))
     }
 
     /// What is published, if memory shows that it meets `goal`.

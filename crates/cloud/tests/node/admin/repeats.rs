@@ -217,3 +217,24 @@ async fn a_repeat_gets_no_secret_that_was_never_issued() {
         assert_eq!(send(node, write).await.0, 409);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_import_whose_answer_was_not_kept_gives_the_count_of_its_own_version_again() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let import = ("POST /v1/regions/north/import", json!({"parts": [stage(&node).await]}));
+    let frozen = Mishap::Frozen(Instant::now() + seconds(2));
+    *node.link.mishap.lock() = Some(("regions/north/slots", frozen));
+    let (first, ()) = tokio::join!(send(node.clone(), import.clone()), async {
+        wait(1).await;
+        *node.link.refused.lock() = Some("requests/");
+    });
+    assert_eq!(first, (200, json!({"version": 2, "count": 2})));
+
+    cluster.kill(&node);
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["b"]).await;
+    assert_eq!(node.region("north").await, (3, 3));
+    assert_eq!(send(node, import).await, first);
+}

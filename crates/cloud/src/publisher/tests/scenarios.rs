@@ -489,7 +489,11 @@ async fn codes_that_lose_too_much_are_made_finer_in_the_same_version() {
     world.publish(&strict).await;
     let after = region.refresh().await.unwrap();
     // The last bit may show no gain, since by then only a few neighbours are missed.
-    let halved = before.codes.loss.map(|loss| loss / 2.0);
+    let (mut twin, lenient, _) = started(small(), 2000).await;
+    let records = twin.records(2000..3000);
+    twin.log(records.into_iter().map(Change::Upsert));
+    twin.publish(&lenient).await;
+    let halved = lenient.region(REGION).refresh().await.unwrap().codes.loss.map(|loss| loss / 2.0);
     assert!(after.codes.extra_bits > 0 && after.codes.loss < halved, "{:?}", after.codes);
     assert!(after.record_bytes / 3000 > before.record_bytes / 2000);
     assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);

@@ -17,8 +17,8 @@ pub(super) struct Condition {
 pub(super) enum Test {
     /// Each kind's keys rise.
     AnyOf(BTreeMap<Kind, Vec<Vec<u8>>>),
-    /// A range of numbers or of strings, or a prefix.
-    Within(Kind, Range<Vec<u8>>),
+    /// A range of numbers or of strings, or a prefix. A range of times may have gaps.
+    Within(Kind, Vec<Range<Vec<u8>>>),
     Near(Circle),
 }
 
@@ -28,8 +28,10 @@ impl Test {
             (Test::AnyOf(keys), Value::Key(kind, key)) => keys
                 .get(&kind)
                 .is_some_and(|keys| keys.binary_search_by_key(&key, Vec::as_slice).is_ok()),
-            (Test::Within(wanted, keys), Value::Key(kind, key)) => {
-                kind == *wanted && (&keys.start[..]..&keys.end[..]).contains(&key)
+            (Test::Within(wanted, ranges), Value::Key(kind, key)) => {
+                let has_key =
+                    |keys: &Range<Vec<u8>>| (&keys.start[..]..&keys.end[..]).contains(&key);
+                kind == *wanted && ranges.iter().any(has_key)
             }
             (Test::Near(circle), Value::Place(place)) => circle.contains(place),
             _ => false,
@@ -81,11 +83,11 @@ impl Condition {
                     |(kind, keys): (_, &'a Vec<_>)| Some(Column::Keys(dictionary(kind)?, keys));
                 kinds.iter().filter_map(column).for_each(visit);
             }
-            Test::Within(kind, Range { start, end }) => {
-                dictionary(kind)
-                    .map(|one| Column::Range(one, start..end))
-                    .into_iter()
-                    .for_each(visit);
+            Test::Within(kind, ranges) => {
+                let column = |Range { start, end }: &'a Range<Vec<u8>>| {
+                    Some(Column::Range(dictionary(kind)?, start..end))
+                };
+                ranges.iter().filter_map(column).for_each(visit);
             }
             Test::Near(circle) => {
                 let places = shard.places(&self.field);

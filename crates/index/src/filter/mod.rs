@@ -4,6 +4,7 @@ mod condition;
 mod list;
 mod parse;
 mod selection;
+mod time;
 
 use cellsync_codec::Record;
 use serde::{Deserialize, Serialize};
@@ -28,8 +29,8 @@ pub(crate) use selection::Selection;
 /// | `"$or": [FILTER, ...]`, `"$and": [FILTER, ...]`, `"$not": FILTER` | fields match so |
 ///
 /// A value is a string, a number, a boolean or null, and numbers are compared by value, so `1`
-/// equals `1.0`. A field that holds a list passes a test if one of its items does. A payload that
-/// lacks the field passes none, not even for null.
+/// equals `1.0`. So are the decimals of UTC times. A field that holds a list passes a test if one
+/// of its items does. A payload that lacks the field passes none, not even for null.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(try_from = "Value", into = "Value")]
 pub struct Filter {

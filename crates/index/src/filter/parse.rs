@@ -1,11 +1,14 @@
 //! Turns a filter's JSON into an expression, within limits that bound what a search can cost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::once;
+use std::ops::Range;
 
 use serde_json::{Map, Value as Json};
 
 use super::Expression;
 use super::condition::{Condition, Test};
+use super::time::Time;
 use crate::records::field_index::{Circle, Kind, Place, Value, for_each_value};
 
 /// The most fields in one object of a filter.
@@ -143,7 +146,9 @@ fn parse_test(field: &str, json: &Json) -> Result<Test> {
     for value in values {
         let (kind, key) =
             key_of(value).ok_or_else(|| FilterError::NestedValue(field.to_owned()))?;
-        keys.entry(kind).or_default().insert(key);
+        let keys = keys.entry(kind).or_default();
+        keys.extend(Time::parse(&key).iter().flat_map(Time::spellings));
+        keys.insert(key);
     }
     Ok(Test::AnyOf(keys.into_iter().map(|(kind, keys)| (kind, Vec::from_iter(keys))).collect()))
 }
@@ -163,27 +168,51 @@ fn key_of(json: &Json) -> Option<(Kind, Vec<u8>)> {
 
 fn parse_range(field: &str, limits: &Map<String, Json>) -> Result<Test> {
     let bad_range = || FilterError::BadRange(field.to_owned());
-    let (mut keys, mut kinds) = (Vec::new()..ABOVE_ALL.to_vec(), BTreeSet::new());
+    let (mut ranges, mut kinds) =
+        (ranges_between([Vec::new(), ABOVE_ALL.to_vec()]), BTreeSet::new());
     for (name, json) in limits {
         if !["gt", "gte", "lt", "lte", "prefix"].contains(&&name[..]) {
             return Err(FilterError::UnknownOperator(name.clone()));
         }
         let (kind, key) = key_of(json).ok_or_else(bad_range)?;
-        // No key lies between one and itself with a zero added, and no text has the byte 0xff.
-        let [next, past_prefix] = [0, 0xff].map(|byte| [&key[..], &[byte]].concat());
-        let (start, end) = match (&name[..], kind) {
+        let above = |edges: Vec<_>| ranges_between(edges.into_iter().chain([ABOVE_ALL.to_vec()]));
+        let below = |edges: Vec<_>| ranges_between(once(Vec::new()).chain(edges));
+        let allowed = match (&name[..], kind) {
             (_, Kind::Constant) | ("prefix", Kind::Number) => return Err(bad_range()),
-            ("gt", _) => (next, ABOVE_ALL.to_vec()),
-            ("gte", _) => (key, ABOVE_ALL.to_vec()),
-            ("lt", _) => (Vec::new(), key),
-            ("lte", _) => (Vec::new(), next),
-            _ => (key, past_prefix),
+            ("gt", _) => above(edges(key, true)),
+            ("gte", _) => above(edges(key, false)),
+            ("lt", _) => below(edges(key, false)),
+            ("lte", _) => below(edges(key, true)),
+            // No text has the byte 0xff.
+            _ => ranges_between([key.clone(), [&key[..], &[0xff]].concat()]),
         };
-        keys = keys.start.max(start)..keys.end.min(end);
+        ranges = intersect(&ranges, &allowed);
         kinds.insert(kind);
     }
     let kind = kinds.pop_first().filter(|_| kinds.is_empty()).ok_or_else(bad_range)?;
-    Ok(Test::Within(kind, keys))
+    Ok(Test::Within(kind, ranges))
+}
+
+/// Where keys turn from below `limit` to above it, and back. `is_below` is the limit's own side.
+fn edges(limit: Vec<u8>, is_below: bool) -> Vec<Vec<u8>> {
+    // No key lies between one and itself with a zero added.
+    let next = |key: &[u8]| [key, &[0]].concat();
+    let Some(time) = Time::parse(&limit) else {
+        return vec![if is_below { next(&limit) } else { limit }];
+    };
+    let gaps = BTreeSet::from_iter(time.truncations().chain(time.spellings().filter(|_| is_below)));
+    once(time.floor()).chain(gaps.iter().flat_map(|key| [key.clone(), next(key)])).collect()
+}
+
+fn ranges_between(edges: impl IntoIterator<Item = Vec<u8>>) -> Vec<Range<Vec<u8>>> {
+    let mut edges = edges.into_iter();
+    std::iter::from_fn(|| Some(edges.next()?..edges.next()?)).collect()
+}
+
+fn intersect(these: &[Range<Vec<u8>>], those: &[Range<Vec<u8>>]) -> Vec<Range<Vec<u8>>> {
+    let pairs = these.iter().flat_map(|one| those.iter().map(move |other| (one, other)));
+    let shared = pairs.map(|(a, b)| (&a.start).max(&b.start).clone()..(&a.end).min(&b.end).clone());
+    shared.filter(|keys| !keys.is_empty()).collect()
 }
 
 fn parse_circle(object: &Map<String, Json>) -> Option<Test> {

@@ -336,6 +336,40 @@ fn filters_agree_with_the_model_across_whole_shards() {
 }
 
 #[test]
+fn times_are_compared_by_value_whatever_their_decimals() {
+    let rng = &mut rng(4);
+    let mut random_time = || {
+        let (second, count) = (rng.random_range(0..3u64), *[0, 1, 2, 3, 6, 9].choose(rng).unwrap());
+        let decimals = String::from_iter(
+            (0..count).map(|_| b"0000159".choose(rng).map(|&digit| char::from(digit)).unwrap()),
+        );
+        let point = if count == 0 { "" } else { "." };
+        let nanos: u64 = format!("{second}{decimals:0<9}").parse().unwrap();
+        (format!("2025-03-15T08:00:0{second}{point}{decimals}Z"), nanos)
+    };
+    let times = Vec::from_iter((0..2000).map(|_| random_time()));
+    let payloads = Vec::from_iter(times.iter().map(|(text, _)| json!({"at": text})));
+    let mut index = open(&MemoryDisk::new(0));
+    change(&mut index, &mut Payloads::new(), payloads.clone(), 1.0, rng);
+    settle(&mut index).unwrap();
+    for [(low, from), (high, to)] in times[..200].as_chunks().0 {
+        let cases: [(Value, &dyn Fn(&u64) -> bool); _] = [
+            (json!(low), &|at| at == from),
+            (json!({"gt": low}), &|at| at > from),
+            (json!({"lt": high}), &|at| at < to),
+            (json!({"gte": low, "lte": high}), &|at| (from..=to).contains(&at)),
+        ];
+        for (test, is_met) in cases {
+            let filter = filter(json!({"at": test}));
+            let expected = times.iter().filter(|(_, at)| is_met(at)).count();
+            assert_eq!(index.snapshot().count_matches(&filter), expected, "{test}");
+            let parsed = payloads.iter().filter(|payload| filter.matches(&payload.to_string()));
+            assert_eq!(parsed.count(), expected, "{test}");
+        }
+    }
+}
+
+#[test]
 fn rows_with_no_readable_shard_are_filtered_rightly_until_upkeep_indexes_them() {
     let (rng, disk, model) = (&mut rng(3), MemoryDisk::new(0), &mut Payloads::new());
     let mut index = open(&disk);

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::path::Path;
 
 use cellsync::{Engine, Options};
-use cellsync_host::{Fault, MemoryDisk};
+use cellsync_host::{Disk, Fault, MemoryDisk};
 
 use crate::fixture::*;
 
@@ -53,12 +54,20 @@ impl Call {
 fn play(options: &Options, fault: Fault, after: u64, restarts: bool) -> bool {
     let disk = MemoryDisk::new(after);
     disk.inject(after, fault);
+    let story = format!("{fault:?} after {after} changes");
     let reopen = || {
         disk.restart();
+        // A failed sync may leave a hole in a file, which is damage. A crash leaves none.
+        if matches!(fault, Fault::PowerLoss | Fault::Kill) {
+            assert_eq!(verify(&disk), [""; 0], "{story}");
+        }
         open(&disk, options).unwrap()
     };
-    let mut engine = open(&disk, options).unwrap_or_else(|_| reopen());
-    let (mut expected, story) = (BTreeSet::new(), format!("{fault:?} after {after} changes"));
+    let mut engine = open(&disk, options).unwrap_or_else(|_| {
+        disk.restart();
+        open(&disk, options).unwrap()
+    });
+    let mut expected = BTreeSet::new();
     for call in &SCRIPT {
         let done = call.applied_to(&expected);
         if call.make(&engine).is_err() {
@@ -119,6 +128,33 @@ fn every_write_fails_in_turn() {
 fn every_sync_fails_in_turn() {
     sweep(Fault::SyncError, false);
     sweep(Fault::SyncError, true);
+}
+
+#[test]
+fn one_torn_file_of_a_ledger_is_no_fault_but_two_are_and_so_is_a_flipped_bit() {
+    let base = MemoryDisk::new(0);
+    let engine = open(&base, &plain(tiny())).unwrap();
+    SCRIPT.iter().for_each(|call| call.make(&engine).unwrap());
+    drop(engine);
+    let paths =
+        ["a", "b"].map(|half| Path::new(FOLDER).join(format!("captures/local/ledger.{half}")));
+    let tears: [fn(&MemoryDisk, &Path); _] = [
+        |disk, path| disk.open(path).unwrap().set_size(0).unwrap(),
+        |disk, path| disk.open(path).unwrap().set_size(512).unwrap(),
+        |disk, path| disk.open(path).unwrap().write_at(0, &[0; 512]).unwrap(),
+    ];
+    for [one, other] in [[&paths[0], &paths[1]], [&paths[1], &paths[0]]] {
+        for tear in tears {
+            let disk = base.copy(0);
+            tear(&disk, one);
+            assert_eq!(verify(&disk), [""; 0]);
+            tear(&disk, other);
+            assert_ne!(verify(&disk), [""; 0]);
+        }
+        let disk = base.copy(0);
+        disk.flip_bit(one, 100).unwrap();
+        assert_eq!(verify(&disk).len(), 1);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::process::Command;
 use std::time::Duration;
 
 use cellsync::{Capture, Device, Options};
@@ -180,19 +181,22 @@ fn reading_a_closed_tablet_opens_nothing_to_write() {
     use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
     let site = site_with_a_capture();
+    // A child that another test forked may hold the tablet's own files, and close them late.
+    let copied = Command::new("cp").arg("-r").args([site.path("t"), site.path("copy")]).status();
+    assert!(copied.unwrap().success());
     let watch = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).unwrap();
-    let mut folders = vec![site.path("t")];
+    let mut folders = vec![site.path("copy")];
     while let Some(folder) = folders.pop() {
         let changes = WatchFlags::CLOSE_WRITE | WatchFlags::CREATE | WatchFlags::DELETE;
         inotify::add_watch(&watch, &folder, changes).unwrap();
         let inside = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         folders.extend(inside.filter(|path| path.is_dir()));
     }
-    site.run("export --device t rescue.jsonl");
-    site.run("verify t");
+    site.run("export --device copy rescue.jsonl");
+    site.run("verify copy");
     assert_eq!(read(&site, "rescue.jsonl").len(), 1);
     let has_events = || rustix::io::read(&watch, &mut [0; 4096]).is_ok();
     assert!(!has_events());
-    fs::File::options().write(true).open(site.path("t/identity.a")).unwrap();
+    fs::File::options().write(true).open(site.path("copy/identity.a")).unwrap();
     assert!(has_events());
 }

@@ -15,6 +15,18 @@
 Looking for siblings found four more: a column `V0` or `v_15` beside the other numbered ones was left out of the vector, `NA`
 among numeric ids became an id, `01.0` lost its zero, and a quote after `, ` stayed in the id.
 
+A second reader tried 60 more files, and found that several of those rules were too narrow:
+
+| File | What it became | Now |
+| --- | --- | --- |
+| A header after `% ` or `## ` | Ids were row numbers | Those marks are left out too |
+| Two quote marks, with a ragged line between them | The rows between vanished | Refused, if two of the lines have a vector |
+| Two files of numbered columns joined by `cat`; a header of 1, 2, 3 | The header was a record | Refused |
+| `e`, `e.1`, `e.2`, as pandas renames repeated names | Each vector lost its first value | Refused |
+| Voltages `p1`, `p2` beside `e[0]`, `e[1]`; or in `values` beside `text_embedding` | The voltages were the vector | Refused |
+| A bare matrix with its ids last | The id was part of the vector | Refused |
+| Rows `mean` and `std` at the end, or a mean first | Records | Refused |
+
 **What each rule must not refuse.** The hard part was the files that were read correctly, which must still import.
 
 - Stripping every leading `#` would rename the column `# of poles`. It goes only where the name is an id's or a vector's.
@@ -33,7 +45,8 @@ Of 185 variants of two CSV files and a JSON Lines file, as people and spreadshee
 a spreadsheet's serial number stays a number, since nothing in the file says that it is a date.
 
 **Tests.** In `bindings/python/tests/test_import.py`, from `test_a_header_may_start_with_the_mark_of_a_comment` to
-`test_a_row_of_totals_is_refused`. Each fails on the release before.
+`test_a_row_of_totals_is_refused`. Each fails on the release before. `test_tables_that_could_be_read_two_ways_are_refused` has the
+second table's files.
 
 **Cost.** A pass over each byte of a CSV file, and a running sum of a table's vectors; neither was timed. A few ambiguous files
 that happened to be read as meant are now refused, with a message that says what to do.

@@ -365,7 +365,7 @@ def test_a_header_may_start_with_the_mark_of_a_comment(tmp_path: Path, vectors: 
         assert imported(path) == labelled(vectors, range(101, 301))
     np.savetxt(path, table, delimiter=",", header=f"# of poles,{names}", comments="")
     assert imported(path)["0"][1] == {"# of poles": 101}
-    for header in (f"% {names}", names.replace("v0", "V0"), names.replace("v15", "v_15")):
+    for header in (f"; {names}", names.replace("v0", "V0"), names.replace("v15", "v_15")):
         np.savetxt(path, vectors, delimiter=",", header=header, comments="")
         with pytest.raises(ValueError, match="part of the vector"):
             imported(path)
@@ -377,7 +377,8 @@ def test_numbered_columns_beside_lists_need_a_choice(
 ) -> None:
     path = tmp_path / f"a.{form}"
     volts = {"v1": 230.0, "v2": 231.0, "v3": 229.0}
-    for lists in (vectors.tolist(), list(map(str, vectors.tolist()))):
+    texts = list(map(str, vectors.tolist()))
+    for lists in (vectors.tolist(), texts, [text.strip("[]") for text in texts]):
         getattr(pd.DataFrame({**volts, "clip": lists}), f"to_{form}")(path)
         for options in ((), ("--payload-fields",)):
             with pytest.raises(ValueError, match=r'"clip".*--vector-field'):
@@ -385,9 +386,13 @@ def test_numbered_columns_beside_lists_need_a_choice(
         assert imported(path, "--vector-field", "clip") == labelled(
             vectors, range(200), [volts] * 200
         )
-    frame = pd.DataFrame(vectors.astype("f8")).add_prefix("x").assign(box=[[1, 2, 3, 4]] * 200)
+    frame = pd.DataFrame(vectors.astype("f8")).add_prefix("x").assign(members=[[1, 2, 3, 4]] * 200)
     getattr(frame, f"to_{form}")(path)
-    assert imported(path) == labelled(vectors, range(200), [{"box": [1, 2, 3, 4]}] * 200)
+    assert imported(path) == labelled(vectors, range(200), [{"members": [1, 2, 3, 4]}] * 200)
+    for rival in [[1, 2]] if form == "csv" else [[1, 2], b"packed", {"values": [1.0]}]:
+        getattr(frame.assign(text_emb=[rival] * 200), f"to_{form}")(path)
+        with pytest.raises(ValueError, match=r'"text_emb".*--vector-field'):
+            imported(path)
 
 
 def test_quotes_are_read_as_written_or_refused(tmp_path: Path) -> None:
@@ -407,6 +412,38 @@ def test_quotes_are_read_as_written_or_refused(tmp_path: Path) -> None:
     for cell, note in notes.items():
         path.write_text(f"v0\tv1\tnote\n1\t2\t{cell}")
         assert imported(path)["0"][1] == {"note": note}
+    path.write_text('a,vector,b\n"x, y","[1.\n 2.]","x, y"\n')
+    assert imported(path)["0"][1] == {"a": "x, y", "b": "x, y"}
+
+
+def test_tables_that_could_be_read_two_ways_are_refused(tmp_path: Path, vectors: Floats) -> None:
+    matrix = pd.DataFrame(vectors)
+    frame, path = matrix.add_prefix("v"), tmp_path / "a.csv"
+    lines = frame.assign(note="x").to_csv(index=False).splitlines()
+    lines[3], lines[6] = lines[3].replace("x", '"big'), lines[6].replace("x", 'crack, 5"')
+    volts = {"p1": 230.0, "p2": 231.0}
+    lists = pd.DataFrame({"values": [[230.0, 231.0]] * 200, "text_embedding": vectors.tolist()})
+    texts = {
+        "line 4.*one row or several": "\n".join(lines),
+        "line 202.*repeats the header": matrix.to_csv(index=False) * 2,
+        "numbers the columns": matrix.to_csv(index=False, header=list(map(str, range(1, 17)))),
+        "last column looks like ids": matrix.assign(id=range(200)).to_csv(
+            index=False, header=False
+        ),
+        '"e" part of the vector': matrix.add_prefix("e.").rename(columns={"e.0": "e"}).to_csv(),
+        r'"p1".*"e\[1\]"': matrix.add_prefix("e[").add_suffix("]").assign(**volts).to_csv(),
+        '"text_embedding" has more': lists.to_csv(),
+        "row 200.*the mean": pd.concat([frame, frame.agg(["mean", "std"])]).to_csv(),
+        "first row.*a mean": pd.concat([frame.agg(["mean"]), frame]).to_csv(),
+    }
+    for cause, text in texts.items():
+        path.write_text(text)
+        with pytest.raises(ValueError, match=cause):
+            imported(path)
+    for mark in ("% ", "## ", "//"):
+        header, rows = ",".join(["id", *frame]), np.c_[100:300, vectors]
+        np.savetxt(path, rows, delimiter=",", header=header, comments=mark)
+        assert imported(path) == labelled(vectors, range(100, 300), [None] * 200)
 
 
 def test_ids_that_a_float_may_have_rounded_are_refused(tmp_path: Path, vectors: Floats) -> None:

@@ -219,8 +219,9 @@ pub fn parse_list(text: &str) -> Result<Vec<f32>> {
     parsed.context("the vector must be a list of numbers")
 }
 
-/// How many numbers a cell has in brackets, or 0 if it has anything else.
+/// How many numbers a cell lists, or 0 if it has anything else.
 pub fn list_len(cell: &str) -> usize {
-    let is_list = cell.trim_start().starts_with(['[', '{', '(']);
-    is_list.then(|| parse_list(cell).ok()).flatten().map_or(0, |list| list.len())
+    let has_brackets = cell.trim_start().starts_with(['[', '{', '(']);
+    // Without them, `12,5` is likelier to be one number.
+    parse_list(cell).map(|list| list.len()).ok().filter(|&len| has_brackets || len > 2).unwrap_or(0)
 }

@@ -11,6 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use super::cells::{CellType, IdTally, Tally, list_len, parse_float, parse_list};
 use super::fields::{UNNAMED_INDEX, as_field, check_distinct, check_rival, numbered_columns};
 use super::parallel::map_ahead;
+use super::quotes::{SEVERAL_ROWS, lines_of};
 use super::{Entry, Fields, Origin, Source, Stream, Text};
 
 /// The first line's start shows the delimiter.
@@ -18,6 +19,8 @@ const SAMPLE_BYTES: u64 = 64 << 10;
 const SAMPLE_ROWS: usize = 1024;
 /// A first line of 0,1,2 and so on could be a vector, if it were shorter than this.
 const SURE_HEADER_COLUMNS: usize = 8;
+/// Fewer whole numbers in a line or a column may be part of the vectors by chance.
+const TELLING_RUN: u64 = 8;
 const NAME_COLUMNS: &str = "name the columns in its first line, such as id,v0,v1 or v0,v1,v2";
 
 pub struct Csv {
@@ -66,6 +69,29 @@ impl Column {
     }
 }
 
+/// Whether a column has had only whole numbers, each unlike the one before.
+struct IdLikeness {
+    position: usize,
+    previous: Option<f64>,
+    is_alike: bool,
+}
+
+impl IdLikeness {
+    fn of_column(position: usize) -> IdLikeness {
+        IdLikeness { position, previous: None, is_alike: true }
+    }
+
+    fn add(&mut self, row: &StringRecord) {
+        let value = number(&row[self.position]);
+        self.is_alike &= value.is_some_and(|x| x.fract() == 0.0) && value != self.previous;
+        self.previous = value;
+    }
+}
+
+fn number(cell: &str) -> Option<f64> {
+    cell.trim().parse().ok()
+}
+
 impl Csv {
     pub fn open(text: Text, fields: &Fields) -> Result<Csv> {
         let delimiter = delimiter(&text)?;
@@ -85,7 +111,7 @@ impl Csv {
             (csv.vector, csv.columns) =
                 ((0..values).collect(), (values..width).map(unnamed).collect());
         }
-        csv.survey()?;
+        csv.survey(&first)?;
         Ok(csv)
     }
 
@@ -123,18 +149,20 @@ impl Csv {
             return Ok(());
         }
         for (_, row) in self.rows()?.take(SAMPLE_ROWS).map_while(Result::ok) {
-            for (name, cell) in names.iter().zip(&row).filter(|(_, cell)| list_len(cell) > 0) {
-                check_rival(self.vector.len(), name, list_len(cell))?;
+            for (name, cell) in names.iter().zip(&row) {
+                let values = list_len(cell);
+                if values > 0 {
+                    check_rival(self.vector.len(), name, values)?;
+                }
             }
         }
         Ok(())
     }
 
     /// Reads every row, to count them and to find each column's type.
-    fn survey(&mut self) -> Result<()> {
-        let (mut is_index_counted, mut starts_whole, mut has_fractions) = (true, true, false);
-        let number = |cell: &str| cell.trim().parse::<f64>().ok();
-        let mut previous_start = None;
+    fn survey(&mut self, first: &StringRecord) -> Result<()> {
+        let (mut is_index_counted, mut has_fractions) = (true, false);
+        let mut ends = [0, *self.vector.last().unwrap_or(&0)].map(IdLikeness::of_column);
         for row in self.rows()? {
             let (origin, row) = row.with_context(|| format!("row {}", self.rows))?;
             for column in self.columns.iter_mut().chain(&mut self.index) {
@@ -143,19 +171,31 @@ impl Csv {
                 let is_lost = column.name.is_empty() && !row[column.position].trim().is_empty();
                 ensure!(!is_lost, "{origin}: column {} has no name", column.position + 1);
             }
-            let start = number(&row[0]);
+            self.check_strays(first, &row).context(origin)?;
             // The label 001 is no row's number.
             let is_plain = CellType::Missing.widened(&row[0]) == CellType::Number;
-            is_index_counted &= is_plain && start == Some(self.rows as f64) || row[0].is_empty();
-            starts_whole &= start.is_some_and(|x| x.fract() == 0.0) && start != previous_start;
+            is_index_counted &=
+                is_plain && number(&row[0]) == Some(self.rows as f64) || row[0].is_empty();
+            ends.iter_mut().for_each(|end| end.add(&row));
             has_fractions = has_fractions
-                || starts_whole && row.iter().filter_map(number).any(|x| x.fract() != 0.0);
-            (previous_start, self.rows) = (start, self.rows + 1);
+                || !self.has_header && row.iter().filter_map(number).any(|x| x.fract() != 0.0);
+            self.rows += 1;
         }
-        ensure!(
-            self.has_header || !(starts_whole && has_fractions),
-            "it has no header, and its first column looks like ids: {NAME_COLUMNS}"
-        );
+        if has_fractions {
+            let is_counted =
+                first.iter().zip(1..).all(|(cell, at)| number(cell) == Some(at.into()));
+            let doubts = [
+                (ends[0].is_alike, "its first column looks like ids"),
+                (ends[1].is_alike && self.rows >= TELLING_RUN, "its last column looks like ids"),
+                (
+                    is_counted && self.width as u64 >= TELLING_RUN,
+                    "its first line numbers the columns",
+                ),
+            ];
+            if let Some((_, doubt)) = doubts.iter().find(|(is_raised, _)| *is_raised) {
+                bail!("it has no header, and {doubt}: {NAME_COLUMNS}");
+            }
+        }
         for Column { name, holds, .. } in &self.columns {
             if let Holds::Values(tally) = holds {
                 tally.check().with_context(|| format!("the column {name:?}"))?;
@@ -163,6 +203,21 @@ impl Csv {
         }
         self.columns.retain(|column| !column.name.is_empty());
         self.index.take_if(|_| is_index_counted);
+        Ok(())
+    }
+
+    /// Refuses a row that is the `first` line's header again, or has other rows inside a quote.
+    fn check_strays(&self, first: &StringRecord, row: &StringRecord) -> Result<()> {
+        ensure!(!(self.has_header && row == first), "it repeats the header: remove it");
+        let last = self.vector.iter().max();
+        let has_vector = |line: &&StringRecord| {
+            last.is_some_and(|&last| last < line.len())
+                && self.vector_of(line).is_ok_and(|vector| vector.len() > 1)
+        };
+        ensure!(
+            lines_of(row, self.delimiter.into()).iter().filter(has_vector).count() < 2,
+            "{SEVERAL_ROWS}"
+        );
         Ok(())
     }
 
@@ -176,11 +231,15 @@ impl Csv {
         })))
     }
 
+    fn vector_of(&self, row: &StringRecord) -> Result<Vec<f32>> {
+        match &self.vector[..] {
+            &[list] => parse_list(&row[list]),
+            values => values.iter().map(|&at| parse_float(&row[at])).collect(),
+        }
+    }
+
     fn entry(&self, row: &StringRecord) -> Result<Entry> {
-        let vector = match &self.vector[..] {
-            &[list] => parse_list(&row[list])?,
-            values => values.iter().map(|&at| parse_float(&row[at])).collect::<Result<_>>()?,
-        };
+        let vector = self.vector_of(row)?;
         let field = |column: &Column| Ok((column.name.clone(), as_field(column.json(row)?)));
         let fields = self.columns.iter().map(field).collect::<Result<_>>()?;
         let index = self.index.as_ref().map(|index| index.json(row)).transpose()?;

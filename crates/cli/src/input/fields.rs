@@ -10,9 +10,10 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::IdSource;
-use super::cells::whole_number;
+use super::cells::{list_len, whole_number};
 
 const VECTOR_NAMES: [&str; 5] = ["vector", "embedding", "embeddings", "emb", "values"];
+const COMMENT_MARKS: [char; 4] = ['#', '%', '/', '!'];
 /// What MongoDB and Elasticsearch call an id.
 const IMPLIED_ID: &str = "_id";
 /// What pandas calls an index that has no name, in Parquet.
@@ -101,6 +102,9 @@ impl Fields {
             Ok(name) => Ok(Vec::from_iter(names.iter().position(|&other| other == name))),
             Err(error) => {
                 let columns = numbered_columns(names, self.required_vector()).ok_or(error)?;
+                if self.is_vector_inferred(columns.len()) {
+                    check_other_runs(names, &columns)?;
+                }
                 check_ends(names, &columns).map(|()| columns)
             }
         }
@@ -111,10 +115,25 @@ impl Fields {
         columns > 1 && self.required_vector().is_none()
     }
 
-    /// A first column's name, less the `#` that `np.savetxt` puts before a header. Where the name
-    /// is only a payload's, as in "# of poles", the mark may be part of it.
+    /// Refuses a vector that only has a usual name, such as `values`, beside a longer embedding.
+    pub fn check_longer_rival(&self, values: usize, others: &Object) -> Result<()> {
+        let is_rival = |(name, json): &(&String, &RawJson)| {
+            is_named_like_a_vector(name) && list_len(json.0.trim_matches('"')) > values
+        };
+        match others.iter().find(is_rival).filter(|_| self.vector_field.is_none()) {
+            Some((name, _)) => bail!(
+                "the field {name:?} has more than its vector's {values} numbers: say which is the \
+                 vector with --vector-field"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// A first column's name, less the `#` or other mark that `np.savetxt` puts before a header.
+    /// Where the name is only a payload's, as in "# of poles", the mark may be part of it.
     pub fn without_comment_mark<'a>(&self, names: &[&'a str]) -> Option<&'a str> {
-        let name = names[0].strip_prefix('#')?.trim_start();
+        let name =
+            names[0].strip_prefix(COMMENT_MARKS)?.trim_start_matches(COMMENT_MARKS).trim_start();
         let bare = [&[name], &names[1..]].concat();
         let is_used = |name: &str| {
             self.may_be_id(name)
@@ -250,11 +269,19 @@ pub fn check_float_id(id: &RawValue, bytes: usize) -> Result<()> {
     Ok(())
 }
 
+/// Whether a name is like `text_emb` or `clipEmbedding`, and not just like `members`.
+pub fn is_named_like_a_vector(name: &str) -> bool {
+    let name = name.to_lowercase();
+    let mut words = name.split(|c: char| !c.is_alphabetic());
+    words.any(|word| {
+        ["emb", "vec"].contains(&word) || word.contains("embed") || word.contains("vector")
+    })
+}
+
 /// Refuses to take `numbered` columns as the vector, if another has lists that may be it.
 pub fn check_rival(numbered: usize, name: &str, values: usize) -> Result<()> {
-    let is_named_so = ["emb", "vec"].iter().any(|word| name.to_lowercase().contains(word));
     ensure!(
-        values < if is_named_so { 2 } else { numbered },
+        values < if is_named_like_a_vector(name) { 2 } else { numbered },
         "is the vector its {numbered} numbered columns, or the lists in the column {name:?}? Give \
          --vector-field with that name, or with the start of theirs"
     );
@@ -275,11 +302,14 @@ fn check_ends(names: &[&str], numbered: &[usize]) -> Result<()> {
     let plain = |name: &str| name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
     let first = plain(names[numbered[0]]);
     let Some((stem, start)) = split_number(&first) else { return Ok(()) };
+    // pandas renames columns that are all called `e` to `e`, `e.1`, `e.2`.
+    let repeated = names[numbered[0]].strip_suffix(".1");
     let is_next = |name: &&&str| {
-        split_number(&plain(name)).is_some_and(|(other, number)| {
-            other == stem
-                && (number.checked_add(1) == Some(start) || number == start + numbered.len())
-        })
+        repeated == Some(name)
+            || split_number(&plain(name)).is_some_and(|(other, number)| {
+                other == stem
+                    && (number.checked_add(1) == Some(start) || number == start + numbered.len())
+            })
     };
     let others = names.iter().enumerate().filter(|(at, _)| !numbered.contains(at));
     match others.map(|(_, name)| name).find(is_next) {
@@ -289,6 +319,22 @@ fn check_ends(names: &[&str], numbered: &[usize]) -> Result<()> {
         ),
         None => Ok(()),
     }
+}
+
+/// Refuses the `numbered` columns if as many others are numbered in another way, such as `e[0]`.
+fn check_other_runs(names: &[&str], numbered: &[usize]) -> Result<()> {
+    let mut runs = BTreeMap::<_, usize>::new();
+    for (_, name) in names.iter().enumerate().filter(|(at, _)| !numbered.contains(at)) {
+        let count = runs.entry(name.replace(|c: char| c.is_ascii_digit(), "")).or_default();
+        *count += 1;
+        ensure!(
+            *count < numbered.len(),
+            "is the vector the columns like {:?}, or those like {name:?}? Give --vector-field with \
+             the start of their names, which must end in their numbers",
+            names[numbered[0]]
+        );
+    }
+    Ok(())
 }
 
 /// A name's stem, and the number that it ends in.

@@ -218,6 +218,7 @@ impl Reading<'_> {
 
     fn row(&mut self, Entry { vector, fields, index, .. }: Entry) -> Result<Row> {
         self.unseen_fields.retain(|name| !fields.contains_key(name));
+        self.input.fields.check_longer_rival(vector.len(), &fields)?;
         let (mut id, fields) = self.input.fields.id_and_others(fields, index)?;
         let (mut payload, was_payload_text) = self.input.fields.payload(fields)?;
         if let Some(ids) = &mut self.ids {

@@ -7,6 +7,11 @@ use std::io::{self, BufRead, Read};
 
 use csv::StringRecord;
 
+pub const SEVERAL_ROWS: &str = "it opens a quote, and the lines up to its end could be one row or \
+    several: if the quote marks are text, save the file with quoting, and otherwise as Parquet or \
+    JSON Lines";
+const LINE_ENDS: [char; 2] = ['\n', '\r'];
+
 /// Passes text on up to its first quote that is out of place, and then fails.
 pub struct CheckedQuotes<R> {
     text: R,
@@ -81,12 +86,26 @@ impl<R: BufRead> Read for CheckedQuotes<R> {
     }
 }
 
-/// Whether a row spans lines that would each be a whole row, if its quotes were just text.
-pub fn may_be_several_rows(row: &StringRecord, delimiter: char) -> bool {
-    if row.len() < 2 || !row.as_slice().contains(['\n', '\r']) {
-        return false;
+/// The rows that a row of several lines would be, if the quotes around them were just text.
+pub fn lines_of(row: &StringRecord, delimiter: char) -> Vec<StringRecord> {
+    if !row.as_slice().contains(LINE_ENDS) {
+        return Vec::new();
     }
-    let text = Vec::from_iter(row).join(&delimiter.to_string());
-    let lines = Vec::from_iter(text.split(['\n', '\r']).filter(|line| !line.is_empty()));
-    lines.len() > 1 && lines.iter().all(|line| line.split(delimiter).count() == row.len())
+    let mut lines = vec![StringRecord::new()];
+    for cell in row {
+        for (number, piece) in cell.split(LINE_ENDS).enumerate() {
+            lines.extend((number > 0).then(StringRecord::new));
+            let line = lines.last_mut().expect("there is a line");
+            // A delimiter within any other cell is there by right, as that cell is quoted.
+            line.extend(piece.split(|c| c == delimiter && piece.len() < cell.len()));
+        }
+    }
+    lines.retain(|line| line.len() > 1 || !line.as_slice().is_empty());
+    lines
+}
+
+/// Whether a row spans lines that would each be a whole row.
+pub fn may_be_several_rows(row: &StringRecord, delimiter: char) -> bool {
+    let lines = lines_of(row, delimiter);
+    row.len() > 1 && lines.len() > 1 && lines.iter().all(|line| line.len() == row.len())
 }

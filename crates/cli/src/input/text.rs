@@ -11,7 +11,7 @@ use csv::{ReaderBuilder, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::format::{open_regular, unpacking};
-use super::quotes::{CheckedQuotes, may_be_several_rows};
+use super::quotes::{CheckedQuotes, SEVERAL_ROWS, may_be_several_rows};
 use super::{Origin, Stream};
 
 const MAX_LINE_BYTES: u64 = 4 << 20;
@@ -91,9 +91,7 @@ impl Text {
                 }
                 ensure!(
                     !may_be_several_rows(&record, delimiter.into()),
-                    "{origin} opens a quote, and the lines up to its end could be one row or \
-                     several: if the quote marks are text, save the file with quoting, and \
-                     otherwise as Parquet or JSON Lines"
+                    "{origin}: {SEVERAL_ROWS}"
                 );
                 if !record.as_slice().trim().is_empty() {
                     return Ok(Some((origin, record.clone())));

@@ -31,11 +31,14 @@ impl Totals {
         let is_near = |divisor, tolerance| self.is_near(&row.vector, divisor, tolerance);
         let is_labelled_sum = has_label && self.rows > 1 && is_near(1, ROUNDED);
         ensure!(!is_labelled_sum, "it is the total of the rows above it, not a record: remove it");
-        let is_telling =
-            self.has_fractions && self.rows > 1 && self.rows * row.vector.len() >= TELLING_VALUES;
-        self.ends_in_total = is_one_of(&row.id, &TOTALS)
-            || is_telling && is_near(1, EXACT)
-            || is_telling && has_label && is_near(self.rows, ROUNDED);
+        let is_telling = self.is_telling();
+        let is_labelled_mean = is_telling && has_label && is_near(self.rows, ROUNDED);
+        ensure!(
+            !(is_labelled_mean && is_one_of(&row.id, &SUMMARIES)),
+            "it is the mean of the rows above it, not a record: remove it"
+        );
+        self.ends_in_total =
+            is_one_of(&row.id, &TOTALS) || is_telling && is_near(1, EXACT) || is_labelled_mean;
 
         if self.rows == 0 {
             self.sums = vec![0.0; row.vector.len()];
@@ -55,10 +58,17 @@ impl Totals {
             self.rows - 1
         );
         // The sums have the first row in them too.
-        let is_total = |first: &Vec<f32>| self.rows > 2 && self.is_near(first, 2, ROUNDED);
+        let is_total = |first: &Vec<f32>| {
+            self.rows > 2 && self.is_near(first, 2, ROUNDED)
+                || self.is_telling() && self.is_near(first, self.rows, ROUNDED)
+        };
         let starts_in_total = self.labelled_first.as_ref().is_some_and(is_total);
-        ensure!(!starts_in_total, "its first row looks like a total: {advice}");
+        ensure!(!starts_in_total, "its first row looks like a total or a mean: {advice}");
         Ok(())
+    }
+
+    fn is_telling(&self) -> bool {
+        self.has_fractions && self.rows > 1 && self.rows * self.sums.len() >= TELLING_VALUES
     }
 
     /// Whether `vector` is the sums over `divisor`, to within a share of their length.

@@ -24,7 +24,9 @@ use parquet::schema::types::Type;
 use rayon::prelude::*;
 use serde_json::value::to_raw_value;
 
-use super::fields::{LEAVE_OUT, as_field, check_distinct, check_float_id, check_rival};
+use super::fields::{
+    LEAVE_OUT, as_field, check_distinct, check_float_id, check_rival, is_named_like_a_vector,
+};
 use super::parallel::{flatten, map_ahead};
 use super::{Entry, Fields, Object, Origin, Source, Stream};
 use folder::FolderPart;
@@ -198,10 +200,20 @@ impl Table {
 
     /// Looks in the first rows for lists that may be the vector, where numbered columns are taken.
     fn check_rivals(&self, fields: &Fields) -> Result<()> {
-        let all = self.metadata.schema().fields().iter();
-        let rivals = all.filter(|field| values::may_be_lists(field.data_type()));
-        let rivals = Vec::from_iter(rivals.map(|field| &field.name()[..]));
-        if !fields.is_vector_inferred(self.vector.len()) || rivals.is_empty() {
+        if !fields.is_vector_inferred(self.vector.len()) {
+            return Ok(());
+        }
+        let mut rivals = Vec::new();
+        for field in self.metadata.schema().fields() {
+            let (name, held) = (&field.name()[..], field.data_type());
+            if values::may_be_lists(held) {
+                rivals.push(name);
+            } else if is_named_like_a_vector(name) && (held.is_nested() || held.is_binary()) {
+                // Packed bytes, a tensor or Spark's struct, which can't be counted here.
+                check_rival(self.vector.len(), name, usize::MAX)?;
+            }
+        }
+        if rivals.is_empty() {
             return Ok(());
         }
         let Some((_, batch)) = self.batches(rivals.iter().copied())?.next().transpose()? else {

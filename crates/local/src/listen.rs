@@ -26,6 +26,8 @@ const GRACE: Duration = Duration::from_secs(3);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// Any more connections than this share threads.
 const MAX_THREADS: usize = 16;
+/// The most that a connection buffers, with or without the key. The default is 400 KB.
+const BUFFER_BYTES: usize = 16 << 10;
 
 /// Serves plain HTTP until `shutdown` resolves and the requests under way have ended or timed out.
 pub async fn serve(
@@ -83,7 +85,9 @@ async fn serve_connection(
         let answer = router.call(request);
         async move { answer.await.inspect(|_| activity.set_answering(false)) }
     });
-    let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+    let connection = http1::Builder::new()
+        .max_buf_size(BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
     watcher.watch(connection).await.map_err(io::Error::other)
 }
 

@@ -104,3 +104,19 @@ fn idle_connections_take_neither_a_tablets_api_nor_its_files() {
     idle.clear();
     idle.extend((0..FILES + 20).map(|_| connect()).inspect(add));
 }
+
+#[test]
+fn a_tablet_buffers_no_long_head_for_a_client_without_the_key() {
+    let site = Site::offline();
+    let mut command = site.command("device --dir t --listen 127.0.0.1:0 --dim 2");
+    let tablet = crate::harness::Server::start(&mut command);
+    for (bytes, status) in [(8 << 10, "200"), (64 << 10, "431")] {
+        let mut stream = TcpStream::connect(tablet.url.trim_start_matches("http://")).unwrap();
+        let head = format!("GET /healthz HTTP/1.1\r\nCookie: {}\r\n\r\n", "a".repeat(bytes));
+        // The refusal may come before all of it is sent.
+        _ = stream.write_all(head.as_bytes());
+        let mut start = [0; 12];
+        stream.read_exact(&mut start).unwrap();
+        assert_eq!(String::from_utf8_lossy(&start), format!("HTTP/1.1 {status}"));
+    }
+}

@@ -353,15 +353,15 @@ fn times_are_compared_by_value_whatever_their_decimals() {
     change(&mut index, &mut Payloads::new(), payloads.clone(), 1.0, rng);
     settle(&mut index).unwrap();
     for [(low, from), (high, to)] in times[..200].as_chunks().0 {
-        let cases: [(Value, &dyn Fn(&u64) -> bool); _] = [
-            (json!(low), &|at| at == from),
-            (json!({"gt": low}), &|at| at > from),
-            (json!({"lt": high}), &|at| at < to),
-            (json!({"gte": low, "lte": high}), &|at| (from..=to).contains(&at)),
+        let cases = [
+            (json!(low), *from..from + 1),
+            (json!({"gt": low}), from + 1..u64::MAX),
+            (json!({"lt": high}), 0..*to),
+            (json!({"gte": low, "lte": high}), *from..to + 1),
         ];
-        for (test, is_met) in cases {
+        for (test, nanos) in cases {
             let filter = filter(json!({"at": test}));
-            let expected = times.iter().filter(|(_, at)| is_met(at)).count();
+            let expected = times.iter().filter(|(_, at)| nanos.contains(at)).count();
             assert_eq!(index.snapshot().count_matches(&filter), expected, "{test}");
             let parsed = payloads.iter().filter(|payload| filter.matches(&payload.to_string()));
             assert_eq!(parsed.count(), expected, "{test}");

@@ -20,14 +20,14 @@ use cellsync_protocol::{
 };
 use cellsync_server::ApiError;
 use futures::TryFutureExt;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::auth::{Access, Need};
+use super::auth::{Access, Need, revoked};
 use super::defer::BodyEnd;
 use super::relay::{admit, forward, relayed, unknown_outcome};
 use super::sync::{features, reply};
 use super::{Answer, RegionName, Shared, refuse};
-use crate::admission::{Exchange, Permit};
+use crate::admission::{Caller, Exchange, Permit};
 use crate::cluster::Forwarded;
 use crate::node::Cloud;
 use crate::region::{Checked, Upload};
@@ -71,7 +71,8 @@ pub(super) async fn upload(
     let spreads = features(&parts.headers).spread;
     let receiver = Receiver { cloud: cloud.clone(), region, parts, body_end, _permit: permit };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
-    let receive = Box::pin(receiver.receive(Envelopes::new(body, reservation, dim)));
+    let receive =
+        Box::pin(receiver.receive(Envelopes::new(body, reservation, dim), caller.clone()));
     let received = cloud.context.detach(caller.asks_for(receive));
     let (answer, last_read) = received.await??;
 
@@ -93,10 +94,23 @@ struct Receiver {
 
 impl Receiver {
     /// The reply, and when the last of the body was read.
-    async fn receive(self, mut envelopes: Envelopes) -> Answer<(UploadReply, Instant)> {
+    async fn receive(
+        self,
+        mut envelopes: Envelopes,
+        caller: Caller,
+    ) -> Answer<(UploadReply, Instant)> {
         let (mut head, mut logged) = (None, None);
         let outcome = loop {
-            let mut frames = envelopes.next_chunk(&self.cloud).await;
+            // A chunk that comes in time is checked as it is logged.
+            let is_revoked = async {
+                sleep(self.cloud.context.tuning.upload_chunk_delay).await;
+                caller.until_revoked().await;
+            };
+            let mut frames = tokio::select! {
+                biased;
+                frames = envelopes.next_chunk(&self.cloud) => frames,
+                () = is_revoked => break logged.ok_or_else(revoked),
+            };
             // After a fault in the body, the rest of it is yet to be discarded.
             if envelopes.end == Some(WireError::Cut) {
                 self.body_end.reached();

@@ -82,16 +82,13 @@ impl Region {
     }
 
     async fn commit_until_idle(self: Arc<Self>) {
-        while let Some(group) = self.next_group().await {
-            let group = Reply::refuse_revoked(group).await;
-            if group.is_empty() {
-                continue;
-            }
-            let (writes, replies): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+        while let Some(mut group) = self.next_group().await {
             let recent = self.queue.lock().last_commit.take_if(|at| at.elapsed() < SOLE_WRITER_FOR);
-            match self.commit(&writes, recent.and(self.log.seen())).await {
+            let committed = self.commit(&mut group, recent.and(self.log.seen())).await;
+            let replies = group.into_iter().map(|(_, reply)| reply);
+            match committed {
                 Ok((head, versions)) => {
-                    for (reply, version) in replies.into_iter().zip(versions) {
+                    for (reply, version) in replies.zip(versions) {
                         let outcome =
                             version.map(|version| Outcome { version, head: head.clone() });
                         reply.send(outcome);
@@ -100,7 +97,7 @@ impl Region {
                 }
                 Err(error) => {
                     tracing::warn!(log = %self.folder, %error, "a commit failed");
-                    replies.into_iter().for_each(|reply| reply.send(Err(error.clone())));
+                    replies.for_each(|reply| reply.send(Err(error.clone())));
                 }
             }
         }
@@ -135,10 +132,11 @@ impl Region {
     }
 
     /// Every decision, even to do nothing, holds only if the head that it was made on turns out to
-    /// be the newest: by winning the next slot, or by having been read just now.
+    /// be the newest: by winning the next slot, or by having been read just now. Each attempt first
+    /// takes the writes of revoked callers out of `group`.
     async fn commit(
         &self,
-        writes: &[Write],
+        group: &mut Vec<Waiting>,
         mut guess: Option<Head>,
     ) -> Result<(Head, Vec<Result<Option<u64>>>)> {
         for _ in 0..ATTEMPTS {
@@ -147,11 +145,12 @@ impl Region {
                 Some(head) => head,
                 None => self.head().await?,
             };
-            let (entry, body, versions) = match writes {
-                [Write::Promote(promotion)] => {
+            *group = Reply::refuse_revoked(std::mem::take(group)).await;
+            let (entry, body, versions) = match &group[..] {
+                [(Write::Promote(promotion), _)] => {
                     self.plan(&head, &[Box::pin(promotion.after(&head)).await?])
                 }
-                writes => self.plan(&head, writes),
+                group => self.plan(&head, group.iter().map(|(write, _)| write)),
             };
             if entry.ops.is_empty() && entry.verdicts.is_empty() {
                 if fresh {
@@ -167,10 +166,10 @@ impl Region {
         Err(self.log.contended())
     }
 
-    pub(super) fn plan(
+    pub(super) fn plan<'a>(
         &self,
         head: &Head,
-        writes: &[Write],
+        writes: impl IntoIterator<Item = &'a Write>,
     ) -> (Entry, Body, Vec<Result<Option<u64>>>) {
         let (mut state, mut body) = (head.state.clone(), Body::default());
         let mut entry = Entry {
@@ -204,7 +203,7 @@ impl Region {
             entry.verdicts.extend(verdict);
             Ok(version)
         };
-        let versions = writes.iter().map(decide).collect();
+        let versions = writes.into_iter().map(decide).collect();
         (entry, body, versions)
     }
 }

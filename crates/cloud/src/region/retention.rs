@@ -12,6 +12,7 @@ use object_store::path::Path;
 
 use super::state::{Entry, Op};
 use super::{Cursor, Head, Region, Ticket, Write};
+use crate::admission::Caller;
 pub(super) use crate::error::overtaken;
 use crate::log::{ATTEMPTS, Slot};
 use crate::store::Format;
@@ -67,6 +68,7 @@ impl Region {
             return Err(Error::Gone("the cursor is not from this history".into()));
         }
         if cursor.passed() > self.acknowledged().await?.passed() {
+            Caller::confirm_current().await?;
             self.context.store.put_value(&self.acknowledged_path(), &cursor).await?;
         }
         Ok(())

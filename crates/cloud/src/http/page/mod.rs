@@ -2,18 +2,20 @@
 
 mod view;
 
+use axum::Extension;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::{Query, Request, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Response};
 use axum_extra::headers::authorization::Basic;
 use axum_extra::headers::{Authorization, HeaderMapExt};
 use serde::{Deserialize, Serialize};
 
-use super::auth::{Access, Need};
+use super::auth::Access;
 use super::{Answer, Shared};
-use crate::api::{Condition, Role};
+use crate::api::Condition;
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; \
                       form-action 'self'; frame-ancestors 'none'";
@@ -30,26 +32,26 @@ pub(super) struct Choice {
     page: usize,
 }
 
+/// A browser sends a key only as a password. No other route takes one that way, so no other site
+/// can make the browser act with it.
+pub(super) async fn take_password(mut request: Request, next: Next) -> Response {
+    let password = request.headers().typed_get::<Authorization<Basic>>();
+    if let Some(bearer) = password.and_then(|basic| Authorization::bearer(basic.password()).ok()) {
+        request.headers_mut().typed_insert(bearer);
+    }
+    let mut response = next.run(request).await;
+    if response.status() == StatusCode::UNAUTHORIZED {
+        let prompt = HeaderValue::from_static("Basic realm=\"cellsync: any name, and a key\"");
+        response.headers_mut().insert(WWW_AUTHENTICATE, prompt);
+    }
+    response
+}
+
 pub(super) async fn fleet(
     State(cloud): Shared,
-    mut headers: HeaderMap,
+    Extension(access): Extension<Access>,
     choice: Result<Query<Choice>, QueryRejection>,
 ) -> Answer<Response> {
-    // A browser sends a key only as a password. No other route takes one that way, so no other
-    // site can make the browser act with it.
-    let password = headers.typed_get::<Authorization<Basic>>();
-    if let Some(bearer) = password.and_then(|basic| Authorization::bearer(basic.password()).ok()) {
-        headers.typed_insert(bearer);
-    }
-    let access = match Access::fresh(&cloud, Need::Role(Role::ReadOnly), &headers).await {
-        Err(error) if error.status == StatusCode::UNAUTHORIZED => {
-            let mut response = error.into_response();
-            let prompt = HeaderValue::from_static("Basic realm=\"cellsync: any name, and a key\"");
-            response.headers_mut().insert(WWW_AUTHENTICATE, prompt);
-            return Ok(response);
-        }
-        access => access?,
-    };
     let _turn = cloud.context.jobs.pages.acquire().await;
     let (Query(choice), status) = (choice?, cloud.status(access.control()).await?);
     let now_ms = cloud.context.host.clock.unix_ms();

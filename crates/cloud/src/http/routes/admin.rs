@@ -1,5 +1,6 @@
 //! The routes of operators and the back office.
 
+use axum::middleware::from_fn;
 use axum::routing::{delete, get, post, put};
 
 use super::{ADMIN, READ, RouteBuilder, Table};
@@ -8,9 +9,10 @@ use crate::http::{devices, feed, keys, operate, page, regions};
 pub(super) fn table(serve: &RouteBuilder) -> Table {
     let captures = serve.here(READ, get(feed::captures));
     let search = serve.at_writer(READ, post(regions::search));
+    let fleet = serve.with_key(serve.large("status", serve.here(READ, get(page::fleet))));
     vec![
         ("/healthz", get(operate::health)),
-        ("/fleet", serve.large("status", get(page::fleet))),
+        ("/fleet", fleet.route_layer(from_fn(page::take_password))),
         ("/metrics", serve.here(READ, get(operate::metrics))),
         ("/v1/status", serve.large("status", serve.here(READ, get(operate::status)))),
         ("/v1/audit?after&limit", serve.large("audit", serve.here(ADMIN, get(operate::audit)))),

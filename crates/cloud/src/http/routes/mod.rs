@@ -38,9 +38,8 @@ pub(super) fn all(cloud: &Arc<Cloud>) -> Router<Arc<Cloud>> {
     let routes = tables.into_iter().flat_map(|table| table(&serve));
     routes.fold(Router::new(), |all, (entry, route)| {
         let (path, parameters) = entry.split_once('?').unwrap_or((entry, ""));
-        let with_key = from_fn_with_state(serve.2.clone(), take_in_with_key);
         let has_key = path.starts_with("/v1/") || path == "/metrics";
-        let route = if has_key { route.route_layer(with_key) } else { route };
+        let route = if has_key { serve.with_key(route) } else { route };
         match path.starts_with("/v1/") {
             true => all.route(path, route.route_layer(from_fn_with_state(parameters, check_query))),
             false => all.route(path, route),
@@ -88,6 +87,11 @@ impl RouteBuilder<'_> {
     /// On the node that receives the request.
     fn here(&self, need: Need, route: Route) -> Route {
         route.route_layer(from_fn_with_state((self.0.clone(), need), auth::guard))
+    }
+
+    /// The first step of a key holder's request.
+    fn with_key(&self, route: Route) -> Route {
+        route.route_layer(from_fn_with_state(self.2.clone(), take_in_with_key))
     }
 
     /// The first step of a device's request, unless that is an upload.

@@ -6,7 +6,7 @@ use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::{Pick, Resource, routes, seal};
 use futures::future::join_all;
-use futures::stream;
+use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
@@ -108,4 +108,75 @@ async fn a_read_that_outlasts_its_key_gets_no_records() {
             other.ok("DELETE /v1/keys/leaked", Value::Null).await
         });
     assert_eq!(read.0, 401);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_loses_its_slot_is_not_tried_again_for_a_revoked_caller() {
+    let cluster = Cluster::new(Tuning::default());
+    let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    slow.upsert("north", &["a"]).await;
+    let leaked = with_leaked_key(&slow).await;
+    *slow.link.write_delay.lock() = seconds(10);
+    let (change, ()) =
+        tokio::join!(leaked.ask("POST /v1/regions/north/changes", upserts(&["c"])), async {
+            wait(2).await;
+            other.ok("DELETE /v1/keys/leaked", Value::Null).await;
+            other.upsert("north", &["b"]).await;
+        });
+    assert_eq!((change.0, other.region("north").await), (503, (2, 2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_is_revoked_meanwhile_acknowledges_no_captures() {
+    let cluster = Cluster::new(Tuning::default());
+    let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    let (leaked, tablet) =
+        (with_leaked_key(&slow).await, Tablet::enroll(&slow, "t", "north").await);
+    slow.hold("north").await;
+    tablet.capture(&slow, 1).await;
+    other.ok("DELETE /v1/devices/t", Value::Null).await;
+    let cursor = json!({"cursor": slow.get("/v1/regions/north/captures").await["next"]});
+    *slow.link.write_delay.lock() = seconds(10);
+    let (ack, _) = tokio::join!(leaked.ask("POST /v1/regions/north/captures/ack", cursor), async {
+        wait(2).await;
+        other.ok("DELETE /v1/keys/leaked", Value::Null).await
+    });
+    assert_eq!((ack.0, other.ask("DELETE /v1/regions/north", Value::Null).await.0), (503, 409));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_fleet_page_is_not_shown_to_a_key_that_is_revoked_meanwhile() {
+    let cluster = Cluster::new(Tuning::default());
+    let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    let leaked = with_leaked_key(&slow).await;
+    // The node has much to read for the page.
+    for _ in 0..40 {
+        other.upsert("north", &["a"]).await;
+    }
+    slow.get("/v1/keys").await;
+    *slow.link.read_delay.lock() = seconds(1);
+    let (page, _) = tokio::join!(leaked.send_bytes("GET /fleet", ()), async {
+        wait(4).await;
+        other.ok("DELETE /v1/keys/leaked", Value::Null).await
+    });
+    assert_eq!(page.status(), 401);
+    assert!(page.headers().contains_key("www-authenticate"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_trickles_ends_with_its_token() {
+    let node = Cluster::lone().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let frame = Tablet::frame((1, 1), None, &[add("a")]);
+    let trickle = stream::iter(frame).then(|byte| async move {
+        wait(5).await;
+        Ok::<_, Infallible>(vec![byte])
+    });
+    let body = stream::iter([Ok(Tablet::body(&[1], &[]))]).chain(trickle);
+    let upload = tokio::time::timeout(seconds(20), tablet.send(&node, Body::from_stream(body)));
+    let (answer, _) = tokio::join!(upload, async {
+        wait(10).await;
+        node.ok("DELETE /v1/devices/t", Value::Null).await
+    });
+    assert_eq!(answer.expect("the node still reads it").status(), 401);
 }

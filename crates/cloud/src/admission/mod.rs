@@ -5,6 +5,7 @@
 //! | memory for writes and downloads | [`Budget`], [`DownloadCache`] | is refused |
 //! | one caller's requests at once | [`ConcurrencyLimit`] | is refused |
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
+//! | connections that no caller uses | [`Connections`] | closes the oldest |
 //! | one device's requests a second | [`DeviceRateLimiter`] | is refused |
 //! | processor time | [`LoadShedder`] | is refused |
 //! | calls of the store a second | [`RateLimiter`] | waits |
@@ -13,6 +14,7 @@
 mod budget;
 mod caller;
 mod concurrency;
+mod connections;
 mod download_cache;
 mod exchange;
 mod jobs;
@@ -22,8 +24,9 @@ mod shedder;
 pub(crate) use budget::{Budget, QUERY_BYTES, Reservation};
 pub(crate) use caller::{Caller, Credential, LEASE, Reply};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
+pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
-pub(crate) use exchange::{Connection, Exchange};
+pub(crate) use exchange::{Connection, Exchange, Unfinished};
 pub(crate) use jobs::JobLimits;
 pub(crate) use rate::{DeviceRateLimiter, RateLimiter};
 pub(crate) use shedder::{LoadShedder, Urgency};

@@ -17,7 +17,7 @@ use crate::store::{MOST_TRIAL_BYTES, usual_time};
 
 /// The least time for which a node goes without regions.
 pub(super) const BEATS_AWAY: u32 = 20;
-/// A node is starved if its tasks mostly run this late. One that is only busy sheds load sooner.
+/// A node is starved if its tasks mostly run this late, or if it sheds load.
 const STARVED: Duration = Duration::from_millis(200);
 /// The lateness of a node that has time to spare.
 const PROMPT: Duration = Duration::from_millis(40);
@@ -35,6 +35,7 @@ const BEATS_OF_HEARSAY: u32 = 20;
 pub(super) struct Condition {
     pub stands_aside: bool,
     is_prompt: bool,
+    is_starved: bool,
     /// Some of its own calls of the store have gone wrong.
     has_trouble: bool,
     /// The size of a trial that it has just made, if the store was quick about it.
@@ -48,6 +49,10 @@ pub(super) struct Fitness {
     absence: Absence,
     lateness: VecDeque<Duration>,
     starved_since: Option<Instant>,
+    /// Until when it counts as starved for having turned a device away.
+    sheds_until: Option<Instant>,
+    /// When it last stood aside.
+    left: Option<Instant>,
     /// The size of the last trial, unless that was quick enough.
     failed_bytes: Option<u64>,
     /// The size of the last trial if it was quick, and until when that holds.
@@ -64,12 +69,21 @@ impl Fitness {
         samples.sort();
         samples.into_iter().rev().nth(SAMPLES / 2).unwrap_or_default()
     }
+
+    fn is_starved(&self) -> bool {
+        self.lateness() >= STARVED || self.sheds_until.is_some_and(|end| Instant::now() < end)
+    }
 }
 
 impl Cluster {
     /// Whether this node has left its regions to the others.
     pub fn stands_aside(&self) -> bool {
         self.fitness.lock().stands_aside
+    }
+
+    /// Notes that this node has had no time for a device.
+    pub fn note_shedding(&self) {
+        self.fitness.lock().sheds_until = Some(Instant::now() + self.beats(BEATS_TO_NOTICE));
     }
 
     /// Stands aside and comes back, as this node's condition calls for. It never returns.
@@ -82,7 +96,8 @@ impl Cluster {
         let quick = fitness.quick.filter(|(_, until)| Instant::now() < *until);
         Condition {
             stands_aside: fitness.stands_aside,
-            is_prompt: fitness.lateness() <= PROMPT,
+            is_prompt: fitness.lateness() <= PROMPT && !fitness.is_starved(),
+            is_starved: fitness.is_starved(),
             has_trouble: self.store.trouble().is_some(),
             quick_bytes: quick.map(|(bytes, _)| bytes),
         }
@@ -112,7 +127,7 @@ impl Cluster {
     /// writer that keeps it waiting.
     pub(super) fn has_been_well_for(&self, time: Duration) -> bool {
         let fitness = self.fitness.lock();
-        fitness.lateness() < STARVED
+        !fitness.is_starved()
             && fitness.store_stalled.is_none_or(|stalled| stalled.elapsed() >= time)
             && !self.store.is_stalled(self.beats(1))
     }
@@ -126,7 +141,7 @@ impl Cluster {
                 let mut fitness = self.fitness.lock();
                 fitness.lateness.push_front(lateness);
                 fitness.lateness.truncate(SAMPLES);
-                let is_starved = fitness.lateness() >= STARVED;
+                let is_starved = fitness.is_starved();
                 fitness.starved_since = is_starved.then(|| fitness.starved_since.unwrap_or(began));
                 if self.store.is_stalled(self.beats(1)) {
                     fitness.store_stalled = Some(Instant::now());
@@ -177,7 +192,12 @@ impl Cluster {
         let alive = Vec::from_iter(peers.iter().filter(|peer| peer.is_alive()));
         let (starved_since, is_mended) = {
             let fitness = self.fitness.lock();
-            let is_mended = fitness.absence.is_over() && fitness.failed_bytes.is_none();
+            // A long absence must not leave this node idle beside others that are overloaded.
+            let is_needed = !fitness.is_starved()
+                && 2 * heirs.iter().filter(|(_, said)| said.is_starved).count() > heirs.len()
+                && fitness.left.is_some_and(|left| left.elapsed() >= self.beats(BEATS_AWAY));
+            let is_mended =
+                (fitness.absence.is_over() || is_needed) && fitness.failed_bytes.is_none();
             (fitness.starved_since, is_mended)
         };
         // The others may have fallen behind together with this one, and take a moment to notice.
@@ -205,7 +225,11 @@ impl Cluster {
 
     fn stand_aside(&self, reason: &str) {
         if !self.stands_aside() {
-            self.fitness.lock().absence.begin(self.beats(BEATS_AWAY));
+            {
+                let mut fitness = self.fitness.lock();
+                fitness.absence.begin(self.beats(BEATS_AWAY));
+                fitness.left = Some(Instant::now());
+            }
             self.set_aside(true);
             tracing::warn!("this node leaves its regions to the others for now: {reason}");
         }

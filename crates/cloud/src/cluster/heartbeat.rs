@@ -4,6 +4,7 @@
 //! heartbeat in the store would. Only while some node is in doubt do they beat in the store, where
 //! a slow link between them, or a store that stalls for all, kills nobody.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -51,6 +52,18 @@ struct Report {
 }
 
 impl Peer {
+    /// Says once why pings fail. Nothing else would show a certificate that this node refuses.
+    fn note_ping<T>(&self, sent: io::Result<T>) -> Option<T> {
+        let cause = sent.as_ref().err().map(io::Error::kind);
+        if std::mem::replace(&mut self.liveness.lock().ping_failure, cause) != cause
+            && let Err(error) = &sent
+            && self.is_alive()
+        {
+            tracing::warn!(node = self.info.url, %error, "this node can't reach another");
+        }
+        sent.ok()
+    }
+
     /// One that was never seen to beat may only be resting, and learns of this node from a ping
     /// alone. If it has had one and still doesn't beat, it belongs to another store.
     fn needs_pings(&self) -> bool {
@@ -118,6 +131,10 @@ impl Cluster {
         let Question { mut relays, trial_bytes, passes_over } =
             details(headers).unwrap_or_default();
         self.note_asked_trial(trial_bytes);
+        if passes_over {
+            // The sender has this node's regions written elsewhere.
+            *self.doubted.lock() = Instant::now();
+        }
         for peer in self
             .peers()
             .iter()
@@ -144,7 +161,7 @@ impl Cluster {
                 .body(Bytes::new())
                 .expect("a URL is fit for a header");
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
-            let answer = answer.ok().and_then(Result::ok);
+            let answer = answer.ok().and_then(|sent| peer.note_ping(sent));
             let report = answer.as_ref().and_then(|answer| details(answer.headers()));
             if let Some(Report { condition, in_hand }) = report {
                 peer.relays.heard(&question.relays, &in_hand);

@@ -90,6 +90,8 @@ struct Liveness {
     proven: bool,
     /// It has answered a ping of this node's.
     has_had_ping: bool,
+    /// How the last ping failed, unless that was by silence.
+    ping_failure: Option<std::io::ErrorKind>,
     /// It failed to answer this node, and hasn't answered a ping since.
     suspect: bool,
     /// It was found stuck, which no ping can disprove.
@@ -267,6 +269,7 @@ impl Cluster {
                 answered: now,
                 proven,
                 has_had_ping: false,
+                ping_failure: None,
                 suspect: false,
                 absence: Absence::default(),
                 committed: now,

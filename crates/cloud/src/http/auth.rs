@@ -69,9 +69,13 @@ impl Access {
         &self.control().devices[&self.device]
     }
 
-    /// The name under which its caller's requests and memory are counted.
+    /// The name under which its caller's requests and memory are counted. A device's new token
+    /// inherits nothing that the last has left under way.
     pub fn account(&self) -> String {
-        if self.device.is_empty() { format!("key {}", self.key) } else { self.device.clone() }
+        match self.device.is_empty() {
+            true => format!("key {}", self.key),
+            false => format!("token {}", self.enrolment().secret.expect("its token was checked")),
+        }
     }
 
     /// The holder of the key or token in the `headers` that were checked. A peer has none.

@@ -71,7 +71,7 @@ async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
     }
     let _in_hand = cloud.cluster.take_in_hand(request.headers());
     if let Some(exchange) = peer_key.as_ref().and(request.extensions().get::<Exchange>()) {
-        exchange.connection().exempt();
+        exchange.connection().note_peer();
     }
     let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
     let started = Instant::now();
@@ -111,6 +111,9 @@ fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
     let urgency = if is_new { Urgency::New } else { Urgency::UnderWay };
     let under_way = cloud.uploads.callers() + cloud.requests.callers();
     let wait_s = cloud.shedder.turns_away(urgency, under_way)?;
+    cloud.cluster.note_shedding();
+    // The other nodes have time, and the device asks one of them next.
+    let wait_s = if cloud.cluster.stands_aside() { 1 } else { wait_s };
     Some(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))
 }
 

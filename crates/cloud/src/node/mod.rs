@@ -89,7 +89,7 @@ impl Node {
     }
 
     /// Watches for a shortage of processor time, which a virtual clock never shows.
-    pub(crate) async fn watch_load(self) {
+    pub async fn watch_load(self) {
         self.cloud.shedder.watch().await;
     }
 

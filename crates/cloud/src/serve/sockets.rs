@@ -4,8 +4,10 @@ mod connection;
 mod delivery;
 mod peers;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -17,7 +19,8 @@ use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
-use connection::Limit;
+use crate::admission::Connections;
+use connection::{Counting, Limit};
 pub(super) use peers::HttpPeers;
 
 /// Room for a fleet that reconnects at once. The kernel may cap it.
@@ -72,7 +75,15 @@ pub(super) async fn serve(
         .max_concurrent_streams(PEER_STREAMS)
         // Many relayed polls are cancelled at once when their devices' links are cut.
         .max_pending_accept_reset_streams(PEER_STREAMS as usize);
-    let service = router.into_make_service();
+    let connections = Arc::new(Connections::default());
+    // The server accepts nothing more until this has returned.
+    let service = tower::service_fn(move |_: SocketAddr| {
+        let (router, connections) = (router.clone(), connections.clone());
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        async move {
+            Ok::<_, Infallible>(Counting { router, connection: connections.admit(files).await })
+        }
+    });
     match tls {
         Some(tls) => {
             server.map(|plain| Limit(RustlsAcceptor::new(tls).acceptor(plain))).serve(service).await
@@ -85,7 +96,7 @@ pub(super) async fn serve(
 fn warn_if_out_of_files(_: Option<&SocketAddr>, error: &io::Error) {
     if Errno::from_io_error(error) == Some(Errno::MFILE) {
         let limit = getrlimit(Resource::Nofile).current;
-        tracing::warn!(limit, "out of open files: allow three for each tablet that a node serves");
+        tracing::warn!(limit, "{}", Connections::OUT_OF_FILES);
     }
 }
 

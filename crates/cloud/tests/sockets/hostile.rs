@@ -125,3 +125,26 @@ async fn unread_downloads_count_against_their_device_and_end_when_it_is_revoked(
     }
     assert!(unread.remove(0).bytes().await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_that_a_replaced_token_left_unread_dont_count_against_the_new_one() {
+    let site = Site::new();
+    let node = site.start("a", Tls::Auto).await;
+    upsert(&node.client(), "north", "a".into()).await;
+    let enroll = async || {
+        let device = Enrolment { replace: true, ..enrolment("t".into()) };
+        node.client().enroll(vec![device]).await.unwrap().remove(0)
+    };
+    let http = reqwest::Client::builder().http2_prior_knowledge().no_proxy();
+    let http = http.http2_initial_stream_window_size(0).build().unwrap();
+    let poll = async |token: &str| {
+        let poll = http.post(node.url.clone() + &routes::poll("north")).bearer_auth(token);
+        poll.body(seal(&Poll::default())).send().await.unwrap()
+    };
+    let (lost, mut unread) = (enroll().await, Vec::new());
+    for _ in 0..33 {
+        unread.push(poll(&lost).await);
+    }
+    assert_eq!([unread[31].status(), unread[32].status()], [200, 429]);
+    assert_eq!(poll(&enroll().await).await.status(), 200);
+}

@@ -13,7 +13,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::{Request, Response, Version};
 use axum_server::accept::Accept;
-use futures::future::{BoxFuture, MapOk};
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
@@ -23,7 +23,7 @@ use super::delivery::deliver;
 use crate::admission::{Connection, Exchange};
 
 /// A connection that has had no room for this long is closed. A refusal takes at most half of it.
-const PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const PATIENCE: Duration = Duration::from_secs(20);
 /// HTTP/2 has a fixed preface, and then frames. A frame's head has its length, kind, flags and stream.
 const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
@@ -33,24 +33,33 @@ const HEADERS_FRAME: u8 = 1;
 #[derive(Clone)]
 pub(super) struct Limit<A>(pub A);
 
-impl<I, S, A: Accept<I, S>> Accept<I, S> for Limit<A> {
+impl<I, S, A> Accept<I, Counting<S>> for Limit<A>
+where
+    A: Accept<I, Counting<S>, Future: Send + 'static>,
+{
     type Stream = Limited<A::Stream>;
-    type Service = Counting<A::Service>;
-    type Future = MapOk<A::Future, fn((A::Stream, A::Service)) -> (Self::Stream, Self::Service)>;
+    type Service = A::Service;
+    type Future = BoxFuture<'static, io::Result<(Self::Stream, Self::Service)>>;
 
-    fn accept(&self, stream: I, router: S) -> Self::Future {
-        self.0.accept(stream, router).map_ok(|(stream, router)| {
-            let connection = Arc::<Connection>::default();
+    fn accept(&self, stream: I, router: Counting<S>) -> Self::Future {
+        let connection = router.connection.clone();
+        let handshake = self.0.accept(stream, router);
+        Box::pin(async move {
+            let (stream, router) = tokio::select! {
+                biased;
+                () = connection.closed() => return Err(io::ErrorKind::ConnectionAborted.into()),
+                accepted = handshake => accepted?,
+            };
             let limited = Limited {
                 stream,
-                connection: connection.clone(),
+                connection,
                 head: Vec::new(),
                 left_in_frame: PREFACE_BYTES,
                 last_stream: 0,
                 is_at_request: false,
                 closing: None,
             };
-            (limited, Counting { router, connection })
+            Ok((limited, router))
         })
     }
 }
@@ -58,8 +67,8 @@ impl<I, S, A: Accept<I, S>> Accept<I, S> for Limit<A> {
 /// Makes an [`Exchange`] of each request on one connection.
 #[derive(Clone)]
 pub(super) struct Counting<S> {
-    router: S,
-    connection: Arc<Connection>,
+    pub router: S,
+    pub connection: Arc<Connection>,
 }
 
 impl<B, S> Service<Request<B>> for Counting<S>
@@ -76,7 +85,7 @@ where
 
     fn call(&mut self, mut request: Request<B>) -> Self::Future {
         if request.version() < Version::HTTP_2 {
-            self.connection.exempt();
+            self.connection.note_serial();
         }
         let exchange = Exchange::begin(self.connection.clone());
         request.extensions_mut().insert(exchange.clone());
@@ -98,6 +107,13 @@ pub(super) struct Limited<S> {
 }
 
 impl<S> Limited<S> {
+    fn check_open(&self, context: &Context<'_>) -> io::Result<()> {
+        match self.connection.poll_closed(context) {
+            Poll::Ready(()) => Err(io::ErrorKind::ConnectionAborted.into()),
+            Poll::Pending => Ok(()),
+        }
+    }
+
     fn note_head(&mut self) {
         let [a, b, c, kind, _, d, e, f, g] = self.head[..] else { return };
         self.head.clear();
@@ -126,6 +142,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = &mut *self;
+        this.check_open(context)?;
         if this.connection.is_exempt() {
             return Pin::new(&mut this.stream).poll_read(context, buffer);
         }
@@ -153,6 +170,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Limited<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.check_open(context)?;
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
@@ -161,6 +179,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Limited<S> {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.check_open(context)?;
         Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 
@@ -169,10 +188,12 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Limited<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.check_open(context)?;
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.check_open(context)?;
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

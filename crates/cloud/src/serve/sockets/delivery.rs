@@ -4,6 +4,7 @@
 //! that stalls. A task therefore owns each long reply, and passes it on in small copies.
 
 use std::io;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::Response;
@@ -15,11 +16,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::SILENCE;
-use crate::admission::{Caller, Exchange};
+use super::connection::PATIENCE;
+use crate::admission::{Caller, Exchange, Unfinished};
 
 const CHUNK_BYTES: usize = 32 << 10;
 /// A connection buffers as much anyway.
 const SHORT_BYTES: u64 = super::BUFFER_BYTES as u64;
+/// The time for those, whose progress the server doesn't show. It is enough at 4 kbps.
+const LAST_BYTES_TIME: Duration = SILENCE.saturating_mul(2);
 
 /// Bytes of a reply, which keep its exchange open until the server has sent them.
 struct Unsent {
@@ -42,7 +46,10 @@ pub(super) fn deliver(response: Response<Body>, exchange: Exchange) -> Response<
     }
     parts.headers.extend(length.map(|length| (CONTENT_LENGTH, length.into())));
     let chunks = match length {
-        Some(..=SHORT_BYTES) => body.into_data_stream().map_err(io::Error::other).left_stream(),
+        Some(..=SHORT_BYTES) => {
+            tokio::spawn(see_off(exchange.clone().follow(), LAST_BYTES_TIME));
+            body.into_data_stream().map_err(io::Error::other).left_stream()
+        }
         _ => from_task(body, exchange.clone()).right_stream(),
     };
     let unsent = move |bytes| Bytes::from_owner(Unsent { bytes, _exchange: exchange.clone() });
@@ -61,15 +68,24 @@ fn from_task(body: Body, exchange: Exchange) -> impl futures::Stream<Item = io::
             Some(()) = revoked => false,
             passed = pass_on(body, reader.as_ref(), &sender) => passed.is_some(),
         };
-        if !is_whole {
-            exchange.disown();
-        }
+        drop(sender);
+        let time = if is_whole { LAST_BYTES_TIME } else { Duration::ZERO };
+        see_off(exchange.follow(), time).await;
     });
     let chunks = stream::try_unfold(receiver, |mut receiver| async move {
         let chunk = receiver.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
         Ok(chunk.map(|chunk| (chunk, receiver)))
     });
     chunks.fuse()
+}
+
+/// Gives a client `time` to take what the server has of its reply. The server lets go of that only
+/// with the connection.
+async fn see_off(exchange: Unfinished, time: Duration) -> Option<()> {
+    let stalled = exchange.after(time).await?;
+    stalled.disown();
+    stalled.follow().after(PATIENCE).await?.connection().close();
+    Some(())
 }
 
 async fn pass_on(
@@ -98,17 +114,16 @@ async fn pass_on(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::time::sleep;
 
     use super::*;
+    use crate::admission::{ConcurrencyLimit, Connections};
 
     /// What a client gets of a megabyte, and whether the node lets go of it while the client rests.
     async fn take(rest_per_chunk: Duration) -> (usize, bool) {
         let whole = Bytes::from(vec![0; 1 << 20]);
         let reply = Response::new(Body::from(whole.clone()));
-        let reply = deliver(reply, Exchange::begin(Default::default()));
+        let reply = deliver(reply, Exchange::begin(Connections::default().admit(100).await));
         let (mut chunks, mut taken, mut is_freed) =
             (reply.into_body().into_data_stream(), 0, false);
         while let Some(Ok(chunk)) = chunks.next().await {
@@ -126,6 +141,23 @@ mod tests {
         for rest in [Duration::from_secs(100), Duration::from_secs(3600)] {
             let (taken, is_freed) = take(rest).await;
             assert!(taken < 1 << 19 && is_freed, "{taken}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_of_any_length_that_is_left_unread_ends_with_its_connection() {
+        for (bytes, is_read) in [(10, false), (10, true), (1 << 20, false), (1 << 20, true)] {
+            let (connection, open) =
+                (Connections::default().admit(100).await, ConcurrencyLimit::default());
+            let exchange = Exchange::begin(connection.clone());
+            exchange.claim(open.enter("t", 1).unwrap().into(), None);
+            let reply = deliver(Response::new(Body::from(vec![0; bytes])), exchange);
+            let mut unread = Some(reply.into_body());
+            if let Some(body) = unread.take_if(|_| is_read) {
+                axum::body::to_bytes(body, bytes).await.unwrap();
+            }
+            sleep(Duration::from_secs(300)).await;
+            assert_eq!((connection.is_closed(), open.callers()), (!is_read, 0));
         }
     }
 }

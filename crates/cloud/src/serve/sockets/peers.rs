@@ -74,12 +74,13 @@ impl Peers for HttpPeers {
     }
 }
 
-/// Keeps the kind of the error at the bottom.
+/// Keeps the kind and the words of the error at the bottom.
 fn io_error(error: reqwest::Error) -> io::Error {
     let causes =
-        std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    let kind = causes.filter_map(|cause| cause.downcast_ref().map(io::Error::kind)).last();
-    io::Error::new(kind.unwrap_or(io::ErrorKind::Other), error)
+        || std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    let kind = causes().filter_map(|cause| cause.downcast_ref().map(io::Error::kind)).last();
+    let words = causes().last().expect("it begins with the error").to_string();
+    io::Error::new(kind.unwrap_or(io::ErrorKind::Other), words)
 }
 
 #[cfg(test)]
@@ -97,7 +98,7 @@ mod tests {
         let held = Arc::new(Semaphore::new(0));
         let arrived = held.clone();
         let hold = move |Extension(exchange): Extension<Exchange>| async move {
-            exchange.connection().exempt();
+            exchange.connection().note_peer();
             arrived.add_permits(1);
             std::future::pending::<()>().await
         };

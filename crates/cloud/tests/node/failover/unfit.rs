@@ -5,10 +5,12 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::routes::WRITER_HEADER;
 use cellsync_protocol::{Action, Write};
 use futures::future::join_all;
+use futures::stream;
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -153,27 +155,29 @@ async fn a_commit_that_hangs_for_no_known_reason_is_taken_back() {
     assert_eq!(writer.region("north").await, (3, 3));
 }
 
+/// Runs `work`, which never ends, with a pause after each of its steps.
+async fn with_pauses(work: impl Future<Output = ()>, pause: watch::Receiver<Duration>) {
+    let mut work = pin!(work);
+    loop {
+        let mut is_woken = false;
+        poll_fn(|context| match std::mem::replace(&mut is_woken, true) {
+            true => Poll::Ready(()),
+            false => work.as_mut().poll(context),
+        })
+        .await;
+        let pause = *pause.borrow();
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
+    }
+}
+
 /// Three nodes whose upkeep gets the processor only as often as each one's sender says.
 async fn starvable(cluster: &Cluster) -> (Vec<Member>, Vec<watch::Sender<Duration>>) {
     let (mut nodes, mut pauses) = (Vec::new(), Vec::new());
     for _ in 0..3 {
         let (node, (sender, pause)) = (cluster.start_idle().await, watch::channel(Duration::ZERO));
-        let upkeep = node.node.background();
-        tokio::spawn(async move {
-            let mut upkeep = pin!(upkeep);
-            loop {
-                let mut is_woken = false;
-                poll_fn(|context| match std::mem::replace(&mut is_woken, true) {
-                    true => Poll::Ready(()),
-                    false => upkeep.as_mut().poll(context),
-                })
-                .await;
-                let pause = *pause.borrow();
-                if !pause.is_zero() {
-                    sleep(pause).await;
-                }
-            }
-        });
+        tokio::spawn(with_pauses(node.node.background(), pause));
         wait(1).await;
         nodes.push(node);
         pauses.push(sender);
@@ -237,4 +241,60 @@ async fn the_last_node_never_stands_aside() {
     cluster.kill(&other);
     wait(5).await;
     assert_eq!(health(&writer).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_turns_devices_away_loses_its_regions_to_nodes_with_time() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    let [writer, one, _] = &nodes;
+    let tablet = Tablet::enroll(one, "t", "north").await;
+    for n in 0..130 {
+        let (busy, writer) = (Tablet::enroll(one, &format!("t{n}"), "north").await, writer.clone());
+        let never = || stream::pending::<std::io::Result<Vec<u8>>>();
+        tokio::spawn(async move {
+            loop {
+                tokio::join!(busy.send(&writer, Body::from_stream(never())), wait(1));
+            }
+        });
+    }
+    // Late enough to shed load, and not so late as to be starved.
+    let pause = watch::channel(Duration::from_millis(150)).1;
+    tokio::spawn(with_pauses(writer.node.clone().watch_load(), pause));
+    let query = async || tablet.send(one, Tablet::body(&[1], &[])).await.status();
+    within(10, async {
+        while query().await != 429 {
+            sleep(seconds(1) / 10).await;
+        }
+    })
+    .await;
+    within(8, async {
+        while query().await != 200 {
+            sleep(seconds(1) / 10).await;
+        }
+    })
+    .await;
+    assert_eq!(health(writer).await, 503);
+    // Its own devices are not told to wait for it.
+    let refusals = join_all((0..500).map(|_| tablet.send(writer, Tablet::body(&[1], &[])))).await;
+    assert!(refusals.iter().all(|refusal| refusal.headers()["retry-after"] == "1"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_time_cuts_a_long_absence_short_once_the_others_have_none() {
+    let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
+    let pause = Duration::from_millis(300);
+    let until_health = async |status| {
+        while health(&nodes[0]).await != status {
+            wait(1).await;
+        }
+    };
+    // The fourth absence is of 80 s.
+    for _ in 0..4 {
+        within(60, until_health(200)).await;
+        pauses[0].send_replace(pause);
+        within(20, until_health(503)).await;
+        pauses[0].send_replace(Duration::ZERO);
+    }
+    pauses[1..].iter().for_each(|node| _ = node.send_replace(pause));
+    within(15, until_health(200)).await;
 }

@@ -142,3 +142,39 @@ async fn many_holds_cost_the_store_no_more_than_a_few() {
     let (few, many) = (reads_for(3).await, reads_for(300).await);
     assert!(few > 0.0 && many <= 2.0 * few, "{few} and {many} reads");
 }
+
+/// As when its certificate has expired, or a firewall lets only tablets through.
+#[tokio::test(start_paused = true)]
+async fn a_delete_ends_a_hold_on_a_writer_that_no_other_node_can_reach() {
+    for cut_off in 0..2 {
+        let cluster = Cluster::new(Tuning::default());
+        let nodes = [cluster.start().await, cluster.start().await];
+        nodes[0].upsert("north", &["a"]).await;
+        let idle = Idle::new(&nodes[0], "t").await;
+        cluster.set_reachable(&nodes[cut_off], false);
+        wait(20).await;
+        let held = idle.hold(&nodes[cut_off], 19);
+        wait(5).await;
+        nodes[1 - cut_off].ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await;
+        let confirmed = Instant::now();
+        assert_eq!(message(&held.await.unwrap()).unwrap().head, 2);
+        assert!(confirmed.elapsed() < seconds(2), "{:?}", confirmed.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_ends_a_hold_on_a_writer_that_one_node_passes_over() {
+    for (holder, asked) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let cluster = Cluster::new(Tuning::default());
+        let nodes = [cluster.start().await, cluster.start().await, cluster.start().await];
+        nodes[holder].takes_only_pings.send_replace(true);
+        nodes[asked].upsert("north", &["a"]).await;
+        nodes[holder].takes_only_pings.send_replace(false);
+        let held = Idle::new(&nodes[asked], "t").await.hold(&nodes[holder], 19);
+        wait(5).await;
+        nodes[asked].ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await;
+        let confirmed = Instant::now();
+        assert_eq!(message(&held.await.unwrap()).unwrap().head, 2);
+        assert!(confirmed.elapsed() < seconds(2), "{:?}", confirmed.elapsed());
+    }
+}

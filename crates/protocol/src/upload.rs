@@ -4,7 +4,8 @@
 //! envelope. If the link drops, the cloud keeps the frames that arrived whole. A body with no
 //! frames only asks how far the cloud has got.
 
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::envelope::message;
 use crate::{Collection, PackedVectors, WireError};
@@ -73,11 +74,36 @@ pub struct Frame {
     /// keeps a delete behind its add, and steps over writes that were refused, damaged or expired.
     pub after: Option<Position>,
     /// At most [`MAX_FRAME_WRITES`].
+    #[serde(deserialize_with = "few_writes")]
     pub writes: Vec<Write>,
     /// One vector for each add.
     pub vectors: PackedVectors,
 }
 message!(Frame);
+
+/// Stops at the limit, as a short write takes twenty times its bytes in memory.
+fn few_writes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Write>, D::Error> {
+    struct Writes;
+    impl<'de> Visitor<'de> for Writes {
+        type Value = Vec<Write>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(f, "{MAX_FRAME_WRITES} writes at most")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<Write>, A::Error> {
+            let mut writes = Vec::new();
+            while let Some(write) = list.next_element()? {
+                if writes.len() == MAX_FRAME_WRITES {
+                    return Err(Error::invalid_length(writes.len() + 1, &self));
+                }
+                writes.push(write);
+            }
+            Ok(writes)
+        }
+    }
+    deserializer.deserialize_seq(Writes)
+}
 
 impl Frame {
     /// The adds' vectors, end to end.

@@ -220,3 +220,12 @@ fn the_longest_idle_poll_takes_under_300_bytes() {
     };
     assert!(seal(&poll).len() + seal(&reply).len() <= 300);
 }
+
+#[test]
+fn a_frame_is_refused_before_it_has_made_too_many_writes() {
+    let with = |count| {
+        let writes = vec![Write { key: String::new(), action: Action::Delete }; count];
+        open::<Frame>(&seal(&Frame { writes, ..frame() }))
+    };
+    assert!(with(MAX_FRAME_WRITES).is_ok() && with(MAX_FRAME_WRITES + 1).is_err());
+}

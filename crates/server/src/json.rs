@@ -1,14 +1,12 @@
 //! JSON in and out, with errors that name the record and the cause.
 
-use std::collections::BTreeMap;
-
 use axum::extract::{FromRequest, Request};
 use axum::http::HeaderValue;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cellsync_index::RawJson;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_path_to_error::{Path, Segment};
 
 use crate::lists::{Counted, TOO_MANY};
@@ -90,21 +88,45 @@ fn explain<'a, T: Deserialize<'a>>(text: &'a str, error: &serde_json::Error) -> 
 
 /// The id or key of the record that a path such as `upsert[3].vector[17]` leads into.
 fn record_name(text: &str, path: &Path) -> Option<String> {
-    type Fields<'a> = BTreeMap<String, RawJson<'a>>;
     let mut steps = path.iter();
     let (Segment::Map { key: list }, Segment::Seq { index }) = (steps.next()?, steps.next()?)
     else {
         return None;
     };
-    let text = outside_strings(text, |bare, out| {
-        out.push_str(&NON_FINITE.iter().fold(bare.to_owned(), |s, token| s.replace(token, "0")));
+    let text = outside_strings(text, |mut bare, out| {
+        while let Some(at) = bare.find(['N', 'I']) {
+            out.push_str(&bare[..at]);
+            let token = NON_FINITE.iter().find(|token| bare[at..].starts_with(**token));
+            out.push_str(if token.is_some() { "0" } else { &bare[at..=at] });
+            bare = &bare[at + token.map_or(1, |token| token.len())..];
+        }
+        out.push_str(bare);
     });
-    let lists: Fields = serde_json::from_str(&text).ok()?;
-    let Counted::<RawJson>(records) = serde_json::from_str(&lists.get(list)?.0).ok()?;
-    let record: Fields = serde_json::from_str(&records.get(*index)?.0).ok()?;
-    ["id", "key"]
-        .iter()
-        .find_map(|field| Some(format!(" ({field} {:.130})", record.get(*field)?.0)))
+    let records = field(&text, list)?;
+    let Counted::<RawJson>(records) = serde_json::from_str(&records.0).ok()?;
+    let record = &records.get(*index)?.0;
+    ["id", "key"].iter().find_map(|name| Some(format!(" ({name} {:.130})", field(record, name)?.0)))
+}
+
+/// One field of an object. The others, which may be millions, take no memory.
+fn field<'a>(object: &'a str, name: &str) -> Option<RawJson<'a>> {
+    struct Named<'n>(&'n str);
+    impl<'de> Visitor<'de> for Named<'_> {
+        type Value = Option<RawJson<'de>>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+            let mut found = None;
+            while let Some((name, value)) = fields.next_entry::<String, RawJson>()? {
+                found = found.or((name == self.0).then_some(value));
+            }
+            Ok(found)
+        }
+    }
+    serde_json::Deserializer::from_str(object).deserialize_map(Named(name)).ok()?
 }
 
 /// Copies JSON text, with each stretch between string literals written by `rewrite`. Needless

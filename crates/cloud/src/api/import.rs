@@ -1,6 +1,13 @@
 //! Imports of whole files.
 
-use serde::{Deserialize, Serialize};
+use cellsync_server::Counted;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::ImportPart;
+
+fn part_names<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    Counted::<String, { ImportPart::MAX_PARTS }>::deserialize(deserializer).map(|list| list.0)
+}
 
 /// A part of an import that the cloud has checked and stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +21,7 @@ pub struct Staged {
 #[serde(deny_unknown_fields)]
 pub struct Import {
     /// Their names, in order.
+    #[serde(deserialize_with = "part_names")]
     pub parts: Vec<String>,
     /// Whether they may replace records that the region has.
     #[serde(default)]

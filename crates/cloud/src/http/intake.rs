@@ -7,17 +7,18 @@ use std::sync::Arc;
 
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use cellsync_server::{MAX_BODY_BYTES, MAX_SEARCH_BYTES, read_body_while};
+use cellsync_protocol::Token;
+use cellsync_server::{MAX_BODY_BYTES, MAX_SEARCH_BYTES, bearer, read_body_while};
 
 use super::auth::{Access, Need, busy, revoked};
 use super::hold::{MAX_HELD_POLLS, asked_hold};
 use super::relay::{MAX_SYNC_BYTES, no_room};
 use super::{Answer, refuse};
 use crate::ImportPart;
-use crate::admission::{ConcurrencyLimit, Exchange};
+use crate::admission::{ConcurrencyLimit, Exchange, Reservation};
 use crate::api::Role;
 use crate::node::Cloud;
 
@@ -37,6 +38,12 @@ pub(super) struct Intake {
 #[derive(Clone, Default)]
 pub(super) struct Account(pub String);
 
+/// An extension that holds the memory of a request's body, for work that outlasts the request.
+#[derive(Clone)]
+pub(super) struct BodyRoom {
+    _reservation: Option<Arc<Reservation>>,
+}
+
 impl Intake {
     pub fn new(cloud: Arc<Cloud>) -> Intake {
         Intake { cloud, open: Default::default(), long_polls: Default::default() }
@@ -53,7 +60,11 @@ pub(super) async fn take_in(
     let is_poll = matches!(need, Need::Token) && request.uri().path().ends_with("/poll");
     let (account, caller) = match Box::pin(Access::likely(cloud, need, request.headers())).await {
         Ok(access) => (access.account(), access.caller(cloud, request.headers())),
-        Err(error) if is_poll && error.status == StatusCode::UNAUTHORIZED => {
+        Err(error)
+            if is_poll
+                && has_token(request.headers())
+                && error.status == StatusCode::UNAUTHORIZED =>
+        {
             return Ok(next.run(request).await);
         }
         Err(error) => return Ok(refuse(request, error).await),
@@ -96,8 +107,14 @@ pub(super) async fn take_in(
     };
     // Boxed, so that a held poll carries no room for it.
     let body = Box::pin(read).await?;
+    let room = BodyRoom { _reservation: reservation.map(Arc::new) };
+    parts.extensions.insert(room.clone());
     parts.extensions.insert(Account(account));
     Ok(next.run(Request::from_parts(parts, body.into())).await)
+}
+
+fn has_token(headers: &HeaderMap) -> bool {
+    bearer(headers).is_ok_and(|text| text.parse::<Token>().is_ok())
 }
 
 /// The longest body that a route takes, and the region that it writes to, if any.

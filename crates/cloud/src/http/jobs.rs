@@ -27,6 +27,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::auth::{Access, Need};
+use super::intake::BodyRoom;
 use super::relay::{self, SoleCopy, name_request};
 use super::{Answer, Shared, refuse, request_id};
 use crate::api::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC, Role};
@@ -74,7 +75,9 @@ pub(super) async fn run_as_job(
     let id = request_id(&cloud, &parts.headers, &parts.uri, &body);
     parts.extensions.insert(JobId(id));
 
-    let job = jobs.join_or_start(&cloud, id, next.run(Request::from_parts(parts, body.into())))?;
+    let room = parts.extensions.remove::<BodyRoom>();
+    let work = next.run(Request::from_parts(parts, body.into())).inspect(|_| drop(room));
+    let job = jobs.join_or_start(&cloud, id, work)?;
     let outcome = match is_async {
         true => timeout(HOLD, job.clone()).await,
         false => Ok(job.clone().await),

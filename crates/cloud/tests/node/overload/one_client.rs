@@ -128,3 +128,39 @@ async fn a_payload_with_any_key_can_be_read_back_and_promoted() {
     has_it("records/t/odd").await;
     has_it("export").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_with_no_working_token_has_little_of_its_body_kept() {
+    let node = Cluster::lone().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    node.ok("DELETE /v1/devices/t", Value::Null).await;
+    for (token, status) in [("no token", 401), (&*tablet.token, 413)] {
+        let body = stream::iter([std::io::Result::Ok(vec![0; 200_000])]);
+        let body = Body::from_stream(futures::StreamExt::chain(body, stream::pending()));
+        let (line, began) = (format!("POST {}", routes::poll("north")), Instant::now());
+        assert_eq!(node.with_key(token).send_bytes(&line, body).await.status(), status);
+        assert!(began.elapsed() < seconds(10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_counts_against_its_key_after_its_request_is_answered() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    node.upsert("north", &["b"]).await;
+    *node.link.write_delay.lock() = seconds(10);
+    let request = node.request("POST /v1/regions/north/rollback").header("idempotency-key", "1");
+    let body = format!(r#"{{"version": 1}}{}"#, " ".repeat(1 << 20));
+    let request = request.header("prefer", "respond-async").body(body.into()).unwrap();
+    assert_eq!(node.send(request).await.status(), 202);
+    assert!(node.metric("cellsync_write_buffer_bytes").await > 1e6);
+    wait(200).await;
+    assert_eq!(node.metric("cellsync_write_buffer_bytes").await, 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_imports_parts_are_counted_while_they_are_parsed() {
+    let node = Cluster::lone().await;
+    let parts = [vec![json!(""); 1 << 16], vec![json!(1)]].concat();
+    assert_eq!(node.ask("POST /v1/regions/north/import", json!({"parts": parts})).await.0, 413);
+}

@@ -9,7 +9,7 @@ A step whose version had been rolled back was downloaded to its end.
 cut is filled up with zeros and read as far as it goes. A pack that is gone stays staged, and the next poll names its version as the goal, so the cloud makes it again.
 The polls beside a step show when most of its records are gone again. Longer retentions in the cloud would only have moved the limit.
 
-**Tests.** `short_visits_add_up_though_each_finds_the_last_ones_version_gone`, `a_pack_that_the_cloud_has_dropped_goes_on_from_the_same_byte` and
+**Tests.** Those in `links/visits.rs` of the field tests, `short_visits_add_up_though_each_finds_the_last_ones_version_gone`, `a_pack_that_the_cloud_has_dropped_goes_on_from_the_same_byte` and
 `a_comparison_is_given_up_once_most_of_its_records_are_gone_again`.
 
 **Cost.** Earlier downloads stay on the disk until the next commit. A visit must still carry the table, and the lists of the cells that have changed since the last.

@@ -86,3 +86,8 @@ pub fn records(region: &str, name: Digest) -> String {
 pub fn fetch(region: &str, offset: u64) -> String {
     format!("/sync/v1/regions/{region}/fetch?offset={offset}")
 }
+
+/// The same for at most `limit` bytes. An earlier release sends them all.
+pub fn fetch_at_most(region: &str, offset: u64, limit: Option<u64>) -> String {
+    fetch(region, offset) + &limit.map_or(String::new(), |limit| format!("&limit={limit}"))
+}

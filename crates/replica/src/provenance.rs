@@ -23,6 +23,12 @@ impl Provenance {
         version.saturating_sub(1 << 16).max(1)
     }
 
+    /// Whether versions this far apart suggest a restore between them, which jumps by a million for
+    /// each second since the last. It is all that can be known without a provenance.
+    pub fn is_jump(from: u64, to: u64) -> bool {
+        to.saturating_sub(from) >= 1 << 24
+    }
+
     /// Enough of a manifest's digest to tell it from that of another history.
     pub fn fingerprint(digest: Digest) -> [u8; 4] {
         *digest.0.first_chunk().expect("a digest is longer")

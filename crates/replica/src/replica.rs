@@ -32,6 +32,9 @@ struct Note {
     cell_versions: Vec<u64>,
     /// Without it a restart would poll again, be given a newer step and waste what it had staged.
     pending: Option<Step>,
+    /// The version that the last part led to. It follows the rest, as earlier releases lack it.
+    #[serde(skip)]
+    records_version: u64,
 }
 
 impl Note {
@@ -39,13 +42,21 @@ impl Note {
         match bytes.split_first() {
             None => Ok(Note::default()),
             // A note that claims nothing is always safe: the records are compared again.
-            Some((&NOTE_FORMAT, body)) => Ok(postcard::from_bytes(body).unwrap_or_default()),
+            Some((&NOTE_FORMAT, body)) => Ok(Note::decode_body(body).unwrap_or_default()),
             Some((&format, _)) => Err(cellsync_index::Error::Format(format.into()).into()),
         }
     }
 
+    fn decode_body(body: &[u8]) -> postcard::Result<Note> {
+        let (note, rest) = postcard::take_from_bytes::<Note>(body)?;
+        let manifest = note.manifest.as_ref().or(note.pending.as_ref().map(|step| &step.target));
+        let assumed = manifest.map_or(0, |manifest| manifest.version);
+        Ok(Note { records_version: postcard::from_bytes(rest).unwrap_or(assumed), ..note })
+    }
+
     fn encode(&self) -> Vec<u8> {
-        postcard::to_io(self, vec![NOTE_FORMAT]).expect("writing to memory can't fail")
+        postcard::to_io(&(self, self.records_version), vec![NOTE_FORMAT])
+            .expect("writing to memory can't fail")
     }
 
     /// Whether these cells and anchors are exactly its manifest's.
@@ -92,6 +103,11 @@ impl Replica {
         let complete =
             !snapshot.is_damaged() && self.note.describes(snapshot.cells(), snapshot.anchors());
         View { snapshot, manifest: self.note.manifest.clone(), complete }
+    }
+
+    /// The version that its records are of, also during a first download.
+    pub fn records_version(&self) -> u64 {
+        self.note.records_version
     }
 
     /// A step that was begun and not finished, even before a restart. Finish it before polling.
@@ -169,7 +185,8 @@ impl Replica {
         if part.from != self.version() {
             return Err(Error::Mismatch);
         }
-        let mut note = Note { epoch: part.step.target.epoch, ..self.note.clone() };
+        let Manifest { epoch, version: records_version, .. } = part.step.target;
+        let mut note = Note { epoch, records_version, ..self.note.clone() };
         let (base, mut change) = (self.index.snapshot(), self.index.begin());
         change.set_load(match (part.from, &part.leaf_hint) {
             (Some(_), _) => Load::Ordinary,

@@ -29,6 +29,8 @@ pub struct BatchPlan {
     /// About how long it is. With none it has no frames, and only asks for the marks.
     pub(crate) bytes: Option<usize>,
     pub(crate) frame_bytes: usize,
+    /// No frame but the first takes it past this length.
+    pub(crate) max_bytes: usize,
 }
 
 impl BatchPlan {
@@ -85,8 +87,12 @@ impl Batch {
         self.plan.frame_bytes
     }
 
-    /// Adds a sealed frame, whose last write has this number and name.
+    /// Adds a sealed frame, whose last write has this number and name. One that doesn't fit ends the batch.
     pub fn push(&mut self, frame: &[u8], number: u64, name: Position) {
+        if self.end.is_some() && self.body.len() + frame.len() > self.plan.max_bytes {
+            self.plan.bytes = None;
+            return;
+        }
         self.body.extend_from_slice(frame);
         (self.sent, self.after, self.end) = (number, Some(name), Some((number, name)));
     }

@@ -18,6 +18,8 @@ pub struct Cursor {
     pub is_damaged: bool,
     /// The version up to which it has applied its receipts.
     pub receipts_through: u64,
+    /// The version of a bundle that an earlier release installed, which the cloud isn't told.
+    pub seeded: Option<u64>,
     /// Whether it has writes that receipts may speak of.
     pub expects_receipts: bool,
     /// The last confirmed write's number and name.
@@ -70,6 +72,13 @@ impl Cursor {
         next.target.version > pending.target.version && added(next) < added(pending) / 2
     }
 
+    /// Whether the pending step is a comparison, as a bundle leaves one, and the cloud offers a pack.
+    /// A full disk may have room for that.
+    pub(crate) fn compares_needlessly(&self, next: &Next) -> bool {
+        self.pending.as_ref().is_some_and(|pending| pending.route == Route::Compare)
+            && matches!(next, Next::Step(Step { route: Route::Pack { .. }, .. }))
+    }
+
     /// Whether the reply to a poll from `earlier` still fits. Later confirmations don't matter.
     pub(crate) fn is_where(&self, earlier: &Cursor) -> bool {
         let place = |c: &Cursor| {
@@ -85,6 +94,7 @@ impl Cursor {
         let is_ahead = self.receipts_through > head;
         let restart = |step| Step { restored: true, receipts_after: Some(0), ..step };
         Ok(match (next, &self.manifest) {
+            (Next::InStep | Next::Step(_), _) if self.seeded > Some(head) => Decision::Forked,
             (Next::InStep, Some(held)) if held.version == head && is_ahead => {
                 let (target, route) = (held.clone(), Route::Stay);
                 Decision::Step(Step { target, route, restored: true, receipts_after: Some(0) })
@@ -153,6 +163,13 @@ mod tests {
                 (7, true, Some(0))
             );
         }
+    }
+
+    #[test]
+    fn a_cloud_that_is_behind_an_earlier_releases_bundle_has_lost_history() {
+        let cursor = Cursor { seeded: Some(9), ..at(7, 7) };
+        assert_eq!(cursor.decide(7, Next::InStep), Ok(Decision::Forked));
+        assert_eq!(cursor.decide(9, Next::Step(step_to(9))), Ok(Decision::Step(step_to(9))));
     }
 
     #[test]

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_protocol::{Health, MAX_ERROR_BYTES, Poll, PollReply, Route, Step, routes, seal};
+use cellsync_replica::Provenance;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
+use crate::budget::Budget;
 use crate::decide::{Answer, Decision};
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
@@ -16,16 +18,22 @@ use crate::remote::Remote;
 use crate::syncer::{Activity, Lane};
 use crate::{Contact, Cursor, Error, Region, Regions, Syncer, Tablet};
 
+/// How often the cloud is asked whether it still has the writes to former regions.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(3600);
+
 /// The steps that are between two turns, by region.
 pub type Downloads<R> = BTreeMap<Arc<str>, (Step, <R as Region>::Download)>;
 
 /// The right to change what the device holds. It is lent to each blocking call, which so keeps it
 /// until it has finished, even if the future that made the call is dropped.
-struct Turn<R: Region>(Option<OwnedMutexGuard<Lane<Downloads<R>>>>);
+struct Turn<R: Region> {
+    lane: Option<OwnedMutexGuard<Lane<Downloads<R>>>>,
+    budget: Budget,
+}
 
 impl<R: Region> Turn<R> {
     fn lane(&mut self) -> &mut Lane<Downloads<R>> {
-        self.0.as_mut().expect("a turn is lent out only during an await")
+        self.lane.as_mut().expect("a turn is lent out only during an await")
     }
 }
 
@@ -59,11 +67,12 @@ impl<T: Tablet> Syncer<T> {
         let regions = self.tablet.regions();
         let (cursor, poll) = self.next_poll(region).await.ok()?;
         let (hold, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
+        let budget = Budget::default();
         let reply = tokio::select! {
             biased;
             () = interrupted => return None,
             () = self.until_outdated(region, &poll) => return None,
-            reply = self.poll(region, &poll, Some((hold, settings))) => reply,
+            reply = self.poll(region, &poll, Some((hold, settings)), &budget) => reply,
         };
         let failed = |_: &_| self.hold_length.lock().failed(hold, sent.elapsed(), Instant::now());
         Some(HeldReply { regions, cursor, answer: reply.inspect_err(failed).ok()? })
@@ -94,8 +103,10 @@ impl<T: Tablet> Syncer<T> {
         &self,
         region: &Arc<T::Region>,
         held: Option<HeldReply<T::Region>>,
+        budget: &Budget,
     ) -> Attempt<Outcome> {
-        let mut turn = Turn(Some(self.downloads.clone().lock_owned().await));
+        let lane = Some(self.downloads.clone().lock_owned().await);
+        let mut turn = Turn { lane, budget: budget.clone() };
         if !self.tablet.regions().assigned().iter().any(|assigned| Arc::ptr_eq(assigned, region)) {
             return Ok(Outcome::default());
         }
@@ -103,7 +114,7 @@ impl<T: Tablet> Syncer<T> {
         let began = Instant::now();
         let mut outcome = self.download_in(&mut turn, region, held).await;
         if let Err(failure) = &outcome
-            && let Some(order) = self.order_after(region, failure, began).await
+            && let Some(order) = self.order_after(region, failure, began, budget).await
         {
             outcome = self.obey(&mut turn, region, order).await.map(|()| Outcome::default());
         }
@@ -125,9 +136,10 @@ impl<T: Tablet> Syncer<T> {
         region: &Arc<T::Region>,
         work: impl FnOnce(&T, &T::Region) -> V + Send + 'static,
     ) -> V {
-        let lent = turn.0.take();
+        let lent = turn.lane.take();
         let value;
-        (value, turn.0) = self.offload(region, |tablet, region| (work(tablet, region), lent)).await;
+        (value, turn.lane) =
+            self.offload(region, |tablet, region| (work(tablet, region), lent)).await;
         value
     }
 
@@ -154,7 +166,7 @@ impl<T: Tablet> Syncer<T> {
             Some(held) => (held.cursor, held.answer),
             None => {
                 let poll = self.poll_from(region, &cursor).await?;
-                (cursor, self.poll(region, &poll, None).await?)
+                (cursor, self.poll(region, &poll, None, &turn.budget).await?)
             }
         };
         match answer {
@@ -197,6 +209,12 @@ impl<T: Tablet> Syncer<T> {
         let decision = cursor.decide(head, next)?;
         if lost_writes {
             self.recheck_marks(region);
+        }
+        // A store may go back and lose nothing but writes to former regions.
+        let held = cursor.manifest.as_ref().map_or(head, |manifest| manifest.version);
+        if Provenance::is_jump(held, head) || self.rechecked_at.lock().elapsed() > RECHECK_INTERVAL
+        {
+            self.recheck_former_regions();
         }
         if !self.is_assigned_to(&assigned) {
             self.reassign(turn, region, assigned).await?;
@@ -242,9 +260,9 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Polls only so that the fleet page shows the versions that the device has reached.
-    pub(crate) async fn show_versions(&self) -> Attempt<()> {
+    pub(crate) async fn show_versions(&self, budget: &Budget) -> Attempt<()> {
         for region in self.tablet.regions().assigned() {
-            self.poll(region, &self.next_poll(region).await?.1, None).await?;
+            self.poll(region, &self.next_poll(region).await?.1, None, budget).await?;
         }
         Ok(())
     }
@@ -278,15 +296,17 @@ impl<T: Tablet> Syncer<T> {
         region: &T::Region,
         poll: &Poll,
         hold: Option<(Duration, String)>,
+        budget: &Budget,
     ) -> Attempt<Answer> {
         let (hold, settings) = hold.unzip();
         let goal = self.goal(region).map(|goal| (routes::GOAL_HEADER, goal.to_string()));
         let request = Request {
             header: settings.map(|tag| (routes::SETTINGS_HEADER, tag)).or(goal),
-            ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll))
+            ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll), budget)
         };
         let answer = self.link.ask(request, |bytes| Answer::read(bytes, poll.nonce)).await;
-        if hold.is_none() || matches!(answer, Ok(Answer::Reply(_))) {
+        let was_sent = !matches!(answer, Err(Failure::Budget));
+        if (hold.is_none() && was_sent) || matches!(answer, Ok(Answer::Reply(_))) {
             *self.polled_at.lock() = Some(Instant::now());
         }
         match &answer {
@@ -313,11 +333,12 @@ impl<T: Tablet> Syncer<T> {
                 self.offload_in(turn, region, |_, region| region.begin(step)).await?
             }
         };
-        let source = Remote { link: &self.link, region: &**region, host: &self.host };
+        let budget = &turn.budget.clone();
+        let source = Remote { link: &self.link, region: &**region, host: &self.host, budget };
         let downloaded = tokio::select! {
             biased;
             part = region.download(&mut download, &source) => part,
-            order = Box::pin(self.until_order(region)) => {
+            order = Box::pin(self.until_order(region, budget)) => {
                 turn.lane().work.insert(region.name().clone(), (step, download));
                 return self.obey(turn, region, order).await.map(|()| false);
             }

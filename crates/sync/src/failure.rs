@@ -35,6 +35,9 @@ pub enum Failure {
     /// The token is good, but not for this region.
     #[error("the cloud refused this device: {0}")]
     Forbidden(String),
+    /// The sync has too few bytes left for the request, or for the rest of its reply.
+    #[error("{}", Error::Budget)]
+    Budget,
     /// Trying again is unlikely to help.
     #[error(transparent)]
     Lasting(Error),
@@ -149,6 +152,7 @@ impl Backoff {
         urls: usize,
     ) -> Result<(), Error> {
         match failure {
+            Failure::Budget => return Err(Error::Budget),
             Failure::Lasting(error) if self.lasting >= urls => return Err(error),
             Failure::Local(error) if self.lasting >= urls => return Err(Error::Local(error)),
             Failure::Forbidden(cause) if self.lasting >= urls => {

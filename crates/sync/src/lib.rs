@@ -6,6 +6,7 @@
 //! simulated one, and a load test's clients that have no index and no disk.
 
 mod batch;
+mod budget;
 mod decide;
 mod download;
 mod error;
@@ -22,6 +23,7 @@ mod session;
 mod syncer;
 mod tablet;
 mod transport;
+mod turns;
 mod upload;
 mod urls;
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
+use crate::budget::Budget;
 use crate::decide::Answer;
 use crate::failure::Failure;
 use crate::{Region, Syncer, Tablet};
@@ -27,12 +28,14 @@ pub enum Order {
 
 impl<T: Tablet> Syncer<T> {
     /// Polls now and then, until the cloud has an order.
-    pub(crate) async fn until_order(&self, region: &Arc<T::Region>) -> Order {
+    pub(crate) async fn until_order(&self, region: &Arc<T::Region>, budget: &Budget) -> Order {
+        let mut due = self.orders_due();
         loop {
-            sleep_until(self.orders_due()).await;
-            if let Some(order) = self.ask_for_order(region).await {
+            sleep_until(due).await;
+            if let Some(order) = self.ask_for_order(region, false, budget).await {
                 return order;
             }
+            due = Instant::now() + ORDER_INTERVAL;
         }
     }
 
@@ -42,6 +45,7 @@ impl<T: Tablet> Syncer<T> {
         region: &Arc<T::Region>,
         failure: &Failure,
         began: Instant,
+        budget: &Budget,
     ) -> Option<Order> {
         let is_due = match failure {
             Failure::Local(_) => *self.polled_at.lock() <= Some(began),
@@ -49,20 +53,26 @@ impl<T: Tablet> Syncer<T> {
             Failure::Gone | Failure::Status { retry_after: Some(_), .. } => false,
             _ => self.orders_due() <= Instant::now(),
         };
-        if is_due { self.ask_for_order(region).await } else { None }
+        let is_stuck = matches!(failure, Failure::Local(_));
+        if is_due { self.ask_for_order(region, is_stuck, budget).await } else { None }
     }
 
     fn orders_due(&self) -> Instant {
         self.polled_at.lock().map_or_else(Instant::now, |then| then + ORDER_INTERVAL)
     }
 
-    async fn ask_for_order(&self, region: &Arc<T::Region>) -> Option<Order> {
+    async fn ask_for_order(
+        &self,
+        region: &Arc<T::Region>,
+        is_stuck: bool,
+        budget: &Budget,
+    ) -> Option<Order> {
         // A device that can't tell how it stands must hear of a wipe all the same.
         let (cursor, health) =
             self.offload(region, |tablet, region| (region.cursor(), tablet.health())).await;
         let cursor = cursor.unwrap_or_default();
         let poll = self.poll_with(&cursor, health.unwrap_or_default());
-        let Answer::Reply(reply) = self.poll(region, &poll, None).await.ok()? else {
+        let Answer::Reply(reply) = self.poll(region, &poll, None, budget).await.ok()? else {
             return Some(Order::Wipe);
         };
         if reply.lost_writes {
@@ -71,7 +81,8 @@ impl<T: Tablet> Syncer<T> {
         if !self.is_assigned_to(&reply.assigned) {
             return Some(Order::Assign(reply.assigned));
         }
-        cursor.is_overtaken_by(&reply.next).then_some(Order::Abandon)
+        let is_in_the_way = is_stuck && cursor.compares_needlessly(&reply.next);
+        (is_in_the_way || cursor.is_overtaken_by(&reply.next)).then_some(Order::Abandon)
     }
 
     /// Whether the device's regions are exactly these.

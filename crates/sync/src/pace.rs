@@ -33,6 +33,8 @@ const ROUND_TRIPS_TO_ASK: u32 = 3;
 const MAX_REQUEST_BYTES: usize = MAX_UPLOAD_BYTES / 2;
 /// Shorter frames would be mostly their envelopes.
 const LEAST_FRAME_BYTES: usize = 512;
+/// Until the link has carried a request. An app's whole life may be too short for a longer frame.
+const FIRST_FRAME_BYTES: usize = 4 << 10;
 
 /// How one upload went.
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +55,7 @@ pub struct Pace {
     /// In bytes a second.
     speed: f64,
     /// Apart from the speed, which seems very low on a link with a long round trip.
-    frame_bytes: usize,
+    frame_bytes: Option<usize>,
     round_trip: Duration,
     /// How long the last request with no frames took.
     asking_time: Duration,
@@ -67,7 +69,7 @@ impl Default for Pace {
     fn default() -> Pace {
         Pace {
             speed: FIRST_SPEED,
-            frame_bytes: MAX_REQUEST_BYTES,
+            frame_bytes: None,
             round_trip: Duration::ZERO,
             asking_time: Duration::ZERO,
             logging_time: None,
@@ -83,7 +85,7 @@ impl Pace {
 
     /// The cloud keeps only whole frames, so they shrink until they fit between a link's cuts.
     pub fn frame_bytes(&self) -> usize {
-        self.frame_bytes
+        self.frame_bytes.unwrap_or(FIRST_FRAME_BYTES)
     }
 
     fn expected(&self, bytes: usize) -> Duration {
@@ -134,7 +136,8 @@ impl Pace {
         &mut self,
         Sample { bytes, took, after_ahead, logging_time, is_all_logged }: Sample,
     ) {
-        self.frame_bytes = MAX_REQUEST_BYTES.min(self.frame_bytes + self.frame_bytes / 4);
+        let grown = self.frame_bytes.map_or(usize::MAX, |bytes| bytes + bytes / 4);
+        self.frame_bytes = Some(grown.min(MAX_REQUEST_BYTES));
         let (sample, mean) = (logging_time.min(2 * MAX_LATENCY), self.logging_time);
         let mean = mean.unwrap_or(sample).mul_f64(1.0 - SAMPLE_WEIGHT);
         self.logging_time = Some(mean + sample.mul_f64(SAMPLE_WEIGHT));
@@ -167,7 +170,8 @@ impl Pace {
         let speed = self.request_bytes() as f64 / REQUEST_TIME.as_secs_f64();
         (self.speed, self.requests_until_pipelining) =
             ((speed / 2.0).max(LEAST_SPEED), self.requests_until_pipelining.max(1));
-        self.frame_bytes = self.request_bytes().min(self.frame_bytes / 2).max(LEAST_FRAME_BYTES);
+        self.frame_bytes =
+            Some(self.request_bytes().min(self.frame_bytes() / 2).max(LEAST_FRAME_BYTES));
     }
 
     pub fn stalled(&mut self) {

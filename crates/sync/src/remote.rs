@@ -6,6 +6,7 @@ use cellsync_replica::{Error, Result, Sink, Source};
 use http::StatusCode;
 
 use crate::Region;
+use crate::budget::Budget;
 use crate::failure::{Attempt, Failure};
 use crate::link::{Link, Purpose, Request};
 
@@ -14,9 +15,23 @@ pub struct Remote<'a, R> {
     pub link: &'a Link,
     pub region: &'a R,
     pub host: &'a Host,
+    pub budget: &'a Budget,
 }
 
 impl<R: Region> Remote<'_, R> {
+    fn get(&self, path: String, skip: u64) -> Request {
+        let (limit, budget) = (self.budget.download_limit(0), self.budget.clone());
+        Request { path, skip, limit, budget, ..Request::default() }
+    }
+
+    fn fetch(&self, resource: &Resource, offset: u64) -> Request {
+        let body = seal(resource);
+        let limit = self.budget.download_limit(body.len() as u64);
+        let path = routes::fetch_at_most(self.region.name(), offset, limit);
+        let nonce = Some(hex::encode(self.host.random::<8>()));
+        Request { limit, nonce, ..Request::post(Purpose::Download, path, body, self.budget) }
+    }
+
     /// The inner error is the sink's own, which must reach the caller as it is.
     async fn download(&self, request: Request, sink: &mut Sink<'_>) -> Attempt<Result<()>> {
         let mut refusal = None;
@@ -43,15 +58,9 @@ fn source_error(failure: Failure) -> Error {
 #[async_trait::async_trait]
 impl<R: Region> Source for Remote<'_, R> {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
-        let region = self.region.name();
         let request = match resource {
-            Resource::Pack(digest) => {
-                Request { path: routes::pack(region, *digest), skip: offset, ..Request::default() }
-            }
-            _ => Request {
-                nonce: Some(hex::encode(self.host.random::<8>())),
-                ..Request::post(Purpose::Download, routes::fetch(region, offset), seal(resource))
-            },
+            Resource::Pack(digest) => self.get(routes::pack(self.region.name(), *digest), offset),
+            _ => self.fetch(resource, offset),
         };
         self.download(request, sink).await.map_err(source_error)?
     }
@@ -65,10 +74,8 @@ impl<R: Region> Source for Remote<'_, R> {
     ) -> Result<()> {
         if self.link.features().cache {
             let request = Request {
-                path: routes::records(self.region.name(), name),
-                skip: offset,
                 header: Some((routes::RESOURCE_HEADER, resource.to_header())),
-                ..Request::default()
+                ..self.get(routes::records(self.region.name(), name), offset)
             };
             match self.download(request, sink).await {
                 // An older node lacks the route, and a proxy may refuse the long header.

@@ -9,9 +9,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::budget::Budget;
 use crate::download::Outcome;
-use crate::failure::{Backoff, Failure, jitter};
+use crate::failure::jitter;
 use crate::syncer::{Activity, WAIT_PAUSE};
+use crate::turns::Turns;
 use crate::{Error, Region, Syncer, Tablet, Traffic};
 
 /// The least time between two calls of a watcher.
@@ -71,6 +73,7 @@ struct Session<'a, T: Tablet> {
     syncer: &'a Syncer<T>,
     options: &'a SyncOptions,
     start: Traffic,
+    budget: Budget,
     /// Each region's last write at the start.
     goals: Vec<(Arc<T::Region>, u64)>,
 }
@@ -81,8 +84,8 @@ impl<T: Tablet> Syncer<T> {
     pub async fn sync(&self, options: &SyncOptions) -> Result<(), Error> {
         let regions = self.tablet.regions();
         let goals = regions.all.iter().map(|region| (region.clone(), region.backlog().last));
-        let session =
-            Session { syncer: self, options, start: self.traffic(), goals: goals.collect() };
+        let (start, budget) = (self.traffic(), Budget::new(options.max_bytes));
+        let session = Session { syncer: self, options, start, budget, goals: goals.collect() };
         let versions_before = self.versions();
         let outcome = tokio::select! {
             biased;
@@ -92,7 +95,7 @@ impl<T: Tablet> Syncer<T> {
             () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
         };
         if outcome.is_ok() && self.versions() != versions_before {
-            _ = timeout(LAST_POLL_TIME, self.show_versions()).await;
+            _ = timeout(LAST_POLL_TIME, self.show_versions(&session.budget)).await;
         }
         session.tell_watcher();
         outcome
@@ -118,9 +121,16 @@ impl<T: Tablet> Session<'_, T> {
     async fn run(&self) -> Result<(), Error> {
         for round in 0.. {
             let was_drained = self.is_drained();
+            // Beside uploads, downloads get half of the budget, so that neither can starve the other.
+            let half = (!was_drained).then(|| self.budget.half());
+            let for_downloads = half.as_ref().map_or(&self.budget, |half| &half.own);
             let (drained, caught_up) =
-                tokio::join!(biased; self.drain(), self.catch_up(was_drained));
-            drained?;
+                tokio::join!(biased; self.drain(), self.catch_up(was_drained, for_downloads));
+            drop(half);
+            match drained {
+                Err(Error::Budget) => self.drain().await?,
+                drained => drained?,
+            }
             // Only a poll made after the last upload shows what that upload has led to.
             if was_drained && self.are_assigned_drained() {
                 // Each comparison of cells has the former regions' marks checked. That needs no
@@ -146,52 +156,41 @@ impl<T: Tablet> Session<'_, T> {
         !assigned.any(|(region, last)| self.syncer.has_uploads(region, *last))
     }
 
-    /// Uploads every region's writes. One that fails for good doesn't hold up the others.
+    fn turns(&self) -> Turns<'_> {
+        Turns::new(&self.syncer.host, self.syncer.link.url_count())
+    }
+
+    /// Uploads every region's writes. One that fails gives way to the next.
     async fn drain(&self) -> Result<(), Error> {
-        let mut outcome = Ok(());
-        for (region, last) in &self.goals {
-            outcome = outcome.and(self.drain_region(region, *last).await);
-        }
-        outcome
-    }
-
-    async fn drain_region(&self, region: &Arc<T::Region>, last: u64) -> Result<(), Error> {
-        let mut backoff = Backoff::default();
-        while self.syncer.has_uploads(region, last) {
-            // The other half leaves room for the reply, and for downloads meanwhile.
-            match self.syncer.upload(region, last, self.bytes_left() / 2).await {
-                Ok(()) => backoff.reset(),
-                Err(failure) => self.pause_or_give_up(&mut backoff, failure).await?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Brings each region to the head that the cloud has now. Beside a drain it stops when that does,
-    /// since the next round's heads are the ones that count, and they only move further off.
-    ///
-    /// A region that fails or must wait gives way to the next.
-    async fn catch_up(&self, was_drained: bool) -> Result<(), Error> {
-        let syncer = self.syncer;
-        let (mut heads, mut failed) = (BTreeMap::new(), BTreeMap::new());
-        let (mut backoffs, mut place) = (BTreeMap::<_, Backoff>::new(), 0);
+        let (mut turns, regions) = (self.turns(), self.goals.iter().map(|(region, _)| region));
+        let last = BTreeMap::from_iter(self.goals.iter().map(|(r, last)| (r.name(), *last)));
+        let is_due =
+            |region: &&Arc<T::Region>| self.syncer.has_uploads(region, last[region.name()]);
         loop {
-            if !was_drained && self.is_drained() {
-                return Ok(());
+            let due = Vec::from_iter(regions.clone().filter(is_due));
+            let Some(region) = turns.among(&due) else { return turns.outcome(regions) };
+            match self.syncer.upload(region, last[region.name()], &self.budget).await {
+                Ok(()) => turns.note_progress(&**region),
+                Err(failure) => turns.note_failure(&**region, failure).await,
             }
+        }
+    }
+
+    /// Brings each region in turn to the head that the cloud has now. Beside a drain it stops when
+    /// that does, since the next round's heads are the ones that count, and they only move further off.
+    async fn catch_up(&self, was_drained: bool, budget: &Budget) -> Result<(), Error> {
+        let (syncer, mut turns, mut heads) = (self.syncer, self.turns(), BTreeMap::new());
+        while was_drained || !self.is_drained() {
             let regions = syncer.tablet.regions();
-            let assigned = regions.assigned();
-            let is_due =
-                |r: &&Arc<T::Region>| !has_reached(&***r, &heads) && !failed.contains_key(r.name());
-            let due = Vec::from_iter(assigned.iter().filter(is_due));
-            let Some(&region) = due.get(place % due.len().max(1)) else {
-                return assigned.iter().find_map(|r| failed.remove(r.name())).map_or(Ok(()), Err);
+            let due = regions.assigned().iter().filter(|region| !has_reached(&***region, &heads));
+            let Some(region) = turns.among(&Vec::from_iter(due)) else {
+                return turns.outcome(regions.assigned().iter());
             };
-            let backoff = backoffs.entry(region.name().clone()).or_default();
             let received = syncer.traffic().received;
-            match syncer.download(region, None).await {
+            match syncer.download(region, None, budget).await {
                 Ok(Outcome { head, in_step, must_wait }) => {
-                    backoff.reset();
+                    turns.note_progress(&**region);
+                    turns.pass();
                     if let Some(head) = head {
                         heads.entry(region.name().clone()).or_insert(head);
                     }
@@ -200,25 +199,18 @@ impl<T: Tablet> Session<'_, T> {
                         syncer.offload(region, |tablet, _| tablet.repair()).await;
                     }
                     if must_wait || needs_repair {
-                        place += 1;
                         sleep(jitter(&syncer.host, WAIT_PAUSE)).await;
                     }
                 }
                 Err(failure) => {
                     if failure.is_after_progress(syncer.traffic().received - received) {
-                        backoff.reset();
+                        turns.note_progress(&**region);
                     }
-                    place += 1;
-                    if let Err(error) = self.pause_or_give_up(backoff, failure).await {
-                        failed.insert(region.name().clone(), error);
-                    }
+                    turns.note_failure(&**region, failure).await;
                 }
             }
         }
-    }
-
-    async fn pause_or_give_up(&self, backoff: &mut Backoff, failure: Failure) -> Result<(), Error> {
-        backoff.pause_or_give_up(&self.syncer.host, failure, self.syncer.link.url_count()).await
+        Ok(())
     }
 
     fn traffic(&self) -> Traffic {
@@ -226,17 +218,14 @@ impl<T: Tablet> Session<'_, T> {
         Traffic { sent: sent - self.start.sent, received: received - self.start.received }
     }
 
-    fn bytes_left(&self) -> u64 {
-        let Traffic { sent, received } = self.traffic();
-        self.options.max_bytes.unwrap_or(u64::MAX).saturating_sub(sent + received)
-    }
-
-    /// Keeps the watcher informed, and returns when the bytes allowed are used up.
+    /// Keeps the watcher informed. It returns if more than the bytes allowed have moved all the same,
+    /// as by the background loops.
     async fn watch(&self) {
         let mut told = Instant::now();
         loop {
             let moved = self.syncer.link.moved.notified();
-            if self.bytes_left() == 0 {
+            let Traffic { sent, received } = self.traffic();
+            if self.options.max_bytes.is_some_and(|most| sent + received > most) {
                 return;
             }
             moved.await;

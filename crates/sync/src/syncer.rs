@@ -16,8 +16,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::budget::Budget;
 use crate::download::Downloads;
-use crate::failure::{Attempt, Backoff, jitter};
+use crate::failure::{Attempt, Backoff, Failure, jitter};
 use crate::hold::{HoldLength, PollRate};
 use crate::link::Link;
 use crate::upload::Uploads;
@@ -90,6 +91,8 @@ pub struct Syncer<T: Tablet> {
     pub(crate) downloads: Arc<tokio::sync::Mutex<Lane<Downloads<T::Region>>>>,
     /// The regions whose confirmed writes the cloud may have lost.
     pub(crate) to_recheck: Mutex<BTreeSet<Arc<str>>>,
+    /// When the former regions last joined them.
+    pub(crate) rechecked_at: Mutex<Instant>,
     /// By region, the head that the cloud had when the device last began to catch up.
     pub(crate) goals: Mutex<BTreeMap<Arc<str>, u64>>,
     /// When a poll was last answered, or one that wasn't held last failed.
@@ -143,6 +146,7 @@ impl<T: Tablet> Syncer<T> {
             uploads: Default::default(),
             downloads: Default::default(),
             to_recheck: Mutex::default(),
+            rechecked_at: Mutex::new(Instant::now()),
             goals: Mutex::default(),
             polled_at: Mutex::default(),
             hold_length: Mutex::default(),
@@ -175,7 +179,7 @@ impl<T: Tablet> Syncer<T> {
             let (mut has_moved, mut failure) = (false, None);
             for region in &self.tablet.regions().all {
                 if self.has_uploads(region, u64::MAX) {
-                    match self.upload(region, u64::MAX, u64::MAX).await {
+                    match self.upload(region, u64::MAX, &Budget::default()).await {
                         Ok(()) => has_moved = true,
                         Err(error) => failure = Some(error),
                     }
@@ -219,7 +223,7 @@ impl<T: Tablet> Syncer<T> {
                 None => {}
             }
             let received = self.traffic().received;
-            let outcome = self.download(region, held).await;
+            let outcome = self.download(region, held, &Budget::default()).await;
             settings = outcome.as_ref().ok().and_then(|outcome| outcome.in_step.clone());
             match outcome {
                 _ if !is_current() => {}
@@ -241,6 +245,7 @@ impl<T: Tablet> Syncer<T> {
 
     /// Asks the cloud whether it still has the writes to former regions, which are not polled.
     pub(crate) fn recheck_former_regions(&self) {
+        *self.rechecked_at.lock() = Instant::now();
         for region in self.tablet.regions().former() {
             if region.backlog().has_confirmed {
                 self.recheck_marks(region);
@@ -279,6 +284,9 @@ impl<T: Tablet> Syncer<T> {
         outcome: &Attempt<V>,
     ) {
         let failure = outcome.as_ref().err();
+        if matches!(failure, Some(Failure::Budget)) {
+            return;
+        }
         lane.not_before = failure
             .and_then(|failure| failure.retry_after())
             .map(|pause| Instant::now() + pause + jitter(&self.host, pause / 4));

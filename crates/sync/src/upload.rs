@@ -1,6 +1,6 @@
 //! Sending a region's writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use tokio::time::{Instant, sleep_until};
 
+use crate::budget::{Budget, MESSAGE_BYTES};
 use crate::failure::{Attempt, Failure};
 use crate::link::{Purpose, Request};
 use crate::pace::{Pace, Sample};
@@ -26,8 +27,8 @@ pub struct Uploads {
     pace: Pace,
     /// The regions whose marks are known, because their last request was answered.
     known: BTreeSet<Arc<str>>,
-    /// The region of a request whose reply never came, and its last confirmed write before that.
-    cut: Option<(Arc<str>, u64)>,
+    /// For each region whose last writes got no reply, its last confirmed write before them.
+    cut: BTreeMap<Arc<str>, u64>,
     /// Whether the link seems to last for only one exchange at a time, so that writes must go with
     /// the first request after a cut. The cloud skips those that it has.
     is_link_brief: bool,
@@ -78,19 +79,18 @@ impl<T: Tablet> Syncer<T> {
     }
 
     /// Sees one request through: for the marks if they aren't known, or else with the next writes.
-    /// It sends about `max_bytes` at most.
     pub(crate) async fn upload(
         &self,
         region: &Arc<T::Region>,
         last: u64,
-        max_bytes: u64,
+        budget: &Budget,
     ) -> Attempt<()> {
         let mut lane = self.uploads.lock().await;
         if !self.has_uploads(region, last) {
             return Ok(());
         }
         lane.wait().await;
-        let outcome = self.upload_in(&mut lane.work, region, last, max_bytes).await;
+        let outcome = self.upload_in(&mut lane.work, region, last, budget).await;
         self.conclude(&mut lane, Activity::Upload, region, &outcome);
         outcome
     }
@@ -100,7 +100,7 @@ impl<T: Tablet> Syncer<T> {
         uploads: &mut Uploads,
         region: &Arc<T::Region>,
         last: u64,
-        max_bytes: u64,
+        budget: &Budget,
     ) -> Attempt<()> {
         let name = region.name();
         // Unknown until the reply, also if this future is dropped.
@@ -116,13 +116,13 @@ impl<T: Tablet> Syncer<T> {
         let InFlight { batch, bytes, start, ahead_ended, mut reply, .. } = match follower {
             Some(follower) => follower,
             None => {
-                let bytes = has_frames.then_some((full as u64).min(max_bytes) as usize);
-                self.prepare(region, &uploads.pace, None, last, bytes).await?
+                let bytes = has_frames.then_some(full);
+                self.prepare(region, &uploads.pace, None, last, bytes, budget).await?
             }
         };
         if batch.end.is_some() {
             // Until the reply, also if this future is dropped.
-            uploads.cut = Some((name.clone(), batch.confirmed()));
+            uploads.cut.insert(name.clone(), batch.confirmed());
             uploads.may_skip_asking = knows_marks && uploads.is_link_brief;
         }
 
@@ -132,15 +132,18 @@ impl<T: Tablet> Syncer<T> {
             |other: &Arc<T::Region>| other.name() != name && self.has_uploads(other, u64::MAX);
         let wants_follower = knows_marks
             && batch.end.is_some_and(|(end, _)| end < last)
-            && max_bytes >= 2 * full as u64
             && !self.tablet.regions().all.iter().any(is_rival);
         let follow = async {
             let at = uploads.pace.follow_at(bytes, start, ahead_ended);
             if let Some(at) = at.filter(|_| wants_follower) {
                 sleep_until(at).await;
                 // A short one might reach the log first. An error will come again in its turn.
-                let next = self.prepare(region, &uploads.pace, batch.end, last, Some(full)).await;
-                uploads.follower = next.ok().filter(|next| next.bytes >= full / 4);
+                let next =
+                    self.prepare(region, &uploads.pace, batch.end, last, Some(full), budget).await;
+                let is_worth_it = |next: &InFlight| {
+                    next.bytes >= full / 4 && budget.allows(next.bytes as u64 + MESSAGE_BYTES)
+                };
+                uploads.follower = next.ok().filter(is_worth_it);
             }
             if let Some(next) = &mut uploads.follower {
                 (&mut next.reply).await;
@@ -154,7 +157,8 @@ impl<T: Tablet> Syncer<T> {
 
         match Pin::new(&mut reply).take_output().expect("it has been awaited") {
             Ok(reply) if batch.end.is_some() => {
-                (uploads.cut, uploads.may_skip_asking) = (None, false);
+                uploads.cut.remove(name);
+                uploads.may_skip_asking = false;
                 uploads.is_link_brief &= !knows_marks;
                 let connecting =
                     if knows_marks { Duration::ZERO } else { uploads.pace.connecting_time() };
@@ -186,7 +190,8 @@ impl<T: Tablet> Syncer<T> {
                 }
                 uploads.may_skip_asking &= matches!(failure, Failure::Cut(_));
                 if batch.end.is_some() && matches!(failure, Failure::Stalled) {
-                    (uploads.follower, uploads.cut) = (None, None);
+                    uploads.follower = None;
+                    uploads.cut.remove(name);
                     uploads.pace.stalled();
                 }
                 Err(failure)
@@ -206,7 +211,7 @@ impl<T: Tablet> Syncer<T> {
         let is_known =
             self.offload(region, move |_, region| region.apply_ack(&batch, reply)).await?;
         let confirmed = region.backlog().confirmed;
-        if uploads.cut.take().is_some_and(|cut| cut == (name.clone(), confirmed)) {
+        if uploads.cut.remove(name) == Some(confirmed) {
             // Nothing of it arrived. Perhaps a proxy passes on only whole bodies, or it came too late.
             uploads.pace.shorten();
             uploads.is_link_brief = true;
@@ -229,17 +234,22 @@ impl<T: Tablet> Syncer<T> {
         after: Option<(u64, Position)>,
         last: u64,
         bytes: Option<usize>,
+        budget: &Budget,
     ) -> Attempt<InFlight> {
-        // A request below the pace's size is the last of a budget.
-        let budget = bytes.filter(|&bytes| bytes < pace.request_bytes());
-        let frame_bytes = pace.frame_bytes().min(budget.unwrap_or(usize::MAX));
-        let plan = BatchPlan { nonce: self.host.random(), after, last, bytes, frame_bytes };
+        let left = budget.left().map(|left| left.saturating_sub(MESSAGE_BYTES));
+        let max_bytes = left.and_then(|left| left.try_into().ok()).unwrap_or(usize::MAX);
+        let frame_bytes = pace.frame_bytes().min(max_bytes / 2);
+        let plan =
+            BatchPlan { nonce: self.host.random(), after, last, bytes, frame_bytes, max_bytes };
         let mut batch = self.offload(region, move |_, region| region.next_batch(plan)).await?;
         let body = batch.take_body();
+        if body.len() > max_bytes {
+            return Err(Failure::Budget);
+        }
         let (bytes, streams, link) = (body.len(), batch.streams().len(), self.link.clone());
         let purpose =
             Purpose::Upload { sending_time: pace.reply_time(bytes, link.features().defer) };
-        let request = Request::post(purpose, routes::upload(region.name()), body);
+        let request = Request::post(purpose, routes::upload(region.name()), body, budget);
         let read = move |bytes: &[u8]| {
             let is_fresh =
                 |reply: &UploadReply| reply.nonce == plan.nonce && reply.marks.len() == streams;
@@ -259,8 +269,14 @@ impl<T: Tablet> Syncer<T> {
 
 /// Makes a region's writes pending again, as a reply would in which no stream has a mark.
 fn unconfirm_all(region: &impl Region) -> Result<(), LocalError> {
-    let plan =
-        BatchPlan { nonce: [0; 8], after: None, last: u64::MAX, bytes: None, frame_bytes: 0 };
+    let plan = BatchPlan {
+        nonce: [0; 8],
+        after: None,
+        last: u64::MAX,
+        bytes: None,
+        frame_bytes: 0,
+        max_bytes: 0,
+    };
     loop {
         let batch = region.next_batch(plan)?;
         let marks = vec![0; batch.streams().len()];

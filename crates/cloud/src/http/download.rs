@@ -20,15 +20,16 @@ use super::{Answer, RegionName, Shared};
 use crate::node::Cloud;
 
 #[derive(Deserialize)]
-pub(super) struct Offset {
+pub(super) struct Span {
     offset: usize,
+    limit: Option<usize>,
 }
 
 pub(super) async fn fetch(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
-    Query(Offset { offset }): Query<Offset>,
+    Query(Span { offset, limit }): Query<Span>,
     request: Request,
 ) -> Answer<Response> {
     let (mut parts, body) = request.into_parts();
@@ -44,7 +45,8 @@ pub(super) async fn fetch(
     }
     let nonce = parts.headers.remove(routes::NONCE_HEADER);
     let nonce = nonce.map(|nonce| [(routes::NONCE_HEADER, nonce)]);
-    Ok((nonce, reply(bytes.slice(offset..))).into_response())
+    let end = limit.map_or(bytes.len(), |limit| offset.saturating_add(limit).min(bytes.len()));
+    Ok((nonce, reply(bytes.slice(offset..end))).into_response())
 }
 
 pub(super) async fn pack(

@@ -82,9 +82,12 @@ impl Region {
         state.records = None;
         self.publish(&mut state);
         drop(state);
-        self.save_ledger()?;
+        // The note keeps half a replica from being opened, but may need the room that it takes.
+        self.save_ledger_if_room()?;
         *replica = None;
-        remove_replica(&self.context, &self.name)
+        self.context.view.free_replaced();
+        remove_replica(&self.context, &self.name)?;
+        self.save_ledger()
     }
 
     /// Whether [`Region::leave`] would change anything.
@@ -110,6 +113,7 @@ impl Region {
             is_damaged: view.manifest.is_some() && !view.complete,
             manifest: view.manifest,
             receipts_through: table.ledger().receipts_through,
+            seeded: table.ledger().seeded,
             confirmed: table.confirmed(),
             pending: replica.pending().cloned(),
         })
@@ -239,12 +243,10 @@ impl Region {
             state.captures.missing.extend(revived.into_iter().filter(|&number| number <= flushed));
         }
         keys.extend(state.table.after(last).iter().map(|slot| slot.key));
-        let manifest = view.manifest.as_ref().or(replica.pending().map(|step| &step.target));
-        let version = manifest.map_or(0, |manifest| manifest.version);
         let mut records = ReplicaState {
             whole: view.snapshot.clone(),
             view,
-            version,
+            version: replica.records_version(),
             hidden: BTreeSet::new(),
             is_busy: replica.is_busy(),
         };

@@ -84,6 +84,8 @@ pub struct Link {
     lost_before: AtomicU64,
     /// All that the link has carried, with the overhead of HTTP, TLS and TCP.
     pub wire_bytes: Arc<AtomicU64>,
+    /// The bodies that either end has sent, whether or not the other read them.
+    pub body_bytes: Arc<AtomicU64>,
     /// The longest that a reply has kept a connection idle.
     pub longest_silence: Arc<Mutex<Duration>>,
     /// How many processes have used it.
@@ -115,6 +117,7 @@ impl Link {
             reconnects: 0.into(),
             lost_before: 0.into(),
             wire_bytes: Arc::default(),
+            body_bytes: Arc::default(),
             longest_silence: Arc::default(),
             opens: 0.into(),
         })
@@ -224,6 +227,7 @@ impl Link {
             || host == *self.silent.lock() || connection < self.lost_before.load(Relaxed);
         let (sent, is_upload) = (Instant::now(), carries_writes(&request));
         self.count_head(request.headers(), request.uri().path().len() + request.body().len());
+        self.body_bytes.fetch_add(request.body().len() as u64, Relaxed);
         sleep(round_trip / 2).await;
         let (request_cut, reply_cut) = match delivery {
             _ if is_silent() => return std::future::pending().await,
@@ -272,7 +276,9 @@ impl Link {
 
         let (air, wire_bytes) = (self.downlink.clone(), self.wire_bytes.clone());
         let (silence, mut heard, mut left) = (self.longest_silence.clone(), sent, reply_cut);
+        let body_bytes = self.body_bytes.clone();
         let body = body.into_data_stream().map_err(io::Error::other).map_ok(move |chunk| {
+            body_bytes.fetch_add(chunk.len() as u64, Relaxed);
             wire_bytes.fetch_add((chunk.len() + WRITE_OVERHEAD_BYTES) as u64, Relaxed);
             let mut silence = silence.lock();
             *silence = std::mem::replace(&mut heard, Instant::now()).elapsed().max(*silence);

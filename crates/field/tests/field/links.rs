@@ -1,6 +1,9 @@
 //! Links that drop, lie, stall or crawl.
 
+mod budgets;
 mod progress;
+mod turns;
+mod visits;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use axum::http::Request;
 use bytes::Bytes;
 use cellsync::{Capture, Engine, MAX_K, Options, Scope, Search, Status, SyncOptions, Tuning};
 use cellsync_cloud::{NoPeers, Node, NodeParts};
-use cellsync_host::{Host, MemoryDisk};
+use cellsync_host::{Clock, Host, MemoryDisk};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -43,12 +43,17 @@ pub struct Site {
     node: Node,
     router: Arc<Mutex<Router>>,
     starts: u64,
+    clock: Arc<dyn Clock>,
 }
 
-async fn start_node(store: Arc<InMemory>, seed: u64) -> Node {
+fn host(seed: u64) -> Host {
+    Host::simulated(MemoryDisk::new(seed), seed)
+}
+
+async fn start_node(store: Arc<InMemory>, host: Host) -> Node {
     let parts = NodeParts {
         store,
-        host: Host::simulated(MemoryDisk::new(seed), seed),
+        host,
         cache: "/cache".into(),
         url: "https://node".into(),
         admin_key: ADMIN_KEY.parse().unwrap(),
@@ -72,9 +77,10 @@ impl Site {
 
     pub async fn with_dim(captures: &str, dim: usize) -> Site {
         let store = Arc::new(InMemory::new());
-        let node = start_node(store.clone(), 0).await;
-        let site =
-            Site { dim, store, router: Arc::new(Mutex::new(node.router())), node, starts: 0 };
+        let host = host(0);
+        let (clock, node) = (host.clock.clone(), start_node(store.clone(), host).await);
+        let router = Arc::new(Mutex::new(node.router()));
+        let site = Site { dim, store, router, node, starts: 0, clock };
         site.call("PUT", "collection", json!({"dim": dim})).await;
         site.call("PUT", "regions/r", json!({"captures": captures})).await;
         site.insert("r", 0..50).await;
@@ -83,9 +89,16 @@ impl Site {
 
     /// Replaces the node by one on another store.
     pub async fn go_back_to(&mut self, backup: InMemory) {
+        (self.store, self.clock) = (Arc::new(backup), host(self.starts + 1).clock);
+        self.restart_node().await;
+    }
+
+    /// Replaces the node by one with an empty cache, on the same store and calendar.
+    pub async fn restart_node(&mut self) {
         self.node.kill();
-        (self.store, self.starts) = (Arc::new(backup), self.starts + 1);
-        self.node = start_node(self.store.clone(), self.starts).await;
+        self.starts += 1;
+        let host = Host { clock: self.clock.clone(), ..host(self.starts) };
+        self.node = start_node(self.store.clone(), host).await;
         *self.router.lock() = self.node.router();
     }
 
@@ -138,6 +151,14 @@ impl Site {
         self.upsert(region, numbers.into_iter().map(|n| (format!("r{n}"), n))).await
     }
 
+    /// Inserts records of about 4 KB in one write. Their payloads aren't numbers.
+    pub async fn insert_large(&self, numbers: impl Iterator<Item = u64>) -> u64 {
+        let payload = "x".repeat(4000);
+        let record =
+            |n| json!({"id": format!("r{n}"), "vector": vector(n, self.dim), "payload": payload});
+        self.change("r", json!({"upsert": Vec::from_iter(numbers.map(record))})).await
+    }
+
     pub async fn delete(&self, ids: &[&str]) -> u64 {
         self.change("r", json!({"delete": ids})).await
     }
@@ -170,6 +191,13 @@ impl Site {
             .as_str()
             .unwrap()
             .into()
+    }
+
+    /// The same as [`Site::tablet`] with other regions, which must exist.
+    pub async fn tablet_of(&self, regions: &[&str]) -> Tablet {
+        let (tablet, token) = (self.tablet().await, self.token("t", regions).await);
+        let options = Options { token: Some(token), ..tablet.options };
+        Tablet::on(MemoryDisk::new(1), tablet.link, options)
     }
 
     /// The tablet `t` of region `r`, which has never synced.

@@ -96,7 +96,8 @@ impl Link {
             copies.push(async move { (self.send(&to, request).await, to, due, earlier > 0) });
             let overdue = async {
                 is_oldest.cancelled().await;
-                self.until_overdue(&url, purpose, due, 1 << earlier.min(8)).await
+                let other = self.until_overdue(&url, purpose, due, 1 << earlier.min(8)).await;
+                if request.budget.allows(request.body_bytes()) { other } else { pending().await }
             };
             let check = async {
                 is_link_slow |= checks.next().await == Some(Ok(true));

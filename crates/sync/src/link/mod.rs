@@ -15,6 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::budget::{Budget, MESSAGE_BYTES};
 use crate::failure::{Attempt, Failure};
 use crate::probe::Allowance;
 use crate::reply::{MessageBytes, Reply};
@@ -97,6 +98,10 @@ pub struct Request {
     pub body: Option<Bytes>,
     /// The offset of the first byte wanted, asked for by `Range`.
     pub skip: u64,
+    /// The most bytes wanted. A `GET` asks by `Range`, and any other must say so in its path.
+    pub limit: Option<u64>,
+    /// What pays for it.
+    pub budget: Budget,
     /// For the reply to echo in a header, if its body doesn't show which request it answers.
     pub nonce: Option<String>,
     /// One more header.
@@ -104,8 +109,13 @@ pub struct Request {
 }
 
 impl Request {
-    pub fn post(purpose: Purpose, path: String, body: Vec<u8>) -> Request {
-        Request { purpose, path, body: Some(body.into()), ..Request::default() }
+    pub fn post(purpose: Purpose, path: String, body: Vec<u8>, budget: &Budget) -> Request {
+        let (body, budget) = (Some(body.into()), budget.clone());
+        Request { purpose, path, body, budget, ..Request::default() }
+    }
+
+    fn body_bytes(&self) -> u64 {
+        self.body.as_ref().map_or(0, |body| body.len() as u64)
     }
 }
 
@@ -199,7 +209,7 @@ impl Link {
                 self.stalls.store(0, Relaxed);
                 urls.answered(&visit);
             }
-            Err(Failure::Local(_) | Failure::Gone) => {}
+            Err(Failure::Local(_) | Failure::Gone | Failure::Budget) => {}
             // Any other node would only pass the request on to the one that is too busy.
             Err(Failure::Status { status: StatusCode::TOO_MANY_REQUESTS, .. })
                 if hint.as_ref() == Some(&visit.url) => {}
@@ -232,6 +242,7 @@ impl Link {
         mut sink: impl FnMut(&[u8]) -> Attempt<()>,
     ) -> Attempt<()> {
         let patience = self.patience();
+        let share = request.budget.reserve(request.limit.unwrap_or(MESSAGE_BYTES))?;
         let reply = match request.purpose.hold() {
             Some(hold) => {
                 let (silence, end) = (hold.min(routes::KEEP_ALIVE_INTERVAL), Instant::now() + hold);
@@ -253,17 +264,24 @@ impl Link {
             *self.features.lock() = Features::parse(named.as_bytes());
         }
         let mut unwanted = reply.bytes_before(request.skip)?;
+        let mut taken = 0;
         while let Some(chunk) = self.next_chunk(&mut reply, visit, request.purpose).await? {
             let skipped = unwanted.min(chunk.len() as u64);
             unwanted -= skipped;
             sink(&chunk[skipped as usize..])?;
             self.count(&self.received_bytes, chunk.len() as u64);
+            taken += chunk.len() as u64 - skipped;
+            // An earlier release, or a proxy, may send more than the limit.
+            if !share.pay(chunk.len() as u64) && request.limit.is_some() {
+                return Err(Failure::Budget);
+            }
         }
-        Ok(())
+        if request.limit == Some(taken) { Err(Failure::Budget) } else { Ok(()) }
     }
 
     async fn send(&self, url: &str, request: &Request) -> Attempt<Response<Body>> {
-        let Request { purpose, path, body, skip, nonce, header: extra } = request;
+        let Request { purpose, path, body, skip, limit, budget, nonce, header: extra } = request;
+        budget.spend(request.body_bytes())?;
         let mut head = http::Request::builder()
             .method(if body.is_some() { Method::POST } else { Method::GET })
             .uri(format!("{url}{path}"))
@@ -272,8 +290,9 @@ impl Link {
         if let Purpose::Poll { .. } = purpose {
             head = head.header(routes::SESSION_HEADER, &self.session);
         }
-        if *skip > 0 {
-            head = head.header(header::RANGE, format!("bytes={skip}-"));
+        if body.is_none() && (*skip > 0 || limit.is_some()) {
+            let last = limit.map(|limit| skip.saturating_add(limit - 1).to_string());
+            head = head.header(header::RANGE, format!("bytes={skip}-{}", last.unwrap_or_default()));
         }
         if let Some(hold) = purpose.hold() {
             head = head.header(routes::HOLD_HEADER, hold.as_secs());

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cellsync::{Error, ErrorKind, Scope};
+use cellsync_host::Disk;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -154,4 +155,35 @@ async fn a_comparison_is_given_up_once_most_of_its_records_are_gone_again() {
     let bytes = tablet.sync().await.received_bytes;
     assert!(bytes < whole / 2, "{bytes} of {whole} bytes");
     assert_eq!(tablet.found(), set(0..100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_damage_to_a_replica_keeps_a_tablet_from_opening_or_from_its_next_version() {
+    let site = Site::new("hold").await;
+    let original = site.tablet().await;
+    original.sync().await;
+    original.finish_upkeep();
+    site.insert("r", 50..60).await;
+    original.sync().await;
+    site.insert("r", 60..300).await;
+    site.delete(&["r0", "r55"]).await;
+    let files = original.disk.files().into_iter();
+    let is_read =
+        |path: &std::path::Path| path.starts_with("/tablet/index") && !path.ends_with("reserve");
+    for (path, size) in files.filter(|(path, _)| is_read(path)) {
+        for offset in (0..size).step_by(1 + size as usize / 150) {
+            let tablet = original.copy(offset).restart(|disk, _| match offset % 5 {
+                0 => disk.break_sector(&path, offset).unwrap(),
+                1 => disk.open(&path).unwrap().set_size(offset).unwrap(),
+                _ => disk.flip_bit(&path, 8 * offset + offset % 8).unwrap(),
+            });
+            let outcome = tablet.try_sync(MINUTE).await;
+            assert!(outcome.is_ok(), "{path:?} at {offset}: {outcome:?}");
+            // The search itself may be the first to meet the damage.
+            tablet.found_in(Scope::All);
+            tablet.sync().await;
+            let expected = set((1..300).filter(|&number| number != 55));
+            assert_eq!(tablet.found(), expected, "{path:?} at {offset}");
+        }
+    }
 }

@@ -8,4 +8,4 @@
 
 **Test.** `a_kill_at_any_point_of_seeding_leaves_one_of_the_two_versions`.
 
-**Cost.** None. A folder that an earlier release left in that state gets its version back from the next seeding or sync.
+**Cost.** None. A folder that an earlier release left in that state searches only its captures until the next seeding or sync, as it can't be told from one whose index has gone back.

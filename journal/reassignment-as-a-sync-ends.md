@@ -4,7 +4,7 @@
 
 **Cause.** The status was taken after the last poll and the saving of the ledgers.
 
-**Fix.** Such a sync goes on, with what is left of its time and bytes.
+**Fix.** Such a sync goes on, with what is left of its time and bytes. A new region shows in searches a little before it is listed, so a sync that ends incomplete first waits for any reassignment under way.
 
 **Test.** `a_sync_that_meets_a_reassignment_at_any_moment_ends_complete`.
 

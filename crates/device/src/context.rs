@@ -76,8 +76,12 @@ impl Folder {
     }
 
     /// What can be fetched or computed again.
+    pub fn all_indexes(&self) -> PathBuf {
+        self.0.join("index")
+    }
+
     pub fn indexes(&self, region: &str) -> PathBuf {
-        self.0.join("index").join(region)
+        self.all_indexes().join(region)
     }
 
     pub fn replica(&self, region: &str) -> PathBuf {

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use pollster::block_on;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -173,15 +173,17 @@ impl Device {
     /// stops if the future is dropped. The watcher runs in the future.
     pub async fn sync_async(&self, mut options: SyncOptions) -> Result<Status> {
         // On the device's own thread, a watcher that closes or syncs would wait for itself.
-        let (sender, mut reports) = mpsc::unbounded_channel();
+        // Only the newest report waits for it, so that a slow one can't fall ever further behind.
+        let (sender, mut reports) = watch::channel(Default::default());
         let relay: Watcher = Arc::new(move |progress| _ = sender.send(progress));
         let watcher = options.watcher.as_mut().map(|watcher| std::mem::replace(watcher, relay));
         let engine = self.with(|engine| Ok(engine.clone()))?;
         let task = self.runtime.spawn(async move { engine.sync(options).await });
         let task = AbortOnDropHandle::new(task);
         while let Some(watcher) = &watcher
-            && let Some(progress) = reports.recv().await
+            && reports.changed().await.is_ok()
         {
+            let progress = *reports.borrow_and_update();
             watcher(progress);
         }
         match task.await {

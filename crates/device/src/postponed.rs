@@ -76,7 +76,12 @@ impl Disk for PostponingDisk {
     }
 
     fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
-        self.postponed.lock().retain(|postponed| !postponed.starts_with(dir));
+        let mut postponed = self.postponed.lock();
+        if postponed.extract_if(.., |postponed| postponed.starts_with(dir)).count() > 0 {
+            // The folder above may be yet to be made too.
+            postponed.extend(dir.parent().map(Path::to_owned));
+        }
+        drop(postponed);
         self.disk.remove_dir_all(dir)
     }
 

@@ -13,6 +13,8 @@ use crate::{Error, Result};
 
 /// The most that the reserve grows by in one step of upkeep.
 const STEP_BYTES: u64 = 1 << 20;
+/// More than any disk has, and little enough that sums with it don't overflow.
+const MAX_MARGIN_BYTES: u64 = 1 << 60;
 /// The first amount that is borrowed for a write of unknown size.
 const LEAST_LOAN_BYTES: u64 = 4 << 10;
 
@@ -30,7 +32,7 @@ pub struct DiskReserve {
 
 impl DiskReserve {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, margin: u64) -> Result<DiskReserve> {
-        let file = ReserveFile::open(disk, dir)?;
+        let (file, margin) = (ReserveFile::open(disk, dir)?, margin.min(MAX_MARGIN_BYTES));
         Ok(DiskReserve { file, margin, wanted: margin.into(), spending: RwLock::new(()) })
     }
 

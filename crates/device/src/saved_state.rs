@@ -8,9 +8,9 @@ use cellsync_host::Host;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
 use crate::double_write::DoubleWriteFile;
 use crate::reserve::DiskReserve;
+use crate::{Error, Result};
 
 /// How far the saved time of the last sync may lag. Saving it after each would wear the disk.
 const MAX_SYNC_LAG_MS: u64 = 60_000;
@@ -72,6 +72,19 @@ impl StateFile {
     /// The state, to read or change. Don't touch the disk meanwhile.
     pub fn lock(&self) -> MutexGuard<'_, SavedState> {
         self.current.lock()
+    }
+
+    /// Forgets what the cloud said of the last token, unless its wipe is unfinished. Call it before
+    /// the new one is saved, which then no longer counts as new.
+    pub fn note_new_token(&self, reserve: &DiskReserve) -> Result<()> {
+        if !matches!(self.lock().access, Access::Revoked | Access::Wiped) {
+            return Ok(());
+        }
+        self.lock().access = Access::Granted;
+        match self.save(reserve) {
+            Err(Error::DiskFull) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Makes the state durable, if it has changed.

@@ -56,6 +56,11 @@ impl RegionView {
         self.complete && !self.snapshots().any(Snapshot::is_damaged)
     }
 
+    /// Whether searches get a version or any record from the replica.
+    pub fn shows_records(&self) -> bool {
+        self.version.is_some() || self.records.as_ref().is_some_and(|held| held.count() > 0)
+    }
+
     /// Whether a search covers all that it should.
     fn covers_all(&self) -> bool {
         self.is_complete() && !self.lacks_captures

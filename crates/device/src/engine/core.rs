@@ -37,6 +37,12 @@ pub struct Core {
 }
 
 impl Core {
+    /// Its regions, once any reassignment under way has ended.
+    pub fn settled_regions(&self) -> Arc<Regions<Region>> {
+        let _assigning = self.identity.lock();
+        self.regions.load_full()
+    }
+
     /// Saves what a crash may lose harmlessly.
     pub fn flush(&self) -> crate::Result<()> {
         self.regions.load().all.iter().try_for_each(|region| region.prepare_to_close())?;

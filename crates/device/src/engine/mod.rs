@@ -158,8 +158,8 @@ impl Engine {
                 (Instant::now(), self.core.regions.load_full(), self.status());
             let status = self.sync_once(&options).await?;
             // The background loop may have heard of a reassignment just as this was ending.
-            let lacks_region = status.regions.iter().any(|r| !status.versions.contains_key(r));
-            if !lacks_region || Arc::ptr_eq(&regions, &self.core.regions.load()) {
+            if status.complete || Arc::ptr_eq(&regions, &self.offload(Core::settled_regions).await)
+            {
                 return Ok(status);
             }
             let moved = |status: &Status| status.sent_bytes + status.received_bytes;

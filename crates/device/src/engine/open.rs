@@ -20,7 +20,7 @@ use crate::identity::Identity;
 use crate::postponed::PostponingDisk;
 use crate::region::Region;
 use crate::reserve::DiskReserve;
-use crate::saved_state::{Access, StateFile};
+use crate::saved_state::StateFile;
 use crate::stopwatch::Stopwatch;
 use crate::{Error, Options, Result};
 
@@ -66,6 +66,11 @@ pub fn open(
     let (mut file, stored) = DoubleWriteFile::open(host.disk.clone(), dir, IDENTITY)?;
     let (space, identity) = resolve(stored.clone())?;
     let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
+    let saved = StateFile::open(&host, dir)?;
+    let has_new_token = stored.as_ref().is_some_and(|stored| stored.token != identity.token);
+    if has_new_token {
+        saved.note_new_token(&reserve)?;
+    }
     if stored.as_ref() != Some(&identity) || !file.copies_agree() {
         match reserve.retry_if_full(|| file.save(&identity)) {
             // A second copy or a new token's regions can wait for room, and searches can't.
@@ -75,8 +80,6 @@ pub fn open(
         }
     }
 
-    let saved = StateFile::open(&host, dir)?;
-    let has_new_token = stored.is_some_and(|stored| stored.token != identity.token);
     let mut names = logged_regions(&host, &folder)?;
     names.retain(|name| !identity.regions.contains(name));
     names.splice(0..0, identity.regions.iter().cloned());
@@ -120,7 +123,7 @@ pub fn open(
     match wipe::resume(&core) {
         // Searches already find nothing that it erases, and upkeep tries again.
         Err(error) => tracing::warn!(%error, "the wipe can't be finished yet"),
-        Ok(()) if has_new_token => core.saved.lock().access = Access::Granted,
+        Ok(()) if has_new_token => core.saved.note_new_token(&core.context.reserve)?,
         Ok(()) => {}
     }
     Ok(core)

@@ -8,6 +8,7 @@ use super::{Core, status};
 use crate::region::Region;
 use crate::saved_state::Access;
 use crate::table::Ledger;
+use crate::view::RegionView;
 use crate::{Error, Result, Watcher};
 
 /// Installs a bundle.
@@ -36,13 +37,20 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
     if held.is_some_and(|held| held.version >= version) || seeded > Some(version) {
         return Ok(());
     }
+    // Its records couldn't be searched, and those of a download under way can.
+    let shows_records =
+        core.context.view.load().region(&region.name).is_some_and(RegionView::shows_records);
+    if version < receipts_through && shows_records {
+        return Ok(());
+    }
     let shown =
         region.state().table.ledger().acknowledged().max(held.map_or(0, |held| held.version));
     // A restore may have been a drill on a copy. Only the device's own cloud can tell.
     let is_foreign = |past: &Provenance| {
         (1..past.restored_at).contains(&shown) || held.is_some_and(|h| past.excludes(version, h))
     };
-    if bundle.provenance().is_some_and(is_foreign) {
+    let seems_restored = shown > 0 && Provenance::is_jump(shown, version);
+    if bundle.provenance().map_or(seems_restored, is_foreign) {
         return Err(Error::Mismatch(format!(
             "the bundle is of another history than the version {shown} that this device has had, \
              as after a restore from a backup: sync instead"
@@ -108,6 +116,8 @@ async fn install_bundle(
     has_receipts: bool,
     watcher: Option<&Watcher>,
 ) -> Result<cellsync_replica::Result<()>> {
+    // Once it has begun, the next sync goes on with its comparison.
+    core.context.reserve.admit(0)?;
     let step = bundle.step();
     let mut download = region.begin(step.clone())?;
     let tell_watcher = || watcher.inspect(|watcher| watcher(status::progress(core)));

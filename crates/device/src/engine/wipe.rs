@@ -1,11 +1,12 @@
 //! Erasing all but the unconfirmed captures, on the cloud's order.
 
-use std::sync::Arc;
+use cellsync_protocol::check_name;
 
 use super::Core;
 use crate::Result;
+use crate::context::Context;
+use crate::files::if_found;
 use crate::saved_state::Access;
-use crate::view::RegionView;
 
 /// The order is made durable first, and an open that finds it goes on with it. So a crash at any
 /// point leaves a device that either has done nothing, or finishes before it answers a search.
@@ -20,11 +21,8 @@ pub fn wipe(core: &Core) -> Result<()> {
         core.saved.save(&core.context.reserve)
     };
     // An order that is only repeated must not make a wiped device say that it isn't.
-    let shows_records = |region: &Arc<RegionView>| {
-        region.version.is_some() || region.records.as_ref().is_some_and(|held| held.count() > 0)
-    };
     let is_repeat = core.saved.lock().access == Access::Wiped
-        && !core.context.view.load().regions.iter().any(shows_records);
+        && !core.context.view.load().regions.iter().any(|region| region.shows_records());
     let note_order = || if is_repeat { Ok(()) } else { set_access(Access::Wiping) };
     // A disk that is too full to note the order must not keep the records.
     let noted = note_order();
@@ -34,12 +32,26 @@ pub fn wipe(core: &Core) -> Result<()> {
     let left: Vec<_> =
         emptied.chain(regions.former().iter().map(|region| region.leave())).collect();
     left.into_iter().collect::<Result<()>>()?;
+    remove_stray_indexes(core)?;
     noted.or_else(|_| note_order())?;
     regions.all.iter().try_for_each(|region| region.erase_confirmed())?;
     // Each starts again empty, for the day that the tablet gets a new token.
     regions.assigned().iter().try_for_each(|region| region.join())?;
     core.context.view.free_replaced();
     set_access(Access::Wiped).inspect(|()| *has_wiped = true)
+}
+
+/// Removes the indexes of regions that the folder has forgotten, as when the rest is from a backup.
+fn remove_stray_indexes(core: &Core) -> Result<()> {
+    let (Context { host, folder, .. }, regions) = (&*core.context, core.regions.load_full());
+    let parent = folder.all_indexes();
+    for name in if_found(host.disk.list(&parent))?.unwrap_or_default() {
+        if check_name(&name).is_ok() && regions.all.iter().all(|region| *region.name != name) {
+            host.disk.remove_dir_all(&folder.indexes(&name))?;
+            host.disk.sync_dir(&parent)?;
+        }
+    }
+    Ok(())
 }
 
 /// Goes on with a wipe that a crash or a failure has interrupted, if there is one.

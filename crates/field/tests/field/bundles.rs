@@ -1,17 +1,31 @@
 //! Bundles that meet a tablet which already has a past.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use cellsync::ErrorKind;
+use cellsync::{ErrorKind, Watcher};
 use cellsync_host::{Disk, Fault};
-use cellsync_replica::Bundle;
-use serde_json::Value;
+use cellsync_protocol::{seal, sealed_len};
+use cellsync_replica::{Bundle, BundleHead};
+use serde_json::{Value, json};
 
-use crate::link::Delivery;
+use crate::link::{Delivery, reply};
 use crate::site::*;
 
 async fn bundle(site: &Site) -> Bundle {
     Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap()
+}
+
+/// A bundle as the earlier releases wrote it, with nothing of its past.
+async fn bundle_without_provenance(site: &Site) -> Bundle {
+    let bytes = site.fetch("GET", "regions/r/bundle", Value::Null).await;
+    let head = seal(&BundleHead::of(&bytes).unwrap());
+    Bundle::open([&head, &bytes[sealed_len(&bytes).unwrap()..]].concat().into()).unwrap()
+}
+
+fn remove_index(tablet: Tablet) -> Tablet {
+    tablet.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap())
 }
 
 #[tokio::test(start_paused = true)]
@@ -40,7 +54,7 @@ async fn an_older_bundle_brings_back_nothing_that_a_newer_one_deleted() {
     tablet.add([100]);
     tablet.engine.seed(&newer).await.unwrap();
 
-    let tablet = tablet.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+    let tablet = remove_index(tablet);
     tablet.engine.seed(&older).await.unwrap();
     assert_eq!(tablet.found(), set([100]));
     tablet.engine.seed(&newer).await.unwrap();
@@ -89,7 +103,7 @@ async fn a_bundles_record_never_gets_the_vector_of_the_capture_that_it_overwrote
     let tablet = site.tablet().await;
     tablet.add([100]);
     tablet.sync().await;
-    let patch = serde_json::json!({"patch": [{"id": "t/100", "payload": 150}]});
+    let patch = json!({"patch": [{"id": "t/100", "payload": 150}]});
     site.call("POST", "regions/r/changes", patch).await;
     tablet.sync().await;
     let patched = tablet.engine.get("t/100").unwrap().unwrap();
@@ -98,7 +112,7 @@ async fn a_bundles_record_never_gets_the_vector_of_the_capture_that_it_overwrote
     site.upsert("r", [("t/100".into(), 200)]).await;
     let bundle = bundle(&site).await;
 
-    let tablet = tablet.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+    let tablet = remove_index(tablet);
     tablet.engine.seed(&bundle).await.unwrap();
     let record = tablet.engine.get("t/100").unwrap().unwrap();
     assert_eq!((record.payload.as_deref(), record.vector), (Some("200"), None));
@@ -154,7 +168,7 @@ async fn a_bundle_from_a_copy_of_the_store_brings_back_nothing_that_the_tablet_h
 
         site.go_back_to(copy).await;
         if is_restored {
-            site.call("POST", "restore", serde_json::json!({"accept_loss": true})).await;
+            site.call("POST", "restore", json!({"accept_loss": true})).await;
         }
         for number in 50..53 {
             site.insert("r", [number]).await;
@@ -192,7 +206,7 @@ async fn a_bundle_needs_no_network_and_gives_a_version_only_to_a_tablet_that_has
     let status = tablet.engine.status();
     assert_eq!((status.versions["r"], status.complete, status.count), (version, true, 503));
     // This one knows that it has sent captures, and the bundle can't say what became of them.
-    let online = online.restart(|disk, _| disk.remove_dir_all(Path::new("/tablet/index")).unwrap());
+    let online = remove_index(online);
     online.engine.seed(&bundle).await.unwrap();
     assert!(online.engine.status().versions.is_empty() && online.found().is_superset(&set(0..500)));
 
@@ -204,6 +218,152 @@ async fn a_bundle_needs_no_network_and_gives_a_version_only_to_a_tablet_that_has
     }
     let stranger = Site::new("hold").await.tablet().await;
     assert_eq!(stranger.engine.seed(&bundle).await.unwrap_err().kind(), ErrorKind::Invalid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_releases_bundle_of_a_restore_drill_is_refused_too() {
+    for keeps_index in [true, false] {
+        let mut site = Site::new("hold").await;
+        let (tablet, drill) = (site.tablet().await, site.store.fork());
+        site.delete(&["r0"]).await;
+        tablet.sync().await;
+        site.insert("r", [50]).await;
+        let live = bundle_without_provenance(&site).await;
+        site.go_back_to(drill).await;
+        site.call("POST", "restore", json!({"accept_loss": true})).await;
+
+        let tablet = if keeps_index { tablet } else { remove_index(tablet) };
+        let outcome = tablet.engine.seed(&bundle_without_provenance(&site).await).await;
+        assert!(matches!(outcome, Err(cellsync::Error::Mismatch(_))));
+        tablet.engine.seed(&live).await.unwrap();
+        assert_eq!(tablet.found(), set(1..51));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_that_had_no_room_keeps_no_delete_from_a_full_disk() {
+    for restarts in [false, true] {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+        tablet.sync().await;
+        tablet.finish_upkeep();
+        site.delete(&["r0"]).await;
+        let bundle = bundle(&site).await;
+        tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + 4096));
+        assert_eq!(tablet.engine.seed(&bundle).await.unwrap_err().kind(), ErrorKind::DiskFull);
+
+        let tablet = if restarts { tablet.restart(|_, _| {}) } else { tablet };
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set(1..50));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn seeding_that_was_killed_keeps_no_delete_from_a_disk_that_has_filled_up_since() {
+    let site = Site::new("hold").await;
+    let original = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    original.sync().await;
+    original.finish_upkeep();
+    site.delete(&["r0"]).await;
+    let bundle = bundle(&site).await;
+    for after in 0.. {
+        let tablet = original.copy(after);
+        tablet.disk.inject(after, Fault::Kill);
+        _ = tablet.engine.seed(&bundle).await;
+        if tablet.disk.counters().faults == 0 {
+            break;
+        }
+        let tablet = tablet.restart(|disk, _| disk.set_capacity(Some(disk.used_bytes())));
+        tablet.sync().await;
+        assert_eq!(tablet.found(), set(1..50), "after {after} changes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_that_is_too_old_to_be_searched_replaces_no_newer_records() {
+    let site = Site::new("hold").await;
+    let (tablet, old) = (site.tablet().await, bundle(&site).await);
+    site.delete(&["r0"]).await;
+    tablet.sync().await;
+    // Its first download is large enough to be searched part by part.
+    site.insert_large(50..5000).await;
+    let tablet = remove_index(tablet);
+    tablet.link.throttle();
+    tablet.try_sync(12 * MINUTE).await.unwrap_err();
+    let count = tablet.engine.status().count;
+    assert!(count > 0);
+    tablet.engine.seed(&old).await.unwrap();
+    assert_eq!(tablet.engine.status().count, count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn part_of_an_old_bundle_is_not_searched_as_the_download_that_follows_it() {
+    let site = Site::new("hold").await;
+    site.insert_large(50..5000).await;
+    let (tablet, old) = (site.tablet().await, bundle(&site).await);
+    let ids = Vec::from_iter((0..5000).map(|number| format!("r{number}")));
+    site.call("POST", "regions/r/changes", json!({"delete": ids})).await;
+    site.insert("r", [5000]).await;
+    tablet.sync().await;
+
+    let tablet = remove_index(tablet);
+    let (disk, calls) = (tablet.disk.clone(), AtomicU32::new(0));
+    let kill_after_one_part: Watcher = Arc::new(move |_| {
+        if calls.fetch_add(1, Relaxed) == 1 {
+            disk.inject(0, Fault::Kill);
+        }
+    });
+    tablet.engine.seed_watched(&old, Some(&kill_after_one_part)).await.unwrap_err();
+    let (tablet, mut has_refused) = (tablet.restart(|_, _| {}), false);
+    tablet.link.intercept(move |request| match request.uri().path().ends_with("/poll") {
+        true => Delivery::Passes,
+        false if std::mem::replace(&mut has_refused, true) => Delivery::Ignored,
+        false => Delivery::Answered(reply(410, &[], "")),
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert_eq!(tablet.restart(|_, _| {}).engine.status().count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_shows_that_a_forgetful_disk_needs_receipts_however_its_capture_ended() {
+    for (mode, end) in ["hold", "share"].into_iter().flat_map(|m| (0..4).map(move |end| (m, end))) {
+        let site = Site::new(mode).await;
+        let (tablet, version) = (site.tablet().await, site.insert("r", [50]).await);
+        tablet.add([100]);
+        let old = tablet.copy(1);
+        tablet.sync().await;
+        match end {
+            0 => tablet.engine.delete(&["t/100"]).unwrap(),
+            1 => _ = site.call("POST", "regions/r/rollback", json!({"version": version})).await,
+            2 => _ = site.upsert("r", [("t/100".into(), 200)]).await,
+            _ => {
+                site.delete(&["t/100"]).await;
+                site.keep_up_for(70 * DAY).await;
+            }
+        }
+        tablet.sync().await;
+        old.engine.seed(&bundle(&site).await).await.unwrap();
+        assert!(old.engine.status().versions.is_empty(), "{mode} {end}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_of_the_live_store_takes_a_tablet_back_from_a_drill_with_its_captures() {
+    let mut site = Site::new("hold").await;
+    let (tablet, drill) = (site.tablet().await, site.store.fork());
+    site.delete(&["r0"]).await;
+    tablet.sync().await;
+    let live = site.store.fork();
+    site.go_back_to(drill).await;
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+    tablet.add([100]);
+    tablet.sync().await;
+
+    site.go_back_to(live).await;
+    assert!(matches!(tablet.try_sync(MINUTE).await, Err(cellsync::Error::Forked(_))));
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+    tablet.sync().await;
+    assert_eq!((tablet.found(), site.feed("r").await), (set((1..50).chain([100])), vec![100]));
 }
 
 mod known_issues {
@@ -218,7 +378,7 @@ mod known_issues {
         tablet.sync().await;
         let live = site.store.fork();
         site.go_back_to(drill).await;
-        site.call("POST", "restore", serde_json::json!({"accept_loss": true})).await;
+        site.call("POST", "restore", json!({"accept_loss": true})).await;
         _ = tablet.try_sync(MINUTE).await;
 
         site.go_back_to(live).await;

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use cellsync::{Bundle, ErrorKind};
-use cellsync_host::{Disk, Fault};
+use cellsync::{Bundle, Engine, ErrorKind, Options};
+use cellsync_host::{Disk, Fault, Host};
 use serde_json::Value;
 
 use crate::link::{Delivery, reply};
@@ -223,5 +223,101 @@ async fn a_wiped_tablet_says_so_wherever_a_repeated_order_stops() {
         if tablet.disk.counters().faults == 0 {
             break;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_erases_the_records_of_a_region_that_a_restored_folder_has_forgotten() {
+    let site = Site::new("hold").await;
+    let tablet = in_use(&site).await;
+    site.call("PUT", "regions/s", serde_json::json!({})).await;
+    let token = site.token("t", &["s"]).await;
+    let tablet = tablet.restart(|disk, options| {
+        disk.remove_dir_all(Path::new("/tablet/captures/r")).unwrap();
+        options.token = Some(token);
+    });
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert!(tablet.engine.status().wiped);
+    assert!(!has_bytes(&tablet, "r49") && !has_bytes(&tablet, "70001"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_tablet_takes_a_bundle_with_its_new_token_wherever_that_is_killed() {
+    let site = Site::new("hold").await;
+    let original = site.tablet().await;
+    original.sync().await;
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    original.try_sync(MINUTE).await.unwrap_err();
+    let bundle = Bundle::open(site.fetch("GET", "regions/r/bundle", Value::Null).await).unwrap();
+    let options = Options { token: Some(site.token("t", &["r"]).await), ..original.options };
+    for after in 0.. {
+        let disk = original.disk.copy(after);
+        disk.inject(after, Fault::Kill);
+        let (host, link) = (Host::simulated(disk.clone(), after), original.link.clone());
+        if let Ok(engine) = Engine::open(host, link.clone(), Path::new("/tablet"), &options) {
+            _ = engine.seed(&bundle).await;
+        }
+        let was_killed = disk.counters().faults > 0;
+        disk.restart();
+        let tablet = Tablet::on(disk, link, options.clone());
+        tablet.engine.seed(&bundle).await.unwrap();
+        let status = tablet.engine.status();
+        assert!(status.complete && !status.wiped && !status.revoked, "after {after} changes");
+        if !was_killed {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_reaches_every_region_in_the_middle_of_any_download_on_a_crawling_link() {
+    for (is_first, is_manual) in [(true, true), (true, false), (false, true), (false, false)] {
+        let site = Site::with_dim("hold", 128).await;
+        site.insert("s", 500..520).await;
+        let tablet = site.tablet_of(&["s", "r"]).await;
+        if !is_first {
+            tablet.sync().await;
+        }
+        site.insert("r", 1000..3000).await;
+        *tablet.link.pace.lock() = (SECOND / 500, 2 * SECOND);
+        if !is_manual {
+            tablet.run_in_background();
+        }
+        let wipe = async {
+            tokio::time::sleep(100 * SECOND).await;
+            site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+            tokio::time::sleep(45 * SECOND).await;
+            assert!(tablet.engine.status().wiped && tablet.found().is_empty());
+        };
+        tokio::join!(wipe, async { is_manual && tablet.try_sync(DAY).await.is_ok() });
+        assert!(!has_bytes(&tablet, "r10") && !has_bytes(&tablet, "r50"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_ends_on_a_full_disk_with_no_reserve_whatever_the_ledger_has_to_note() {
+    for is_moving in [false, true] {
+        let site = Site::new("hold").await;
+        site.insert("s", 500..520).await;
+        let tablet = in_use(&site).await;
+        if is_moving {
+            site.call("PUT", "devices/t", serde_json::json!({"regions": ["s"]})).await;
+        }
+        tablet.link.intercept(|request| match request.uri().path().ends_with("/poll") {
+            true => Delivery::Passes,
+            false => Delivery::Ignored,
+        });
+        let tablet = tablet.restart(|disk, _| {
+            let files = disk.files().into_iter().map(|(path, _)| path);
+            let reserves = files.filter(|path| path.ends_with("reserve"));
+            reserves.for_each(|path| disk.remove_file(&path).unwrap());
+            disk.need_room_for_names();
+            disk.set_capacity(Some(disk.used_bytes() - 1));
+        });
+        _ = tablet.try_sync(MINUTE).await;
+        site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        assert_wiped(&tablet, &format!("moving: {is_moving}"));
     }
 }

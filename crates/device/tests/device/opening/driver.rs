@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::net::TcpListener;
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use cellsync::{Capture, Device, ErrorKind, Options, SyncOptions, Tuning};
+use cellsync::{CancellationToken, Capture, Device, ErrorKind, Options, SyncOptions, Tuning};
 use cellsync_host::MemoryDisk;
 use tempfile::TempDir;
 
@@ -56,6 +57,31 @@ fn a_watcher_may_call_the_device() {
 }
 
 #[test]
+fn a_slow_watcher_is_spared_the_reports_that_piled_up_meanwhile() {
+    let folder = TempDir::new().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let cloud = vec![format!("http://{}", listener.local_addr().unwrap())];
+    let options = Options { cloud, auto_sync: false, ..enrolled(tiny()) };
+    let device = Device::open(&folder, options).unwrap();
+    let (cancel, calls) = (CancellationToken::new(), Arc::new(AtomicU32::new(0)));
+    let (stop, count) = (cancel.clone(), calls.clone());
+    let (cut, cuts) = mpsc::channel();
+    let cuts = Mutex::new(cuts);
+    std::thread::spawn(move || listener.incoming().map(drop).try_for_each(|()| cut.send(())));
+    let watcher = Arc::new(move |_| {
+        // Each request that is cut makes a report.
+        if count.fetch_add(1, Relaxed) == 0 {
+            cuts.lock().unwrap().iter().take(10).for_each(drop);
+            stop.cancel();
+        }
+    });
+    let options = SyncOptions { watcher: Some(watcher), cancel, ..SyncOptions::default() };
+    device.sync_with(options).unwrap_err();
+    // The first, the newest of those meanwhile, one that races the cancellation, and the last.
+    assert!(calls.load(Relaxed) <= 4, "{calls:?}");
+}
+
+#[test]
 fn a_blocking_sync_may_be_called_from_an_executor() {
     let (device, _folder, _listener) = unanswered(tiny());
     let sync = || async { device.sync(MOMENT).unwrap_err().kind() };
@@ -70,6 +96,32 @@ fn endless_waits_only_make_a_sync_patient() {
     let (device, _folder, _listener) = unanswered(tuning);
     device.add(&[Capture::new(&vector(0))]).unwrap();
     assert_eq!(device.sync(10 * MOMENT).unwrap_err().kind(), ErrorKind::Timeout);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_extreme_tuning_panics() {
+    let extremes: [fn(&mut Tuning, bool); 9] = [
+        |tuning, most| tuning.tail_records = if most { usize::MAX } else { 0 },
+        |tuning, most| tuning.max_tail_records = if most { usize::MAX } else { 0 },
+        |tuning, most| tuning.frame_writes = if most { usize::MAX } else { 0 },
+        |tuning, most| tuning.segment_bytes = if most { u64::MAX } else { 0 },
+        |tuning, most| tuning.reserve_bytes = if most { u64::MAX } else { 0 },
+        |tuning, most| tuning.retention = if most { Duration::MAX } else { Duration::ZERO },
+        |tuning, most| tuning.poll_interval = if most { Duration::MAX } else { Duration::ZERO },
+        |tuning, most| tuning.stall_timeout = if most { Duration::MAX } else { Duration::ZERO },
+        |tuning, most| tuning.scrub_interval = if most { Duration::MAX } else { Duration::ZERO },
+    ];
+    for (set, most) in extremes.into_iter().flat_map(|set| [(set, false), (set, true)]) {
+        let (disk, mut tuning) = (MemoryDisk::new(1), tiny());
+        set(&mut tuning, most);
+        for life in 0..2 {
+            let engine = open(&disk, &plain(tuning.clone())).unwrap();
+            if let Err(error) = add(&engine, 20 * life..20 * life + 20) {
+                assert_eq!(error.kind(), ErrorKind::DiskFull, "{tuning:?}");
+            }
+            tokio::time::timeout(20 * MOMENT, engine.maintain_forever()).await.unwrap_err();
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

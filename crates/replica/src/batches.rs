@@ -8,6 +8,9 @@ use cellsync_protocol::{Digest, MAX_FETCH_RECORDS, Pick, Resource, Table, record
 
 /// About the size of one download: small enough for the cloud to hold one for every tablet.
 const BATCH_BYTES: usize = 2 << 20;
+/// The most spans of records, or anchors, that a request names. It is sent again after each cut, so it
+/// must be far shorter than what the link carries between two: a few kilobytes.
+const MAX_NAMED: usize = 512;
 /// The most spans of records that a cacheable request names, as they must fit in a header.
 const CACHEABLE_SPANS: usize = 256;
 /// The size of a first download's first commit.
@@ -47,7 +50,7 @@ fn batch_len(table: &Table) -> usize {
 }
 
 pub(crate) fn of_anchors(version: u64, table: &Table, ids: Vec<AnchorId>) -> Vec<Resource> {
-    ids.chunks(batch_len(table))
+    ids.chunks(batch_len(table).min(MAX_NAMED))
         .map(|ids| Resource::Anchors { version, ids: ids.to_vec() })
         .collect()
 }
@@ -58,7 +61,7 @@ pub(crate) fn of_members(version: u64, cells: &[Pick]) -> Vec<Resource> {
     for pick in cells {
         let members = count(std::slice::from_ref(pick));
         match batches.last_mut() {
-            Some(batch) if members <= room => batch.push(pick.cell),
+            Some(batch) if members <= room && batch.len() < MAX_NAMED => batch.push(pick.cell),
             _ => {
                 batches.push(vec![pick.cell]);
                 room = BATCH_BYTES / size_of::<u64>();
@@ -95,18 +98,19 @@ pub(crate) fn of_records(
     })
 }
 
-/// The same records, `len` at a time, wherever their cells end.
+/// The same records, at most `len` at a time, wherever their cells end.
 fn cut(picks: &[Pick], len: usize) -> impl Iterator<Item = Vec<Pick>> {
     let spans = picks.iter().flat_map(|pick| repeat(pick.cell).zip(pick.positions.iter().cloned()));
     let mut spans = spans.peekable();
     std::iter::from_fn(move || {
-        let (mut picks, mut room) = (Vec::<Pick>::new(), len);
+        let (mut picks, mut room, mut named) = (Vec::<Pick>::new(), len, 0);
         while room > 0
+            && named < MAX_NAMED
             && let Some((cell, rest)) = spans.peek_mut()
         {
             let taken = rest.start..rest.start + rest.len().min(room) as u32;
             rest.start = taken.end;
-            room -= taken.len();
+            (room, named) = (room - taken.len(), named + 1);
             match picks.last_mut() {
                 Some(pick) if pick.cell == *cell => pick.positions.push(taken),
                 _ => picks.push(Pick { cell: *cell, positions: vec![taken] }),
@@ -154,10 +158,10 @@ mod tests {
     }
 
     #[test]
-    fn a_few_records_of_each_cell_take_one_request() {
+    fn a_few_records_of_each_cell_take_as_few_requests_as_can_name_them() {
         let table = table((0..2048).map(|_| 1000));
         let picks = Vec::from_iter((0..2048).map(|cell| Pick { cell, positions: vec![7..8; 1] }));
-        assert_eq!(of_records(1, &table, &picks).count(), 1);
+        assert_eq!(of_records(1, &table, &picks).count(), 2048 / MAX_NAMED);
     }
 
     #[test]

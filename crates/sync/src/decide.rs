@@ -72,11 +72,14 @@ impl Cursor {
         next.target.version > pending.target.version && added(next) < added(pending) / 2
     }
 
-    /// Whether the pending step is a comparison, as a bundle leaves one, and the cloud offers a pack.
-    /// A full disk may have room for that.
-    pub(crate) fn compares_needlessly(&self, next: &Next) -> bool {
-        self.pending.as_ref().is_some_and(|pending| pending.route == Route::Compare)
-            && matches!(next, Next::Step(Step { route: Route::Pack { .. }, .. }))
+    /// Whether the cloud offers a pack in place of a pending comparison, or the reverse. A full disk
+    /// may have room for a pack, and a cloud that can't read its pack can still be compared with.
+    pub(crate) fn has_other_route(&self, next: &Next) -> bool {
+        let (Some(pending), Next::Step(next)) = (&self.pending, next) else { return false };
+        matches!(
+            (pending.route, next.route),
+            (Route::Compare, Route::Pack { .. }) | (Route::Pack { .. }, Route::Compare)
+        )
     }
 
     /// Whether the reply to a poll from `earlier` still fits. Later confirmations don't matter.

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::StatusCode;
 use tokio::time::{Instant, sleep_until};
 
 use crate::budget::Budget;
@@ -49,11 +50,14 @@ impl<T: Tablet> Syncer<T> {
     ) -> Option<Order> {
         let is_due = match failure {
             Failure::Local(_) => *self.polled_at.lock() <= Some(began),
-            // The next turn polls anyway, or the cloud has asked for a pause.
-            Failure::Gone | Failure::Status { retry_after: Some(_), .. } => false,
+            // The next turn polls anyway.
+            Failure::Gone => false,
             _ => self.orders_due() <= Instant::now(),
         };
-        let is_stuck = matches!(failure, Failure::Local(_));
+        let is_stuck = matches!(
+            failure,
+            Failure::Local(_) | Failure::Status { status: StatusCode::INTERNAL_SERVER_ERROR, .. }
+        );
         if is_due { self.ask_for_order(region, is_stuck, budget).await } else { None }
     }
 
@@ -81,7 +85,7 @@ impl<T: Tablet> Syncer<T> {
         if !self.is_assigned_to(&reply.assigned) {
             return Some(Order::Assign(reply.assigned));
         }
-        let is_in_the_way = is_stuck && cursor.compares_needlessly(&reply.next);
+        let is_in_the_way = is_stuck && cursor.has_other_route(&reply.next);
         (is_in_the_way || cursor.is_overtaken_by(&reply.next)).then_some(Order::Abandon)
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use cellsync::{Bundle, Engine, ErrorKind, Options};
+use cellsync::{Bundle, Engine, ErrorKind, Options, SyncOptions};
 use cellsync_host::{Disk, Fault, Host};
 use serde_json::Value;
 
@@ -197,15 +197,32 @@ async fn a_wipe_does_not_wait_for_the_end_of_a_long_download() {
 
 #[tokio::test(start_paused = true)]
 async fn a_wipe_arrives_though_no_download_ever_gets_through() {
+    let refusals: [fn() -> Delivery; 2] = [
+        || Delivery::RequestCut(0),
+        || Delivery::Answered(reply(503, &[("retry-after", "2")], "")),
+    ];
+    for refuse in refusals {
+        let site = Site::with_dim("hold", 128).await;
+        let tablet = in_mid_download(&site).await;
+        tablet.link.intercept(move |request| {
+            if request.uri().path().ends_with("/poll") { Delivery::Passes } else { refuse() }
+        });
+        site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        assert!(tablet.engine.status().wiped && tablet.found().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reassignment_reaches_a_tablet_whose_syncs_all_end_on_their_budget() {
     let site = Site::with_dim("hold", 128).await;
-    let tablet = in_mid_download(&site).await;
-    tablet.link.intercept(|request| {
-        let is_poll = request.uri().path().ends_with("/poll");
-        if is_poll { Delivery::Passes } else { Delivery::RequestCut(0) }
-    });
-    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
-    tablet.try_sync(MINUTE).await.unwrap_err();
-    assert!(tablet.engine.status().wiped && tablet.found().is_empty());
+    site.insert("s", [500]).await;
+    let mut tablet = in_mid_download(&site).await;
+    site.call("PUT", "devices/t", serde_json::json!({"regions": ["r", "s"]})).await;
+    tablet = tablet.restart(|_, _| {});
+    let options = SyncOptions { max_bytes: Some(5000), ..SyncOptions::default() };
+    tablet.engine.sync(options).await.unwrap_err();
+    assert_eq!(tablet.engine.status().regions, ["r", "s"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -187,3 +187,35 @@ async fn no_damage_to_a_replica_keeps_a_tablet_from_opening_or_from_its_next_ver
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_comparison_of_scattered_records_gains_ground_between_cuts() {
+    let site = Site::new("hold").await;
+    for first in (0..3).map(|third| 10_000 * third) {
+        site.insert("r", first..first + 10_000).await;
+    }
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    let version = site.upsert("r", (0..10_000).map(|n| (format!("r{}", 3 * n), 50_000 + n))).await;
+    site.keep_up_for(50 * DAY).await;
+    *tablet.link.pace.lock() = (Duration::from_micros(125), 20 * MILLISECOND);
+    let (since, length) = (Instant::now(), 1200 * MILLISECOND);
+    *tablet.link.stretches.lock() = Some(Stretches { since, length, handshake: MILLISECOND });
+    assert!(tablet.try_sync(15 * MINUTE).await.unwrap().versions["r"] >= version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_the_cloud_fails_to_read_gives_way_to_the_comparison_that_it_offers() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    site.delete(&["r0"]).await;
+    tablet.link.intercept(|request| match request.uri().path().contains("/packs/") {
+        true => Delivery::Answered(reply(500, &[], "")),
+        false => Delivery::Passes,
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    site.keep_up_for(50 * DAY).await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set(1..50));
+}

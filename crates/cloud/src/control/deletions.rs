@@ -7,7 +7,7 @@
 use cellsync_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{Control, Edit};
+use super::{Control, Entry};
 use crate::audit::Author;
 use crate::node::Cloud;
 use crate::region::Ticket;
@@ -55,13 +55,14 @@ impl Cloud {
         let slot = self.existing_region(control, name).await?.slot;
         let announce = |newest: &Control| {
             newest.check_no_tablets(name)?;
-            if !self.has_format(Format::Third) || newest.deletions.get(name).is_some_and(is_own) {
-                return Ok(Vec::new());
+            if newest.deletions.get(name).is_some_and(is_own) {
+                return Ok(Entry::default());
             }
             newest.check_no_deletion_since(control, name)?;
-            Ok(vec![Edit::Deletion(name.into(), Deletion { request: ticket.request, slot })])
+            let deletion = Some((name.into(), Deletion { request: ticket.request, slot }));
+            Ok(Entry { deletion, ..Entry::default() })
         };
-        self.edit(None, announce).await?;
+        self.append_entry(None, announce).await?;
         region.delete(ticket).await.map(drop)
     }
 

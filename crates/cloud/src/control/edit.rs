@@ -27,7 +27,7 @@ impl Cloud {
         decide: impl Fn(&Control) -> Result<Vec<Edit>>,
     ) -> Result<Control> {
         let entry =
-            |control: &Control| Ok(Entry { edits: decide(control)?, author, verdict: None });
+            |control: &Control| Ok(Entry { edits: decide(control)?, author, ..Entry::default() });
         Ok(self.append_entry(None, entry).await?.0)
     }
 
@@ -43,7 +43,9 @@ impl Cloud {
             return self.edit(author, decide).await;
         }
         let verdict = Some(Verdict { request: ticket.request, version: Some(0) });
-        let entry = |control: &Control| Ok(Entry { edits: decide(control)?, author, verdict });
+        let entry = |control: &Control| {
+            Ok(Entry { edits: decide(control)?, author, verdict, deletion: None })
+        };
         match self.append_entry(Some(ticket), entry).await? {
             (_, Some(Fate::Refused)) => Err(refused_before()),
             (control, _) => Ok(control),
@@ -58,7 +60,7 @@ impl Cloud {
     }
 
     /// Returns the state that results, and the request's fate if another copy has settled that.
-    async fn append_entry(
+    pub(super) async fn append_entry(
         &self,
         mut ticket: Option<Ticket>,
         decide: impl Fn(&Control) -> Result<Entry>,
@@ -71,7 +73,7 @@ impl Cloud {
                     return Ok(None);
                 }
                 let entry = decide(control)?;
-                if entry.edits.is_empty() {
+                if entry.edits.is_empty() && entry.deletion.is_none() {
                     return Ok(entry.verdict.is_some().then_some(entry));
                 }
                 Caller::check_current(control)?;

@@ -65,6 +65,9 @@ pub(crate) struct Entry {
     /// There is one for each request that has an `Idempotency-Key`.
     #[serde(deserialize_with = "appended")]
     pub verdict: Option<Verdict>,
+    /// A region whose deletion it announces. As no edit, this needs no later format.
+    #[serde(deserialize_with = "appended")]
+    deletion: Option<(String, Deletion)>,
 }
 
 /// One change to [`Control`].
@@ -78,7 +81,6 @@ pub(crate) enum Edit {
     RetiredTokens(String, Vec<RetiredToken>),
     KeyName(KeyId, String),
     DefaultCaptures(CaptureMode),
-    Deletion(String, Deletion),
 }
 
 impl Control {
@@ -116,7 +118,6 @@ impl Edit {
             Edit::RetiredTokens(..) | Edit::KeyName(..) | Edit::DefaultCaptures(_) => {
                 Format::Second
             }
-            Edit::Deletion(..) => Format::Third,
         }
     }
 }
@@ -127,6 +128,7 @@ impl State for Control {
     fn apply(&mut self, slot: u64, entry: &Entry) {
         self.verdicts.note(slot, entry.verdict);
         self.verdicts.keep_newest(RECENT_VERDICTS);
+        self.deletions.extend(entry.deletion.clone());
         for edit in &entry.edits {
             match edit {
                 Edit::Embedding(embedding) => self.embedding = embedding.clone(),
@@ -141,7 +143,6 @@ impl State for Control {
                 }
                 Edit::KeyName(id, name) => _ = self.key_names.insert(*id, name.clone()),
                 Edit::DefaultCaptures(mode) => self.default_captures = Some(*mode),
-                Edit::Deletion(name, begun) => _ = self.deletions.insert(name.clone(), *begun),
             }
         }
     }

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::rig::*;
 use crate::storage::acknowledge_all;
+use crate::upgrade::{sealed, start_old_node};
 
 const DELETE: &str = "DELETE /v1/regions/north";
 
@@ -97,12 +98,15 @@ async fn of_deleting_a_region_and_moving_a_tablet_to_it_only_one_succeeds() {
             json!({"devices": [{"name": "t", "regions": ["north"], "replace": true}]}),
         ),
     ];
-    for call in moves {
+    for (call, format) in moves.into_iter().flat_map(|call| [(call.clone(), 2), (call, 3)]) {
         let delete = (DELETE, Value::Null);
         let races = [(&delete, "regions/north/slots", &call), (&call, "control/slots", &delete)];
         for ((line, body), log, (quick_line, quick_body)) in races {
             let cluster = Cluster::new(Tuning::default());
+            // A store keeps its format for a day after the last older node has gone.
+            let old = start_old_node(&cluster, format, seconds(1)).await;
             let (slow, quick) = (cluster.start_idle().await, cluster.start_idle().await);
+            old.abort();
             quick.upsert("north", &["a"]).await;
             Tablet::enroll(&quick, "t", "south").await;
             let pause = Mishap::Frozen(tokio::time::Instant::now() + seconds(10));
@@ -151,12 +155,10 @@ async fn a_region_is_deleted_without_reading_what_it_has_shared() {
 #[tokio::test(start_paused = true)]
 async fn a_search_for_an_older_releases_held_captures_goes_on_from_where_it_stopped() {
     let cluster = busy_region().await;
-    for (path, sealed) in cluster.stored("regions/north/checkpoints").await {
+    for (path, bytes) in cluster.stored("regions/north/checkpoints").await {
         // Without its last two bytes, the state doesn't say which slot last held a capture.
-        let value = &sealed[9..sealed.len() - size_of::<Digest>() - 2];
-        let mut older = [b"CSOB\x02", &(value.len() as u32).to_le_bytes()[..], value].concat();
-        older.extend(Digest::of(&older).0);
-        cluster.objects.put(&path.into(), older.into()).await.unwrap();
+        let value = &bytes[9..bytes.len() - size_of::<Digest>() - 2];
+        cluster.objects.put(&path.into(), sealed(2, value).into()).await.unwrap();
     }
     let attempts = attempts_to_delete(&cluster).await;
     assert!(attempts.is_some_and(|attempts| attempts > 1), "{attempts:?}");

@@ -12,18 +12,22 @@ use crate::rig::*;
 
 const OLD_URL: &str = "http://old-node";
 
+/// An encoded `value` in the store's wrapper.
+pub fn sealed(format: u8, value: &[u8]) -> Vec<u8> {
+    let covered = [b"CSOB", &[format][..], &(value.len() as u32).to_le_bytes(), value].concat();
+    [&covered[..], &Digest::of(&covered).0].concat()
+}
+
 /// Writes heartbeats as a release that reads up to `format` does, until it is aborted.
-async fn start_old_node(cluster: &Cluster, format: u8, interval: Duration) -> JoinHandle<()> {
+pub async fn start_old_node(cluster: &Cluster, format: u8, interval: Duration) -> JoinHandle<()> {
     let objects = cluster.objects.clone();
     let beats = tokio::spawn(async move {
         for beat in 0u64.. {
             let card = (OLD_URL, "0.1.0", Digest::default());
             let mut value = postcard::to_stdvec(&(card, beat.to_le_bytes())).unwrap();
             value.extend((format > 1).then_some(format));
-            let mut sealed =
-                [b"CSOB\x01", &(value.len() as u32).to_le_bytes()[..], &value].concat();
-            sealed.extend(Digest::of(&sealed).0);
-            objects.put(&format!("nodes/old-{format}").into(), sealed.into()).await.unwrap();
+            let name = format!("nodes/old-{format}").into();
+            objects.put(&name, sealed(1, &value).into()).await.unwrap();
             tokio::time::sleep(interval).await;
         }
     });

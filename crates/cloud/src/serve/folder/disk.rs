@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use cellsync_host::Host;
 use object_store::PutPayload;
 use parking_lot::Mutex;
 
@@ -117,18 +118,14 @@ impl Root {
     }
 
     /// A new file `NAME#N`, which no listing of the store shows.
+    ///
+    /// No other draft ever has its name. If this one is swept while its writer is paused, or by a
+    /// wrong calendar, that writer fails, and doesn't link a rival's bytes as its own.
     fn create_draft(&self, path: &Path) -> io::Result<(File, PathBuf)> {
         let mode = self.mode_in(path.parent().unwrap_or(&self.path), 0o666);
-        let mut number = 0_u64;
-        loop {
-            number += 1;
-            let mut draft = path.as_os_str().to_owned();
-            draft.push(format!("#{number}"));
-            match File::options().write(true).create_new(true).mode(mode).open(&draft) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                file => return Ok((file?, draft.into())),
-            }
-        }
+        let mut draft = path.as_os_str().to_owned();
+        draft.push(format!("#{}", u64::from_le_bytes(Host::real().random())));
+        Ok((File::options().write(true).create_new(true).mode(mode).open(&draft)?, draft.into()))
     }
 
     fn mode_in(&self, folder: &Path, usual: u32) -> u32 {
@@ -139,13 +136,40 @@ impl Root {
     pub fn sweep(&self, folder: &Path) -> io::Result<()> {
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
-            let is_draft = entry.file_name().as_encoded_bytes().contains(&b'#');
-            let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+            let name = entry.file_name();
+            let number = name.to_str().and_then(|name| name.rsplit_once('#'));
+            let is_draft = number.is_some_and(|(_, number)| number.parse::<u64>().is_ok());
+            // One that a wrong calendar dated in the future may hold a record that is due to go.
+            let age = || {
+                let age = entry.metadata().ok()?.modified().ok()?.elapsed();
+                Some(age.unwrap_or_else(|ahead| ahead.duration()))
+            };
             if is_draft && age().is_some_and(|age| age > ABANDONED_AFTER) {
                 (self.sync)(folder)?;
                 fs::remove_file(entry.path())?;
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn a_writer_whose_draft_a_wrong_calendar_has_swept_finds_no_rivals_in_its_place() {
+        let error = Duration::from_hours(48);
+        for date in [SystemTime::now() - error, SystemTime::now() + error] {
+            let dir = tempfile::tempdir().unwrap();
+            let (root, slot) = (Root::new(dir.path().into()), dir.path().join("1"));
+            let (file, own) = root.create_draft(&slot).unwrap();
+            file.set_modified(date).unwrap();
+            root.sweep(dir.path()).unwrap();
+            root.create_draft(&slot).unwrap();
+            assert!(!own.exists());
+        }
     }
 }

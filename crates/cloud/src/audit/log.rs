@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::KeyId;
 use crate::api::Action;
-use crate::context::Context;
+use crate::context::{Context, Moment};
 use crate::log::{Coalesced, Log, State};
 use crate::store::{Format, stored};
 use crate::{Error, Result};
@@ -28,11 +28,20 @@ const PARALLEL_READS: usize = 32;
 /// One admin write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Event {
-    pub unix_ms: u64,
+    pub at: Moment,
     pub key: KeyId,
     pub action: Action,
     pub region: Option<String>,
     pub subject: Option<String>,
+}
+
+/// An event that waits to be copied.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    event: Event,
+    /// Earlier releases neither write nor read it.
+    #[serde(deserialize_with = "stored::appended")]
+    store_ms: Option<u64>,
 }
 
 /// How far each source of events has been copied.
@@ -128,10 +137,11 @@ impl AuditLog {
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (store, path) = (&self.context.store, note_path(request));
-        let is_first = store.create(&path, stored::seal(&event).0).await?;
+        let note = Note { store_ms: event.at.store_ms, event };
+        let is_first = store.create(&path, stored::seal(&note).0).await?;
         if !is_first && store.get(&path).await?.is_none() {
             // A rival's write failed, or the note was just copied and is then not listed twice.
-            store.put_value(&path, &event).await?;
+            store.put_value(&path, &note).await?;
         }
         let outcome = write.await;
         if is_first && outcome.as_ref().is_err_and(Error::is_refusal) {
@@ -160,7 +170,12 @@ impl AuditLog {
                     tracing::error!(%error, "the audit skips a note");
                     Ok(None)
                 }
-                event => Ok(event?.map(|event| (name, event))),
+                note => Ok(note?.map(|Note { event, store_ms }| {
+                    (
+                        name,
+                        Event { at: self.context.note_time(event.at.unix_ms, store_ms), ..event },
+                    )
+                })),
             }
         };
         let notes = stream::iter(new).map(read).buffered(PARALLEL_READS);

@@ -41,6 +41,8 @@ struct Question {
     trial_bytes: Option<u64>,
     /// The sender has found the receiver stuck, and passes it no requests.
     passes_over: bool,
+    /// The sender's copy of the store's time, so that all keep in step between their writes.
+    store_ms: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ struct Report {
     condition: Condition,
     /// Those of the question's relayed requests that the node works on.
     in_hand: Vec<u64>,
+    store_ms: u64,
 }
 
 impl Peer {
@@ -128,8 +131,9 @@ impl Cluster {
         let is_steady = !is_unknown && self.is_recent(*self.watched.lock()) && !self.is_stalled();
         let status = if is_steady { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
 
-        let Question { mut relays, trial_bytes, passes_over } =
+        let Question { mut relays, trial_bytes, passes_over, store_ms } =
             details(headers).unwrap_or_default();
+        self.context.clock.reach(store_ms);
         self.note_asked_trial(trial_bytes);
         if passes_over {
             // The sender has this node's regions written elsewhere.
@@ -143,7 +147,8 @@ impl Cluster {
             peer.liveness.lock().passes_this_over = passes_over;
         }
         relays.retain(|number| self.in_hand.lock().contains_key(number));
-        (status, [(DETAILS, to_header(&Report { condition: self.condition(), in_hand: relays }))])
+        let (condition, store_ms) = (self.condition(), self.context.steady_unix_ms());
+        (status, [(DETAILS, to_header(&Report { condition, in_hand: relays, store_ms }))])
     }
 
     async fn ping(&self, peer: &Peer) {
@@ -154,6 +159,7 @@ impl Cluster {
                 relays: peer.relays.due(),
                 trial_bytes: self.trial_for(peer),
                 passes_over,
+                store_ms: self.context.steady_unix_ms(),
             };
             let request = Request::get(path)
                 .header(DETAILS, to_header(&question))
@@ -163,7 +169,8 @@ impl Cluster {
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
             let answer = answer.ok().and_then(|sent| peer.note_ping(sent));
             let report = answer.as_ref().and_then(|answer| details(answer.headers()));
-            if let Some(Report { condition, in_hand }) = report {
+            if let Some(Report { condition, in_hand, store_ms }) = report {
+                self.context.clock.reach(store_ms);
                 peer.relays.heard(&question.relays, &in_hand);
                 peer.liveness.lock().said = Some((condition, Instant::now()));
             }

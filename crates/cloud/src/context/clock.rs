@@ -19,6 +19,26 @@ pub(crate) struct Mark {
     pub latest_unix_ms: u64,
 }
 
+/// When something happened. Of two, the later is the greater, whatever their calendars said.
+///
+/// Only its date is stored with it, as earlier releases do. Its holder stores the rest apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    /// There is none if an earlier release left a date that can't be right.
+    #[serde(skip)]
+    pub store_ms: Option<u64>,
+    /// By one node's calendar, for people to read.
+    pub unix_ms: u64,
+}
+
+impl Moment {
+    /// How long before `now` it was.
+    pub fn age_ms(self, now: Moment) -> u64 {
+        let (then, now) = self.store_ms.zip(now.store_ms).unwrap_or((self.unix_ms, now.unix_ms));
+        now.saturating_sub(then)
+    }
+}
+
 /// One node's copy of the store's time. It never goes back once it is set.
 #[derive(Debug)]
 pub(crate) struct StoreClock(Mutex<Reading>);

@@ -14,11 +14,14 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::{JobLimits, RateLimiter};
-use crate::store::Store;
+use crate::store::{Format, Store};
 use crate::{Error, Result};
-pub(crate) use clock::{Mark, StoreClock};
+pub(crate) use clock::{Mark, Moment, StoreClock};
 pub(crate) use metrics::Metrics;
 pub use tuning::Tuning;
+
+/// How far apart two calendars may be that are both right.
+const CALENDAR_SKEW_MS: u64 = 60_000;
 
 /// A node's surroundings, and the owner of its tasks.
 #[derive(Debug)]
@@ -58,6 +61,22 @@ impl Context {
     /// The [store's time](StoreClock). Whatever can expire is dated by this, and not by the calendar.
     pub fn steady_unix_ms(&self) -> u64 {
         self.clock.now_ms()
+    }
+
+    pub fn now(&self) -> Moment {
+        Moment { store_ms: Some(self.steady_unix_ms()), unix_ms: self.host.clock.unix_ms() }
+    }
+
+    /// Takes in when another node wrote something. An earlier release gives no `store_ms`.
+    ///
+    /// While such a node may be running, the store's time keeps up with its dates, as far as this
+    /// node's calendar agrees. Otherwise what it writes would be in the future, and age late.
+    pub fn note_time(&self, unix_ms: u64, store_ms: Option<u64>) -> Moment {
+        let is_shared = store_ms.is_none() && self.store.format() < Format::Third;
+        let agreed_ms = is_shared.then(|| unix_ms.min(self.host.clock.unix_ms()));
+        self.clock.reach(store_ms.or(agreed_ms).unwrap_or(0));
+        let is_past = unix_ms <= self.steady_unix_ms() + CALENDAR_SKEW_MS;
+        Moment { store_ms: store_ms.or(is_past.then_some(unix_ms)), unix_ms }
     }
 
     /// Whether a date is too far ahead to be of the store's time. Earlier releases dated all by

@@ -111,7 +111,7 @@ pub(super) async fn answer(
             served.publication.next_towards(name, &poll, features(headers), answer.head, goal);
         answer.next = next.await?;
         let report = Report {
-            unix_ms: cloud.context.host.clock.unix_ms(),
+            at: cloud.context.now(),
             holds: poll.holds.map(|held| held.version),
             in_step: answer.next == Next::InStep,
             forked: answer.next == Next::Forked,

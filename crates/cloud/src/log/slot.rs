@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::body::{Body, Piece};
-use crate::context::Context;
+use crate::context::{Context, Moment};
 use crate::store::{Format, Store, numbered, stored};
 use crate::{Error, Result};
 
@@ -68,6 +68,10 @@ pub(crate) struct Written {
 impl<E> Slot<E> {
     pub(super) fn written(&self) -> Written {
         Written { unix_ms: self.unix_ms, store_ms: self.store_ms }
+    }
+
+    pub fn moment(&self) -> Moment {
+        Moment { store_ms: Some(self.steady_unix_ms()), unix_ms: self.unix_ms }
     }
 
     /// The date that its age counts from.
@@ -180,7 +184,7 @@ impl<E: DeserializeOwned> Slots<E> {
             return Err(stored::damaged(&path, "belongs under another name"));
         }
         self.store.note_format(format);
-        self.context.clock.reach(slot.store_ms.unwrap_or(0));
+        self.context.note_time(slot.unix_ms, slot.store_ms);
         Ok(Some((Slot { digest, sealed_bytes, ..slot }, bytes.split_off(sealed_bytes as usize))))
     }
 

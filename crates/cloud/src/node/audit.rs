@@ -63,7 +63,7 @@ impl Cloud {
                 audit.new_notes(&names, &tip.state).await?.into_iter().unzip();
             round.notes = notes;
             round.events.extend(events);
-            round.events.sort_by_key(|event| event.unix_ms);
+            round.events.sort_by_key(|event| event.at);
             let is_empty = round.events.is_empty() && is_whole;
             if !is_empty && audit.log.append(&tip, round, Body::default()).await?.is_none() {
                 lost_races += 1;
@@ -99,8 +99,8 @@ impl Cloud {
         let regions: Vec<_> = regions.map(read).buffered(PARALLEL_REGIONS).try_collect().await?;
         let mut is_whole = true;
         for (region, found) in regions.into_iter().flatten() {
-            round.events.extend(found.writes.into_iter().map(|(unix_ms, author)| Event {
-                unix_ms,
+            round.events.extend(found.writes.into_iter().map(|(at, author)| Event {
+                at,
                 key: author.key,
                 action: author.action,
                 region: Some(region.clone()),
@@ -117,7 +117,7 @@ impl Cloud {
 fn control_events(slot: &Slot<Entry>) -> Vec<Event> {
     let Entry { edits, author, .. } = &slot.entry;
     let event = |action_in_0_1_0, region: Option<&String>, subject| Event {
-        unix_ms: slot.unix_ms,
+        at: slot.moment(),
         key: author.map(|author| author.key).unwrap_or_default(),
         action: author.map_or(action_in_0_1_0, |author| author.action),
         region: region.cloned(),
@@ -139,14 +139,14 @@ fn control_events(slot: &Slot<Entry>) -> Vec<Event> {
     edits.iter().filter_map(of_edit).chain(settings).collect()
 }
 
-fn entry(Event { unix_ms, key, action, region, subject }: Event, control: &Control) -> AuditEntry {
+fn entry(Event { at, key, action, region, subject }: Event, control: &Control) -> AuditEntry {
     let key_id = (key != KeyId::default()).then(|| key.to_string());
     let is_about_key = matches!(action, Action::CreateKey | Action::RevokeKey);
     let named =
         subject.as_ref().filter(|_| is_about_key).and_then(|id| control.key_name(id.parse().ok()?));
     let subject = named.cloned().or(subject);
     AuditEntry {
-        time: DateTime::from_timestamp_millis(unix_ms as i64).unwrap_or_default(),
+        time: DateTime::from_timestamp_millis(at.unix_ms as i64).unwrap_or_default(),
         key: control.key_name(key).cloned().or(key_id.clone()),
         key_id,
         action,

@@ -38,7 +38,11 @@ impl Cloud {
     }
 
     async fn stored_mark(&self) -> Result<Option<Mark>> {
-        unless_damaged(self.context.store.get_value(&Path::from(MARK)).await)
+        let (store, path) = (&self.context.store, Path::from(MARK));
+        match store.get_value(&path).await {
+            Err(Error::Damaged(_)) => store.check_is_own(&path).await.map(|()| None),
+            mark => mark,
+        }
     }
 
     /// The last write's mark, for a store that is new, a backup, or from an earlier release.

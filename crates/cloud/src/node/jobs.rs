@@ -32,10 +32,8 @@ impl Cloud {
         region: Option<&str>,
         write: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let (unix_ms, region) = (self.context.host.clock.unix_ms(), region.map(String::from));
-        self.audit
-            .noted(request, Event { unix_ms, key, action, region, subject: None }, write)
-            .await
+        let (at, region) = (self.context.now(), region.map(String::from));
+        self.audit.noted(request, Event { at, key, action, region, subject: None }, write).await
     }
 
     /// Retrains, unless an epoch has been trained since `request` first arrived. Then it only sees
@@ -71,13 +69,13 @@ impl Cloud {
         self.collect_requests().await?;
         let store = &self.context.store;
         let expired_ms = self.context.steady_unix_ms().saturating_sub(RETENTION.as_millis() as u64);
-        for job in store.list(&FOLDER.into()).await? {
-            let began_ms = match store.get_value::<(u64, u64)>(&job.location).await {
+        for job in store.list_digests(&FOLDER.into()).await? {
+            let began_ms = match store.get_value::<(u64, u64)>(&job).await {
                 Err(Error::Damaged(_)) => 0,
                 stored => stored?.unwrap_or_default().0,
             };
             if began_ms < expired_ms {
-                store.delete(&job.location).await?;
+                store.delete(&job).await?;
             }
         }
         Ok(())

@@ -8,6 +8,7 @@ use super::state::{Entry, Op};
 use crate::Result;
 use crate::api::Action;
 use crate::audit::{Author, KeyId};
+use crate::context::Moment;
 
 /// One call ends at the slot that passes either.
 const MAX_WRITES: usize = 4096;
@@ -16,7 +17,7 @@ const MAX_SLOTS: usize = 1 << 16;
 /// The back office's writes in some slots.
 pub(crate) struct AdminWrites {
     /// Each with its slot's time.
-    pub writes: Vec<(u64, Author)>,
+    pub writes: Vec<(Moment, Author)>,
     /// The last slot that was searched.
     pub through: u64,
     /// Whether that is the head.
@@ -41,7 +42,7 @@ impl Region {
         let reads = stream::iter(numbers).map(|number| self.log.read(number, number));
         let (mut reads, mut searched) = (reads.buffered(WINDOW as usize), 0);
         while let Some(slot) = reads.try_next().await?.and_then(|mut slots| slots.pop()) {
-            found.writes.extend(authors(&slot.entry).into_iter().map(|by| (slot.unix_ms, by)));
+            found.writes.extend(authors(&slot.entry).into_iter().map(|by| (slot.moment(), by)));
             searched += 1;
             if found.writes.len() >= MAX_WRITES || searched >= MAX_SLOTS {
                 return Ok(AdminWrites { through: slot.number, is_whole: false, ..found });

@@ -16,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellsync_protocol::Digest;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
@@ -154,10 +155,9 @@ impl Store {
         Ok(object.and_then(|object| object.version))
     }
 
-    /// The names of the first `count` objects that a listing of a folder gives.
-    async fn list_first(&self, folder: &Path, count: usize) -> Result<Vec<Path>> {
-        let names = || self.objects.list(Some(folder)).map_ok(|object| object.location);
-        self.call("list", 0, || names().take(count).try_collect()).await
+    /// The first `count` objects that a listing of a folder gives.
+    async fn list_first(&self, folder: &Path, count: usize) -> Result<Vec<ObjectMeta>> {
+        self.call("list", 0, || self.objects.list(Some(folder)).take(count).try_collect()).await
     }
 
     /// A value that [`Store::put_value`] wrote, if it exists.
@@ -251,7 +251,14 @@ impl Store {
         self.list_where(folder, |_| true).await
     }
 
-    /// The same, but only those that are `wanted`. The others take no memory.
+    /// The objects under a folder that are named by a digest. Any other is not a node's to remove.
+    pub async fn list_digests(&self, folder: &Path) -> Result<Vec<Path>> {
+        let is_own =
+            |path: &Path| path.filename().is_some_and(|name| name.parse::<Digest>().is_ok());
+        Ok(self.list_where(folder, is_own).await?.into_iter().map(|own| own.location).collect())
+    }
+
+    /// The objects under a folder that are `wanted`, sorted by name. The others take no memory.
     pub async fn list_where(
         &self,
         folder: &Path,

@@ -13,7 +13,8 @@ use crate::{Error, Result};
 const RACERS: u8 = 4;
 /// The id that S3 gives what is written while versioning is suspended. A delete erases that.
 const UNVERSIONED: &str = "null";
-/// The objects of each folder that are looked at in such a bucket.
+/// The objects of each folder that are listed in such a bucket, and those that are then looked at.
+const LISTED: usize = 10_000;
 const SAMPLE: usize = 200;
 
 /// Races for one name, then tries it once more. The first winner's bytes must be what is read.
@@ -48,10 +49,15 @@ pub(crate) async fn probe(context: &Context) -> Result<()> {
 }
 
 /// Whether objects are left from before versioning was suspended, which a delete only hides.
+///
+/// Versioning was on for a stretch of time, so the sample is spread evenly by age.
 async fn has_versions(store: &Store) -> Result<bool> {
     for folder in store.list_folders(&Path::default()).await? {
-        let sample = store.list_first(&folder.into(), SAMPLE).await?;
-        let versions = try_join_all(sample.iter().map(|path| store.version(path))).await?;
+        let mut listed = store.list_first(&folder.into(), LISTED).await?;
+        listed.sort_by_key(|object| object.last_modified);
+        let sample = listed.iter().step_by(listed.len().div_ceil(SAMPLE).max(1));
+        let sample = sample.chain(listed.last()).map(|object| store.version(&object.location));
+        let versions = try_join_all(sample).await?;
         if versions.iter().flatten().any(|version| version != UNVERSIONED) {
             return Ok(true);
         }

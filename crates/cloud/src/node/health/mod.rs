@@ -4,6 +4,7 @@
 //! Each node gathers what it hears, and saves that now and then as `health/NODE`. A reader merges
 //! those objects with what the nodes have not saved yet.
 
+mod saved;
 mod sessions;
 
 use std::collections::BTreeMap;
@@ -16,9 +17,10 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
+use crate::context::{Context, Moment};
 use crate::store::stored;
 use crate::{Error, Result};
+use saved::Saved;
 use sessions::Sessions;
 
 const FOLDER: &str = "health";
@@ -30,7 +32,7 @@ pub(crate) const UNSAVED_PATH: &str = "/peer/v1/health";
 /// A device's last poll of one region.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub unix_ms: u64,
+    pub at: Moment,
     pub holds: Option<u64>,
     /// Whether it had nothing to download.
     pub in_step: bool,
@@ -41,7 +43,7 @@ pub(crate) struct Report {
 /// A poll under a device's name. Of two, the later is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct TokenUse {
-    pub unix_ms: u64,
+    pub at: Moment,
     /// The hash of the token's secret.
     pub secret: Digest,
 }
@@ -84,7 +86,7 @@ impl TokenUses {
 impl DeviceReports {
     fn merge(mut self, other: DeviceReports) -> DeviceReports {
         for (key, report) in other.reports {
-            if self.reports.get(&key).is_none_or(|known| known.unix_ms <= report.unix_ms) {
+            if self.reports.get(&key).is_none_or(|known| known.at <= report.at) {
                 self.reports.insert(key, report);
             }
         }
@@ -111,7 +113,7 @@ impl DeviceReports {
     fn is_superseded_in(&self, all: &DeviceReports) -> bool {
         let is_older = |own: Option<TokenUse>, newest| own.is_none() || own < newest;
         self.wiped.is_empty()
-            && self.reports.iter().all(|(key, report)| report.unix_ms < all.reports[key].unix_ms)
+            && self.reports.iter().all(|(key, report)| report.at < all.reports[key].at)
             && self.tokens.iter().all(|(device, own)| {
                 let newest = all.tokens[device];
                 is_older(own.accepted, newest.accepted)
@@ -172,9 +174,9 @@ impl HealthRecords {
             return Ok(());
         }
         let all = self.load(&self.path).await?.merge(saved.clone());
-        self.context.store.put_value(&self.path, &all).await?;
+        self.context.store.put_value(&self.path, &Saved::new(all)).await?;
         let DeviceReports { reports, tokens, wiped } = &mut *self.unsaved.lock();
-        reports.retain(|key, now| saved.reports.get(key).is_none_or(|r| r.unix_ms != now.unix_ms));
+        reports.retain(|key, now| saved.reports.get(key).is_none_or(|r| r.at != now.at));
         tokens.retain(|device, now| saved.tokens.get(device) != Some(now));
         wiped.retain(|device, now| saved.wiped.get(device) != Some(now));
         Ok(())
@@ -182,15 +184,16 @@ impl HealthRecords {
 
     /// What this node has not saved yet, for another to pass to [`HealthRecords::gather`].
     pub fn unsaved(&self) -> Bytes {
-        stored::seal(&*self.unsaved.lock()).0
+        stored::seal(&Saved::new(self.unsaved.lock().clone())).0
     }
 
     /// The newest that any node has heard of each device. `others` is what they had not saved.
     pub async fn gather(&self, others: Vec<Bytes>) -> Result<DeviceReports> {
         let unsaved = self.unsaved.lock().clone();
         let others = others.iter().filter_map(|bytes| stored::open(&self.path, bytes).ok());
+        let others = others.map(|(saved, _): (Saved, _)| saved.open(&self.context));
         let saved = self.saved().await?.into_iter().map(|(_, heard)| heard);
-        let all = saved.chain(others.map(|(heard, _)| heard)).chain([unsaved]);
+        let all = saved.chain(others).chain([unsaved]);
         Ok(all.reduce(DeviceReports::merge).unwrap_or_default())
     }
 
@@ -210,7 +213,7 @@ impl HealthRecords {
     }
 
     fn use_of(&self, token: &Token) -> TokenUse {
-        TokenUse { unix_ms: self.context.host.clock.unix_ms(), secret: Digest::of(&token.secret) }
+        TokenUse { at: self.context.now(), secret: Digest::of(&token.secret) }
     }
 
     fn note(&self, token: &Token, uses: TokenUses) {
@@ -225,15 +228,15 @@ impl HealthRecords {
 
     async fn saved(&self) -> Result<Vec<(Path, DeviceReports)>> {
         let load = |path| async move { self.load(&path).await.map(|heard| (path, heard)) };
-        let listed = self.context.store.list(&Path::from(FOLDER)).await?;
-        try_join_all(listed.into_iter().map(|object| load(object.location))).await
+        let listed = self.context.store.list_digests(&Path::from(FOLDER)).await?;
+        try_join_all(listed.into_iter().map(load)).await
     }
 
     async fn load(&self, path: &Path) -> Result<DeviceReports> {
-        match self.context.store.get_value(path).await {
+        match self.context.store.get_value::<Saved>(path).await {
             // The next polls replace it.
             Err(Error::Damaged(_)) => Ok(DeviceReports::default()),
-            outcome => outcome.map(Option::unwrap_or_default),
+            outcome => Ok(outcome?.unwrap_or_default().open(&self.context)),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::download_size;
 use crate::api::{Condition, DeviceStatus};
+use crate::context::Moment;
 use crate::control::{Control, Device};
 use crate::node::health::{DeviceReports, Report, TokenUse, TokenUses};
 
@@ -29,7 +30,7 @@ pub(super) struct Evidence<'a> {
     pub heard: &'a DeviceReports,
     /// By region. One that has had no write may be absent.
     pub progress: &'a BTreeMap<String, Progress>,
-    pub now_ms: u64,
+    pub now: Moment,
 }
 
 /// One of a device's regions, with its last poll of that.
@@ -39,7 +40,7 @@ impl Evidence<'_> {
     pub fn device_status(&self, name: &str, device: &Device) -> DeviceStatus {
         let report = |region: &String| self.heard.reports.get(&(name.into(), region.clone()));
         let polls: Vec<Polled> = device.regions.iter().map(|r| (r, report(r))).collect();
-        let last = polls.iter().filter_map(|poll| poll.1).max_by_key(|report| report.unix_ms);
+        let last = polls.iter().filter_map(|poll| poll.1).max_by_key(|report| report.at);
         let backlog = |&(region, report): &Polled| {
             self.progress.get(region)?.backlogs.get(&report?.holds.unwrap_or(0))
         };
@@ -59,12 +60,13 @@ impl Evidence<'_> {
             condition,
             reason,
             shared_token: uses.shared.is_some_and(|shared| {
-                Some(shared.secret) == device.secret && shared.unix_ms + SHARED_FOR_MS > self.now_ms
+                Some(shared.secret) == device.secret && shared.at.age_ms(self.now) < SHARED_FOR_MS
             }),
             versions: polls.iter().filter_map(held).collect(),
             last_seen_unix_ms: last
-                .map(|report| report.unix_ms)
-                .max(uses.accepted.map(|accepted| accepted.unix_ms)),
+                .map(|report| report.at)
+                .max(uses.accepted.map(|accepted| accepted.at))
+                .map(|seen| seen.unix_ms),
             pending: last.map(|report| report.health.pending),
             backlog_bytes: last.map(|_| backlog_bytes),
             free_bytes: last.map(|report| report.health.free_bytes),
@@ -87,8 +89,8 @@ impl Evidence<'_> {
             return Some((Condition::Revoked, reason.into()));
         }
         let accepted = uses.accepted.filter(|accepted| Some(accepted.secret) == device.secret);
-        let worked_ms = accepted.map(|used| used.unix_ms).max(last.map(|report| report.unix_ms));
-        let refused = uses.refused.filter(|refused| Some(refused.unix_ms) >= worked_ms);
+        let worked = accepted.map(|used| used.at).max(last.map(|report| report.at));
+        let refused = uses.refused.filter(|refused| Some(refused.at) >= worked);
         let reason = match (refused, accepted) {
             (Some(refused), _) if !is_retired(refused.secret) => {
                 "polls with a token that the cloud doesn't know"
@@ -122,7 +124,7 @@ impl Evidence<'_> {
 
     /// The condition of a device whose token works, by its polls.
     fn fault(&self, polls: &[Polled], last: &Report, backlog_bytes: u64) -> (Condition, String) {
-        let (health, silent_ms) = (&last.health, self.now_ms.saturating_sub(last.unix_ms));
+        let (health, silent_ms) = (&last.health, last.at.age_ms(self.now));
         let forked = polls.iter().find(|(_, report)| report.is_some_and(|report| report.forked));
         if let Some((region, _)) = forked {
             (Condition::Failing, format!("holds a version of {region} that the cloud has lost"))

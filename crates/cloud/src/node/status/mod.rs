@@ -11,6 +11,7 @@ use super::Cloud;
 use super::health::{DeviceReports, Report, UNSAVED_PATH};
 use crate::Result;
 use crate::api::{DeviceStatus, NodeStatus, RegionStatus, Status};
+use crate::context::Moment;
 use crate::control::Control;
 use condition::{Evidence, Progress};
 
@@ -50,16 +51,16 @@ impl Cloud {
         let regions: Vec<_> = regions.buffered(PARALLEL_REGIONS).try_collect().await?;
         let (regions, progress) = by_region(regions);
 
-        let now_ms = self.context.host.clock.unix_ms();
-        let evidence = Evidence { control, heard: &heard, progress: &progress, now_ms };
+        let now = self.context.now();
+        let evidence = Evidence { control, heard: &heard, progress: &progress, now };
         let devices = control.devices.iter();
         let devices: Vec<_> = devices.map(|(name, d)| evidence.device_status(name, d)).collect();
         let nodes = self.node_status(&regions);
         let down = nodes.iter().filter(|node| !node.up);
         let down = down.map(|node| format!("The node {} is down.", node.url));
-        let lagging = progress.iter().filter_map(|(name, progress)| {
-            backlog_warning(name, readers_of(name), progress, now_ms)
-        });
+        let lagging = progress
+            .iter()
+            .filter_map(|(name, progress)| backlog_warning(name, readers_of(name), progress, now));
         let warnings = down
             .chain(shared_token_warning(&devices))
             .chain(regions.iter().filter_map(change_rate_warning))
@@ -76,8 +77,8 @@ impl Cloud {
             self.region_status(control, region.clone(), &[report]).await
         });
         let (_, progress) = &by_region(try_join_all(regions).await?);
-        let now_ms = self.context.host.clock.unix_ms();
-        Ok(Evidence { control, heard, progress, now_ms }.device_status(name, device))
+        let now = self.context.now();
+        Ok(Evidence { control, heard, progress, now }.device_status(name, device))
     }
 
     /// The newest that any node has heard from each device.
@@ -181,9 +182,9 @@ fn backlog_warning(
     region: &str,
     readers: &[Option<&Report>],
     progress: &Progress,
-    now_ms: u64,
+    now: Moment,
 ) -> Option<String> {
-    let online = readers.iter().flatten().filter(|report| report.unix_ms + ONLINE_MS > now_ms);
+    let online = readers.iter().flatten().filter(|report| report.at.age_ms(now) < ONLINE_MS);
     let worst = *online.filter_map(|report| progress.backlogs.get(&report.holds?)).max()?;
     (worst >= WARNING_BACKLOG_BYTES).then(|| {
         format!(

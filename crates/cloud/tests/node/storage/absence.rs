@@ -54,3 +54,17 @@ async fn a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_su
     assert!(error.to_string().contains("--allow-versioning"), "{error}");
     start(None).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_that_had_versioning_on_for_a_while_late_in_its_life() {
+    let cluster = Cluster::new(Tuning::default());
+    let node = cluster.start_idle().await;
+    for _ in 0..500 {
+        node.upsert("north", &["a"]).await;
+    }
+    let (objects, version) = (cluster.objects.clone(), Some("null"));
+    let versioned = Some("regions/north/slots/000000000000042");
+    assert!(
+        cluster.start_on(Link { objects, version, versioned, ..Link::default() }).await.is_err()
+    );
+}

@@ -9,12 +9,12 @@ use tokio::time::sleep;
 use crate::rig::*;
 
 const HOUR: Duration = Duration::from_hours(1);
-const DAY: Duration = Duration::from_hours(24);
+pub const DAY: Duration = Duration::from_hours(24);
 /// In days.
 const ERRORS: [i64; 4] = [-365, -40, 40, 365];
 
 /// Duties that have no bearing on retention are rare, so that months pass quickly.
-fn cluster() -> Cluster {
+pub fn cluster() -> Cluster {
     let (heartbeat_interval, health_interval, publish_interval) = (HOUR, HOUR, HOUR / 6);
     Cluster::new(Tuning {
         heartbeat_interval,

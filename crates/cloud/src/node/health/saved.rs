@@ -1,0 +1,42 @@
+//! Devices' reports as nodes store and exchange them.
+
+use serde::{Deserialize, Serialize};
+
+use super::{DeviceReports, TokenUses};
+use crate::context::{Context, Moment};
+use crate::store::stored::appended;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Saved {
+    heard: DeviceReports,
+    /// The store's time of each of its [`moments`]. Earlier releases neither write nor read these.
+    #[serde(deserialize_with = "appended")]
+    store_times: Vec<Option<u64>>,
+}
+
+impl Saved {
+    pub fn new(mut heard: DeviceReports) -> Saved {
+        let store_times = moments(&mut heard).map(|moment| moment.store_ms).collect();
+        Saved { heard, store_times }
+    }
+
+    pub fn open(mut self, context: &Context) -> DeviceReports {
+        let mut store_times = self.store_times.into_iter();
+        for moment in moments(&mut self.heard) {
+            *moment = match store_times.next() {
+                Some(None) => *moment,
+                store_ms => context.note_time(moment.unix_ms, store_ms.flatten()),
+            };
+        }
+        self.heard
+    }
+}
+
+fn moments(heard: &mut DeviceReports) -> impl Iterator<Item = &mut Moment> {
+    let last_uses = heard.tokens.values_mut().flat_map(|uses| {
+        let TokenUses { accepted, refused, wiped, shared } = uses;
+        [accepted, refused, wiped, shared].into_iter().flatten()
+    });
+    let uses = last_uses.chain(heard.wiped.values_mut().flatten());
+    heard.reports.values_mut().map(|report| &mut report.at).chain(uses.map(|used| &mut used.at))
+}

@@ -21,9 +21,12 @@ use crate::admission::Reservation;
 use crate::api::{Action, IDEMPOTENCY_KEY, Role};
 use crate::cluster::{Forwarded, PEER_KEY};
 use crate::node::Cloud;
-use crate::requests::{Once, Scope};
+use crate::requests::{Arrival, Once, Scope};
 use crate::store::Format;
 
+/// What a relayed write says of its [`Arrival`].
+const ARRIVED_MS: &str = "cellsync-arrived";
+const SINCE_SLOT: &str = "cellsync-since-slot";
 /// The longest body of a poll or a fetch.
 pub(super) const MAX_SYNC_BYTES: usize = 256 << 10;
 
@@ -147,7 +150,11 @@ pub(super) fn no_room(cloud: &Cloud, kind: &str, region: &str) -> ApiError {
 pub(super) struct SoleCopy;
 
 /// Gives a write an `Idempotency-Key` if it has none, so that every node that tries it has the same.
+/// It also dates the write, as a copy may wait in a paused node until that key is forgotten.
 pub(super) fn name_request(cloud: &Cloud, parts: &mut Parts) {
+    if !parts.headers.contains_key(PEER_KEY) {
+        parts.headers.insert(ARRIVED_MS, cloud.context.steady_unix_ms().into());
+    }
     if !parts.headers.contains_key(IDEMPOTENCY_KEY) {
         parts.headers.insert(IDEMPOTENCY_KEY, idempotency_key(cloud, &parts.headers));
         parts.extensions.insert(SoleCopy);
@@ -192,7 +199,9 @@ impl Repeats {
 
     pub fn named<'a>(&self, id: Digest, action: Action, scope: Scope<'a>) -> Once<'a> {
         let author = self.access.author(action);
-        Once { id, author, scope, is_repeatable: self.is_repeatable }
+        let number = |name: &str| self.headers.get(name)?.to_str().ok()?.parse().ok();
+        let arrival = Arrival { store_ms: number(ARRIVED_MS), slot: number(SINCE_SLOT) };
+        Once { id, author, scope, is_repeatable: self.is_repeatable, arrival }
     }
 }
 

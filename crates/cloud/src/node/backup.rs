@@ -71,11 +71,6 @@ fn collection_id(control: &Control) -> Option<u64> {
     control.collection().map(|collection| collection.id)
 }
 
-/// Copies the claims by which a store knows a request that is sent again.
-pub(super) async fn copy_requests(from: &Store, to: &Store) -> Result<()> {
-    Copier { from, to, progress: &|_| () }.folder(REQUESTS).await.map(drop)
-}
-
 /// Refuses a copy that [`back_up`] has not finished.
 pub(crate) async fn check_not_unfinished(store: &Store) -> Result<()> {
     match store.get(&UNFINISHED.into()).await? {

@@ -21,6 +21,8 @@ impl Cloud {
         let (control, slots) = (&tip.0.state, tip.1);
         (found.regions, found.slots) = (control.regions.len() as u64, slots);
         noting_damage(self.audit.log.verify(|_| Vec::new()).await, &mut found)?;
+        noting_damage(self.context.store.verify_identity().await, &mut found)?;
+        found.faults.extend(self.verify_requests().await?);
         if control.collection().is_some() {
             noting_damage(self.vectors(control)?.publisher.verify_epochs().await, &mut found)?;
         }

@@ -3,47 +3,64 @@
 //! A claim is `requests/PERIOD/XX/ID`. Its name dates it, so collecting millions reads none. A copy
 //! looks in the periods on either side too, so nodes needn't agree on when one ends.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellsync_protocol::Digest;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::log::{Log, State, Tip};
-use crate::store::{numbered, stored};
+use crate::node::with_retries;
+use crate::store::{Store, numbered, stored};
 use crate::{Error, Result};
 
 const FOLDER: &str = "requests";
-/// A request is known for one to two of these. Seven days are promised, and the eighth is slack.
+/// How long a request is known for at least.
+pub(super) const RETENTION: Duration = Duration::from_hours(7 * 24);
+/// A claim is kept for one to two of these. The eighth day is slack.
 const PERIOD: Duration = Duration::from_hours(8 * 24);
+const PARALLEL_CLAIMS: usize = 32;
 
-/// No copy of the request has a verdict at or before this slot.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Claim {
+/// A slot of the log that orders a request.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Place {
     pub slot: u64,
     digest: Digest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Claim {
+    /// No copy of the request has a verdict at or before it.
+    pub since: Place,
+    /// Whether it may have taken effect in a lost history, of which this log has no verdict.
+    pub is_from_lost: bool,
     pub answer: Option<Answer>,
 }
 
-/// An answer that holds for good.
+/// What a request was answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Answer {
-    /// As JSON.
-    Success(String),
+    /// It holds only in a log that has `place`, which is at or after its verdict.
+    Success {
+        json: String,
+        place: Place,
+    },
     Invalid(String),
     NotFound(String),
     Conflict(String),
     Gone(String),
 }
 
-impl Claim {
-    pub fn at<S>(tip: &Tip<S>) -> Claim {
-        Claim { slot: tip.slot, digest: tip.digest, answer: None }
+impl Place {
+    pub fn of<S>(tip: &Tip<S>) -> Place {
+        Place { slot: tip.slot, digest: tip.digest }
     }
 
-    /// Whether `tip` descends from its slot, as far as the kept slots show.
-    pub async fn is_in<S: State>(&self, log: &Log<S>, tip: &Tip<S>) -> Result<bool> {
+    /// Whether `tip` descends from it, as far as the kept slots show.
+    pub async fn is_in<S: State>(self, log: &Log<S>, tip: &Tip<S>) -> Result<bool> {
         if self.slot >= tip.slot {
             return Ok(self.digest == tip.digest);
         }
@@ -51,6 +68,12 @@ impl Claim {
             Err(Error::Gone(_)) => Ok(true),
             next => Ok(next?[0].parent == self.digest),
         }
+    }
+}
+
+impl Claim {
+    pub fn new(since: Place) -> Claim {
+        Claim { since, is_from_lost: false, answer: None }
     }
 }
 
@@ -68,7 +91,7 @@ impl Answer {
 
     pub fn repeat<T>(&self, read: fn(&str) -> Option<T>) -> Option<Result<T>> {
         Some(Err(match self.clone() {
-            Answer::Success(json) => return read(&json).map(Ok),
+            Answer::Success { json, .. } => return read(&json).map(Ok),
             Answer::Invalid(message) => Error::Invalid(message),
             Answer::NotFound(message) => Error::NotFound(message),
             Answer::Conflict(message) => Error::Conflict(message),
@@ -106,7 +129,9 @@ impl Claims<'_> {
         let (claim, before, after) =
             tokio::try_join!(biased; claim, store.get_value(&before), store.get_value(&after))?;
         let claims = [before, Some(claim), after].into_iter().flatten();
-        Ok(claims.min_by_key(|claim| (claim.answer.is_none(), claim.slot)).expect("it has one"))
+        let is_from_lost = claims.clone().any(|claim| claim.is_from_lost);
+        let first = claims.min_by_key(|claim| (claim.answer.is_none(), claim.since.slot));
+        Ok(Claim { is_from_lost, ..first.expect("it has one") })
     }
 
     pub async fn answer(&self, claim: Claim, answer: Answer) -> Result<()> {
@@ -121,16 +146,62 @@ impl Claims<'_> {
 
 /// Removes the claims that no copy looks for any more.
 pub(super) async fn collect(context: &Context) -> Result<()> {
-    let (store, all) = (&context.store, Path::from(FOLDER));
-    let is_over = |name: &String| name.parse().is_ok_and(|old: u64| old + 1 < period(context));
-    for period in store.list_folders(&all).await?.into_iter().filter(is_over) {
-        let period = all.clone().join(period);
-        for part in store.list_folders(&period).await? {
-            let claims = store.list(&period.clone().join(part)).await?;
-            store.delete_all(claims.into_iter().map(|claim| claim.location).collect()).await?;
-        }
+    let store = &context.store;
+    for folder in folders(store, |old| old + 1 < period(context)).await? {
+        store.delete_all(store.list_digests(&folder).await?).await?;
     }
     Ok(())
+}
+
+/// Brings in the claims of a `lost` store. They count as new, as a backup's time is behind theirs.
+pub(super) async fn adopt(context: &Context, lost: &Store) -> Result<()> {
+    let adopt = |path: Path| async move {
+        let claim: Claim = match with_retries(|| lost.get_value(&path)).await {
+            Ok(Some(claim)) => claim,
+            Ok(None) => return Ok(()),
+            Err(Error::Damaged(_)) => Claim::new(Place::default()),
+            Err(error) => return Err(error),
+        };
+        let name = path.filename().unwrap_or_default().into();
+        let claims = Claims { context, name, period: period(context) };
+        let (path, claim) = (claims.path(claims.period), Claim { is_from_lost: true, ..claim });
+        with_retries(|| context.store.put_value(&path, &claim)).await
+    };
+    for folder in with_retries(|| folders(lost, |_| true)).await? {
+        let paths = with_retries(|| lost.list_digests(&folder)).await?;
+        stream::iter(paths).map(adopt).buffered(PARALLEL_CLAIMS).try_collect::<()>().await?;
+    }
+    Ok(())
+}
+
+/// Reads every claim, and says what is wrong with those that are damaged.
+pub(super) async fn verify(store: &Store) -> Result<Vec<String>> {
+    let fault = |path: Path| async move {
+        match store.get_value::<Claim>(&path).await {
+            Err(Error::Damaged(fault)) => Ok(Some(fault)),
+            claim => claim.map(|_| None),
+        }
+    };
+    let mut faults = Vec::new();
+    for folder in folders(store, |_| true).await? {
+        let reads = stream::iter(store.list_digests(&folder).await?).map(fault);
+        let found: Vec<_> = reads.buffered(PARALLEL_CLAIMS).try_collect().await?;
+        faults.extend(found.into_iter().flatten());
+    }
+    Ok(faults)
+}
+
+/// The folders of claims in the periods that are `wanted`, oldest first.
+async fn folders(store: &Store, wanted: impl Fn(u64) -> bool) -> Result<Vec<Path>> {
+    let (all, mut folders) = (Path::from(FOLDER), Vec::new());
+    let names = store.list_folders(&all).await?;
+    let periods = BTreeSet::from_iter(names.iter().filter_map(|name| name.parse().ok()));
+    for period in periods.into_iter().filter(|&period| wanted(period)) {
+        let period = numbered(&all, period);
+        let parts = store.list_folders(&period).await?;
+        folders.extend(parts.into_iter().map(|part| period.clone().join(part)));
+    }
+    Ok(folders)
 }
 
 fn period(context: &Context) -> u64 {

@@ -17,7 +17,8 @@ use crate::log::Log;
 use crate::node::{Cloud, Command};
 use crate::region::Ticket;
 use crate::{Error, Result};
-use claims::{Answer, Claim, Claims};
+use claims::{Answer, Claim, Claims, Place};
+use verdicts::answer_lost;
 pub(crate) use verdicts::{Done, Fate, Remembers, Verdict, Verdicts, refused_before, search};
 
 /// Which log orders a write.
@@ -38,6 +39,16 @@ pub(crate) struct Once<'a> {
     pub scope: Scope<'a>,
     /// Without an `Idempotency-Key` there is no other copy.
     pub is_repeatable: bool,
+    pub arrival: Arrival,
+}
+
+/// What the node that relayed a copy says of when that reached the cloud.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    /// By the store's time.
+    pub store_ms: Option<u64>,
+    /// The last slot of the region's log. An earlier release says this, and stores no claim.
+    pub slot: Option<u64>,
 }
 
 /// What a copy needs in order to do its write.
@@ -81,6 +92,16 @@ impl Cloud {
         claims::collect(&self.context).await
     }
 
+    /// Takes in the requests of a `lost` history, so that none of them runs again in this one.
+    pub async fn adopt_requests(&self, lost: &Cloud) -> Result<()> {
+        claims::adopt(&self.context, &lost.context.store).await
+    }
+
+    /// What is wrong with the stored claims.
+    pub async fn verify_requests(&self) -> Result<Vec<String>> {
+        claims::verify(&self.context.store).await
+    }
+
     async fn answer_once<T, F: Future<Output = Result<T>>>(
         &self,
         request: Once<'_>,
@@ -88,25 +109,43 @@ impl Cloud {
         read: fn(&str) -> Option<T>,
         write: impl FnOnce(Attempt) -> F,
     ) -> Result<T> {
-        let Once { id, author, scope, is_repeatable } = request;
-        let arrival = self.claim_now(scope).await?;
-        let mut ticket = Ticket { request: id, since_slot: arrival.slot, author };
+        let Once { id, author, scope, is_repeatable, arrival } = request;
+        let since = self.place_now(scope).await?;
+        let waited_ms = arrival.store_ms.map(|ms| self.context.steady_unix_ms().saturating_sub(ms));
+        if waited_ms > Some(claims::RETENTION.as_millis() as u64) {
+            return Err(Error::Unavailable("the write waited too long to be logged".into()));
+        }
+        let mut ticket = Ticket { request: id, since_slot: since.slot, author };
         if !is_repeatable {
             return Box::pin(write(Attempt { ticket, earlier: None, is_repeatable })).await;
         }
         let claims = Claims::new(&self.context, Digest::of_value(&(scope, id)));
-        let claim = claims.first(arrival).await?;
+        let mut claim = claims.first(Claim::new(since)).await?;
+        if let Some(Answer::Success { place, .. }) = claim.answer
+            && !self.has_place(scope, place, claim.is_from_lost).await?
+        {
+            (claim.is_from_lost, claim.answer) = (true, None);
+        }
         if let Some(outcome) = claim.answer.as_ref().and_then(|answer| answer.repeat(read)) {
             return outcome;
         }
-        let earlier = match self.fate(scope, &claim, &mut ticket).await? {
+        let earlier = match self.fate(scope, claim.since, arrival, &mut ticket).await? {
             Some(Fate::Refused) => return Err(refused_before()),
             Some(Fate::Done(done)) => Some(done),
+            None if claim.is_from_lost => return Err(verdicts::before_restore()),
             None => None,
         };
         let outcome = Box::pin(write(Attempt { ticket, earlier, is_repeatable })).await;
+        // A refusal would say that nothing has changed.
+        let outcome = outcome.map_err(|error| match earlier.and(Answer::refusal(&error)) {
+            Some(_) => answer_lost(error),
+            None => error,
+        });
         let answer = match &outcome {
-            Ok(value) => keep(value).map(Answer::Success),
+            Ok(value) => {
+                let place = self.place_seen(scope);
+                keep(value).zip(place).map(|(json, place)| Answer::Success { json, place })
+            }
             Err(error) => Answer::refusal(error).filter(|_| earlier.is_none()),
         };
         let Some(answer) = answer else { return outcome };
@@ -121,27 +160,50 @@ impl Cloud {
         outcome
     }
 
-    async fn claim_now(&self, scope: Scope<'_>) -> Result<Claim> {
+    async fn place_now(&self, scope: Scope<'_>) -> Result<Place> {
         Ok(match scope {
             Scope::Control => match self.control.seen() {
                 // It was read as the request was let in.
-                Some(tip) => Claim::at(&tip),
-                None => Claim::at(&*self.control.refresh().await?),
+                Some(tip) => Place::of(&tip),
+                None => Place::of(&*self.control.refresh().await?),
             },
-            Scope::Region(region) => Claim::at(&*self.region(region).head().await?),
-            Scope::Unlogged => Claim::default(),
+            Scope::Region(region) => Place::of(&*self.region(region).head().await?),
+            Scope::Unlogged => Place::default(),
         })
+    }
+
+    /// The newest that this node has read or written, unless it has just had to forget that.
+    fn place_seen(&self, scope: Scope<'_>) -> Option<Place> {
+        match scope {
+            Scope::Control => self.control.seen().map(|tip| Place::of(&tip)),
+            Scope::Region(region) => self.region(region).log().seen().map(|tip| Place::of(&tip)),
+            Scope::Unlogged => Some(Place::default()),
+        }
+    }
+
+    async fn has_place(&self, scope: Scope<'_>, place: Place, is_from_lost: bool) -> Result<bool> {
+        match scope {
+            Scope::Control => place.is_in(&self.control, &*self.control.refresh().await?).await,
+            Scope::Region(name) => {
+                let region = self.region(name);
+                place.is_in(region.log(), &*region.head().await?).await
+            }
+            Scope::Unlogged => Ok(!is_from_lost),
+        }
     }
 
     async fn fate(
         &self,
         scope: Scope<'_>,
-        claim: &Claim,
+        since: Place,
+        arrival: Arrival,
         ticket: &mut Ticket,
     ) -> Result<Option<Fate>> {
         match scope {
-            Scope::Control => fate_since(&self.control, claim, ticket).await,
-            Scope::Region(region) => fate_since(self.region(region).log(), claim, ticket).await,
+            Scope::Control => fate_since(&self.control, since, arrival, ticket).await,
+            Scope::Region(region) => {
+                fate_since(self.region(region).log(), since, arrival, ticket).await
+            }
             Scope::Unlogged => Ok(None),
         }
     }
@@ -159,20 +221,21 @@ impl Cloud {
     }
 }
 
-/// What has become of a request since its `claim`. It moves `ticket` past the slots without a verdict.
+/// What has become of a request `since` its claim. It moves `ticket` past the slots without a verdict.
 async fn fate_since<S: Remembers>(
     log: &Log<S>,
-    claim: &Claim,
+    since: Place,
+    arrival: Arrival,
     ticket: &mut Ticket,
 ) -> Result<Option<Fate>> {
-    let is_first = claim.slot == ticket.since_slot;
-    let tip = match log.seen().filter(|tip| is_first && tip.slot >= claim.slot) {
+    let is_first = since.slot == ticket.since_slot;
+    let tip = match log.seen().filter(|tip| is_first && tip.slot >= since.slot) {
         Some(tip) => tip,
         None => log.refresh().await?,
     };
-    if tip.state.recall(ticket.request).is_none() && !claim.is_in(log, &tip).await? {
-        return Err(verdicts::unknown("it was first sent before the store was restored"));
+    if tip.state.recall(ticket.request).is_none() && !since.is_in(log, &tip).await? {
+        return Err(verdicts::before_restore());
     }
-    ticket.since_slot = claim.slot;
+    ticket.since_slot = since.slot.min(arrival.slot.unwrap_or(u64::MAX));
     search(log, &tip, ticket).await
 }

@@ -120,8 +120,22 @@ pub(crate) fn refused_before() -> Error {
     )
 }
 
+/// The refusal of a copy that can't work out what the first was answered, for this `cause`.
+pub(super) fn answer_lost(cause: Error) -> Error {
+    let opening = "this request took effect already";
+    match cause {
+        Error::Conflict(message) if message.starts_with(opening) => Error::Conflict(message),
+        _ => Error::Conflict(format!("{opening}, and its answer can't be given again: {cause}")),
+    }
+}
+
+/// The refusal of a copy whose first may have taken effect in a history that is lost.
+pub(super) fn before_restore() -> Error {
+    unknown("it was first sent before the store was restored")
+}
+
 /// The refusal of a copy that can't tell what an earlier one did.
-pub(super) fn unknown(cause: &str) -> Error {
+fn unknown(cause: &str) -> Error {
     Error::Conflict(format!(
         "this request may have taken effect already, as {cause}: check, and send it with a new \
          Idempotency-Key if it hasn't"

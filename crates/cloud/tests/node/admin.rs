@@ -1,5 +1,6 @@
 //! The back office's writes and reads.
 
+mod late_copies;
 mod repeats;
 
 use axum::body::Body;

@@ -2,6 +2,8 @@
 
 mod absence;
 mod calendars;
+mod dates;
+mod neighbours;
 
 use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::{Next, Poll};

@@ -13,7 +13,6 @@ use crate::api::Carried;
 use crate::audit::Author;
 use crate::control::{Control, Edit};
 use crate::node::Cloud;
-use crate::node::backup::copy_requests;
 use crate::region::Write;
 use crate::store::Format;
 use crate::{Error, Result};
@@ -83,7 +82,7 @@ impl Cloud {
             carried.keys += u64::from(matches!(edit, Edit::Key(..)));
         }
         let mut control = self.edit(Some(author), |own| Ok(own.adopt(theirs, &edited))).await?;
-        copy_requests(&lost.context.store, &self.context.store).await?;
+        self.adopt_requests(lost).await?;
         for (region, history) in histories {
             if !control.regions.contains(region) {
                 control = self.prepare(&control, region, None).await?;

@@ -1,0 +1,136 @@
+//! What comes before what, whatever the calendars say.
+
+use std::collections::BTreeMap;
+
+use cellsync_protocol::{Digest, Health, Poll, Token};
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
+
+use super::calendars::{DAY, cluster};
+use crate::audit::entries;
+use crate::rig::*;
+use crate::upgrade::{sealed, start_old_node};
+
+const START_OF_2030_MS: u64 = 1_893_456_000_000;
+
+fn health(pending: u64) -> Health {
+    Health { pending, free_bytes: 1 << 30, ..Health::default() }
+}
+
+async fn report(tablet: &Tablet, node: &Member, pending: u64) {
+    tablet.poll(node, &Poll { health: health(pending), ..Poll::default() }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_shows_a_tablets_last_poll_and_its_silence_whatever_the_calendars() {
+    for (first_error, second_error) in [(365, 0), (0, -40), (0, 365)] {
+        let cluster = cluster();
+        let first = cluster.start_misdated(first_error).await;
+        first.upsert("north", &["a"]).await;
+        let tablet = Tablet::enroll(&first, "t", "north").await;
+        report(&tablet, &first, 1).await;
+        first.node.leave().await.unwrap();
+        cluster.kill(&first);
+
+        let second = cluster.start_misdated(second_error).await;
+        report(&tablet, &second, 2).await;
+        second.calendar.set_error_days(0);
+        for (days, condition) in [(0, "behind"), (3, "behind"), (2, "silent")] {
+            tokio::time::sleep(days * DAY).await;
+            let line = second.get("/v1/devices/t").await;
+            assert_eq!((&line["pending"], &line["condition"]), (&json!(2), &json!(condition)));
+        }
+        cluster.kill(&second);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_report_that_an_earlier_release_dated_in_the_future_hides_no_later_one() {
+    let cluster = cluster();
+    let node = cluster.start().await;
+    node.upsert("north", &["a"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let in_a_year = START_OF_2030_MS + (365 * DAY).as_millis() as u64;
+    let reports =
+        BTreeMap::from([(("t", "north"), (in_a_year, Some(1u64), true, false, health(1)))]);
+    let name = format!("health/{}", Digest::default());
+    let object = sealed(1, &postcard::to_stdvec(&reports).unwrap());
+    cluster.objects.put(&name.clone().into(), object.into()).await.unwrap();
+    let line = node.get("/v1/devices/t").await;
+    assert_eq!((&line["pending"], &line["condition"]), (&json!(1), &json!("behind")));
+
+    report(&tablet, &node, 2).await;
+    assert_eq!(node.get("/v1/devices/t").await["pending"], 2);
+    tokio::time::sleep(DAY).await;
+    assert!(!cluster.stored("health").await.contains_key(&name));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_audit_lists_writes_in_their_order_whatever_the_calendar() {
+    let node = Cluster::lone().await;
+    let writes = [
+        ("POST /v1/regions/north/changes", upserts(&["a"]), "change"),
+        ("POST /v1/devices", json!({"devices": [{"name": "t", "regions": ["north"]}]}), "enroll"),
+        ("PUT /v1/regions/north", json!({"captures": "hold"}), "set_region"),
+        ("DELETE /v1/devices/t", Value::Null, "revoke"),
+    ];
+    for ((line, body, _), error_days) in writes.iter().zip([365, 40, 0, -40]) {
+        node.calendar.set_error_days(error_days);
+        node.ok(line, body.clone()).await;
+        wait(1).await;
+    }
+    let listed = entries(&node, 10).await.into_iter().map(|mut entry| entry["action"].take());
+    assert_eq!(Vec::from_iter(listed), writes.map(|(.., action)| action));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_time() {
+    let cluster = cluster();
+    let old = start_old_node(&cluster, 2, seconds(3600)).await;
+    let node = cluster.start_idle().await;
+    node.upsert("north", &["first"]).await;
+    cluster.kill(&node);
+    tokio::time::sleep(25 * DAY).await;
+
+    // The idle weeks haven't counted, and the old node dates a write by its calendar alone.
+    let writer = cluster.start_idle().await;
+    writer.upsert("north", &["the deleted one"]).await;
+    cluster.kill(&writer);
+    let (name, slot) = cluster.stored("regions/north/slots").await.pop_last().unwrap();
+    let end = 9 + u32::from_le_bytes(slot[5..9].try_into().unwrap()) as usize;
+    let store_time = postcard::to_stdvec(&Some(START_OF_2030_MS)).unwrap().len();
+    let older = [&sealed(2, &slot[9..end - store_time])[..], &slot[end + 16..]].concat();
+    cluster.objects.put(&name.into(), older.into()).await.unwrap();
+
+    let node = cluster.start().await;
+    assert_eq!(node.region("north").await.1, 2);
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
+    old.abort();
+    tokio::time::sleep(46 * DAY).await;
+    assert!(!cluster.has_stored("the deleted one").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_agree_on_what_came_last_though_one_started_with_a_wrong_calendar() {
+    for error_days in [-40, 40] {
+        let cluster = Cluster::new(Default::default());
+        let first = cluster.start().await;
+        first.upsert("north", &["a"]).await;
+        let tablet = Tablet::enroll(&first, "t", "north").await;
+        wait(600).await;
+        let second = cluster.start_misdated(error_days).await;
+        wait(5).await;
+        for (node, is_refused) in
+            [(&first, true), (&second, false), (&second, true), (&first, false)]
+        {
+            let mut token: Token = tablet.token.parse().unwrap();
+            token.secret[0] ^= u8::from(is_refused);
+            _ = Tablet { token: token.expose(), ..tablet.clone() }
+                .poll(node, &Poll::default())
+                .await;
+            wait(1).await;
+            let line = first.get("/v1/devices/t").await;
+            assert_eq!(line["condition"] == "refused", is_refused, "{error_days}: {line}");
+        }
+    }
+}

@@ -11,6 +11,7 @@ mod exhaustive;
 mod frontier;
 mod own;
 mod rerank;
+mod rivals;
 mod scan;
 mod scope;
 mod score;

@@ -7,6 +7,7 @@ use cellsync_codec::Metric;
 use cellsync_kernels::groups::Optimism;
 
 use super::frontier::Frontier;
+use super::rivals;
 use super::scope::Scope;
 use super::stop::StopRule;
 use crate::leaves::{LeafLanes, Probe};
@@ -30,6 +31,8 @@ pub(super) struct OwnLeaves {
     pub distance: f32,
     /// The lanes of the loose leaves, which are every query's own.
     pub loose: Vec<u32>,
+    /// [`rivals::count`].
+    pub rivals: f32,
 }
 
 /// Puts every leaf but the loose on the frontier, and finds the query's own among them.
@@ -68,7 +71,8 @@ pub(super) fn rank_leaves(
     nearest.sort_unstable_by(f32::total_cmp);
     let nth = |n: usize| nearest.iter().take(n).next_back().copied().unwrap_or(0.0);
     let distance = nth(OWN_LEAVES).max(TIED * nth(3)).min(nth(TIED_LEAVES));
+    let rivals = rivals::count(scope, &probes);
     probes.retain(|probe| scope.may_hold_query(probe, distance));
     probes.sort_unstable_by(|a, b| a.distance.total_cmp(&b.distance));
-    OwnLeaves { probes, distance, loose }
+    OwnLeaves { probes, distance, loose, rivals }
 }

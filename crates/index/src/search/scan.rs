@@ -89,6 +89,8 @@ pub(super) struct Scan<'a> {
     guidance: f32,
     /// [`own::OwnLeaves::distance`].
     own_distance: f32,
+    /// [`own::OwnLeaves::rivals`].
+    rivals: f32,
     /// The lanes of the loose leaves, until it has scanned them. They count against no budget.
     loose: Vec<u32>,
     /// The codes that were chosen, and how many of those passed the filter.
@@ -127,6 +129,7 @@ impl<'a> Scan<'a> {
             quantiles,
             guidance: f32::INFINITY,
             own_distance,
+            rivals: own.rivals,
             loose: own.loose,
             chosen: 0,
             matched: 0,
@@ -195,6 +198,7 @@ impl<'a> Scan<'a> {
             scanned,
             improved_at: self.improved_at as f32,
             guidance: self.guidance,
+            in_rivals: self.rivals * part.codes_per_leaf,
             depth,
             off_topic: rarity * self.scope.matches() as f32 / part.rows as f32,
             share: self.scope.share,

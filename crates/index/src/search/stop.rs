@@ -24,6 +24,10 @@ const LEAST_GUIDANCE: f32 = 0.06;
 /// With less, a search is too near that case to stop before the ceiling.
 const EARLY_GUIDANCE: f32 = 0.15;
 
+/// No search stops early before this many times [`Progress::in_rivals`]. Blocks are chosen by their
+/// ranks, and an outlier's block ranks low among those of its leaf.
+const RIVALS_BUDGET: f32 = 4.0;
+
 /// A hard query of a full tablet scans this many codes, so any search can afford to.
 const AFFORDABLE: f32 = 200_000.0;
 
@@ -45,6 +49,8 @@ pub(super) struct Progress {
     pub improved_at: f32,
     /// How much nearer than usual the good leaves were then, as a share of how much nearer the hits are.
     pub guidance: f32,
+    /// The codes in the leaves that are about as near to the query as its nearest.
+    pub in_rivals: f32,
     /// The hits wanted, over ten. A filter that passes one row in `n` multiplies it by `n`.
     pub depth: f32,
     /// How many times rarer a filter's matches are in what was scanned than in the whole index.
@@ -78,6 +84,8 @@ impl StopRule {
         let since_hit = if now.has_late_hit() { 4.0 * now.improved_at } else { 0.0 };
         let early = since_hit.min(LATE_HIT_BUDGET * early).max(early);
         let early = if now.is_guided_under(EARLY_GUIDANCE) { ceiling } else { early };
+        // This trusts neither the spreads nor calibration.
+        let early = early.max(RIVALS_BUDGET * now.in_rivals);
         ceiling.min(early).max(now.uncalibrated_budget()).max(FLOOR)
     }
 }
@@ -123,6 +131,7 @@ mod tests {
         scanned: 20_000.0,
         improved_at: FLOOR,
         guidance: 0.3,
+        in_rivals: 0.0,
         depth: 1.0,
         off_topic: 1.0,
         share: 1.0,

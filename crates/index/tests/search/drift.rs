@@ -27,7 +27,10 @@ fn new_topics_that_arrive_in_small_batches_are_found() {
             assert!(recall >= 0.97, "{metric}, k {k}: {recall}");
         }
         model.reopen();
-        assert!(model.assert_recall(&queries) < 6000, "{metric}");
+        model.assert_recall(&queries);
+        // The sources are seeded alike, so these are on the old topics.
+        let old = Source::new().blob(100, DIM);
+        assert!(model.assert_recall(&source.around(&old, 100, 0.9)) < 6000, "{metric}");
     }
 }
 
@@ -86,4 +89,20 @@ fn recall_is_estimated_only_for_rows_that_were_tried() {
     assert_eq!(model.index.snapshot().estimated_recall(), None);
     model.settle();
     assert!(model.index.snapshot().estimated_recall().is_some());
+}
+
+/// A rebuild has no centroid for such a topic, and scatters it over leaves that it doesn't fit.
+#[test]
+fn topics_too_small_for_a_leaf_are_found_after_a_rebuild() {
+    for metric in [Metric::Cosine, Metric::L2, Metric::Dot] {
+        let mut source = Source::new();
+        let [common, rare] = [400, 20].map(|count| source.blob(count, 32));
+        let mut rows = source.around(&common, 80_000, 0.5);
+        rows.extend(source.around(&rare, 700, 0.6));
+        rows.shuffle(&mut source.0);
+        let mut model = Model::of(metric, &rows);
+        model.settle();
+        let (recall, _) = model.measure(&source.around(&rare, 150, 0.6), 10);
+        assert!(recall >= 0.98, "{metric}: {recall}");
+    }
 }

@@ -15,6 +15,8 @@ use crate::{AnchorId, Anchors, CodeError, Metric};
 const PRODUCTS: usize = 200;
 /// Anchors whose differences from the query are. These should stay in the first-level cache.
 const DIFFERENCES: usize = 24;
+/// The least share of a squared distance that is left once the code's error is taken off.
+const LEAST_KEPT: f32 = 1.0 / 16.0;
 
 #[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(64))]
@@ -104,9 +106,11 @@ impl Scorer {
             row
         };
         let row = self.differences.get(anchors, code, DIFFERENCES, extend)?;
-        Ok(code
-            .residual
-            .squared_distance(isa, &bytemuck::cast_slice(&self.rows)[row * width..][..width]))
+        let difference = &bytemuck::cast_slice(&self.rows)[row * width..][..width];
+        let to_code = code.residual.squared_distance(isa, difference);
+        // A code is farther than its original by its own error, which would rank a coarse one behind
+        // the finer codes of its near-duplicates in another index.
+        Ok((to_code - code.error(anchors.space()).powi(2)).max(LEAST_KEPT * to_code))
     }
 }
 

@@ -178,6 +178,12 @@ impl Space {
         Ok(())
     }
 
+    /// Turns a point, or a difference of two, back to the user's own dimensions, in place.
+    pub(crate) fn unproject<'a>(&self, point: &'a mut [f32]) -> &'a [f32] {
+        self.rotation.undo(Isa::best(), point);
+        &point[..self.dim]
+    }
+
     /// Lower is nearer: the squared distance of two points, or under dot their negated product.
     pub fn distance(&self, a: &[f32], b: &[f32]) -> f32 {
         match self.metric {

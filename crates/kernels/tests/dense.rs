@@ -153,6 +153,12 @@ fn a_rotation_keeps_products_and_spreads_every_axis() {
         };
         let (a, b) = (random(width, 10), random(width, 11));
         assert_near(dot(&rotate(&a), &rotate(&b)), dot(&a, &b), 1e-3);
+        let undone = agreed(|isa| {
+            let mut point = rotate(&a);
+            rotation.undo(isa, &mut point);
+            point
+        });
+        undone.into_iter().zip(&a).for_each(|(undone, &value)| assert_near(undone, value, 1e-5));
         let precise = agreed(|isa| {
             let mut point = a.clone();
             rotation.apply_precisely(isa, &mut point);

@@ -14,10 +14,11 @@ const LOSS: f32 = 0.02;
 const MAX_PRESSURE: f32 = 2.0;
 /// The size of a crowd that has half of that pressure.
 const HALF_PRESSURE_COUNT: f32 = 24.0;
-/// A ball that is this many times smaller than the top ten's holds near-duplicates. It counts for so
-/// many at least, since more of their kind may lie in another region, or among a tablet's captures.
-const APART: f32 = 12.0;
-const LEAST_APART: f32 = 4.0;
+/// Every ball counts for so many points at least. A pair seldom straddles the tenth place, but more of
+/// its kind may lie in another region, or among a tablet's captures.
+const LEAST_COUNT: f32 = 8.0;
+/// Huge dimensions make a tolerance no more than this many times smaller.
+const MOST_DOMINANCE: f32 = 256.0;
 /// The most that a top ten's standing out counts for. Queries far from all points see none of it.
 const MAX_CONTRAST: f32 = 1.15;
 /// The hits that recall is promised for.
@@ -68,7 +69,8 @@ pub(super) fn survey(
             }
         }
         for (&position, balls) in batch.iter().zip(balls(&table, &group.members)) {
-            let tolerance = tolerance(&balls, group.length(position)) / group.fineness;
+            let tolerance = tolerance(&balls, group.length(position), group.distance_without_huge)
+                / group.fineness;
             neighbourhoods.push(Neighbourhood { balls, tolerance });
         }
     }
@@ -108,7 +110,7 @@ pub(super) fn least_tolerance(distance: f32) -> f32 {
 
 /// Near the tenth hit, two points swap places if their errors outweigh the gap between their
 /// scores. Gaps shrink as a ball gets smaller or fuller, so the tightest ball decides.
-fn tolerance(balls: &[Ball], length: f32) -> f32 {
+fn tolerance(balls: &[Ball], length: f32, distance_without_huge: Option<f32>) -> f32 {
     // Users see scores, so these stay near the truth. Below the floor, rounding is all there is.
     let (floor, ceiling) = ((length * f32::EPSILON / 8.0).max(1e-30), length / 32.0);
     let (copies, all) = (balls[0].count - 1, balls[balls.len() - 1].count);
@@ -123,15 +125,14 @@ fn tolerance(balls: &[Ball], length: f32) -> f32 {
     };
     let top = radius_of(copies + TOP + 1);
     let tightest = others.iter().map(|ball| {
-        // A pair seldom straddles the tenth place, so it hardly counts.
-        let count = (ball.count - copies) as f32 - 1.5;
-        let is_apart = top.is_some_and(|top| APART * ball.radius < top);
-        let count = if is_apart { count.max(LEAST_APART) } else { count };
+        let count = ((ball.count - copies) as f32 - 1.5).max(LEAST_COUNT);
         // Where the top ten stand out from a ball, few of its points compete with them.
         let contrast = top.map_or(1.0, |top| (ball.radius / top).clamp(1.0, MAX_CONTRAST));
         least_tolerance(ball.radius) * (count + HALF_PRESSURE_COUNT) / count * contrast * contrast
     });
     // A small group is taken as the start of a crowd.
     let crowd = if all - copies < 200 { least_tolerance(median) } else { ceiling };
-    tightest.fold(crowd.min(ceiling), f32::min).max(floor)
+    let tolerance = tightest.fold(crowd.min(ceiling), f32::min);
+    let without_huge = distance_without_huge.map_or(tolerance, least_tolerance);
+    without_huge.max(tolerance / MOST_DOMINANCE).min(tolerance).max(floor)
 }

@@ -4,6 +4,7 @@
 //! makes that cheapest, and [`viterbi`] writes the bits. All pairs of a group are compared, so exact
 //! copies are taken as one point, and a group that is still big is cut into parts.
 
+mod axes;
 mod budget;
 mod copies;
 mod density;
@@ -116,6 +117,8 @@ struct Group {
     fresh: usize,
     /// What every tolerance is divided by.
     fineness: f32,
+    /// [`axes::distance_without_huge`].
+    distance_without_huge: Option<f32>,
 }
 
 /// What is known of a point besides its place. Only a settled one has more than the first two.
@@ -155,7 +158,12 @@ impl Group {
         }
         let count = members.iter().map(|member| member.copies as usize).sum();
         let fineness = budget.fineness(width, count);
-        Group { width, points, members, fresh: fresh.distinct.len(), fineness }
+        let fresh = fresh.distinct.len();
+        let group = Group { width, points, members, fresh, fineness, distance_without_huge: None };
+        Group {
+            distance_without_huge: axes::distance_without_huge(anchors.space(), &group),
+            ..group
+        }
     }
 
     fn len(&self) -> usize {
@@ -248,9 +256,22 @@ fn too_coarse(
             && exceeds(i, LIKENESS * fresh[nearest].tolerance)
     };
     let suspects: Vec<_> = (group.fresh..group.len()).filter(suspect).collect();
-    let surveyed = suspects.iter().zip(density::survey(group, &suspects).0);
-    surveyed
-        .filter(|(i, around)| exceeds(**i, around.tolerance))
-        .map(|(&i, _)| group.members[i].position)
-        .collect()
+    too_coarse_among(group, &suspects, MAX_CUTS)
+}
+
+/// Those of the `suspects`, which rise, whose codes are too coarse. Many are surveyed in parts.
+fn too_coarse_among(group: &Group, suspects: &[usize], cuts: usize) -> Vec<usize> {
+    if suspects.len() * group.len() <= MAX_PAIRS {
+        let surveyed = suspects.iter().zip(density::survey(group, suspects).0);
+        return surveyed
+            .filter(|(i, around)| group.members[**i].error > SLACK * around.tolerance)
+            .map(|(&i, _)| group.members[i].position)
+            .collect();
+    }
+    let in_part = |part: &Vec<usize>| {
+        let is_suspect = |&at: &usize| suspects.binary_search(&part[at]).is_ok();
+        let suspects = Vec::from_iter((0..part.len()).filter(is_suspect));
+        too_coarse_among(&group.part(part), &suspects, cuts.saturating_sub(1))
+    };
+    group.cut(cuts).par_iter().flat_map_iter(in_part).collect()
 }

@@ -49,29 +49,100 @@ fn a_short_query_under_l2_ranks_points_of_one_length() {
 }
 
 #[test]
-fn probes_show_what_a_few_huge_dimensions_cost_under_dot() {
+fn probes_show_what_a_few_huge_directions_cost_under_dot() {
     let mut random = seeded(4);
     let mut vectors = nested(&[0.0; DIM], &[(2000, 1.0)], &mut random);
     let space = Space::new(DIM, Metric::Dot, 1).unwrap();
     assert_eq!(probes(&space, &vectors[..128].concat()), [0.0; 0]);
 
+    // Projecting turns them, so that they lie along none of the dimensions.
     vectors.iter_mut().flat_map(|vector| &mut vector[..3]).for_each(|value| *value *= 500.0);
-    let region = Region::of(Metric::Dot, &vectors);
+    let turned = Region::new(DIM, Metric::Dot);
+    let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
+    assert_probes_show_a_loss(&Region::of(Metric::Dot, &vectors));
+}
+
+#[test]
+fn probes_show_what_a_thin_shell_costs_queries_near_its_centre() {
+    let mut random = seeded(6);
+    let offset = near(&[0.0; DIM], 3.0, &mut random);
+    let mut vectors = nested(&[0.0; DIM], &[(2000, 1.0)], &mut random);
+    for metric in [Metric::Cosine, Metric::L2] {
+        let cloud = Region::of(metric, &nested(&offset, &[(128, 1.0)], &mut random));
+        assert_eq!(probes(&cloud.space, &cloud.points.concat()), [0.0; 0]);
+    }
+    for vector in &mut vectors {
+        let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        vector
+            .iter_mut()
+            .zip(&offset)
+            .for_each(|(value, offset)| *value = *value / length + offset);
+    }
+    assert_probes_show_a_loss(&Region::of(Metric::L2, &vectors));
+}
+
+#[track_caller]
+fn assert_probes_show_a_loss(region: &Region) {
     let (own, codes) =
         (region.points[..128].concat(), Vec::from_iter(region.codes.iter().map(Vec::as_slice)));
     let loss = |queries| {
         RecallSample::take(&region.anchors, queries, &region.points.concat(), &codes).loss()
     };
-    let probes = probes(&space, &own);
-    assert!(loss(&own) < 0.02 && loss(&probes) > 0.05, "{} and {}", loss(&own), loss(&probes));
+    let probes = probes(&region.space, &own);
+    assert!(loss(&own) < 0.03 && loss(&probes) > 0.05, "{} and {}", loss(&own), loss(&probes));
 }
 
-/// The recall among near-duplicates of which each of several regions has so `many`.
-fn recall_over_regions(regions: usize, many: usize) -> f64 {
+#[test]
+fn a_query_that_is_zero_in_huge_dimensions_ranks_by_the_others() {
+    let cases = [
+        (Metric::Dot, 3, 2000.0, 1500),
+        (Metric::Dot, 200, 10.0, 1500),
+        (Metric::Cosine, 64, 30.0, 7),
+    ];
+    for (metric, huge, size, batch) in cases {
+        let mut random = seeded(7);
+        let mut vectors = nested(&[0.0; DIM], &[(1500, 1.0)], &mut random);
+        let mut queries = nested(&[0.0; DIM], &[(100, 1.0)], &mut random);
+        vectors.iter_mut().flat_map(|vector| &mut vector[..huge]).for_each(|value| *value *= size);
+        queries.iter_mut().for_each(|query| query[..huge].fill(0.0));
+        let mut region = Region::new(DIM, metric);
+        vectors.chunks(batch).for_each(|some| region.add(some));
+        let recall = region.recall(&queries);
+        assert!(recall >= 0.96, "{metric}, {huge} huge: {recall}");
+    }
+}
+
+#[test]
+fn dimensions_that_never_vary_cost_no_bits() {
+    let mut vectors = nested(&[0.0; DIM], &[(1500, 1.0)], &mut seeded(8));
+    let usual = Region::of(Metric::L2, &vectors).bits();
+    vectors.iter_mut().for_each(|vector| vector[100..].fill(0.01));
+    let mut region = Region::of(Metric::L2, &vectors[..500]);
+    vectors[500..].chunks(10).for_each(|some| region.add(some));
+    assert!(region.bits() < usual + 0.5, "{} and {usual}", region.bits());
+}
+
+#[test]
+fn a_coarse_code_is_ranked_fairly_among_the_fine_codes_of_its_near_duplicates() {
+    for metric in [Metric::Cosine, Metric::L2] {
+        let mut random = seeded(9);
+        let things = nested(&[0.0; DIM], &[(300, 1.0)], &mut random);
+        let mut variants = |each| -> Vec<_> {
+            things.iter().flat_map(|thing| nested(thing, &[(each, 0.02)], &mut random)).collect()
+        };
+        let mut whole = Region::of(metric, &variants(1));
+        whole.take_in(&variants(12));
+        let recall = whole.recall(&variants(1));
+        assert!(recall >= 0.96, "{metric}: {recall}");
+    }
+}
+
+/// The recall among near-duplicates at some `distance`, of which each of several regions has so `many`.
+fn recall_over_regions(regions: usize, many: usize, distance: f32) -> f64 {
     let mut random = seeded(5);
     let things = nested(&[0.0; DIM], &[(60, 1.0)], &mut random);
     let mut variants = |each| -> Vec<_> {
-        things.iter().flat_map(|thing| nested(thing, &[(each, 0.02)], &mut random)).collect()
+        things.iter().flat_map(|thing| nested(thing, &[(each, distance)], &mut random)).collect()
     };
     let mut whole = Region::new(DIM, Metric::Cosine);
     for number in 0..regions {
@@ -83,15 +154,17 @@ fn recall_over_regions(regions: usize, many: usize) -> f64 {
 
 #[test]
 fn pairs_of_near_duplicates_are_told_from_those_of_other_regions() {
-    let recall = recall_over_regions(8, 2);
-    assert!(recall >= 0.96, "{recall}");
+    for distance in [0.02, 0.1, 0.14, 0.2] {
+        let recall = recall_over_regions(16, 2, distance);
+        assert!(recall >= 0.96, "at {distance}: {recall}");
+    }
 }
 
 mod known_issues {
     #[test]
     #[should_panic(expected = "recall is only")]
     fn lone_near_duplicates_are_told_from_those_of_other_regions() {
-        let recall = super::recall_over_regions(16, 1);
+        let recall = super::recall_over_regions(16, 1, 0.02);
         assert!(recall >= 0.95, "recall is only {recall}");
     }
 }

@@ -18,7 +18,7 @@ fn code(anchor: u32, scale: f32, stretch: f32, bits: usize) -> Vec<u8> {
 
 #[test]
 fn points_codes_and_scores_keep_their_exact_bits() {
-    let mut values = Vec::new();
+    let (mut values, mut scores) = (Vec::new(), Vec::new());
     for metric in [Metric::Cosine, Metric::L2, Metric::Dot] {
         let space = Space::new(380, metric, 7).unwrap();
         let (mut query, mut point) = ([0.0; 384], [0.0; 384]);
@@ -33,8 +33,10 @@ fn points_codes_and_scores_keep_their_exact_bits() {
             let code = code(3, 0.046875, 0.25, bits);
             anchors.decode(&code, &mut point).unwrap();
             values.extend(point);
-            values.push(scorer.distance(&anchors, &code));
+            scores.push(scorer.distance(&anchors, &code));
         }
     }
-    assert_eq!(xxh3_64(bytemuck::cast_slice(&values)), 0xf933ea11ffaf47f9);
+    // The first is fixed for ever. Scores are never stored, but must not depend on the processor.
+    let hashes = [values, scores].map(|floats| xxh3_64(bytemuck::cast_slice(&floats)));
+    assert_eq!(hashes, [0x366089a7d0cbfb30, 0xe1076a1ef29f2cd7]);
 }

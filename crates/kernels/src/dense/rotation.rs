@@ -40,6 +40,13 @@ impl Rotation {
         let factors = blocks(&self.factors);
         dispatch!(isa, rotate_precisely(factors: &[Block], point: &mut [f32]))
     }
+
+    /// The inverse of [`Rotation::apply`].
+    pub fn undo(&self, isa: Isa, point: &mut [f32]) {
+        assert_eq!(point.len(), self.width);
+        let (factors, point) = (blocks(&self.factors), blocks_mut(point));
+        dispatch!(isa, rotate_back(factors: &[Block], point: &mut [Block]))
+    }
 }
 
 /// The blocks that a round covers: `len` of `all`.
@@ -91,10 +98,33 @@ fn rotate<S: Simd>(s: S, factors: &[Block], point: &mut [Block]) {
         for (block, factors) in covered.iter_mut().zip(factors) {
             transform_block(s, block, factors);
         }
-        for stage in 0..len.ilog2() {
-            for run in covered.chunks_exact_mut(2 << stage) {
-                mix_halves(s, run.as_flattened_mut());
-            }
+        mix_blocks(s, covered);
+    }
+}
+
+/// The transform is its own inverse, so each round only has its signs last instead of first.
+#[inline(always)]
+fn rotate_back<S: Simd>(s: S, factors: &[Block], point: &mut [Block]) {
+    let len = factors.len() / ROUNDS.len();
+    for (place, factors) in ROUNDS.into_iter().zip(factors.chunks_exact(len)).rev() {
+        let span = span(place, len, point.len());
+        let covered = &mut point[span];
+        for block in covered.iter_mut() {
+            transform_block(s, block, &[[1.0; LANES]; _]);
+        }
+        mix_blocks(s, covered);
+        for (vector, factors) in covered.as_flattened_mut().iter_mut().zip(factors.as_flattened()) {
+            *vector = cast(s.mul(s.load(vector), s.load(factors)));
+        }
+    }
+}
+
+/// The transform's stages after the sixth.
+#[inline(always)]
+fn mix_blocks<S: Simd>(s: S, blocks: &mut [Block]) {
+    for stage in 0..blocks.len().ilog2() {
+        for run in blocks.chunks_exact_mut(2 << stage) {
+            mix_halves(s, run.as_flattened_mut());
         }
     }
 }

@@ -17,6 +17,8 @@ use crate::publisher::storage::decode;
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 4;
 const MOST_EXTRA_BITS: u8 = 4;
+/// Codes that lose more than this are so coarse that one more bit hardly shows.
+const SATURATED_LOSS: f32 = 0.25;
 /// A probe's loss counts this many times, since searches for such queries lose more besides.
 const PROBE_WEIGHT: f32 = 2.0;
 
@@ -44,8 +46,10 @@ impl Draft<'_> {
             let codes = &mut self.snapshot.codes;
             codes.loss = Some(loss);
             // A bit halves a loss that is due to the codes. One that it didn't is due to the data.
-            let is_stubborn =
-                codes.corrected_loss.is_some_and(|before| (0.75..1.5).contains(&(loss / before)));
+            let is_stubborn = loss <= SATURATED_LOSS
+                && codes
+                    .corrected_loss
+                    .is_some_and(|before| (0.75..1.5).contains(&(loss / before)));
             if loss <= most_loss {
                 codes.corrected_loss = None;
             }

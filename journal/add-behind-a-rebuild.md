@@ -7,22 +7,30 @@ before.
 
 ## Cause
 
-The open had filled the memtable past its limit, so the add waited for the index, which upkeep held at a low priority.
+An add that found the memtable past its limit waited for the index, which upkeep held at a low priority. It then flushed
+whatever the index lacked, on a pool of that same priority.
 
 ## Fix
 
-While the index is being built again, an add leaves that to upkeep. Its captures are searched in the memtable or [the
-log](captures-beyond-the-memtable.md).
+An add leaves the flush to upkeep if the index lacks more than adds have brought, as in a rebuild, a repair or after a
+restore. It also does after waiting a quarter of a second for upkeep, as long as the memtable has room. Its captures are
+searched in the memtable or [the log](captures-beyond-the-memtable.md), and it fills the memtable on its own thread.
 
 ## What failed
+
+The first fix covered only a rebuild that began at the open. An add still waited behind any other long step of upkeep,
+and repaired a damaged index itself.
 
 At first a large add was left in the log meanwhile. In 2 of 300 seeds the simulated disk then died, and a search missed
 captures that the memtable could have held.
 
+Never waiting was weighed. A bulk load would then outrun the index, so adds still wait for each other, and for upkeep
+once 32 MB of their own have piled up.
+
 ## Test
 
-`an_add_leaves_a_long_rebuild_of_the_index_to_upkeep` in the device's tests.
+`waits` and `an_add_leaves_a_long_rebuild_of_the_index_to_upkeep` in the device's tests.
 
 ## Cost
 
-Adds don't hold the memtable to its limit until the rebuild ends.
+The memtable may hold up to 32 MB while upkeep is slow.

@@ -15,6 +15,11 @@ Each segment's deletes have a second copy in a file of their own, synced with th
 For a log of an older release, an add that the ledger has as deleted, with a destroyed write after it and no later write
 to its key, is deleted again. The simulator now excuses only captures.
 
+That did too little for deletes with no copy, as every older release wrote them. One that the ledger hadn't seen was
+undone, and one in a closed segment never reached the cloud. Now a single flipped bit in a delete is found and flipped
+back. After worse damage, the summary's hash of the key is matched with an earlier write or a record of the region, and
+the delete is logged again.
+
 ## What lost
 
 Keeping the keys in the ledger was weighed. That is rewritten whole at each save, so many deletes made offline would
@@ -22,7 +27,7 @@ take quadratic time.
 
 ## Test
 
-`a_delete_outlives_damage_to_its_entry` in the field tests.
+`a_delete_outlives_damage_to_its_entry` and `a_destroyed_delete_with_no_copy_is_sent_if_anything_else_has_its_key` in the field tests.
 
 ## Cost
 

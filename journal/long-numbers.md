@@ -20,3 +20,8 @@ from `null`.
 ## Cost
 
 None.
+
+## What failed
+
+The first fix compared only the digits, so `1e-400` and `1e-401`, which are both the float 0, were the same. The power
+of ten now counts too.

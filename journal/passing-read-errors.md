@@ -20,9 +20,8 @@ turn up, the mark of their own stream says whether the cloud has them. A segment
 and a wipe overwrites its confirmed entries in place. A ledger of which the disk gives no copy fails the open, and is
 not replaced.
 
-The first open of an older release's folder takes back what that skipped or dropped. It can't for a dropped write in the
-middle of a stream whose later writes were uploaded, since the mark then hides whether the cloud has it, nor for one
-that has outlived the retention.
+The first open of an older release's folder takes back what that skipped or dropped.
+[Another file](written-off-in-mid-stream.md) has its limits.
 
 ## What lost
 

@@ -41,7 +41,12 @@ impl DoubleWriteFile {
         let (mut copies, mut found) = (Vec::new(), Vec::new());
         let (mut are_apart, mut refused) = (true, 0);
         for (half, path) in paths.iter().enumerate() {
-            let Some(file) = files::if_found(disk.open(path))? else { continue };
+            let Some(opened) = files::if_readable(files::if_found(disk.open(path)))? else {
+                refused += 1;
+                found.push((false, Vec::new()));
+                continue;
+            };
+            let Some(file) = opened else { continue };
             let mut bytes = vec![0; file.size()? as usize];
             file.salvage_at(0, &mut bytes)?;
             refused += usize::from(file.has_bad_sectors());
@@ -79,10 +84,16 @@ impl DoubleWriteFile {
         self.agree
     }
 
-    /// Whether the disk refused to give any copy from either file. It is then the disk that has
-    /// failed, and not one sector.
-    pub fn is_unreadable(&self) -> bool {
-        self.is_unreadable
+    /// Fails if the disk refused to give any copy from either file. It is then the disk that has
+    /// failed, and not one sector, so the value may well be intact and mustn't be replaced.
+    pub fn check_readable(&self) -> Result<()> {
+        if !self.is_unreadable {
+            return Ok(());
+        }
+        let [a, b] = self.paths.each_ref().map(|path| path.display());
+        Err(Error::Damaged(format!(
+            "the disk refuses to read {a} and {b}: try again, or remove them"
+        )))
     }
 
     /// Has all copies written again at the next chance, in case one has rotted.
@@ -99,7 +110,7 @@ impl DoubleWriteFile {
     /// Makes durable whatever the files hold now. It takes no new space.
     pub fn make_durable(&self) -> Result<()> {
         for path in &self.paths {
-            if let Some(file) = files::if_found(self.disk.open(path))? {
+            if let Some(Some(file)) = files::if_readable(files::if_found(self.disk.open(path)))? {
                 file.sync()?;
             }
         }

@@ -12,16 +12,22 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// Turns the disk's refusal into `None`.
+pub fn if_readable<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if is_unreadable(&error) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
 /// Overwrites a file in place, without syncing it. One with a bad sector is removed, so that the next
 /// try makes it anew.
 pub fn write(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
-    let file = open_or_create(disk, path)?;
-    if let Err(error) = file.write_at(0, bytes) {
-        if is_unreadable(&error) {
-            disk.remove_file(path)?;
-        }
-        return Err(error);
+    let written = open_or_create(disk, path).and_then(|it| it.write_at(0, bytes).map(|()| it));
+    if written.as_ref().is_err_and(is_unreadable) {
+        disk.remove_file(path)?;
     }
+    let file = written?;
     if file.size()? > bytes.len() as u64 {
         file.set_size(bytes.len() as u64)?;
     }

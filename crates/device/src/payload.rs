@@ -17,7 +17,7 @@ pub fn are_same(a: &str, b: &str) -> bool {
         a.len() == b.len() && are_all_same(a, b)
     } else {
         parse_both::<Value>(a, b)
-            .is_some_and(|(x, y)| x == y && (!x.is_number() || digits(a) == digits(b)))
+            .is_some_and(|(x, y)| x == y && (!x.is_number() || decimal(a) == decimal(b)))
     }
 }
 
@@ -29,8 +29,13 @@ fn parse_both<'a, T: Deserialize<'a>>(a: &'a str, b: &'a str) -> Option<(T, T)> 
     Some((serde_json::from_str(a).ok()?, serde_json::from_str(b).ok()?))
 }
 
-/// A number's significant digits.
-fn digits(number: &str) -> String {
-    let mantissa = number.chars().take_while(|c| !c.eq_ignore_ascii_case(&'e'));
-    String::from_iter(mantissa.filter(char::is_ascii_digit)).trim_matches('0').into()
+/// A number's significant digits, and the power of ten of the first.
+fn decimal(number: &str) -> (String, Option<i64>) {
+    let (mantissa, exponent) = number.trim().split_once(['e', 'E']).unwrap_or((number.trim(), "0"));
+    let fraction = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    let digits = String::from_iter(mantissa.chars().filter(char::is_ascii_digit));
+    let digits = digits.trim_start_matches('0');
+    let shift = digits.len() as i64 - fraction as i64;
+    let power = exponent.parse::<i64>().ok().and_then(|exponent| exponent.checked_add(shift));
+    (digits.trim_end_matches('0').into(), power.filter(|_| !digits.is_empty()))
 }

@@ -19,9 +19,13 @@ pub(crate) const PAGE_BYTES: usize = 4096;
 /// The size and the alignment of a huge page.
 pub const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
-/// Whether the disk refused to read or write a sector.
+/// Whether the disk refused to read or write a sector, or the file system found it corrupt.
 pub fn is_unreadable(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(libc::EIO)
+    match error.raw_os_error() {
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        Some(libc::EBADMSG | libc::EUCLEAN) => true,
+        code => code == Some(libc::EIO),
+    }
 }
 
 /// The error of a file that can no longer be used, after which its writer carries on in a new one.
@@ -118,6 +122,10 @@ pub trait File: Debug + Send + Sync {
     /// only when all is synced. If the file then loses its name, it counts as having bad sectors:
     /// what it had mapped can still be read, and it can't be written.
     fn close_descriptor(&self) {}
+    /// Whether it has no name left, so that whatever is written to it is lost.
+    fn is_removed(&self) -> bool {
+        false
+    }
     /// Whether the disk has refused a read through this handle, or through bytes that it has lent.
     fn has_bad_sectors(&self) -> bool {
         false

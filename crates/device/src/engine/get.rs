@@ -4,7 +4,7 @@ use cellsync_codec::Key;
 
 use super::Core;
 use crate::region::Region;
-use crate::{Record, Result};
+use crate::{Error, Record, Result};
 
 pub fn get(core: &Core, id: &str) -> Result<Option<Record>> {
     let regions = core.regions.load();
@@ -24,8 +24,14 @@ fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
             return Ok(Some(found));
         };
         let vector = region.read_one(slot.number)?.map(|original| original.vector);
+        let table = &region.state().table;
+        if vector.is_none() && table.is_awaited_write(slot.number) {
+            return Err(Error::Damaged(format!(
+                "the disk doesn't give the vector of {id:?} for now"
+            )));
+        }
         // Otherwise it has been deleted and forgotten meanwhile.
-        if vector.is_some() || region.state().table.slot(slot.number).is_some() {
+        if vector.is_some() || table.slot(slot.number).is_some() {
             return Ok(Some(Record { vector, ..found }));
         }
     }

@@ -64,6 +64,7 @@ pub fn open(
     }
     let (_lock, folder) = (lock(&host, dir)?, Folder(dir.to_owned()));
     let (mut file, stored) = DoubleWriteFile::open(host.disk.clone(), dir, IDENTITY)?;
+    file.check_readable()?;
     let (space, identity) = resolve(stored.clone())?;
     let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
     let saved = StateFile::open(&host, dir)?;

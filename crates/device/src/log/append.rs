@@ -67,6 +67,11 @@ impl Appender {
         self.file.is_some() && !self.is_in_doubt && self.written.offset < segment_bytes
     }
 
+    /// Gives up a newest segment that someone has removed.
+    pub fn check_segment(&mut self) {
+        self.is_in_doubt |= self.file.as_ref().is_some_and(|file| file.is_removed());
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
     }

@@ -4,7 +4,11 @@ use std::collections::BTreeMap;
 
 use super::{Change, DELETES, Entry, Line, Location, Log, Segment, Stream, entries};
 use crate::Result;
-use crate::files::if_found;
+use crate::files::{if_found, if_readable};
+use crate::sealed;
+
+/// More than the entry of a delete takes.
+const MAX_DELETE_BYTES: usize = 512;
 
 /// The intact copies, by number.
 #[derive(Debug, Default)]
@@ -20,12 +24,22 @@ struct CopiedDelete {
     durable: u64,
     stream: Stream,
     key: String,
+    bytes: u64,
 }
 
 impl CopiedDeletes {
     pub fn entry<'a>(&'a self, number: u64, region: &'a str) -> Option<Entry<'a>> {
-        let &CopiedDelete { call_end, durable, stream, ref key } = self.copies.get(&number)?;
+        let &CopiedDelete { call_end, durable, stream, ref key, .. } = self.copies.get(&number)?;
         Some(Entry { number, call_end, durable, stream, region, change: Change::delete(key) })
+    }
+
+    pub fn has(&self, number: u64) -> bool {
+        self.copies.contains_key(&number)
+    }
+
+    /// The size of the entries above `number`.
+    pub fn bytes_after(&self, number: u64) -> u64 {
+        self.copies.range(number + 1..).map(|(_, copy)| copy.bytes).sum()
     }
 
     /// The number of the last.
@@ -34,14 +48,35 @@ impl CopiedDeletes {
     }
 }
 
+/// Flips back the one bit, if there is one, that keeps `bytes` at `offset` from being a delete. That
+/// is for a delete with no copy, as an older release or a full disk leaves it.
+pub(super) fn mend_delete(bytes: &mut [u8], offset: u64) {
+    let is_delete = |bytes: &[u8]| {
+        matches!(sealed::unseal::<Entry>(bytes, offset), Ok(Some((entry, len)))
+            if entry.change.is_delete() && len == bytes.len())
+    };
+    if bytes.len() > MAX_DELETE_BYTES || is_delete(bytes) {
+        return;
+    }
+    for bit in 0..8 * bytes.len() {
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        if is_delete(bytes) {
+            return;
+        }
+        bytes[bit / 8] ^= 1 << (bit % 8);
+    }
+}
+
 impl Log {
     pub(super) fn copied_deletes(&self, segment: &Segment) -> Result<CopiedDeletes> {
-        let bytes = crate::files::read(&*self.disk, &self.path(segment, DELETES))?;
+        let read = crate::files::read(&*self.disk, &self.path(segment, DELETES));
+        let Some(bytes) = if_readable(read)? else { return Ok(CopiedDeletes::default()) };
         let (bytes, mut intact) = (bytes.unwrap_or_default(), 0);
         let copy = |(entry, location): (Entry<'_>, Location)| {
             let Entry { number, call_end, durable, stream, change, .. } = entry;
             intact += location.bytes();
-            (number, CopiedDelete { call_end, durable, stream, key: change.key.into() })
+            let (key, bytes) = (change.key.into(), location.bytes());
+            (number, CopiedDelete { call_end, durable, stream, key, bytes })
         };
         let copies = entries(&bytes)?.into_iter().map(copy).collect();
         Ok(CopiedDeletes { copies, clean_size: (intact == bytes.len() as u64).then_some(intact) })
@@ -77,7 +112,7 @@ impl Log {
 
     /// Makes sure of copies that a killed process may have left in the page cache only.
     pub(super) fn sync_copies(&self, segment: &Segment) -> Result<()> {
-        let file = if_found(self.disk.open(&self.path(segment, DELETES)))?;
+        let file = if_readable(if_found(self.disk.open(&self.path(segment, DELETES))))?.flatten();
         Ok(file.map_or(Ok(()), |file| file.sync())?)
     }
 

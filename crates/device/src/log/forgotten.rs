@@ -27,7 +27,8 @@ impl Log {
 
     /// Those of `keys` that the first `len` bytes may have. If they are damaged, that is all.
     pub fn among_forgotten(&self, len: u64, keys: Vec<Key>) -> Result<HashSet<Key>> {
-        let bytes = files::read(&*self.disk, &self.dir.join(NAME))?.unwrap_or_default();
+        let bytes = files::if_readable(files::read(&*self.disk, &self.dir.join(NAME)))?;
+        let bytes = bytes.flatten().unwrap_or_default();
         let mut unseen: HashSet<u32> = keys.iter().map(|key| key.0 as u32).collect();
         let mut offset = 0;
         while (offset as u64) < len {

@@ -20,8 +20,9 @@ use cellsync_protocol::{StreamId, capture_id};
 use serde::{Deserialize, Serialize};
 
 pub use append::Appender;
-pub use scan::{Contents, Found, Known};
+pub use scan::{Contents, Found, Known, Unproven};
 
+use self::deletes::mend_delete;
 use crate::Result;
 use crate::files::if_found;
 use crate::sealed::{self, ALIGN};
@@ -51,6 +52,11 @@ impl<'a> Change<'a> {
 
     fn is_delete(&self) -> bool {
         self.vector.is_empty()
+    }
+
+    /// Whether its entry may have a sector of zeros, as one that a crash has torn does.
+    pub fn may_look_torn(&self) -> bool {
+        self.vector.split(|&byte| byte != 0).any(|zeros| zeros.len() >= SECTOR_BYTES)
     }
 }
 
@@ -170,6 +176,8 @@ const SEGMENT: &str = "log";
 const SUMMARY: &str = "sum";
 const DELETES: &str = "del";
 const TEMPORARY: &str = "tmp";
+/// The unit in which a power loss drops unsynced bytes.
+const SECTOR_BYTES: usize = 512;
 /// Writes reach the disk in pieces of this size, however large a call is.
 const WRITE_BYTES: usize = 1 << 20;
 
@@ -229,7 +237,12 @@ impl Log {
         for &Line { number, location, is_delete, .. } in lines {
             bytes.resize(location.len.into(), 0);
             let read = file.as_ref().map(|file| match location.end() <= size {
-                true => file.read_at(location.offset(), &mut bytes).map(|()| &bytes[..]),
+                true => file.read_at(location.offset(), &mut bytes).map(|()| {
+                    if is_delete {
+                        mend_delete(&mut bytes, location.offset());
+                    }
+                    &bytes[..]
+                }),
                 false => Ok(&[][..]),
             });
             let entry = match read {
@@ -253,21 +266,22 @@ impl Log {
         Ok(())
     }
 
-    /// Writes a closed segment's summary. It isn't synced, since it can be made again.
+    /// Writes a closed segment's summary. It isn't synced, since it can be made again. Returns false
+    /// if the segment is missing or the disk refuses it.
     pub fn summarize(
         &self,
         segment: &Segment,
         streams: Vec<Stream>,
         lines: Vec<Line>,
-    ) -> Result<()> {
-        let file = self.disk.open(&self.path(segment, SEGMENT))?;
+    ) -> Result<bool> {
+        let Some(file) = self.open(segment)? else { return Ok(false) };
         let size = file.size()?;
         let path = self.path(segment, SUMMARY);
         // An earlier one may have a bad sector, which can't be overwritten in part.
         if_found(self.disk.remove_file(&path))?;
         self.disk.create(&path)?.write_at(0, &sealed::seal(&Summary { size, streams, lines }))?;
         file.advise(0..size, Advice::Passed);
-        Ok(())
+        Ok(true)
     }
 
     /// Copies some writes of a closed segment to a temporary file, and returns their locations

@@ -1,18 +1,19 @@
 //! Reading a log's folder at open, and telling a torn tail from damage.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cellsync_host::{File, fetch};
 
 use super::append::Tail;
+use super::deletes::CopiedDeletes;
 use super::{
-    DELETES, Fault, Line, Log, SEGMENT, SUMMARY, Segment, Stream, Summary, TEMPORARY, entries,
+    DELETES, Entry, Fault, Line, Location, Log, SECTOR_BYTES, SEGMENT, SUMMARY, Segment, Stream,
+    Summary, TEMPORARY, entries, mend_delete,
 };
 use crate::sealed::{self, ALIGN};
 use crate::{Result, files};
 
-/// The unit in which a power loss drops unsynced bytes.
-const SECTOR_BYTES: usize = 512;
 /// More than the longest vector, payload and names take.
 const MAX_ENTRY_BYTES: usize = 21 << 10;
 
@@ -30,6 +31,8 @@ pub struct Contents {
     clean_copies: Option<u64>,
     /// Whether the newest segment ends in what the disk didn't give, which may be any writes.
     pub has_unread_end: bool,
+    /// The bytes that its deletes take, of those not known to be durable.
+    pub late_delete_bytes: u64,
     /// The same as `unproven`, for writes that an earlier open had missed.
     pub returned: Vec<Unproven>,
 }
@@ -43,8 +46,15 @@ pub struct Found {
     pub lines: Vec<Line>,
 }
 
-/// The bytes of a segment that was read again, whose writes nothing proves to be durable.
-type Unproven = (Segment, Range<u64>);
+/// The bytes of a segment whose writes nothing proves to be durable.
+pub type Unproven = (Segment, Range<u64>);
+
+impl Contents {
+    pub fn unproven(&self) -> Vec<Unproven> {
+        let newest = self.segments.last().map(|newest| (*newest, self.unproven.clone()));
+        self.returned.iter().cloned().chain(newest).collect()
+    }
+}
 
 /// What is known of a log before it is read.
 #[derive(Clone, Copy)]
@@ -53,6 +63,8 @@ pub struct Known<'a> {
     pub durable: u64,
     /// Whether none of some writes is needed any longer.
     pub are_forgotten: &'a dyn Fn(Range<u64>) -> bool,
+    /// The names of segments that were there.
+    pub segments: &'a [(u32, u64)],
 }
 
 /// An intact entry, less its content.
@@ -73,13 +85,13 @@ impl Log {
     ) -> Result<Contents> {
         let mut contents = Contents::default();
         let mut last = 0;
-        for (mut segment, span) in self.list()? {
+        for (mut segment, span) in self.list(known.segments)? {
             let end = span.end;
             let size = self.open(&segment)?.map(|file| file.size()).transpose()?;
             (contents.unproven, contents.clean_copies, contents.has_unread_end) =
                 (0..0, None, false);
-            let saved =
-                files::read(&*self.disk, &self.path(&segment, SUMMARY))?.unwrap_or_default();
+            let saved = files::read(&*self.disk, &self.path(&segment, SUMMARY));
+            let saved = files::if_readable(saved)?.flatten().unwrap_or_default();
             let summary = match sealed::unseal::<Summary>(&saved, 0)? {
                 Some((summary, _)) if size.is_none_or(|size| size == summary.size && !thorough) => {
                     segment.size = summary.size;
@@ -111,31 +123,35 @@ impl Log {
         Ok(contents)
     }
 
-    /// The segments of which any file is there, each with the numbers that it can hold.
-    fn list(&self) -> Result<Vec<(Segment, Range<u64>)>> {
+    /// The segments of which any file is there, each with the numbers that it can hold. One that is
+    /// only `known` still cuts off the one before.
+    fn list(&self, known: &[(u32, u64)]) -> Result<Vec<(Segment, Range<u64>)>> {
         let mut segments: Vec<_> =
             self.disk.list(&self.dir)?.iter().filter_map(|name| parse(name)).collect();
         segments.sort_by_key(Segment::name);
         segments.dedup();
-        let ends = segments.iter().skip(1).map(|next| next.first).chain([u64::MAX]);
-        Ok(segments.iter().zip(ends).map(|(segment, end)| (*segment, segment.first..end)).collect())
+        let names =
+            BTreeSet::from_iter(segments.iter().map(Segment::name).chain(known.iter().copied()));
+        let end = |name| names.range(name..).nth(1).map_or(u64::MAX, |&(_, first)| first);
+        Ok(segments.iter().map(|it| (*it, it.first..end(it.name()))).collect())
     }
 
     /// Reads again the segments whose numbers are sought. `last_durable` gives the last of some
     /// numbers that is known to have been synced.
     pub fn seek(
         &self,
+        segments: &[(u32, u64)],
         last_durable: impl Fn(&Range<u64>) -> u64,
         is_sought: impl Fn(&Range<u64>) -> bool,
     ) -> Result<(Vec<Found>, Vec<Unproven>)> {
         let read = |(mut segment, span): (Segment, Range<u64>)| {
-            let known = Known { durable: last_durable(&span), are_forgotten: &|_| true };
+            let known = Known { durable: last_durable(&span), are_forgotten: &|_| true, segments };
             let mut contents = Contents::default();
             let Summary { streams, lines, .. } =
                 self.read_through(&mut segment, span.end, known, &mut contents)?;
             Ok((Found { segment, span, streams, lines }, (segment, contents.unproven)))
         };
-        self.list()?.into_iter().filter(|(_, span)| is_sought(span)).map(read).collect()
+        self.list(segments)?.into_iter().filter(|(_, span)| is_sought(span)).map(read).collect()
     }
 
     /// Makes a summary of the writes below `end`, from a segment and the copy of its deletes.
@@ -146,14 +162,16 @@ impl Log {
         known: Known<'_>,
         contents: &mut Contents,
     ) -> Result<Summary> {
+        let deletes = self.copied_deletes(segment)?;
         let (mut writes, is_clean) = match self.open(segment)? {
-            Some(file) => self.scan(&*file, segment, end, known, contents)?,
+            Some(file) => self.scan(&*file, segment, end, known, &deletes, contents)?,
             None => {
                 (segment.fault, contents.has_unread_end) = (Some(Fault::Unreadable), true);
                 (Vec::new(), false)
             }
         };
-        let (deletes, intact) = (self.copied_deletes(segment)?, writes.len());
+        let intact = writes.len();
+        contents.late_delete_bytes = deletes.bytes_after(known.durable);
         self.add_copies(&mut writes, &deletes, known.durable, end);
         let last = writes.last().map_or(0, |(line, _)| line.number);
         let is_clean = is_clean && writes.len() == intact && deletes.last() <= last;
@@ -163,29 +181,45 @@ impl Log {
         Ok(Summary { size: segment.size, streams, lines })
     }
 
-    /// Makes what [`Log::load`] found durable, and returns where to go on appending.
-    pub fn make_durable(&self, contents: &Contents) -> Result<Option<Tail>> {
+    /// Tidies what [`Log::load`] found, and returns where to go on appending.
+    pub fn resume(&self, contents: &Contents) -> Result<Option<Tail>> {
         for name in self.disk.list(&self.dir)?.iter().filter(|name| name.ends_with(TEMPORARY)) {
             self.disk.remove_file(&self.dir.join(name))?;
         }
-        self.make_found_durable(&contents.returned)?;
         let Some(newest) = contents.segments.last() else { return Ok(None) };
         self.sync_copies(newest)?;
         let Some(file) = self.open(newest)? else { return Ok(None) };
-        sync_again(&*file, contents.unproven.clone())?;
         self.disk.sync_dir(&self.dir)?;
         // Only the region that the device writes to needs its file open.
         file.close_descriptor();
         Ok(contents.clean_copies.map(|copied| Tail { segment: *newest, file, copied }))
     }
 
-    /// Makes what [`Log::seek`] found durable. The open that missed it couldn't.
-    pub fn make_found_durable(&self, unproven: &[Unproven]) -> Result<()> {
+    /// Makes writes durable that have been read, and may be in the page cache only.
+    pub fn prove(&self, unproven: &[Unproven]) -> Result<()> {
         for (segment, bytes) in unproven.iter().filter(|it| !it.1.is_empty()) {
             self.sync_copies(segment)?;
-            sync_again(&*self.disk.open(&self.path(segment, SEGMENT))?, bytes.clone())?;
+            let Some(file) = self.open(segment)? else { continue };
+            sync_again(&*file, bytes.start..bytes.end.min(file.size()?))?;
         }
         Ok(())
+    }
+
+    /// The delete that an unreadable stretch is, but for one bit, and the last write synced before it.
+    fn mend(&self, bytes: &[u8], gap: &Range<usize>) -> Result<Option<(ScannedEntry, u64)>> {
+        let (mut stretch, offset) = (bytes[gap.clone()].to_vec(), gap.start as u64);
+        mend_delete(&mut stretch, offset);
+        Ok(sealed::unseal(&stretch, offset)?.map(|(entry, len): (Entry<'_>, _)| {
+            (self.scanned(&entry, Location::new(offset, len)), entry.durable)
+        }))
+    }
+
+    fn scanned(&self, entry: &Entry<'_>, location: Location) -> ScannedEntry {
+        ScannedEntry {
+            line: self.line(entry, location),
+            call_end: entry.call_end,
+            stream: entry.stream,
+        }
     }
 
     /// A segment's intact writes below `end`, and whether it has nothing else.
@@ -195,6 +229,7 @@ impl Log {
         segment: &mut Segment,
         end: u64,
         known: Known<'_>,
+        deletes: &CopiedDeletes,
         contents: &mut Contents,
     ) -> Result<(Vec<(Line, Stream)>, bool)> {
         segment.size = file.size()?;
@@ -206,11 +241,21 @@ impl Log {
         for (entry, location) in entries(bytes)? {
             gaps.push((offset..location.offset() as usize, seen.len()));
             (durable, offset) = (durable.max(entry.durable), location.end() as usize);
-            let line = self.line(&entry, location);
-            seen.push(ScannedEntry { line, call_end: entry.call_end, stream: entry.stream });
+            seen.push(self.scanned(&entry, location));
         }
         gaps.push((offset..bytes.len(), seen.len()));
         gaps.retain(|(gap, _)| !gap.is_empty());
+        let is_whole = gaps.is_empty();
+        for at in (0..gaps.len()).rev() {
+            let Some((delete, synced)) = self.mend(bytes, &gaps[at].0)? else { continue };
+            let (region, number) = (&self.region, delete.line.number);
+            contents.damage.push(format!(
+                "the capture log of region {region} has a flipped bit in the delete {number}, which holds"
+            ));
+            durable = durable.max(synced);
+            seen.insert(gaps.remove(at).1, delete);
+            gaps[at..].iter_mut().for_each(|(_, before)| *before += 1);
+        }
 
         let mut kept = seen.partition_point(|seen| seen.line.number < numbers.end);
         let mut ends_in_damage = false;
@@ -223,12 +268,17 @@ impl Log {
                 kept = kept.min(*before);
                 break;
             }
+            // Only a later entry or segment limits which writes the stretch held.
+            let next = seen.get(*before).map_or(u64::MAX, |seen| seen.line.number).min(numbers.end);
+            let synced = missing..next.min(durable + 1);
+            if !synced.is_empty() && synced.clone().all(|it| deletes.has(it)) && is_torn() {
+                // An open has accepted a torn call of deletes, whose copies were whole.
+                continue;
+            }
             ends_in_damage = gap.end == bytes.len();
             segment.fault =
                 Some(if file.has_bad_sectors() { Fault::Unreadable } else { Fault::Destroyed });
             contents.has_unread_end = ends_in_damage && file.has_bad_sectors();
-            // Only a later entry or segment limits which writes the stretch held.
-            let next = seen.get(*before).map_or(u64::MAX, |seen| seen.line.number).min(numbers.end);
             if (known.are_forgotten)(missing..next) {
                 // It may be a torn call, and the segment that cut it off has since been trimmed.
                 continue;
@@ -246,7 +296,7 @@ impl Log {
             kept = seen[..kept]
                 .partition_point(|seen| seen.call_end < call_end || seen.line.number <= durable);
         }
-        let is_clean = gaps.is_empty() && kept == seen.len();
+        let is_clean = is_whole && kept == seen.len();
         seen.truncate(kept);
 
         let unproven = &seen[seen.partition_point(|seen| seen.line.number <= durable)..];

@@ -1,9 +1,10 @@
 //! Keeping the index of captures equal to the table's live captures.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::time::Duration;
 
 use cellsync_codec::{CellSum, Key};
+use cellsync_host::is_unreadable;
 use cellsync_index::{Index, Original, Snapshot};
 use cellsync_protocol::{StreamId, split_capture_id};
 use rayon::prelude::*;
@@ -11,11 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Region, State};
 use crate::context::Context;
-use crate::log::Segment;
 use crate::table::WriteTable;
-use crate::unloaded::Unloaded;
-use crate::view::Unindexed;
-use crate::{Result, log, sealed};
+use crate::{Error, Result, sealed};
 
 /// The vectors encoded at a time, which bounds a flush's memory.
 const CHUNK_BYTES: usize = 3 << 20;
@@ -26,8 +24,9 @@ const PLAIN_SIZE_FACTOR: usize = 16;
 const COMMIT_MEMTABLES: usize = 32;
 /// The fewest vectors that are worth another thread.
 const THREAD_POINTS: usize = 256;
-/// The most that is put in the memtable by an open, or when the index can't take it.
-const MAX_MEMTABLE_BYTES: usize = 32 << 20;
+/// How long an add waits for upkeep to let go of the index. Upkeep runs at a low priority, so on a
+/// busy tablet one of its steps can take minutes.
+const INDEX_PATIENCE: Duration = Duration::from_millis(250);
 
 /// What each commit of the index says about itself.
 #[derive(Default, Serialize, Deserialize)]
@@ -53,17 +52,33 @@ impl Note {
     }
 }
 
-/// Opens the index and says how far it has got. One that isn't of this log starts again empty.
+/// Who flushes a memtable that is past its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Flusher {
+    /// The add that has put it there.
+    Add,
+    /// Upkeep, which is slow to let go of the index, for as long as the memtable has room.
+    UpkeepForNow,
+    /// Upkeep, since there is more to flush than adds have brought.
+    Upkeep,
+}
+
+/// Opens the index and says how far it has got. One that isn't of this log, or has a file that the
+/// disk won't open, starts again empty.
 pub fn open_index(context: &Context, region: &str, table: &WriteTable) -> Result<(Index, u64)> {
     let (disk, dir) = (&context.host.disk, context.folder.captures_index(region));
     let open = || Ok(Index::open(disk.clone(), &dir, context.space.clone())?);
-    let index = context.reserve.retry_if_full(|| context.compute(open))?;
-    let note = Note::of(&index.snapshot())?;
-    let stream = Note::at(table, note.flushed).stream;
-    if note.flushed <= table.last() && (stream.is_none() || stream == note.stream) {
-        return Ok((index, note.flushed));
+    match context.reserve.retry_if_full(|| context.compute(open)) {
+        Ok(index) => {
+            let note = Note::of(&index.snapshot())?;
+            let stream = Note::at(table, note.flushed).stream;
+            if note.flushed <= table.last() && (stream.is_none() || stream == note.stream) {
+                return Ok((index, note.flushed));
+            }
+        }
+        Err(Error::Io(error)) if is_unreadable(&error) => {}
+        Err(error) => return Err(error),
     }
-    drop(index);
     disk.remove_dir_all(&dir)?;
     Ok((open()?, 0))
 }
@@ -119,17 +134,13 @@ impl State {
         captures.snapshot = whole.without(captures.stale.iter().copied());
     }
 
-    fn extend_memtable(&mut self, originals: Vec<Unindexed>) {
-        // A delete, a flush or another add may have come while they were being read.
-        let (flushed, missing) =
-            (self.captures.flushed, BTreeSet::from_iter(self.captures.missing.clone()));
-        let live = originals.into_iter().filter(|Unindexed { number, .. }| {
-            self.table.is_live(*number) && (*number > flushed || missing.contains(number))
-        });
-        self.captures.memtable.extend(live.map(Arc::new));
-        self.captures.memtable.sort_by_key(|capture| capture.number);
-        self.captures.memtable.dedup_by_key(|capture| capture.number);
-        self.captures.is_behind = self.has_backlog();
+    fn flusher(&self) -> Flusher {
+        let captures = &self.captures;
+        match captures.flusher {
+            _ if captures.is_behind || !captures.missing.is_empty() => Flusher::Upkeep,
+            Flusher::UpkeepForNow if !self.backlog_fits_memtable() => Flusher::Add,
+            flusher => flusher,
+        }
     }
 
     /// Whether some live captures are neither in the index nor in the memtable.
@@ -148,32 +159,6 @@ impl Region {
             || !captures.missing.is_empty()
     }
 
-    /// The captures that searches have to read from the log.
-    pub(super) fn unloaded(&self, state: &State) -> Option<Unloaded> {
-        let State { table, captures, .. } = state;
-        if !captures.is_behind && captures.missing.is_empty() {
-            return None;
-        }
-        let newer = table.live_after(captures.flushed).filter(|_| captures.is_behind);
-        let mut numbers = Vec::from_iter(captures.missing.iter().copied().chain(newer));
-        numbers.sort_unstable();
-        numbers.dedup();
-        numbers.retain(|number| {
-            captures.memtable.binary_search_by_key(number, |it| it.number).is_err()
-        });
-        let mut segments: Vec<(Segment, Vec<_>)> = Vec::new();
-        for slot in
-            numbers.iter().filter_map(|&number| table.slot(number)).filter(|it| it.is_live())
-        {
-            let Some(segment) = state.segment_of(slot.number) else { continue };
-            match segments.last_mut() {
-                Some((last, lines)) if last == segment => lines.push(slot.line()),
-                _ => segments.push((*segment, vec![slot.line()])),
-            }
-        }
-        Some(Unloaded { log: self.log.clone(), space: self.context.space.clone(), segments })
-    }
-
     fn point_bytes(&self) -> usize {
         size_of::<f32>() * self.context.space.width()
     }
@@ -183,15 +168,12 @@ impl Region {
         let mut index = self.index.lock();
         let mut state = self.state();
         state.recover_index(index.snapshot())?;
-        let State { table, captures, .. } = &*state;
-        let fits_memtable = captures.missing.is_empty()
-            && table.live_after(captures.flushed).count()
-                <= MAX_MEMTABLE_BYTES / self.point_bytes();
+        let fits_memtable = state.captures.missing.is_empty() && state.backlog_fits_memtable();
         drop(state);
         let failed =
             |error: &_| tracing::warn!(%error, "the index of captures can't be rebuilt yet");
         if fits_memtable || self.flush(&mut index).inspect_err(failed).is_err() {
-            self.fill_memtable()?;
+            self.fill_memtable(Flusher::Upkeep)?;
         }
         Ok(())
     }
@@ -221,48 +203,32 @@ impl Region {
         if has_backlog { self.flush(&mut index) } else { Ok(()) }
     }
 
-    /// Puts the newest captures that the index lacks in the memtable.
-    fn fill_memtable(&self) -> Result<()> {
-        let state = self.state();
-        let State { table, captures, .. } = &*state;
-        let waiting =
-            captures.missing.iter().copied().chain(table.live_after(captures.flushed)).collect();
-        drop(state);
-        let originals = self.read_for_memtable(waiting)?;
-        let state = &mut *self.state();
-        state.extend_memtable(originals);
-        state.captures.is_rebuilding =
-            state.captures.memtable.len() > self.context.tuning.max_tail_records;
-        self.publish(state);
-        Ok(())
-    }
-
-    /// Reads as many of the last of these captures as the memtable can hold, except those that it has.
-    fn read_for_memtable(&self, mut numbers: Vec<u64>) -> Result<Vec<Unindexed>> {
-        numbers.drain(..numbers.len().saturating_sub(MAX_MEMTABLE_BYTES / self.point_bytes()));
-        let in_memtable: BTreeSet<_> =
-            self.state().captures.memtable.iter().map(|capture| capture.number).collect();
-        numbers.retain(|number| !in_memtable.contains(number));
-        self.originals(&numbers)
-    }
-
-    /// Returns once every durable add is searchable, and the memtable is within its limit.
+    /// Returns once every durable add is searchable. It brings the memtable within its limit, unless
+    /// that would mean waiting for upkeep or doing its work.
     pub fn make_adds_searchable(&self) -> Result<()> {
         let limit = self.context.tuning.max_tail_records;
-        let is_due = |state: &State| state.captures.memtable.len() > limit || state.has_backlog();
-        let state = self.state();
-        if !is_due(&state) {
-            return Ok(());
-        }
-        let (is_rebuilding, has_backlog) = (state.captures.is_rebuilding, state.has_backlog());
-        drop(state);
-        if is_rebuilding {
-            return if has_backlog { self.fill_memtable() } else { Ok(()) };
-        }
-        let mut index = self.index.lock();
-        if !is_due(&self.state()) {
-            return Ok(());
-        }
+        let due = || {
+            let state = self.state();
+            (state.captures.memtable.len() > limit || state.has_backlog()).then(|| state.flusher())
+        };
+        let mut turn = None;
+        let mut index = loop {
+            match due() {
+                None => return Ok(()),
+                Some(Flusher::Add) => {}
+                Some(flusher) => return self.fill_memtable(flusher),
+            }
+            if turn.is_none() {
+                // Adds do wait for each other, which keeps a bulk load from outrunning the index.
+                turn = Some(self.flushing_add.lock());
+                continue;
+            }
+            match self.index.try_lock_for(INDEX_PATIENCE) {
+                Some(index) if due().is_some() => break index,
+                Some(_) => {}
+                None => self.state().captures.flusher = Flusher::UpkeepForNow,
+            }
+        };
         // A plain index that is being filled has no searches to spare, so it gets every core.
         let flushed = if self.context.is_plain {
             let index = &mut *index;
@@ -271,7 +237,7 @@ impl Region {
             self.flush(&mut index)
         };
         // The adds are saved already, and a long memtable only slows searches down.
-        flushed.or_else(|_| self.fill_memtable())
+        flushed.or_else(|_| self.fill_memtable(Flusher::Upkeep))
     }
 
     pub(super) fn flush_if_due(&self) -> Result<()> {
@@ -369,7 +335,9 @@ impl Region {
             });
         }
         state.show_index(index);
-        state.captures.is_rebuilding &= outcome.is_err() || !is_last;
+        if outcome.is_ok() && is_last {
+            state.captures.flusher = Flusher::Add;
+        }
         state.captures.is_behind =
             (outcome.is_err() || (state.captures.is_behind && !is_last)) && state.has_backlog();
         self.publish(state);
@@ -384,29 +352,14 @@ impl Region {
         }
         for chunk in numbers.chunks((self.size_factor() * CHUNK_BYTES / self.point_bytes()).max(1))
         {
-            let originals: Vec<_> =
-                self.originals(chunk)?.into_iter().map(|capture| capture.original).collect();
+            let read = self.read(chunk)?.into_par_iter().with_min_len(THREAD_POINTS);
+            let projected = self.context.compute(|| read.map(|it| self.project_read(it)).collect());
+            let unindexed = self.unindexed(chunk, projected).into_iter();
+            let originals = Vec::from_iter(unindexed.map(|capture| capture.original));
             change.upsert_originals(&originals, &|id| self.point_of(id, note.flushed))?;
         }
         change.commit(&sealed::seal(note))?;
         Ok(())
-    }
-
-    /// Reads and projects captures. One that can't be read is set aside.
-    fn originals(&self, numbers: &[u64]) -> Result<Vec<Unindexed>> {
-        let project = |read: Option<log::Original>| {
-            read.and_then(|read| self.project(&read.key, &read.payload, &read.vector).ok())
-        };
-        let read = self.read(numbers)?.into_par_iter().with_min_len(THREAD_POINTS);
-        let projected: Vec<_> = self.context.compute(|| read.map(project).collect());
-        let mut originals = Vec::with_capacity(numbers.len());
-        for (&number, original) in numbers.iter().zip(projected) {
-            match original {
-                Some(original) => originals.push(Unindexed { number, original }),
-                None => self.state().table.set_aside(number),
-            }
-        }
-        Ok(originals)
     }
 
     /// The point of a capture that is in the index.

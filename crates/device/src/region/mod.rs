@@ -8,6 +8,7 @@
 mod flush;
 mod install;
 mod keys;
+mod memtable;
 mod open;
 mod recover;
 mod sync;
@@ -45,6 +46,8 @@ pub struct Region {
     replica: Mutex<Option<Replica>>,
     /// Held through each step of the log's upkeep.
     upkeep: Mutex<trim::LogUpkeep>,
+    /// Held by the add whose turn it is to flush.
+    flushing_add: Mutex<()>,
     /// The index of captures.
     index: Mutex<Index>,
     /// The end of the log.
@@ -95,8 +98,7 @@ struct Captures {
     /// Whether captures that should be searchable by now are waiting for a flush. Searches read
     /// them from the log.
     is_behind: bool,
-    /// Whether upkeep has more to flush than an add should wait for.
-    is_rebuilding: bool,
+    flusher: flush::Flusher,
     is_busy: bool,
 }
 
@@ -184,9 +186,15 @@ impl Region {
         }
         state.table.edit_ledger().hidden_keys =
             state.records.as_ref().and_then(ReplicaState::hidden_keys);
+        let State { table, segments, .. } = &mut *state;
+        table.name_segments(segments);
         let ledger = state.table.ledger_to_save();
         drop(state);
-        self.context.reserve.retry_borrowing(&self.replica_reserve(), || file.save(&ledger))
+        let saved =
+            self.context.reserve.retry_borrowing(&self.replica_reserve(), || file.save(&ledger));
+        // A disk that refuses the ledger mustn't keep writes pending.
+        self.state().table.show_confirmed(ledger.confirmed);
+        saved
     }
 
     /// Adds newly forgotten keys to the log's list. If that fails, any key may have been forgotten.

@@ -9,7 +9,7 @@ use cellsync_protocol::{Manifest, StreamId};
 use cellsync_replica::Replica;
 use parking_lot::{Condvar, Mutex};
 
-use super::recover::{seek, take_segments};
+use super::recover::{Search, take_segments};
 use super::trim::span_of;
 use super::{Captures, READ_WRITES, Region, State, flush, trim::LogUpkeep, write::Writes};
 use crate::context::{Context, Folder, REPLICA};
@@ -29,7 +29,8 @@ fn load(
     let durable = stored.as_ref().map_or(0, Ledger::written);
     let are_forgotten =
         |numbers| stored.as_ref().is_some_and(|ledger| ledger.has_forgotten(numbers));
-    let known = Known { durable, are_forgotten: &are_forgotten };
+    let segments = stored.as_ref().map_or(&[][..], |ledger| &ledger.segments);
+    let known = Known { durable, are_forgotten: &are_forgotten, segments };
     let mut slots = Vec::new();
     let mut contents = log.load(known, thorough, |line| slots.push(line.into()))?;
     let ledger = match stored {
@@ -43,7 +44,7 @@ fn load(
         }
     };
     let (mut table, mut missing) = WriteTable::new(slots, &contents, ledger);
-    let (found, unproven) = seek(log, table.last(), &table.to_seek(Retry::All))?;
+    let (found, unproven) = Search::of(&table, Retry::All).run(log)?;
     take_segments(&mut contents.segments, &found, &table);
     table.take_back(&found, has_cloud);
     table.take_ended();
@@ -178,19 +179,19 @@ impl Region {
         let log = log_of(host, folder, &context.device, name);
         host.disk.create_dir_all(&log.dir)?;
         let (mut table, contents, file) = load(&log, false, !context.is_plain)?;
-        if file.is_unreadable() {
-            // A new ledger would replace it, and bring back what the cloud has deleted.
-            let dir = log.dir.display();
-            return Err(Error::Damaged(format!(
-                "the disk refuses to read ledger.a and ledger.b in {dir}: try again, or remove them"
-            )));
-        }
+        // A new ledger would bring back what the cloud has deleted.
+        file.check_readable()?;
         // Whichever open first saved a write or the ledger has done this.
         if contents.segments.is_empty() && !file.copies_agree() {
             sync_parent_folders(host, folder)?;
         }
         let stream = Stream { id: StreamId(host.random()), base: table.last() };
-        let tail = context.reserve.retry_if_full(|| log.make_durable(&contents))?;
+        let tail = context.reserve.retry_if_full(|| log.resume(&contents))?;
+        let unproven = match context.reserve.retry_if_full(|| log.prove(&contents.unproven())) {
+            // A file system that copies on write needs room for that.
+            Err(Error::DiskFull) => Some(contents.unproven()),
+            outcome => outcome.map(|()| None)?,
+        };
         // Absent writes may be in a later file, which would cut off what was appended here.
         let tail = tail.filter(|tail| !table.has_absent(&(tail.segment.first..u64::MAX)));
         let appender = Appender::new(stream, tail);
@@ -216,7 +217,7 @@ impl Region {
             stale: Vec::new(),
             missing: Vec::new(),
             is_behind: false,
-            is_rebuilding: false,
+            flusher: flush::Flusher::Add,
             is_busy: index.is_busy(),
         };
         let (segments, to_compact) = (contents.segments, Default::default());
@@ -237,16 +238,18 @@ impl Region {
             name: log.region.clone(),
             log,
             files: Default::default(),
-            writes: Mutex::new(Writes::new(appender)),
+            writes: Mutex::new(Writes::new(appender, unproven)),
             synced: Condvar::new(),
             upkeep: Mutex::new(LogUpkeep::new(&context.host)),
             ledger: Mutex::new(file),
+            flushing_add: Mutex::default(),
             index: Mutex::new(index),
             replica: Mutex::new(replica),
             state: Mutex::new(state),
             context,
         };
         region.replica.lock().iter().for_each(|replica| region.show_replica(replica));
+        region.state().settle_written_off();
         region.recover_captures()?;
         region.save_ledger_if_room()?;
         if let Err(error) = region.read_again(Retry::All).and_then(|()| region.log_owed()) {

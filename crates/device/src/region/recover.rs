@@ -1,31 +1,52 @@
 //! Trying again what couldn't be read, and sending on what the cloud lacks of it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cellsync_codec::Key;
-use cellsync_protocol::capture_id;
+use cellsync_index::Filter;
+use cellsync_protocol::{capture_id, split_capture_id};
 
 use super::{Content, READ_WRITES, Region, State, Write};
 use crate::Result;
 use crate::log::{Found, Log, Original, Segment};
-use crate::table::{Retry, WriteTable};
+use crate::table::{Retry, Slot, WriteState, WriteTable};
 
 /// What segments hold, and which of their bytes may not be durable.
 type Sought = (Vec<Found>, Vec<(Segment, Range<u64>)>);
 
-/// Reads the segments that could hold the `sought` writes, of a log that goes up to `last`.
-pub(super) fn seek(log: &Log, last: u64, sought: &[Range<u64>]) -> Result<Sought> {
-    let is_sought = |span: &Range<u64>| {
-        sought.iter().any(|numbers| numbers.start < span.end && span.start < numbers.end)
-    };
-    // No open has accepted an end that it couldn't read, so a crash may have cut that short.
-    let last_durable = |span: &Range<u64>| {
-        let mut unseen =
-            sought.iter().filter(|it| WriteTable::is_unseen_end(it) && span.start < it.end);
-        let end = unseen.next().map_or(last + 1, |unseen| unseen.start);
-        end.min(span.end).saturating_sub(1)
-    };
-    if sought.is_empty() { Ok(Default::default()) } else { log.seek(last_durable, is_sought) }
+/// What it takes to look for absent writes, so that the table needn't stay locked.
+pub(super) struct Search {
+    last: u64,
+    sought: Vec<Range<u64>>,
+    segments: Vec<(u32, u64)>,
+}
+
+impl Search {
+    pub fn of(table: &WriteTable, retry: Retry) -> Search {
+        let segments = table.ledger().segments.clone();
+        Search { last: table.last(), sought: table.to_seek(retry), segments }
+    }
+
+    /// Reads the segments that could hold them.
+    pub fn run(self, log: &Log) -> Result<Sought> {
+        let Search { last, sought, segments } = self;
+        let is_sought = |span: &Range<u64>| {
+            sought.iter().any(|numbers| numbers.start < span.end && span.start < numbers.end)
+        };
+        // No open has accepted an end that it couldn't read, so a crash may have cut that short.
+        let last_durable = |span: &Range<u64>| {
+            let mut unseen =
+                sought.iter().filter(|it| WriteTable::is_unseen_end(it) && span.start < it.end);
+            let end = unseen.next().map_or(last + 1, |unseen| unseen.start);
+            end.min(span.end).saturating_sub(1)
+        };
+        if sought.is_empty() {
+            Ok(Default::default())
+        } else {
+            log.seek(&segments, last_durable, is_sought)
+        }
+    }
 }
 
 /// Notes how the segments were found, before `table` takes its writes back from them.
@@ -42,6 +63,14 @@ pub(super) fn take_segments(segments: &mut Vec<Segment>, found: &[Found], table:
     }
 }
 
+impl State {
+    /// Decides on the writes that an older release dropped, and of which no mark can tell.
+    pub(super) fn settle_written_off(&mut self) {
+        let State { table, records, .. } = self;
+        table.settle_written_off(|key| records.as_ref().is_some_and(|it| it.whole.contains(key)));
+    }
+}
+
 impl Region {
     /// Tries again the writes that couldn't be read, and logs anew those that the cloud lacks.
     pub fn recover(&self, retry: Retry) -> Result<()> {
@@ -54,15 +83,15 @@ impl Region {
 
     /// The same, for a caller that holds the lock of the log's upkeep.
     pub(super) fn recover_in_upkeep(&self, retry: Retry) -> Result<()> {
-        let state = self.state();
-        let (last, sought) = (state.table.last(), state.table.to_seek(retry));
-        drop(state);
-        let (found, unproven) = seek(&self.log, last, &sought)?;
+        let search = Search::of(&self.state().table, retry);
+        let (found, unproven) = search.run(&self.log)?;
         if !found.is_empty() {
-            self.log.make_found_durable(&unproven)?;
-            self.change_captures(|State { table, segments, .. }| {
-                take_segments(segments, &found, table);
-                table.take_back(&found, !self.context.is_plain)
+            self.log.prove(&unproven)?;
+            self.change_captures(|state| {
+                take_segments(&mut state.segments, &found, &state.table);
+                let has_any = state.table.take_back(&found, !self.context.is_plain);
+                state.settle_written_off();
+                has_any
             })?;
         }
         self.read_again(retry)?;
@@ -112,6 +141,7 @@ impl Region {
 
     /// Logs the owed writes again, and the deletes of which only the ledger is left to tell.
     pub(super) fn log_owed(&self) -> Result<()> {
+        self.log_destroyed_deletes()?;
         let state = self.state();
         let owed = Vec::from_iter(state.table.to_log_again().map(|slot| slot.number));
         let deleted = state.table.lost_deletes();
@@ -128,6 +158,37 @@ impl Region {
         Ok(())
     }
 
+    /// Logs anew the destroyed deletes whose keys an earlier write or a record of the region can give.
+    fn log_destroyed_deletes(&self) -> Result<()> {
+        let state = self.state();
+        let lost =
+            BTreeMap::from_iter(state.table.destroyed_deletes().map(|it| (it.key, it.number)));
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let earlier = state.table.after(0).iter().filter(|slot| lost.contains_key(&slot.key));
+        let earlier = Vec::from_iter(earlier.map(|slot| slot.number));
+        let records = state.records.as_ref().map(|records| records.whole.clone());
+        drop(state);
+
+        let (device, mut ids) = (&self.context.device, BTreeSet::new());
+        for numbers in earlier.chunks(READ_WRITES) {
+            let read = self.read(numbers)?.into_iter().flatten();
+            ids.extend(read.map(|write| capture_id(device, &write.key)));
+        }
+        if let Some(records) = records.filter(|it| lost.keys().any(|&key| it.contains(key))) {
+            let own = records.list(&Filter::default().owned_by(device), None, records.count());
+            ids.extend(own.into_iter().filter(|it| lost.contains_key(&it.key())).map(|it| it.id));
+        }
+        let batch = Vec::from_iter(ids.iter().enumerate().filter_map(|(index, id)| {
+            Some(Write { index, hash: Key::of(id), key: split_capture_id(id)?.1, content: None })
+        }));
+        self.write_recovered(&batch, |table, write| {
+            let newest = table.newest(write.hash).map(|slot| slot.number);
+            Vec::from_iter((newest.as_ref() == lost.get(&write.hash)).then_some(write))
+        })
+    }
+
     /// Logs these writes anew, or else deletes of them, unless their keys have been written since.
     fn log_again(&self, numbers: &[u64], as_deletes: bool) -> Result<()> {
         let originals = self.read(numbers)?;
@@ -138,14 +199,35 @@ impl Region {
             let content = (!is_delete && !as_deletes).then_some(Content { payload, vector });
             batch.push(Write { index, hash, key, content });
         }
-        self.write_chosen(&batch, || {
+        self.write_recovered(&batch, |table, write| {
+            let delete = Write { content: None, ..write };
+            let is_newest =
+                |slot: &Slot| table.newest(slot.key).is_some_and(|it| it.number == slot.number);
+            match table.slot(numbers[write.index]) {
+                Some(slot) if as_deletes => Vec::from_iter(is_newest(slot).then_some(delete)),
+                Some(slot) if table.is_owed(slot) => match slot.state {
+                    // The feed is owed every add, deleted since or not.
+                    WriteState::Deleted => vec![write, delete],
+                    _ if table.follows_unsent_delete(slot) => vec![delete, write],
+                    _ => vec![write],
+                },
+                _ => Vec::new(),
+            }
+        })
+    }
+
+    /// Logs what `choose` makes of each of `batch`, once no other call can write to their keys.
+    fn write_recovered<'a>(
+        &self,
+        batch: &[Write<'a>],
+        choose: impl Fn(&WriteTable, Write<'a>) -> Vec<Write<'a>>,
+    ) -> Result<()> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        self.write_chosen(batch, || {
             let table = &self.state().table;
-            let still_stands = |write: &Write<'_>| {
-                let newest =
-                    table.newest(write.hash).filter(|it| it.number == numbers[write.index]);
-                newest.is_some_and(|slot| as_deletes || table.is_owed(slot))
-            };
-            Ok(batch.iter().copied().filter(still_stands).collect())
+            Ok(batch.iter().flat_map(|&write| choose(table, write)).collect())
         })?;
         let mut state = self.state();
         state.logged_again = state.table.last();

@@ -223,8 +223,10 @@ impl Region {
             streams.dedup();
             let lines = slots.iter().map(Slot::line).collect();
             drop(state);
-            self.log.summarize(&segment, streams, lines)?;
-            self.state().segments[position].has_summary = true;
+            let has_summary = self.log.summarize(&segment, streams, lines)?;
+            let segment = &mut self.state().segments[position];
+            segment.has_summary = has_summary;
+            segment.fault = if has_summary { segment.fault } else { Some(Fault::Unreadable) };
         }
     }
 

@@ -23,8 +23,14 @@ impl Region {
 
         while let Some((sent, after)) = batch.next_frame() {
             let Some((numbers, first)) = self.next_run(sent, &batch) else { break };
+            let state = self.state();
+            let overtakes = |&number: &u64| {
+                state.table.slot(number).is_some_and(|it| state.table.follows_unsent_delete(it))
+            };
+            let in_turn = numbers.iter().position(overtakes).unwrap_or(numbers.len());
+            drop(state);
             let originals: Vec<_> =
-                self.read(&numbers)?.into_iter().map_while(|read| read).collect();
+                self.read(&numbers[..in_turn])?.into_iter().map_while(|read| read).collect();
             let Some(more) = originals.len().checked_sub(1) else {
                 self.state().table.step_over(numbers[0]);
                 batch.skip(numbers[0]);
@@ -72,6 +78,8 @@ impl Region {
         let is_known =
             self.state().table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
         reply.refused.map_or(Ok(()), |refusal| self.step_over(refusal))?;
+        // The writes stop being pending with this. If it fails, the cloud can be asked again.
+        _ = self.save_ledger();
         Ok(is_known)
     }
 

@@ -10,7 +10,7 @@ use cellsync_protocol::capture_id;
 use parking_lot::MutexGuard;
 
 use super::{KeyMatch, Region};
-use crate::log::{Appender, Change, Line};
+use crate::log::{Appender, Change, Line, Segment, Unproven};
 use crate::view::Unindexed;
 use crate::{Error, Result, payload};
 
@@ -63,6 +63,8 @@ pub(super) struct Writes {
     unsynced: VecDeque<Call>,
     unsynced_keys: HashSet<Key>,
     is_syncing: bool,
+    /// What the open had no room to make durable. No call returns before it is.
+    unproven: Option<Vec<Unproven>>,
 }
 
 #[derive(Debug)]
@@ -74,12 +76,13 @@ struct Call {
 }
 
 impl Writes {
-    pub fn new(appender: Appender) -> Writes {
+    pub fn new(appender: Appender, unproven: Option<Vec<Unproven>>) -> Writes {
         Writes {
             appender,
             unsynced: VecDeque::new(),
             unsynced_keys: HashSet::new(),
             is_syncing: false,
+            unproven,
         }
     }
 }
@@ -99,6 +102,12 @@ impl Region {
     ) -> Result<()> {
         let tuning = &self.context.tuning;
         let mut writes = self.writes.lock();
+        if let Some(unproven) = &writes.unproven {
+            let _files = self.files.read();
+            self.log.prove(unproven)?;
+            writes.unproven = None;
+        }
+        writes.appender.check_segment();
         // Whether a key is free isn't known until the calls that use it have been synced.
         while batch.iter().any(|write| writes.unsynced_keys.contains(&write.hash))
             || (!writes.unsynced.is_empty() && !writes.appender.has_room(tuning.segment_bytes))
@@ -135,10 +144,17 @@ impl Region {
         loop {
             match outcome.get() {
                 None => self.sync_log(&mut writes),
-                Some(Ok(())) => return Ok(()),
+                Some(Ok(())) => break,
                 Some(Err(error)) => return Err(io::Error::new(error.kind(), error.clone()).into()),
             }
         }
+        drop(writes);
+        if changes.iter().any(Change::may_look_torn) {
+            // Only the ledger can tell damage to this call from a crash during it.
+            self.state().table.limit_lag(0);
+            _ = self.save_ledger();
+        }
+        Ok(())
     }
 
     /// Leaves out retried adds, and deletes that a plain index can tell are of nothing.
@@ -223,12 +239,18 @@ impl Region {
     }
 
     fn start_segment(&self, writes: &mut Writes) -> Result<()> {
-        let serial = self.state().segments.last().map_or(1, |segment| segment.serial + 1);
+        let state = self.state();
+        let newest = state.segments.last().map(Segment::name);
+        let newest = newest.max(state.table.ledger().segments.last().copied());
+        drop(state);
+        let serial = newest.map_or(1, |(serial, _)| serial + 1);
         let segment = writes.appender.start_segment(&self.log, serial)?;
         let mut state = self.state();
         state.segments.push(segment);
-        // Only the ledger can tell that a segment has gone missing.
-        state.table.limit_lag(0);
+        // Only the ledger can tell that a segment has gone missing. Upkeep tries again if this fails.
+        state.table.edit_ledger();
+        drop(state);
+        _ = self.save_ledger();
         self.context.upkeep_is_due.notify_one();
         Ok(())
     }

@@ -14,12 +14,12 @@ use cellsync_protocol::{Position, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::faults::{Noted, Retry};
-use super::{Skip, Slot, WriteState, WriteTable};
-use crate::log::{Contents, Fault, Found};
+use super::{Ledger, Skip, Slot, WriteState, WriteTable};
+use crate::log::{Contents, Fault, Found, Segment};
 
 /// The numbers left free after an end that couldn't be read, for the writes that it may have.
 const UNSEEN_WRITES: u64 = 1 << 26;
-/// Writes that are no longer awaited are given up once they have missed this many events.
+/// Writes that are no longer awaited keep no more events than this. Confirmed ones are then given up.
 const MAX_MISSED: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +41,9 @@ struct Run {
     is_confirmed: bool,
     /// Whether later writes may have been uploaded without them.
     is_passed: bool,
+    /// An older release has uploaded a later write of the stream with this base, so its mark says
+    /// nothing of them.
+    hidden_after: Option<u64>,
     /// Receipts had covered the writes up to this one before `receipts[first_missed]`.
     covered: u64,
     first_missed: usize,
@@ -54,6 +57,8 @@ enum Evidence {
     Ledger,
     /// The log has room for them, where it couldn't be read.
     Room,
+    /// The same, but nothing suggests that the room has any.
+    EmptyRoom,
     /// An older release forgot them before their time.
     WrittenOff,
 }
@@ -61,6 +66,15 @@ enum Evidence {
 impl Run {
     fn overlaps(&self, numbers: &Range<u64>) -> bool {
         self.numbers.start < numbers.end && numbers.start < self.numbers.end
+    }
+
+    /// Whether the cloud may lack them, and the disk may yet give them.
+    fn is_unsent(&self) -> bool {
+        !self.is_confirmed && self.noted.fault == Fault::Unreadable
+    }
+
+    fn is_room(&self) -> bool {
+        matches!(self.evidence, Evidence::Room | Evidence::EmptyRoom)
     }
 
     fn is_searched(&self) -> bool {
@@ -99,7 +113,12 @@ impl WriteTable {
             && self.last == written
             && self.ledger.states.last().is_some_and(|(_, state)| state.is_some())
             && contents.segments.last().is_none_or(|newest| newest.fault.is_none());
-        let is_unseen = |run: &Run| run.evidence == Evidence::Room && run.numbers.end > self.last;
+        let present = contents.segments.last().map(Segment::name);
+        let newest = present.max(self.ledger.segments.last().copied());
+        let has_lost_end = has_lost_end || newest > present;
+        // An earlier open may have left numbers free for that same segment.
+        let last = self.last.max(newest.map_or(0, |(_, first)| first));
+        let is_unseen = |run: &Run| run.is_room() && run.numbers.end > last;
         let mut unread: Vec<_> = (contents.segments.iter().enumerate())
             .filter(|(_, segment)| segment.fault == Some(Fault::Unreadable))
             .map(|(at, segment)| {
@@ -115,7 +134,14 @@ impl WriteTable {
         if (contents.has_unread_end || has_lost_end)
             && !self.ledger.absence.runs.iter().any(is_unseen)
         {
-            unread.push(self.last + 1..self.last + 1 + UNSEEN_WRITES);
+            let is_longer =
+                contents.segments.last().zip(self.ledger.newest_bytes).is_some_and(
+                    |(newest, bytes)| newest.size > bytes + contents.late_delete_bytes,
+                );
+            let has_unseen = is_longer || newest.is_some_and(|(_, first)| first > written);
+            let evidence = if has_unseen { Evidence::Room } else { Evidence::EmptyRoom };
+            let numbers = self.last + 1..self.last + 1 + UNSEEN_WRITES;
+            expected.push((numbers, WriteState::Live, evidence));
             self.last += UNSEEN_WRITES;
         }
         expected.extend(unread.into_iter().map(|it| (it, WriteState::Live, Evidence::Room)));
@@ -125,7 +151,16 @@ impl WriteTable {
         let (covered, first_missed) = (ledger.covered, ledger.absence.receipts.len());
         for (Range { start, end }, state, evidence) in expected {
             let unconfirmed = ledger.confirmed + 1;
-            for numbers in [start..end.min(unconfirmed), start.max(unconfirmed)..end] {
+            let unsure = match evidence {
+                Evidence::Ledger => unconfirmed,
+                Evidence::Room | Evidence::EmptyRoom => 0,
+                Evidence::WrittenOff => unconfirmed.min(ledger.confirmed_before_damage() + 1),
+            };
+            for numbers in [
+                start..end.min(unsure),
+                start.max(unsure)..end.min(unconfirmed),
+                start.max(unconfirmed)..end,
+            ] {
                 if numbers.is_empty() {
                     continue;
                 }
@@ -133,16 +168,20 @@ impl WriteTable {
                 // Uploads went on after those that were written off, and their receipts are gone.
                 let is_stale = is_behind && evidence == Evidence::WrittenOff;
                 let state = if is_stale { WriteState::Evicted } else { state };
-                let is_confirmed = is_behind && evidence == Evidence::Ledger;
+                let is_confirmed = numbers.start < unsure;
                 let kept = self.within(numbers.clone()).iter().map(|slot| slot.number);
                 for numbers in without(numbers, kept) {
                     lost += (numbers.end - numbers.start) * u64::from(evidence == Evidence::Ledger);
+                    let next = self.after(numbers.end - 1).first();
+                    let next = next.filter(|it| it.number < unconfirmed);
+                    let stream = next.and_then(|it| self.stream_of(it)).filter(|_| is_stale);
                     runs.push(Run {
+                        hidden_after: stream.map(|stream| stream.base),
                         numbers,
                         state,
                         evidence,
                         is_confirmed,
-                        is_passed: is_behind,
+                        is_passed: is_behind && !is_confirmed,
                         covered,
                         first_missed,
                         noted,
@@ -185,7 +224,10 @@ impl WriteTable {
     }
 
     pub(super) fn lacks_absent_captures(&self) -> bool {
+        let may_hold_some =
+            |run: &Run| run.evidence == Evidence::Room && self.is_awaited(&run.noted);
         self.awaited_runs().any(Run::is_searched)
+            || self.ledger.absence.runs.iter().any(may_hold_some)
     }
 
     /// Takes back the absent writes among those `found`, and says whether there were any. With
@@ -222,9 +264,15 @@ impl WriteTable {
                 if self.streams.last() != Some(&stream) {
                     self.streams.push(stream);
                 }
-                let is_passed = run.is_passed || line.number <= self.ledger.confirmed;
-                if has_cloud && is_passed && !run.is_confirmed {
-                    self.ledger.skipped.entry(line.number).or_insert(Skip::InDoubt);
+                let is_passed =
+                    run.is_passed || (!run.is_confirmed && line.number <= self.ledger.confirmed);
+                if has_cloud && is_passed {
+                    let skip = if run.is_confirmed { Skip::Unchecked } else { Skip::InDoubt };
+                    self.ledger.skipped.entry(line.number).or_insert(skip);
+                    if !run.is_confirmed && run.hidden_after.is_some_and(|base| line.number > base)
+                    {
+                        self.written_off.push(line.number);
+                    }
                 }
             }
             let has_returned = back.clone().next().is_some();
@@ -238,9 +286,12 @@ impl WriteTable {
                 if !faults.is_empty() {
                     rest.noted.fault = if is_unread { Fault::Unreadable } else { Fault::Destroyed };
                 }
+                if run.evidence == Evidence::Room && was_sought && !is_unread {
+                    (rest.evidence, self.ledger_changed) = (Evidence::EmptyRoom, true);
+                }
                 let is_disproved = match run.evidence {
                     Evidence::Ledger => false,
-                    Evidence::Room if has_returned => true,
+                    Evidence::Room | Evidence::EmptyRoom if has_returned => true,
                     _ => !self.is_awaited(&Noted { fault: Fault::Unreadable, ..rest.noted }),
                 };
                 left.extend((is_unread || !was_sought || !is_disproved).then_some(rest));
@@ -255,6 +306,9 @@ impl WriteTable {
             self.index_keys();
             self.ledger.hidden_keys = None;
             (self.states_changed, self.ledger_changed) = (true, true);
+            if self.ledger.absence.runs.iter().all(Run::is_room) {
+                self.ledger.damage.retain(|(_, description)| !Self::tells_of_absence(description));
+            }
         }
         self.tidy_absence();
         has_any
@@ -320,11 +374,12 @@ impl WriteTable {
 
     /// Keeps what is left to know of the `forgotten` writes, and lets absent ones expire.
     pub(super) fn forget_absent(&mut self, forgotten: &[Slot]) {
-        let (expired, Absence { runs, deletes, .. }) =
-            (self.ledger.ages.expired, &mut self.ledger.absence);
-        runs.retain(|run| run.is_searched() || !run.is_confirmed || run.numbers.end > expired + 1);
+        let expired = self.ledger.ages.expired;
+        self.give_up(|run| {
+            !run.is_searched() && run.is_confirmed && run.numbers.end <= expired + 1
+        });
         let forgotten = forgotten.iter().filter(|slot| slot.state == WriteState::Delete);
-        deletes.extend(forgotten.map(|slot| (slot.key, slot.number)));
+        self.ledger.absence.deletes.extend(forgotten.map(|slot| (slot.key, slot.number)));
         self.tidy_absence();
     }
 
@@ -332,9 +387,36 @@ impl WriteTable {
         let Absence { runs, receipts, deletes } = &self.ledger.absence;
         let is_hopeless = receipts.len() + deletes.len() > MAX_MISSED
             && !runs.iter().any(|run| self.is_awaited(&run.noted));
-        if runs.is_empty() || is_hopeless {
-            self.ledger.absence = Absence::default();
+        if is_hopeless {
+            self.give_up(|run| !run.is_unsent());
+            // Without their receipts they can't be searched as they are, but they can be sent.
+            for run in &mut self.ledger.absence.runs {
+                run.state = if run.is_searched() { WriteState::Evicted } else { run.state };
+                run.first_missed = 0;
+            }
         }
+        let Absence { runs, receipts, deletes } = &mut self.ledger.absence;
+        if runs.is_empty() || is_hopeless {
+            (*receipts, *deletes) = Default::default();
+        }
+    }
+
+    fn give_up(&mut self, is_over: impl Fn(&Run) -> bool) {
+        let Ledger { absence, forgotten_bytes, .. } = &mut self.ledger;
+        for run in absence.runs.extract_if(.., |run| is_over(run)) {
+            // Their keys can't be listed.
+            forgotten_bytes.take_if(|_| run.is_confirmed && run.state != WriteState::Deleted);
+        }
+    }
+
+    /// The first absent write that may yet have to be sent. No later delete may be forgotten.
+    pub(super) fn first_unsent_absent(&self) -> u64 {
+        let mut runs = self.ledger.absence.runs.iter();
+        runs.find(|run| run.is_unsent()).map_or(u64::MAX, |run| run.numbers.start)
+    }
+
+    fn tells_of_absence(description: &str) -> bool {
+        [" has lost ", " damaged bytes "].iter().any(|words| description.contains(words))
     }
 
     /// Gives up the destroyed writes of a segment that has been copied without them.
@@ -344,7 +426,7 @@ impl WriteTable {
                 && span.contains(&run.numbers.start)
                 && run.numbers.end <= span.end
         };
-        self.ledger.absence.runs.retain(|run| !is_gone(run));
+        self.give_up(is_gone);
         self.tidy_absence();
     }
 
@@ -367,9 +449,10 @@ impl WriteTable {
             hidden.extend(run.numbers.start.max(from)..run.numbers.end);
         }
         hidden.retain(|number| !self.ledger.skipped.contains_key(number));
-        hidden.into_iter().for_each(|number| self.step_over(number));
+        hidden.iter().for_each(|&number| self.step_over(number));
         for run in &mut self.ledger.absence.runs {
-            run.is_confirmed &= run.numbers.end <= confirmed + 1;
+            // Of any others, the marks that were asked for say nothing.
+            run.is_confirmed &= hidden.binary_search(&(run.numbers.end - 1)).is_err();
             self.ledger_changed |= !std::mem::replace(&mut run.is_passed, true);
         }
     }

@@ -31,6 +31,12 @@ pub(super) struct RetentionClock {
 }
 
 impl RetentionClock {
+    /// The last write that is known to have been confirmed by `age_ms`.
+    pub fn confirmed_by(&self, age_ms: u64) -> u64 {
+        let earlier = self.stamps.iter().rfind(|(_, then)| *then <= age_ms);
+        earlier.map_or(self.expired, |&(number, _)| number)
+    }
+
     pub fn unconfirm_after(&mut self, confirmed: u64) {
         self.expired = self.expired.min(confirmed);
         self.stamps.iter_mut().for_each(|(number, _)| *number = confirmed.min(*number));
@@ -122,9 +128,9 @@ impl WriteTable {
     /// capture that this device deleted goes as soon as it is confirmed. One that the cloud ended
     /// stays, since it may have been promoted or replaced, and a restore would need it. A delete stays
     /// for as long as it may have to hide a record, also in a region that was left and may come back
-    /// from an old bundle.
+    /// from an old bundle, or an unsent capture that is absent.
     pub fn forget(&mut self, short_of_space: bool) {
-        let ledger = &self.ledger;
+        let (ledger, first_unsent_absent) = (&self.ledger, self.first_unsent_absent());
         let is_spent = |slot: &Slot| match slot.state {
             WriteState::Live => false,
             _ if self.fault(slot.number) == Some(Fault::Destroyed)
@@ -135,7 +141,7 @@ impl WriteTable {
             WriteState::Unreadable => false,
             _ if self.is_owed(slot) => false,
             WriteState::Deleted if short_of_space => slot.number <= ledger.confirmed,
-            WriteState::Delete if slot.number > ledger.covered => false,
+            WriteState::Delete if slot.number > ledger.covered.min(first_unsent_absent) => false,
             WriteState::Delete if self.is_refused(slot) && self.overrides(slot.key) => false,
             _ => slot.number <= ledger.ages.expired,
         };

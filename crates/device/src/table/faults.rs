@@ -39,6 +39,11 @@ impl WriteTable {
         self.ledger.faults.get(&number).map(|noted| noted.fault)
     }
 
+    /// Whether a write couldn't be read, and may well be intact.
+    pub fn is_awaited_write(&self, number: u64) -> bool {
+        self.ledger.faults.get(&number).is_some_and(|noted| self.is_awaited(noted))
+    }
+
     pub(super) fn is_given_up(&self, number: u64) -> bool {
         self.ledger.faults.get(&number).is_some_and(|noted| !self.is_awaited(noted))
     }
@@ -60,6 +65,8 @@ impl WriteTable {
     pub fn note_readable(&mut self, number: u64) -> bool {
         let ledger = self.edit_ledger();
         ledger.faults.remove(&number);
+        let subject = format!("write {number} ");
+        ledger.damage.retain(|(_, description)| !description.starts_with(&subject));
         if let Some(Skip::DamagedAfterConfirmation) = ledger.skipped.get(&number) {
             ledger.skipped.remove(&number);
         }
@@ -98,11 +105,26 @@ impl WriteTable {
         due.map(|(&number, _)| number).collect()
     }
 
-    /// Whether uploads have gone past this write, which the cloud may lack and nothing has ended.
+    /// Whether uploads have gone past this write, which the cloud may lack and nothing has replaced.
     pub fn is_owed(&self, slot: &Slot) -> bool {
+        let stands = |newest: &Slot| match slot.state {
+            WriteState::EndedByCloud => false,
+            WriteState::Deleted => {
+                newest.state == WriteState::Delete
+                    && self.replaced_deletes.get(&slot.key).is_none_or(|&it| it < slot.number)
+            }
+            _ => newest.number == slot.number,
+        };
         matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Damaged | Skip::InDoubt))
-            && !matches!(slot.state, WriteState::EndedByCloud | WriteState::Deleted)
-            && self.newest(slot.key).is_some_and(|newest| newest.number == slot.number)
+            && self.newest(slot.key).is_some_and(stands)
+    }
+
+    /// Whether this is an add whose key has an earlier delete that uploads have stepped over. It
+    /// mustn't overtake that, since a held add leaves the region's record as it is.
+    pub fn follows_unsent_delete(&self, slot: &Slot) -> bool {
+        let delete = self.replaced_deletes.get(&slot.key).filter(|&&delete| delete < slot.number);
+        slot.state != WriteState::Delete
+            && delete.is_some_and(|it| matches!(self.ledger.skipped.get(it), Some(Skip::Damaged)))
     }
 
     pub(super) fn owed(&self) -> impl Iterator<Item = &Slot> {
@@ -115,11 +137,18 @@ impl WriteTable {
         self.owed().filter(|slot| self.fault(slot.number).is_none() && !self.is_in_doubt(slot))
     }
 
+    /// The owed deletes of which only the hash of the key is left.
+    pub fn destroyed_deletes(&self) -> impl Iterator<Item = &Slot> {
+        self.owed().filter(|slot| {
+            slot.state == WriteState::Delete && self.fault(slot.number) == Some(Fault::Destroyed)
+        })
+    }
+
     /// Whether there is anything to read again, to look for or to log again.
     pub fn has_any_to_recover(&self, retry: Retry) -> bool {
         !self.to_retry(retry).is_empty()
             || !self.to_seek(retry).is_empty()
-            || self.to_log_again().next().is_some()
+            || self.to_log_again().chain(self.destroyed_deletes()).next().is_some()
     }
 
     /// How many pending writes are waiting for the disk to give them.

@@ -11,6 +11,7 @@ use super::absent::Absence;
 use super::expiry::RetentionClock;
 use super::faults::Noted;
 use super::{WriteState, WriteTable};
+use crate::log::Segment;
 use crate::sealed::appended;
 
 /// The most descriptions of damage that are kept.
@@ -59,6 +60,12 @@ pub struct Ledger {
     /// How far the calendar has gone back between opens, and not yet forward again.
     #[serde(deserialize_with = "appended")]
     pub(super) calendar_debt_ms: u64,
+    /// The names of the log's segments, also of those that are missing while they may have writes.
+    #[serde(deserialize_with = "appended")]
+    pub segments: Vec<(u32, u64)>,
+    /// The size of the last of them, if that was there.
+    #[serde(deserialize_with = "appended")]
+    pub(super) newest_bytes: Option<u64>,
 }
 
 /// The records that local writes hide in one version of the region.
@@ -82,6 +89,9 @@ pub enum Skip {
     DamagedAfterConfirmation,
     /// It was absent for a while, so only its own stream's mark can tell whether the cloud has it.
     InDoubt,
+    /// The cloud had confirmed it, but may have gone back while uploads went on without it. Its own
+    /// stream's mark will tell, and it isn't pending meanwhile.
+    Unchecked,
 }
 
 /// Saved before a version is installed, so that a crash can't part it from its receipts.
@@ -142,6 +152,18 @@ impl WriteTable {
     pub fn edit_ledger(&mut self) -> &mut Ledger {
         self.ledger_changed = true;
         &mut self.ledger
+    }
+
+    /// Takes in the names of the segments that the log has.
+    pub fn name_segments(&mut self, present: &[Segment]) {
+        let mut names = std::mem::take(&mut self.ledger.segments);
+        names.retain(|&(_, first)| self.has_absent(&(first..u64::MAX)));
+        names.extend(present.iter().map(Segment::name));
+        names.sort_unstable();
+        names.dedup();
+        let newest = present.last().filter(|it| names.last() == Some(&it.name()));
+        self.ledger.newest_bytes = newest.map(|segment| segment.size);
+        self.ledger.segments = names;
     }
 
     /// The ledger as of now.

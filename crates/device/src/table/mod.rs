@@ -10,6 +10,7 @@ mod faults;
 mod ledger;
 mod receipts;
 mod uploads;
+mod written_off;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -80,7 +81,7 @@ pub struct WriteTable {
     slots: Vec<Slot>,
     /// The position in `slots` of each key's newest write.
     newest: HashTable<u32>,
-    /// The number of the last delete of each key that has been written again since.
+    /// The number of the last delete of each key that has been added again since.
     replaced_deletes: BTreeMap<Key, u64>,
     /// By rising base.
     streams: Vec<Stream>,
@@ -89,6 +90,9 @@ pub struct WriteTable {
     last: u64,
     /// What `last` was when the ledger was last saved.
     saved: u64,
+    /// The writes above this one count as pending. It follows a confirmation only once the ledger has
+    /// been saved, so that no crash makes a write pending again.
+    shown_confirmed: u64,
     /// The count and sum of the live captures' keys.
     live: CellSum,
     /// The keys of captures that have stopped being live, until [`WriteTable::take_ended`].
@@ -99,6 +103,8 @@ pub struct WriteTable {
     states_changed: bool,
     /// The keys of forgotten adds that the log's list lacks.
     unlisted: Vec<Key>,
+    /// Writes that an older release dropped, until [`WriteTable::settle_written_off`].
+    written_off: Vec<u64>,
 }
 
 impl WriteTable {
@@ -111,6 +117,7 @@ impl WriteTable {
         let mut table = WriteTable {
             slots,
             streams,
+            shown_confirmed: ledger.confirmed,
             ledger,
             last,
             saved,
@@ -154,7 +161,9 @@ impl WriteTable {
         match self.slots[before as usize] {
             _ if before as usize == position => {}
             Slot { state: WriteState::Delete, number, .. } => {
-                self.replaced_deletes.insert(key, number);
+                if self.slots[position].state != WriteState::Delete {
+                    self.replaced_deletes.insert(key, number);
+                }
             }
             _ => self.set_state(before as usize, WriteState::Deleted),
         }

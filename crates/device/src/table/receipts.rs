@@ -60,6 +60,8 @@ impl WriteTable {
         self.ledger.covered = self.ledger.covered.max(end);
         // The upload's own reply may have been lost.
         self.ledger.confirmed = self.ledger.confirmed.max(end);
+        // The staged receipts have been saved.
+        self.show_confirmed(end);
     }
 
     /// Whether these receipts show that another copy of this device has added to the region: writes

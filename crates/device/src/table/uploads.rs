@@ -15,7 +15,7 @@ impl WriteTable {
     /// Whether the cloud lacks this write, even once later ones are confirmed.
     pub(super) fn is_withheld(&self, slot: &Slot) -> bool {
         let skip = self.ledger.skipped.get(&slot.number);
-        skip.is_some_and(|skip| !matches!(skip, Skip::DamagedAfterConfirmation))
+        skip.is_some_and(|skip| !matches!(skip, Skip::DamagedAfterConfirmation | Skip::Unchecked))
     }
 
     pub(super) fn is_in_doubt(&self, slot: &Slot) -> bool {
@@ -23,7 +23,8 @@ impl WriteTable {
     }
 
     fn in_doubt(&self) -> impl Iterator<Item = &Slot> {
-        let skipped = self.ledger.skipped.iter().filter(|(_, skip)| matches!(skip, Skip::InDoubt));
+        let skipped = self.ledger.skipped.iter();
+        let skipped = skipped.filter(|(_, skip)| matches!(skip, Skip::InDoubt | Skip::Unchecked));
         skipped.filter_map(|(&number, _)| self.slot(number))
     }
 
@@ -61,9 +62,14 @@ impl WriteTable {
             || self.has_absent(&(number + 1..u64::MAX))
     }
 
+    /// Stops counting as pending the confirmed writes up to `number`.
+    pub fn show_confirmed(&mut self, number: u64) {
+        self.shown_confirmed = self.shown_confirmed.max(number).min(self.ledger.confirmed);
+    }
+
     /// How many writes the cloud has yet to confirm.
     pub fn pending(&self) -> u64 {
-        let confirmed = self.ledger.confirmed;
+        let confirmed = self.shown_confirmed;
         let skipped = self.ledger.skipped.range(confirmed + 1..).map(|(&number, _)| number);
         let faulty = self.ledger.faults.range(confirmed + 1..).map(|(&number, _)| number);
         let given_up = faulty.filter(|number| {
@@ -77,11 +83,11 @@ impl WriteTable {
     /// Whether this is a capture that the cloud has yet to confirm, or has refused.
     pub fn is_pending(&self, slot: &Slot) -> bool {
         match slot.state {
-            WriteState::Delete => false,
+            WriteState::Delete | WriteState::Deleted => false,
             _ if self.is_owed(slot) => !self.is_given_up(slot.number),
             state => {
                 matches!(state, WriteState::Live | WriteState::Unreadable)
-                    && (slot.number > self.ledger.confirmed || self.is_refused(slot))
+                    && (slot.number > self.shown_confirmed || self.is_refused(slot))
             }
         }
     }
@@ -97,8 +103,8 @@ impl WriteTable {
             .refusals()
             .map(|(slot, ..)| slot)
             .chain(self.owed())
-            .filter(|slot| slot.number <= self.ledger.confirmed);
-        refused.chain(self.after(self.ledger.confirmed)).filter(|slot| self.is_pending(slot))
+            .filter(|slot| slot.number <= self.shown_confirmed);
+        refused.chain(self.after(self.shown_confirmed)).filter(|slot| self.is_pending(slot))
     }
 
     /// A write's name in the protocol.
@@ -118,6 +124,11 @@ impl WriteTable {
         self.last_sendable(self.ledger.confirmed)
     }
 
+    /// The last confirmed write, whether or not it can be read.
+    fn last_logged(&self) -> Option<&Slot> {
+        self.within(0..self.ledger.confirmed + 1).iter().rfind(|slot| !self.is_withheld(slot))
+    }
+
     fn last_sendable(&self, upto: u64) -> Option<&Slot> {
         self.slots[..self.position_after(upto)].iter().rfind(|slot| self.is_sendable(slot))
     }
@@ -127,12 +138,13 @@ impl WriteTable {
         (self.ledger.confirmed, self.last_confirmed().and_then(|slot| self.name(slot)))
     }
 
-    /// The streams to ask about, in order: that of the last confirmed write, and as many as fit of
+    /// The streams to ask about, in order: those of the last confirmed writes, and as many as fit of
     /// those that have writes in doubt or to send.
     pub fn streams_to_ask(&self) -> Vec<StreamId> {
         let stream_of = |slot: &Slot| self.stream_position(slot.number);
         let mut asked = BTreeSet::from_iter(self.in_doubt().filter_map(stream_of));
         asked = asked.into_iter().take(MAX_UPLOAD_STREAMS / 2).collect();
+        asked.extend(self.last_logged().and_then(stream_of));
         let first =
             self.last_confirmed().or_else(|| self.sendable_after(self.ledger.confirmed).next());
         let next = |&stream: &usize| {
@@ -145,7 +157,7 @@ impl WriteTable {
 
     /// Takes the cloud's marks for `asked`. Each write is logged only after the one before it, so
     /// the newest mark speaks for all. If the cloud has none of these streams, and there are
-    /// earlier writes, it returns false: they must be asked about next.
+    /// earlier writes, it returns false: they must be asked about next. So must any left in doubt.
     pub fn take_marks(&mut self, asked: &[StreamId], marks: &[u64], confirmed_then: u64) -> bool {
         self.settle_doubts(asked, marks);
         let find = |id: &StreamId| self.streams.iter().rposition(|stream| stream.id == *id);
@@ -173,15 +185,18 @@ impl WriteTable {
             ledger.ages.unconfirm_after(confirmed);
             for (_, skip) in ledger.skipped.range_mut(confirmed + 1..) {
                 if let Skip::DamagedAfterConfirmation = skip {
-                    *skip = Skip::Damaged;
+                    *skip = Skip::Unchecked;
                 }
             }
+            self.show_confirmed(0);
+            self.settle_doubts(asked, marks);
         }
-        let is_known = newest.is_some() || self.last_confirmed().is_none();
+        let is_known = newest.is_some() || self.last_logged().is_none();
         if is_known {
             self.step_over_absent();
         }
-        is_known
+        // A later write of its stream would hide whether the cloud has one that is in doubt.
+        is_known && self.in_doubt().next().is_none()
     }
 
     fn settle_doubts(&mut self, asked: &[StreamId], marks: &[u64]) {

@@ -109,18 +109,34 @@ fn a_flipped_bit_just_before_a_torn_call_is_still_damage() {
 
 #[test]
 fn damage_to_a_call_of_vectors_with_many_zeros_is_not_taken_for_a_torn_write() {
-    // One bit is told by the entry alone, and more once upkeep has seen the call.
-    for (bits, steps_of_upkeep) in [(1, 0), (3, 2)] {
+    // One bit is told by the entry alone, as it must be in the log of an older release.
+    for (bits, has_ledger) in [(1, false), (3, true)] {
         let (disk, options) = (MemoryDisk::new(1), Options::embedded(384, Metric::L2));
         let engine = open(&disk, &options).unwrap();
         let padded = Vec::from_iter((0..20).map(|n| [vector(n), vec![0.0; 376]].concat()));
         engine.add(&Vec::from_iter(padded.iter().map(|values| Capture::new(values)))).unwrap();
-        (0..steps_of_upkeep).for_each(|_| _ = engine.maintain().unwrap());
         drop(engine);
+        for (ledger, _) in files(&disk, "ledger").iter().filter(|_| !has_ledger) {
+            disk.remove_file(ledger).unwrap();
+        }
         (0..bits).for_each(|bit| disk.flip_bit(&files(&disk, ".log")[0].0, 640 + bit).unwrap());
         let status = open(&disk, &options).unwrap().status();
         assert!(status.count == 19 && !status.damage.is_empty(), "{bits} bits: {status:?}");
     }
+}
+
+#[test]
+fn a_blank_sector_in_the_last_call_is_damage_once_upkeep_has_seen_that_call() {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+    for numbers in [0..1, 1..20] {
+        add(&engine, numbers).unwrap();
+        (0..2).for_each(|_| _ = engine.maintain().unwrap());
+    }
+    drop(engine);
+    disk.open(&files(&disk, ".log")[0].0).unwrap().write_at(512, &[0; 512]).unwrap();
+    let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+    assert!(found(&engine).is_superset(&set([0, 1, 19])) && !engine.status().damage.is_empty());
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub const DIM: usize = 8;
 pub const FOLDER: &str = "/tablet";
 
 #[derive(Debug)]
-struct Offline;
+pub struct Offline;
 
 #[async_trait::async_trait]
 impl Transport for Offline {

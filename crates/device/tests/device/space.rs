@@ -68,6 +68,18 @@ fn captures_that_fit_neither_the_index_nor_the_memtable_are_read_from_the_log() 
 }
 
 #[test]
+fn the_memtable_counts_payloads_towards_its_limit() {
+    let (disk, payload) = (MemoryDisk::new(1), format!("{:?}", "x".repeat(4000)));
+    let (engine, values) = (open(&disk, &enrolled(tiny())).unwrap(), vector(0));
+    engine.add(&vec![cellsync::Capture::new(&values).payload(&payload); 9000]).unwrap();
+    drop(engine);
+    disk.remove_dir_all("/tablet/index".as_ref()).unwrap();
+    // They are too many for it, so the open has built the index.
+    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    assert!(!files(&disk, "/own/").is_empty() && engine.status().count == 9000);
+}
+
+#[test]
 fn an_identity_that_lacks_its_second_copy_opens_on_a_full_disk_and_gets_it_later() {
     let disk = MemoryDisk::new(1);
     add(&open(&disk, &plain(tiny())).unwrap(), 0..2).unwrap();

@@ -1,6 +1,8 @@
 //! Tablets that die, fill up, lose files or keep bad time.
 
 mod clocks;
+mod confirmed;
+mod counts;
 mod keys;
 mod room;
 mod unreadable;
@@ -326,8 +328,11 @@ async fn a_bad_sector_that_starts_with_an_expired_write_and_takes_unsent_ones_is
 
     tablet.add([103]);
     let tablet = tablet.restart(|disk, _| disk.lose_power());
-    assert_eq!(tablet.sync().await.damage.len(), 1);
+    let status = tablet.try_sync(MINUTE).await.unwrap();
+    assert_eq!((status.damage.len(), status.pending, status.complete), (1, 0, false));
     assert_eq!(site.feed("r").await, [100, 103]);
+    rest(&tablet).await;
+    tablet.sync().await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -104,6 +104,11 @@ impl File for MemoryFile {
         Ok(self.inode.lock().lend(range.start as usize..range.end as usize, self.lender.clone()))
     }
 
+    fn is_removed(&self) -> bool {
+        let is_this = |inode: &SharedInode| Arc::ptr_eq(inode, &self.inode);
+        self.running().is_ok_and(|state| !state.tree.files.values().any(is_this))
+    }
+
     fn has_bad_sectors(&self) -> bool {
         self.lender.has_bad_sectors.load(Relaxed)
     }

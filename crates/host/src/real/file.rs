@@ -1,7 +1,7 @@
 //! A file of the operating system.
 
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -216,6 +216,13 @@ impl File for RealFile {
 
     fn close_descriptor(&self) {
         *self.descriptor.lock() = None;
+    }
+
+    fn is_removed(&self) -> bool {
+        match self.reader().and_then(|file| file.metadata()) {
+            Ok(metadata) => metadata.nlink() == 0,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
     }
 
     fn has_bad_sectors(&self) -> bool {

@@ -1,10 +1,11 @@
 //! What an older release gave up, as its ledger shows it.
 
+use std::time::Duration;
+
 use cellsync_protocol::StreamId;
 
 use super::*;
 use crate::log::{Line, Location, Segment, Stream};
-use crate::table::Ledger;
 
 const FIRST: Stream = Stream { id: StreamId([1; 12]), base: 0 };
 const SECOND: Stream = Stream { id: StreamId([2; 12]), base: 4 };
@@ -41,6 +42,33 @@ fn adds_that_an_open_dropped_are_logged_again_if_the_cloud_lacks_them() {
     assert_eq!(table.streams_to_ask(), [FIRST.id, SECOND.id]);
     table.take_marks(&[FIRST.id, SECOND.id], &[2, 1], 5);
     assert_eq!((table.pending(), to_log_again(&table)), (2, vec![3, 4]));
+}
+
+#[test]
+fn adds_that_were_dropped_in_the_middle_of_a_stream_are_logged_again_unless_they_had_arrived() {
+    let dropped = || {
+        let kept = Some(WriteState::Live);
+        let ledger = Ledger { states: vec![(3, None), (2, kept)], ..Ledger::default() };
+        upgraded(ledger, (1..=5).map(add).collect())
+    };
+    for (in_region, expected) in [(0, vec![1, 2, 3]), (2, vec![3])] {
+        let mut table = dropped();
+        table.settle_written_off(|key| key == Key(in_region));
+        table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+        assert_eq!(to_log_again(&table), expected);
+    }
+}
+
+#[test]
+fn adds_that_were_confirmed_before_an_open_dropped_them_are_not_pending() {
+    let mut earlier = WriteTable::default();
+    earlier.edit_ledger().confirmed = 5;
+    earlier.tick(0, Duration::ZERO, Duration::MAX / u32::MAX);
+    earlier.report_damage("the capture log of region r has lost 3 writes".into());
+    let states = vec![(3, None), (2, Some(WriteState::Live))];
+    let mut table = upgraded(Ledger { states, ..earlier.ledger }, (1..=5).map(add).collect());
+    table.settle_written_off(|_| false);
+    assert_eq!((table.pending(), to_log_again(&table)), (0, Vec::new()));
 }
 
 #[test]

@@ -112,7 +112,7 @@ async fn writes_that_an_open_could_not_read_come_back_as_the_cloud_has_left_them
                 tablet = tablet.restart(|_, _| {});
             }
             tablet.sync().await;
-            assert_eq!(sorted_feed(&site).await, [100, 101, 102, 103, 105, 106, 107], "{story}");
+            assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..108), "{story}");
             let kept = set((0..50).chain([101, 102, 103, 105, 106, 107]));
             assert_eq!(tablet.found(), kept, "{story}");
             assert_eq!(tablet.restart(|disk, _| disk.lose_power()).found(), kept, "{story}");
@@ -182,10 +182,14 @@ async fn a_wipe_keeps_the_unsent_captures_of_a_segment_that_it_cannot_read() {
 
 #[tokio::test(start_paused = true)]
 async fn a_delete_outlives_damage_to_its_entry() {
-    // With no second copy, as an older release wrote it, the ledger must have seen it.
-    for (has_closed, has_copy, is_sector) in
-        [(false, true, false), (false, true, true), (true, true, true), (true, false, false)]
-    {
+    // An older release wrote no second copy.
+    for (has_closed, has_copy, is_sector) in [
+        (false, true, false),
+        (false, true, true),
+        (true, true, true),
+        (true, false, false),
+        (false, false, false),
+    ] {
         let story = format!("{has_closed}, {has_copy}, {is_sector}");
         let site = Site::new("share").await;
         let tablet = site.tablet().await;
@@ -209,6 +213,102 @@ async fn a_delete_outlives_damage_to_its_entry() {
         tablet.sync().await;
         assert_eq!(site.call("GET", "regions/r", json!(null)).await["count"], 50, "{story}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_destroyed_delete_with_no_copy_is_sent_if_anything_else_has_its_key() {
+    for has_forgotten_add in [false, true] {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        if has_forgotten_add {
+            rest(&tablet).await;
+        }
+        tablet.engine.delete(&["t/100"]).unwrap();
+        let (segment, size) = files(&tablet.disk, "log").pop().unwrap();
+        // They close the segment, which gets a summary.
+        tablet.add(200..220);
+        tablet.finish_upkeep();
+        let tablet = tablet.restart(|disk, _| {
+            disk.remove_file(&segment.with_extension("del")).unwrap();
+            disk.open(&segment).unwrap().write_at(size - 8, &[0; 8]).unwrap();
+        });
+        tablet.sync().await;
+        assert_eq!(site.call("GET", "regions/r", json!(null)).await["count"], 70);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_is_deleted_while_it_cannot_be_read_still_reaches_the_feed() {
+    for mode in ["share", "hold"] {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..140);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.finish_upkeep();
+        let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+        Outage::ReadError.begin(&tablet.disk, &segment);
+        sync_past(&tablet).await;
+        assert_eq!(tablet.engine.get("t/102").unwrap_err().kind(), ErrorKind::Storage);
+        tablet.engine.delete(&["t/101"]).and_then(|()| tablet.engine.delete(&["t/101"])).unwrap();
+        sync_past(&tablet).await;
+
+        Outage::ReadError.end(&tablet.disk, &segment);
+        assert_eq!(tablet.sync().await.damage, [""; 0]);
+        let tablet = tablet.restart(|_, _| {});
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140));
+        assert_eq!(tablet.found(), set((0..50).chain(102..140)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_does_not_overtake_the_unreadable_delete_of_its_key() {
+    for is_added_first in [true, false] {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.add([100]);
+        tablet.sync().await;
+        site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+        tablet.sync().await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        // They fill the segment, so the next add goes to another.
+        tablet.add(200..220);
+        if is_added_first {
+            tablet.try_add("100", 101).unwrap();
+        }
+        for extension in ["log", "del"] {
+            Outage::ReadError.begin(&tablet.disk, &files(&tablet.disk, extension)[0].0);
+        }
+        sync_past(&tablet).await;
+        tablet.try_add("100", 101).unwrap();
+        sync_past(&tablet).await;
+
+        assert_eq!(site.call("GET", "regions/r", json!(null)).await["count"], 50);
+        assert_eq!(site.feed("r").await.iter().filter(|&&number| number == 101).count(), 1);
+        assert!(tablet.found().contains(&101) && !tablet.found().contains(&100));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sector_that_stays_bad_fails_one_sync_of_each_open_and_is_pending_for_a_week() {
+    let site = Site::new("hold").await;
+    let mut tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.finish_upkeep();
+    Outage::ReadError.begin(&tablet.disk, &files(&tablet.disk, "log")[0].0);
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    for number in 140..143 {
+        tablet = tablet.restart(|_, _| {});
+        tablet.add([number]);
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        let status = tablet.try_sync(MINUTE).await.unwrap();
+        assert!(status.pending > 0 && !status.damage.is_empty());
+        assert_eq!(site.feed("r").await.last(), Some(&number));
+    }
+    rest(&tablet).await;
+    tablet.sync().await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,129 @@
+//! Searching the live captures that the index lacks: the newest in memory, and any others in the log.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cellsync_index::Original;
+
+use super::flush::Flusher;
+use super::{READ_WRITES, Region, State};
+use crate::Result;
+use crate::log::{self, Segment};
+use crate::unloaded::Unloaded;
+use crate::view::Unindexed;
+
+/// The most that is put in the memtable by an open, or when the index can't take it.
+const MAX_MEMTABLE_BYTES: u64 = 32 << 20;
+/// About what a capture takes there beyond the size of its entry in the log.
+const OVERHEAD_BYTES: u64 = 128;
+
+impl State {
+    /// How many of these captures, from the first on, the memtable can hold.
+    fn count_fitting(&self, numbers: impl Iterator<Item = u64>) -> usize {
+        let mut bytes = 0;
+        let fitting = numbers.take_while(|&number| {
+            bytes += self.table.slot(number).map_or(0, |it| it.location.bytes() + OVERHEAD_BYTES);
+            bytes <= MAX_MEMTABLE_BYTES
+        });
+        fitting.count()
+    }
+
+    /// Whether it can hold all the captures that are newer than the index.
+    pub(super) fn backlog_fits_memtable(&self) -> bool {
+        let newer = || self.table.live_after(self.captures.flushed);
+        newer().nth(self.count_fitting(newer())).is_none()
+    }
+
+    pub(super) fn extend_memtable(&mut self, originals: Vec<Unindexed>) {
+        // A delete, a flush or another add may have come while they were being read.
+        let (flushed, missing) =
+            (self.captures.flushed, BTreeSet::from_iter(self.captures.missing.clone()));
+        let live = originals.into_iter().filter(|Unindexed { number, .. }| {
+            self.table.is_live(*number) && (*number > flushed || missing.contains(number))
+        });
+        self.captures.memtable.extend(live.map(Arc::new));
+        self.captures.memtable.sort_by_key(|capture| capture.number);
+        self.captures.memtable.dedup_by_key(|capture| capture.number);
+        let kept = self.count_fitting(self.captures.memtable.iter().rev().map(|it| it.number));
+        self.captures.memtable.drain(..self.captures.memtable.len() - kept);
+        self.captures.is_behind = self.has_backlog();
+    }
+}
+
+impl Region {
+    /// The captures that searches have to read from the log.
+    pub(super) fn unloaded(&self, state: &State) -> Option<Unloaded> {
+        let State { table, captures, .. } = state;
+        if !captures.is_behind && captures.missing.is_empty() {
+            return None;
+        }
+        let newer = table.live_after(captures.flushed).filter(|_| captures.is_behind);
+        let mut numbers = Vec::from_iter(captures.missing.iter().copied().chain(newer));
+        numbers.sort_unstable();
+        numbers.dedup();
+        numbers.retain(|number| {
+            captures.memtable.binary_search_by_key(number, |it| it.number).is_err()
+        });
+        let mut segments: Vec<(Segment, Vec<_>)> = Vec::new();
+        for slot in
+            numbers.iter().filter_map(|&number| table.slot(number)).filter(|it| it.is_live())
+        {
+            let Some(segment) = state.segment_of(slot.number) else { continue };
+            match segments.last_mut() {
+                Some((last, lines)) if last == segment => lines.push(slot.line()),
+                _ => segments.push((*segment, vec![slot.line()])),
+            }
+        }
+        Some(Unloaded { log: self.log.clone(), space: self.context.space.clone(), segments })
+    }
+
+    /// Puts the newest captures that the index lacks in the memtable. If that takes it past its limit,
+    /// the flush is left to `flusher`.
+    pub(super) fn fill_memtable(&self, flusher: Flusher) -> Result<()> {
+        let state = self.state();
+        let State { table, captures, .. } = &*state;
+        let waiting =
+            captures.missing.iter().copied().chain(table.live_after(captures.flushed)).collect();
+        drop(state);
+        let originals = self.read_for_memtable(waiting)?;
+        let state = &mut *self.state();
+        state.extend_memtable(originals);
+        let is_long = state.captures.memtable.len() > self.context.tuning.max_tail_records;
+        state.captures.flusher = if is_long { flusher } else { Flusher::Add };
+        self.publish(state);
+        Ok(())
+    }
+
+    /// Reads as many of the newest of these captures as the memtable can hold, except those that it
+    /// has. It uses no pool, whose threads may be starved.
+    pub(super) fn read_for_memtable(&self, mut numbers: Vec<u64>) -> Result<Vec<Unindexed>> {
+        numbers.sort_unstable();
+        let state = self.state();
+        numbers.drain(..numbers.len() - state.count_fitting(numbers.iter().rev().copied()));
+        let memtable = &state.captures.memtable;
+        numbers.retain(|number| memtable.binary_search_by_key(number, |it| it.number).is_err());
+        drop(state);
+        let mut originals = Vec::with_capacity(numbers.len());
+        for chunk in numbers.chunks(READ_WRITES) {
+            let projected = self.read(chunk)?.into_iter().map(|read| self.project_read(read));
+            originals.extend(self.unindexed(chunk, projected.collect()));
+        }
+        Ok(originals)
+    }
+
+    pub(super) fn project_read(&self, read: Option<log::Original>) -> Option<Original> {
+        read.and_then(|read| self.project(&read.key, &read.payload, &read.vector).ok())
+    }
+
+    /// Gives captures their numbers. One that couldn't be read is set aside.
+    pub(super) fn unindexed(&self, numbers: &[u64], read: Vec<Option<Original>>) -> Vec<Unindexed> {
+        let mut originals = Vec::with_capacity(numbers.len());
+        for (&number, original) in numbers.iter().zip(read) {
+            match original {
+                Some(original) => originals.push(Unindexed { number, original }),
+                None => self.state().table.set_aside(number),
+            }
+        }
+        originals
+    }
+}

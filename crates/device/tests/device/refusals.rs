@@ -1,0 +1,172 @@
+//! Files that the system refuses to open or to overwrite, and files that go away while in use.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use cellsync::{ErrorKind, Tuning};
+use cellsync_host::{Disk, Fault, MemoryDisk};
+
+use crate::fixture::*;
+use crate::hooked::*;
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_single_file_that_cannot_be_opened_keeps_a_device_from_opening() {
+    // `EIO`, and what ext4, XFS and f2fs say of a damaged inode: `EBADMSG` and `EUCLEAN`.
+    const CODES: [i32; 3] = [5, 74, 117];
+    let original = MemoryDisk::new(1);
+    let engine = open(&original, &enrolled(tiny())).unwrap();
+    (0..6).for_each(|call| drop(add(&engine, 5 * call..5 * call + 5).unwrap()));
+    delete(&engine, [0]).unwrap();
+    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
+    drop(engine);
+    let mut failures = Vec::new();
+    let paths = original.files().into_iter().filter(|(path, _)| !path.ends_with("reserve"));
+    for ((path, _), code) in paths.zip(CODES.into_iter().cycle()) {
+        let (disk, name) = (original.copy(1), path.to_str().unwrap().to_owned());
+        let refuse = move |call, path: &str| match call == Call::Open && path == name {
+            true => Err(io::Error::from_raw_os_error(code)),
+            false => Ok(()),
+        };
+        match open_hooked(&disk, &enrolled(tiny()), refuse) {
+            Ok(engine) if add(&engine, [30]).is_ok() && !found(&engine).contains(&0) => {}
+            outcome => failures.push((path.clone(), outcome.err())),
+        }
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        assert!(found(&engine).is_superset(&set(1..30)), "{path:?}");
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
+fn a_full_disk_that_cannot_even_overwrite_lets_a_killed_device_open() {
+    let (disk, is_full) = (MemoryDisk::new(1), Arc::new(AtomicBool::new(true)));
+    let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+    add(&engine, 0..3).and_then(|_| add(&engine, 3..6)).unwrap();
+    drop(engine);
+    let hooks_flag = is_full.clone();
+    let refuse = move |call, _: &str| match call == Call::Write && hooks_flag.load(Relaxed) {
+        true => Err(io::ErrorKind::StorageFull.into()),
+        false => Ok(()),
+    };
+    let engine = open_hooked(&disk, &enrolled(Tuning::default()), refuse).unwrap();
+    assert_eq!(found(&engine), set(0..6));
+    // That call's sync may have failed, so nothing shows yet that it is saved.
+    add(&engine, 3..6).unwrap_err();
+    is_full.store(false, Relaxed);
+    add(&engine, 3..7).unwrap();
+    disk.lose_power();
+    drop(engine);
+    assert_eq!(found(&open(&disk, &enrolled(Tuning::default())).unwrap()), set(0..7));
+}
+
+#[test]
+fn an_add_is_not_saved_to_a_segment_that_has_been_removed() {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(Tuning::default())).unwrap();
+    add(&engine, 0..3).unwrap();
+    disk.remove_file(&files(&disk, ".log")[0].0).unwrap();
+    add(&engine, 3..6).unwrap();
+    finish_upkeep(&engine).unwrap();
+    drop(engine);
+    assert_eq!(found(&open(&disk, &enrolled(Tuning::default())).unwrap()), set(3..6));
+}
+
+#[test]
+fn a_new_segment_that_is_away_at_an_open_keeps_its_name_and_its_numbers() {
+    for earlier in [0, 20] {
+        let disk = MemoryDisk::new(1);
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        add(&engine, 0..earlier).unwrap();
+        finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
+        add(&engine, 20..22).unwrap();
+        drop(engine);
+        let (segment, _) = files(&disk, ".log").pop().unwrap();
+        disk.rename(&segment, &segment.with_extension("away")).unwrap();
+        add(&open(&disk, &enrolled(tiny())).unwrap(), 22..25).unwrap();
+        disk.rename(&segment.with_extension("away"), &segment).unwrap();
+        let engine = open(&disk, &enrolled(tiny())).unwrap();
+        assert_eq!(found(&engine), set((0..earlier).chain(20..25)));
+    }
+}
+
+#[test]
+fn segments_that_one_open_after_another_misses_all_come_back() {
+    for is_away in [false, true] {
+        let (disk, options) = (MemoryDisk::new(1), enrolled(Tuning::default()));
+        let mut missed = Vec::new();
+        for number in 0..4 {
+            let engine = open(&disk, &options).unwrap();
+            add(&engine, [number]).unwrap();
+            drop(engine);
+            let (segment, _) = files(&disk, ".log").pop().unwrap();
+            match is_away {
+                true => disk.rename(&segment, &segment.with_extension("away")).unwrap(),
+                false => disk.break_sector(&segment, 0).unwrap(),
+            }
+            missed.push(segment);
+        }
+        add(&open(&disk, &options).unwrap(), [4]).unwrap();
+        for segment in missed {
+            match is_away {
+                true => disk.rename(&segment.with_extension("away"), &segment).unwrap(),
+                false => disk.mend_sectors(&segment).unwrap(),
+            }
+        }
+        assert_eq!(found(&open(&disk, &options).unwrap()), set(0..5));
+    }
+}
+
+#[test]
+fn answers_are_incomplete_while_adds_that_the_ledger_never_saw_cannot_be_read() {
+    let (disk, options) = (MemoryDisk::new(1), plain(Tuning::default()));
+    let engine = open(&disk, &options).unwrap();
+    add(&engine, 0..60).and_then(|_| engine.flush()).unwrap();
+    let (segment, size) = files(&disk, ".log").pop().unwrap();
+    let is_past_the_page = |_: &u64| files(&disk, ".log")[0].1 > size.next_multiple_of(4096) + 200;
+    let last = (60..).find(|number| add(&engine, [*number]).is_ok() && is_past_the_page(number));
+    drop(engine);
+    disk.break_sector(&segment, size.next_multiple_of(4096)).unwrap();
+    assert!(!open(&disk, &options).unwrap().status().complete);
+    disk.mend_sectors(&segment).unwrap();
+    let engine = open(&disk, &options).unwrap();
+    assert!(engine.status().complete && found(&engine) == set(0..=last.unwrap()));
+}
+
+#[test]
+fn what_a_failed_call_has_left_stays_cut_off_while_the_next_segment_is_away() {
+    let (disk, options) = (MemoryDisk::new(1), enrolled(Tuning::default()));
+    let engine = open(&disk, &options).unwrap();
+    add(&engine, [0]).unwrap();
+    let (first, _) = files(&disk, ".log").pop().unwrap();
+    // The same call, as a disk keeps it that fails to cut it off.
+    let other = disk.copy(1);
+    add(&open(&other, &options).unwrap(), 1..3).unwrap();
+    disk.inject(0, Fault::SyncError);
+    add(&engine, 1..3).unwrap_err();
+    add(&engine, 3..5).and_then(|_| engine.flush()).unwrap();
+    drop(engine);
+    let left = other.open(&first).unwrap();
+    disk.open(&first).unwrap().write_at(0, &left.map(0..left.size().unwrap()).unwrap()).unwrap();
+
+    let (second, _) = files(&disk, ".log").pop().unwrap();
+    disk.rename(&second, &second.with_extension("away")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(found(&open(&disk, &options).unwrap()), set([0]));
+    }
+    disk.rename(&second.with_extension("away"), &second).unwrap();
+    assert_eq!(found(&open(&disk, &options).unwrap()), set([0, 3, 4]));
+}
+
+#[test]
+fn an_identity_that_the_disk_refuses_is_not_replaced() {
+    let disk = MemoryDisk::new(1);
+    add(&open(&disk, &enrolled(tiny())).unwrap(), 0..3).unwrap();
+    for (path, _) in files(&disk, "identity") {
+        [0, 4096].into_iter().for_each(|offset| disk.break_sector(&path, offset).unwrap());
+    }
+    assert_eq!(open(&disk, &plain(tiny())).unwrap_err().kind(), ErrorKind::Storage);
+    files(&disk, "identity").iter().for_each(|(path, _)| disk.mend_sectors(path).unwrap());
+    assert_eq!(found(&open(&disk, &enrolled(tiny())).unwrap()), set(0..3));
+}

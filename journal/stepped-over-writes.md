@@ -1,0 +1,28 @@
+# Stepping over an unreadable write lost an add or a delete
+
+## How it showed
+
+An add that met one passing read error, and that the app deleted, never reached the feed: 8 of 85 in a drill. A delete
+that couldn't be read was dropped if its key was added again, so a promoted record stayed in the region. `get` gave a
+capture without its vector during a read error, and the status listed damage long after the write had been read.
+
+## Cause
+
+A write that uploads had stepped over was logged again only if it was still the last to its key.
+
+## Fix
+
+A deleted add is logged again together with its delete. An add whose key has an unsent delete is stepped over too, and
+both are logged again. `get` fails while the write is awaited, and a write that is read again withdraws its report.
+
+An add whose key has been deleted and then added again still isn't sent. It would replace the newer capture, and sending
+that again too would put it in the feed twice.
+
+## Test
+
+`an_add_that_is_deleted_while_it_cannot_be_read_still_reaches_the_feed` and
+`an_add_does_not_overtake_the_unreadable_delete_of_its_key` in the field tests.
+
+## Cost
+
+None without a read error.

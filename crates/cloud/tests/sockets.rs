@@ -3,6 +3,8 @@
 
 #![allow(clippy::disallowed_methods, reason = "it runs on real sockets and threads")]
 
+#[path = "sockets/certificates.rs"]
+mod certificates;
 #[path = "sockets/hostile.rs"]
 mod hostile;
 
@@ -62,8 +64,8 @@ impl Site {
         self.start_at("127.0.0.1:0", cache, tls).await
     }
 
-    async fn start_at(&self, listen: &str, cache: &str, tls: Tls) -> Running {
-        let config = Config {
+    fn config(&self, listen: &str, cache: &str, tls: Tls) -> Config {
+        Config {
             store: self.store.clone(),
             instance_credentials: false,
             listen: listen.into(),
@@ -72,7 +74,11 @@ impl Site {
             admin_key: KEY.parse().unwrap(),
             tls,
             tuning: self.tuning.clone(),
-        };
+        }
+    }
+
+    async fn start_at(&self, listen: &str, cache: &str, tls: Tls) -> Running {
+        let config = self.config(listen, cache, tls);
         let ((ready, url), (stop, stopping)) = (oneshot::channel(), oneshot::channel());
         let ready = |url: &str| ready.send(url.to_owned()).unwrap();
         let stopped =

@@ -107,6 +107,14 @@ pub(super) async fn take_in(
     };
     // Boxed, so that a held poll carries no room for it.
     let body = Box::pin(read).await?;
+    if parts.uri.path().ends_with("/changes") && reservation.is_some() {
+        // A number may take two bytes as text.
+        let unpacked = body.iter().filter(|&&byte| byte == b',').count() * size_of::<f32>();
+        if unpacked > body.len() {
+            drop(reservation);
+            reservation = Some(admit(unpacked)?);
+        }
+    }
     let room = BodyRoom { _reservation: reservation.map(Arc::new) };
     parts.extensions.insert(room.clone());
     parts.extensions.insert(Account(account));

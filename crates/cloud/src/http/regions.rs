@@ -10,8 +10,8 @@ use axum::response::Response;
 use cellsync_codec::Space;
 use cellsync_protocol::Manifest;
 use cellsync_server::{
-    ApiError, HitView, Json, MAX_BODY_BYTES, Path, Payload, Query, SearchRequest, Vector,
-    check_count, parse, read_body, search_response,
+    ApiError, HitView, Json, MAX_BODY_BYTES, MAX_SEARCH_BYTES, Path, Payload, Query, SearchRequest,
+    Vector, check_count, parse, read_body, search_response,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use super::auth::Access;
 use super::relay::Repeats;
+use super::replies::ReplyRoom;
 use super::{Answer, RegionName, Shared};
 use crate::Error;
 use crate::api::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
@@ -28,6 +29,9 @@ use crate::publisher::SearchQuery;
 use crate::region::history::RawRecord;
 use crate::region::{Batch, Head, Write, fault};
 use crate::requests::{Attempt, Once, Scope};
+
+/// About what each value of a filter takes once it is parsed, however short its text.
+const FILTER_VALUE_BYTES: usize = 100;
 
 /// A region that has existed. It has no publication until the collection is fixed.
 pub(super) fn existing(
@@ -175,9 +179,15 @@ pub(super) async fn record(
 pub(super) async fn search(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
+    Extension(room): Extension<ReplyRoom>,
     RegionName(region): RegionName,
-    request: SearchRequest,
+    body: Body,
 ) -> Answer<Response> {
+    let body = read_body(body, MAX_SEARCH_BYTES).await?;
+    let dim = access.control().collection().map_or(0, |collection| collection.dim);
+    let values = body.iter().filter(|byte| b",:".contains(byte)).count().saturating_sub(dim);
+    let _filter = room.take(values * FILTER_VALUE_BYTES)?;
+    let request = SearchRequest::parse(&body)?;
     if request.own_captures || request.region.as_ref().is_some_and(|other| *other != region) {
         return Err(ApiError::invalid("the cloud searches only the region in the path"));
     }

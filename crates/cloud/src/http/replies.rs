@@ -44,6 +44,15 @@ impl ReplyRoom {
     pub fn is_full(&self) -> bool {
         !self.budget.has_room_for(&self.account.0, self.route)
     }
+
+    /// Counts `bytes` that a request holds, or refuses it. A small amount needs no room.
+    pub fn take(&self, bytes: usize) -> Answer<Option<Reservation>> {
+        let full = || {
+            ApiError::overloaded("too many large reads are under way, or wait for their readers")
+        };
+        let admit = || self.budget.admit_for(&self.account.0, self.route, bytes).ok_or_else(full);
+        (bytes > SMALL_BYTES).then(admit).transpose()
+    }
 }
 
 /// Counts the reply of a request that changes nothing, or refuses it if there is no room.
@@ -56,12 +65,7 @@ pub(super) async fn count(
     request.extensions_mut().insert(room.clone());
     let response = next.run(request).await;
     let bytes = response.body().size_hint().exact().map_or(0, |bytes| bytes as usize);
-    if bytes <= SMALL_BYTES {
-        return Ok(response);
-    }
-    let full = || ApiError::overloaded("too many large replies are waiting for their readers");
-    let _reservation =
-        room.budget.admit_for(&room.account.0, room.route, bytes).ok_or_else(full)?;
+    let Some(_reservation) = room.take(bytes)? else { return Ok(response) };
     let (parts, body) = response.into_parts();
     let bytes = to_bytes(body, bytes).await.map_err(ApiError::internal)?;
     Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(Counted { bytes, _reservation }))))

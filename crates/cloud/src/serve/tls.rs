@@ -44,10 +44,10 @@ struct Authority {
 impl Identity {
     /// The operator's own.
     pub async fn from_files(cert: &Path, key: &Path, ca: Option<&Path>) -> Result<Identity> {
-        let contents = [read(cert)?, read(key)?];
+        let contents = [read_certificates(cert)?, read(key)?];
         let server = server_config(contents.clone()).await?;
         let files = Some(PemFiles { paths: [cert.into(), key.into()], contents });
-        Ok(Identity { server, ca_pem: ca.map(read).transpose()?, files })
+        Ok(Identity { server, ca_pem: ca.map(read_certificates).transpose()?, files })
     }
 
     /// Gives new connections the operator's certificate as it is renewed. A pair that doesn't
@@ -99,6 +99,15 @@ async fn server_config([cert_pem, key_pem]: [Vec<u8>; 2]) -> Result<RustlsConfig
 fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path)
         .map_err(|error| Error::Invalid(format!("cannot read {}: {error}", path.display())))
+}
+
+/// Any other text would parse as an empty list, by which no node is trusted.
+fn read_certificates(path: &Path) -> Result<Vec<u8>> {
+    let pem = read(path)?;
+    match reqwest::Certificate::from_pem_bundle(&pem).is_ok_and(|all| !all.is_empty()) {
+        true => Ok(pem),
+        false => Err(unusable(format!("{} has no certificate as PEM", path.display()))),
+    }
 }
 
 fn new_authority() -> Result<Authority> {

@@ -87,11 +87,26 @@ fn io_error(error: reqwest::Error) -> io::Error {
 mod tests {
     use axum::routing::post;
     use axum::{Extension, Router};
+    use axum_server::tls_rustls::RustlsConfig;
     use tokio::time::timeout;
 
     use super::super::{bind, serve};
     use super::*;
     use crate::admission::Exchange;
+
+    #[tokio::test]
+    async fn a_certificate_that_is_refused_is_named_as_the_cause() {
+        let [shown, trusted] =
+            [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+        let key = shown.signing_key.serialize_pem();
+        let tls = RustlsConfig::from_pem(shown.cert.pem().into(), key.into()).await.unwrap();
+        let listener = bind("127.0.0.1:0").unwrap();
+        let url = format!("https://{}", listener.local_addr().unwrap());
+        tokio::spawn(serve(listener, Some(tls), Router::new(), Default::default()));
+        let peers = HttpPeers::new(Some(trusted.cert.pem().as_bytes())).unwrap();
+        let error = peers.send(&url, Request::new(Bytes::new())).await.unwrap_err();
+        assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+    }
 
     #[tokio::test]
     async fn an_upload_passes_more_held_polls_than_a_connection_takes() {

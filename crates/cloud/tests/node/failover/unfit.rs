@@ -298,3 +298,19 @@ async fn a_node_that_has_time_cuts_a_long_absence_short_once_the_others_have_non
     pauses[1..].iter().for_each(|node| _ = node.send_replace(pause));
     within(15, until_health(200)).await;
 }
+
+/// A node that is throttled in step with its beats may seem prompt at each of them.
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_is_late_between_its_beats_stays_away_until_it_is_not() {
+    let [writer, ..] = writer_first(&Cluster::new(Tuning::default())).await;
+    let (pause, pauses) = watch::channel(Duration::from_millis(400));
+    tokio::spawn(with_pauses(writer.node.clone().watch_load(), pauses));
+    wait(6).await;
+    for _ in 0..30 {
+        assert_eq!(health(&writer).await, 503);
+        wait(1).await;
+    }
+    pause.send_replace(Duration::ZERO);
+    wait(6).await;
+    assert_eq!(health(&writer).await, 200);
+}

@@ -8,7 +8,7 @@ use cellsync_protocol::{
 use futures::future::join_all;
 use futures::stream;
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tower::ServiceExt;
 
 use crate::rig::*;
@@ -83,7 +83,7 @@ async fn a_reply_that_is_not_read_holds_up_no_shared_read_of_the_store() {
     let read = async { while futures::StreamExt::next(&mut unread).await.is_some() {} };
     tokio::select! {
         () = read => panic!("the poll was answered"),
-        () = async { node.upsert("north", &["b"]).await; tokio::time::sleep(seconds(1) / 8).await } => {}
+        () = async { node.upsert("north", &["b"]).await; sleep(seconds(1) / 8).await } => {}
     }
     wait(10).await;
     assert_eq!(node.region("north").await.1, 2);
@@ -163,4 +163,37 @@ async fn an_imports_parts_are_counted_while_they_are_parsed() {
     let node = Cluster::lone().await;
     let parts = [vec![json!(""); 1 << 16], vec![json!(1)]].concat();
     assert_eq!(node.ask("POST /v1/regions/north/import", json!({"parts": parts})).await.0, 413);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_waits_counts_at_the_size_of_its_parsed_filter() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let reader = node.ok("POST /v1/keys", json!({"role": "read_only"})).await["key"].take();
+    let reader = node.with_key(reader.as_str().unwrap());
+    node.upsert("north", &["b"]).await;
+    *node.link.write_delay.lock() = seconds(1);
+    // It takes 6 MB.
+    let any = vec![json!({"n": Vec::from_iter(0..1024)}); 64];
+    let body = json!({"vector": vector("a"), "filter": {"$or": any}});
+    let line = "POST /v1/regions/north/search";
+    let (flood, other) = tokio::join!(
+        join_all((0..40).map(|_| reader.ask(line, body.clone()))),
+        node.ask(line, body.clone())
+    );
+    let count = |status| flood.iter().filter(|answer| answer.0 == status).count();
+    assert!(count(429) > 0 && count(200) + count(429) == 40 && other.0 == 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_short_numbers_counts_at_the_size_of_its_vectors() {
+    let node = Cluster::lone().await;
+    *node.link.write_delay.lock() = seconds(1);
+    let record = |n: u32| json!({"id": n.to_string(), "vector": vec![1; 1000]});
+    let changes = json!({"upsert": Vec::from_iter((0..100).map(record))});
+    let (_, held) = tokio::join!(node.ok("POST /v1/regions/north/changes", changes), async {
+        sleep(seconds(1) / 2).await;
+        node.metric("cellsync_write_buffer_bytes").await
+    });
+    assert!(held >= 400_000.0, "{held}");
 }

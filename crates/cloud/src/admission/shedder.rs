@@ -53,12 +53,14 @@ impl Default for LoadShedder {
 }
 
 impl LoadShedder {
-    /// Measures how late tasks run. Never returns.
-    pub async fn watch(&self) {
+    /// Measures how late tasks run, and keeps reporting the mean. Never returns.
+    pub async fn watch(&self, report: impl Fn(Duration)) {
         loop {
             let began = Instant::now();
             sleep(TICK).await;
             self.note(began.elapsed());
+            let mean = *self.lateness.lock();
+            report(mean);
         }
     }
 

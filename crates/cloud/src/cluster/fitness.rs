@@ -49,8 +49,8 @@ pub(super) struct Fitness {
     absence: Absence,
     lateness: VecDeque<Duration>,
     starved_since: Option<Instant>,
-    /// Until when it counts as starved for having turned a device away.
-    sheds_until: Option<Instant>,
+    /// Until when it counts as starved, whatever its samples say.
+    overloaded_until: Option<Instant>,
     /// When it last stood aside.
     left: Option<Instant>,
     /// The size of the last trial, unless that was quick enough.
@@ -71,7 +71,7 @@ impl Fitness {
     }
 
     fn is_starved(&self) -> bool {
-        self.lateness() >= STARVED || self.sheds_until.is_some_and(|end| Instant::now() < end)
+        self.lateness() >= STARVED || self.overloaded_until.is_some_and(|end| Instant::now() < end)
     }
 }
 
@@ -81,9 +81,16 @@ impl Cluster {
         self.fitness.lock().stands_aside
     }
 
-    /// Notes that this node has had no time for a device.
-    pub fn note_shedding(&self) {
-        self.fitness.lock().sheds_until = Some(Instant::now() + self.beats(BEATS_TO_NOTICE));
+    /// Notes that this node is short of processor time, as when it turns a device away.
+    pub fn note_overload(&self) {
+        self.fitness.lock().overloaded_until = Some(Instant::now() + self.beats(BEATS_TO_NOTICE));
+    }
+
+    /// Notes a measure that has no gaps. One sample for each beat misses pauses that keep in step.
+    pub fn note_mean_lateness(&self, mean: Duration) {
+        if mean >= STARVED {
+            self.note_overload();
+        }
     }
 
     /// Stands aside and comes back, as this node's condition calls for. It never returns.

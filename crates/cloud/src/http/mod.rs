@@ -111,7 +111,7 @@ fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
     let urgency = if is_new { Urgency::New } else { Urgency::UnderWay };
     let under_way = cloud.uploads.callers() + cloud.requests.callers();
     let wait_s = cloud.shedder.turns_away(urgency, under_way)?;
-    cloud.cluster.note_shedding();
+    cloud.cluster.note_overload();
     // The other nodes have time, and the device asks one of them next.
     let wait_s = if cloud.cluster.stands_aside() { 1 } else { wait_s };
     Some(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))

@@ -90,7 +90,7 @@ impl Node {
 
     /// Watches for a shortage of processor time, which a virtual clock never shows.
     pub async fn watch_load(self) {
-        self.cloud.shedder.watch().await;
+        self.cloud.shedder.watch(|mean| self.cloud.cluster.note_mean_lateness(mean)).await;
     }
 
     /// Hands this node's regions to the others. Drop [`Node::background`] first.

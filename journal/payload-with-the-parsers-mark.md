@@ -9,6 +9,9 @@ succeeded. Then the feed, exports and tablets' lists failed, and filters missed 
 such payloads would not have helped those already stored, and would have stranded captures that tablets had saved. Stored field
 indexes lack such records' fields, so their layout's number is raised, and upkeep makes them again.
 
+**What remains.** A write is still checked as a `Value`, which refuses an object that starts with that key unless its one value is a string of JSON. Released
+nodes check the same way, so a tablet that took such a payload would have its capture refused later.
+
 **Tests.** `a_payload_may_have_the_key_by_which_serde_json_marks_raw_text`, `a_payload_with_any_key_can_be_read_back_and_promoted`, and
 three cases of `values_are_compared_by_type_and_exact_value`.
 

@@ -12,7 +12,7 @@ a turn or behind a slow commit.
 | Where | Against |
 | --- | --- |
 | an edit of the control log | the very state that it is appended to |
-| a region's commit, and a new epoch | a read of the control log that began at most 0.5 s ago |
+| each attempt at a region's commit, an acknowledgement, and a new epoch | a read of the control log that began at most 0.5 s ago |
 | a read, once its reply is made, and each piece of a stream | the same |
 
 A revocation returns 0.5 s after it is logged, so by then no node trusts an earlier read. A node that refers an upload to the
@@ -21,8 +21,7 @@ writer sends the token along. A write that is refused late gets 503, because an 
 Reading the control log anew for every commit and reply was the simpler choice, but adds its round trips to every request.
 Cancelling a revoked caller's handler was rejected, as it stops a command at any point and still races the commit.
 
-**What remains.** A slot whose `PUT` has begun can land after the revocation returns, as can the retries of a commit that lost its
-slot. Closing that needs a fence in every region's log.
+**What remains.** A slot whose `PUT` has begun can land after the revocation returns. Closing that needs a fence in every region's log.
 
 **Tests.** `keys::under_way` in `crates/cloud/tests/node`.
 

@@ -32,7 +32,7 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
     };
     let version = bundle.step().target.version;
     let held = region.cursor()?.manifest.map(|manifest| manifest.held());
-    let Ledger { seeded, receipts_through, .. } = *region.state().table.ledger();
+    let Ledger { seeded, receipts_through, installed, .. } = *region.state().table.ledger();
     // The replica may have been lost since a newer bundle, whose deletes were acknowledged.
     if held.is_some_and(|held| held.version >= version) || seeded > Some(version) {
         return Ok(());
@@ -46,8 +46,10 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
     let shown =
         region.state().table.ledger().acknowledged().max(held.map_or(0, |held| held.version));
     // A restore may have been a drill on a copy. Only the device's own cloud can tell.
+    let known = [held, installed.filter(|installed| installed.version == shown)];
     let is_foreign = |past: &Provenance| {
-        (1..past.restored_at).contains(&shown) || held.is_some_and(|h| past.excludes(version, h))
+        (1..past.restored_at).contains(&shown)
+            || known.into_iter().flatten().any(|held| past.excludes(version, held))
     };
     let seems_restored = shown > 0 && Provenance::is_jump(shown, version);
     if bundle.provenance().map_or(seems_restored, is_foreign) {

@@ -154,6 +154,7 @@ impl Region {
             let staged =
                 Staged { from, through: step.target.version, receipts, restart: step.restored };
             self.state().table.edit_ledger().staged = Some(staged);
+            self.state().table.edit_ledger().installed = Some(step.target.held());
             self.save_ledger()?;
         }
         let own_keys = part.inserted_keys(&capture_id(&self.context.device, ""));

@@ -66,6 +66,9 @@ pub struct Ledger {
     /// The size of the last of them, if that was there.
     #[serde(deserialize_with = "appended")]
     pub(super) newest_bytes: Option<u64>,
+    /// The last manifest that was to be installed with its receipts. It outlives the replica.
+    #[serde(deserialize_with = "appended")]
+    pub installed: Option<Held>,
 }
 
 /// The records that local writes hide in one version of the region.

@@ -160,7 +160,7 @@ async fn a_kill_at_any_point_of_seeding_leaves_one_of_the_two_versions() {
 
 #[tokio::test(start_paused = true)]
 async fn a_bundle_from_a_copy_of_the_store_brings_back_nothing_that_the_tablet_has_seen_deleted() {
-    for (is_restored, keeps_index) in [(true, true), (true, false), (false, true)] {
+    for (is_restored, keeps_index) in [(true, true), (true, false), (false, true), (false, false)] {
         let mut site = Site::new("hold").await;
         let (tablet, copy) = (site.tablet().await, site.store.fork());
         site.delete(&["r0"]).await;

@@ -88,3 +88,26 @@ async fn a_backlog_drains_though_each_life_of_the_app_carries_less_than_eight_ca
         assert_eq!(site.feed("r").await, Vec::from_iter(100..116), "lives of {millis} ms");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// A poll shows only a version's count, which overwrites leave as it was.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "no net change took")]
+    async fn a_comparison_is_given_up_once_its_overwrites_are_rolled_back() {
+        let site = Site::new("hold").await;
+        let good = site.insert_large(100..10_100).await;
+        let tablet = site.tablet().await;
+        let whole = tablet.sync().await.received_bytes;
+        tablet.link.throttle();
+        let payload = "y".repeat(4000);
+        let record = |n: u64| json!({"id": format!("r{n}"), "vector": vector(n + 1, site.dim), "payload": payload});
+        let changes = json!({"upsert": Vec::from_iter((100..10_100).map(record))});
+        site.call("POST", "regions/r/changes", changes).await;
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        site.call("POST", "regions/r/rollback", json!({"version": good})).await;
+        let bytes = tablet.try_sync(DAY).await.unwrap().received_bytes - whole;
+        assert!(bytes < whole / 2, "the region is {whole} bytes, and no net change took {bytes}");
+    }
+}

@@ -17,10 +17,12 @@ run() { cargo test --locked --target $triple "$@"; }
 
 # The recall sweeps would take half an hour here. They are left out, since the kernels' tests hold
 # NEON to the scalar reference and the codec's show that codes and scores have the same bits.
-# So are the tests that start their own program again, which the host can't run without the emulator.
+# So are the tests that start their own program again, which the host can't run without the emulator,
+# and those of a device's whole process, whose deadlines are for real cores.
 for QEMU_CPU in cortex-a53 cortex-a76; do
     export QEMU_CPU
     run -p cellsync-host -p cellsync-kernels -p cellsync-codec -p cellsync-replica -p cellsync --lib --tests -- \
-        --skip encoding:: --skip a_fault_in_another_mapping --skip a_forked_worker --skip a_crash_reporter
+        --skip encoding:: --skip a_fault_in_another_mapping --skip a_forked_worker --skip a_crash_reporter \
+        --skip process::
     run -p cellsync-index --test search -- any_k asking_for_everything flipped_bits
 done

@@ -3,13 +3,12 @@
 //! Every request is checked against a fresh read of it, so a revocation needs no broadcast.
 //! [`Control`]'s methods decide on edits and do no IO.
 
+mod adopt;
 mod collection;
 mod deletions;
 mod devices;
 mod edit;
 mod keys;
-
-use std::collections::BTreeSet;
 
 use cellsync_protocol::Digest;
 use imbl::{OrdMap, OrdSet};
@@ -21,6 +20,7 @@ use crate::log::State;
 use crate::requests::{Fate, Remembers, Verdict, Verdicts};
 use crate::store::Format;
 use crate::store::stored::appended;
+pub(crate) use adopt::Edited;
 use collection::Embedding;
 use deletions::Deletion;
 pub(crate) use devices::Device;
@@ -81,24 +81,6 @@ pub(crate) enum Edit {
     RetiredTokens(String, Vec<RetiredToken>),
     KeyName(KeyId, String),
     DefaultCaptures(CaptureMode),
-}
-
-impl Control {
-    /// The edits that bring in the devices, keys and settings of a `lost` history. `edited` names
-    /// the devices that this one has changed since the two parted.
-    pub fn adopt(&self, lost: &Control, edited: &BTreeSet<String>) -> Vec<Edit> {
-        let mut edits = self.adopt_keys(lost);
-        if let (None, Some(fixed)) = (self.collection_id, lost.collection()) {
-            edits.push(Edit::Embedding(lost.embedding.clone()));
-            edits.push(Edit::Fix { id: fixed.id, dim: fixed.dim });
-        }
-        let default = lost.default_captures.filter(|_| self.default_captures.is_none());
-        edits.extend(default.map(Edit::DefaultCaptures));
-        for name in lost.devices.keys() {
-            edits.extend(self.adopt_device(lost, name, edited.contains(name)));
-        }
-        edits
-    }
 }
 
 impl Edit {

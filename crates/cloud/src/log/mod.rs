@@ -40,6 +40,7 @@ use crate::{Error, Result};
 pub(crate) use body::{Body, Piece};
 pub(crate) use coalesce::Coalesced;
 pub(crate) use floor::Floor;
+pub(crate) use fork::Divergence;
 use slot::Slots;
 pub(crate) use slot::{Slot, Written};
 

@@ -344,7 +344,7 @@ mod tests {
     async fn a_region_that_is_made_during_a_backup_is_in_it_with_its_log_or_not_at_all() {
         let (cloud, to) = (written(1, 400).await, empty(2));
         let make_region = async {
-            cloud.region("new").write(Write::Settings(Default::default())).await.unwrap();
+            cloud.region("new").write(Write::FirstSettings(Default::default())).await.unwrap();
             cloud.prepare(&Control::default(), "new", None).await.is_ok()
         };
         back_up_around(&cloud, &to, make_region).await;

@@ -132,6 +132,9 @@ impl Cloud {
         if is_ready {
             return Ok(control.clone());
         }
+        if !control.regions.contains(region) {
+            self.start_above_lost_versions(control, region).await?;
+        }
         let control = self.edit(None, edits).await?;
         // Now, so that a new region's version doesn't move by itself a moment later.
         self.follow_epoch(region, self.newest_epoch(&control).await?).await?;

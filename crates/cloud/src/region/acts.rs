@@ -23,10 +23,30 @@ pub(crate) struct SlotActs {
     pub number: u64,
     /// There is none if the slot is unreadable.
     pub digest: Option<Digest>,
+    /// The region's version after it.
+    pub version: u64,
+    /// When it was written, by its writer's calendar.
+    pub unix_ms: u64,
     /// Whether a restore wrote it, from a lost history.
     pub is_carried: bool,
-    /// In order, each with the region's version after it.
-    pub acts: Vec<(u64, Act)>,
+    /// Whether it answers a request that none of its ops names, such as one for settings.
+    pub has_verdict: bool,
+    /// In order.
+    pub acts: Vec<LoggedAct>,
+}
+
+pub(crate) struct LoggedAct {
+    pub act: Act,
+    /// The region's version after it.
+    pub version: u64,
+    /// The same in the history that first had it, if a restore has recorded that.
+    pub origin: Option<u64>,
+}
+
+impl LoggedAct {
+    pub fn first_version(&self) -> u64 {
+        self.origin.unwrap_or(self.version)
+    }
 }
 
 pub(crate) enum Act {
@@ -41,6 +61,8 @@ pub(crate) enum Act {
         until: u64,
     },
     DeleteRegion,
+    /// An operator declared this history the true one.
+    Restore,
     Settings(RegionSettings),
     /// Something is damaged or collected.
     Unreadable(Error),
@@ -151,14 +173,18 @@ impl Region {
         let mut found = SlotActs { number, ..SlotActs::default() };
         let slot = match self.log.read(number, number).await {
             Ok(mut slots) => slots.remove(0),
-            Err(error) => return Ok(SlotActs { acts: vec![(0, unreadable(error)?)], ..found }),
+            Err(error) => {
+                let acts = vec![LoggedAct { act: unreadable(error)?, version: 0, origin: None }];
+                return Ok(SlotActs { acts, ..found });
+            }
         };
-        found.digest = Some(slot.digest);
+        (found.digest, found.unix_ms) = (Some(slot.digest), slot.unix_ms);
+        found.has_verdict = !slot.entry.verdicts.is_empty();
         let mut whole = match self.acts_by_op(&slot, |_, _| true).await {
             Ok(acts) => Some(acts.into_iter()),
             Err(error) => unreadable(error).map(|_| None)?,
         };
-        let mut version = slot.entry.version;
+        let (mut version, mut origin) = (slot.entry.version, None);
         for (at, op) in slot.entry.ops.iter().enumerate() {
             version = op.version_after(version);
             found.is_carried |= matches!(op, Op::Carried(_));
@@ -172,9 +198,10 @@ impl Region {
                     }
                 },
             };
-            found.acts.extend(acts.into_iter().map(|act| (version, act)));
+            found.acts.extend(acts.into_iter().map(|act| LoggedAct { act, version, origin }));
+            origin = if let &Op::Carried(Carried::Origin(first)) = op { Some(first) } else { None };
         }
-        Ok(found)
+        Ok(SlotActs { version, ..found })
     }
 
     /// The acts of each of a slot's writes. There are none for one that is not `chosen`.
@@ -210,6 +237,7 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
         &Op::Carried(Carried::Rollback { to, until }) => vec![Act::Rollback { to, until }],
         Op::Carried(Carried::Removals(all)) => all.iter().cloned().map(Act::Remove).collect(),
         Op::Delete { .. } => vec![Act::DeleteRegion],
+        Op::Restore { .. } => vec![Act::Restore],
         Op::Settings(settings) => vec![Act::Settings(*settings)],
         _ => Vec::new(),
     })

@@ -20,6 +20,7 @@ pub(crate) enum Carried {
     Overtaken(LoggedUpload),
     Removals(Vec<Removal>),
     /// The back office's writes after version `to` are undone, but for ids written after `until`.
+    /// If that is no later, it is only a record, for a restore of a newer backup.
     Rollback {
         to: u64,
         until: u64,
@@ -31,6 +32,8 @@ pub(crate) enum Carried {
     },
     /// How far each lost history has been carried over, from here on.
     Progress(Vec<LogEnd>),
+    /// The version that the next op made in the history that first had it.
+    Origin(u64),
 }
 
 /// A slot of some history, which stands for all of that history up to there.
@@ -72,7 +75,7 @@ impl Carried {
         match self {
             Carried::Jump { version: higher } => *higher,
             Carried::Overtaken(_) | Carried::Removals(_) | Carried::Rollback { .. } => version + 1,
-            Carried::Mark { .. } | Carried::Progress(_) => version,
+            Carried::Mark { .. } | Carried::Progress(_) | Carried::Origin(_) => version,
         }
     }
 
@@ -85,8 +88,14 @@ impl Carried {
                     .collect()
             }
             Carried::Removals(removals) => removals.iter().flat_map(Removal::changes).collect(),
-            &Carried::Rollback { to, until } => vec![Change::LateRollback { to, until }],
-            Carried::Jump { .. } | Carried::Mark { .. } | Carried::Progress(_) => Vec::new(),
+            &Carried::Rollback { to, until } if to < until => {
+                vec![Change::LateRollback { to, until }]
+            }
+            Carried::Rollback { .. }
+            | Carried::Jump { .. }
+            | Carried::Mark { .. }
+            | Carried::Progress(_)
+            | Carried::Origin(_) => Vec::new(),
         }
     }
 }

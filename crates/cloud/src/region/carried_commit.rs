@@ -46,19 +46,28 @@ impl CarriedCommit {
         self.ops.push(Op::Carried(Carried::Mark { device: device.into(), upto }));
     }
 
-    pub fn remove(&mut self, removal: Removal) {
-        match self.ops.last_mut() {
-            Some(Op::Carried(Carried::Removals(removals))) => removals.push(removal),
-            _ => self.ops.push(Op::Carried(Carried::Removals(vec![removal]))),
+    /// `origin` is the version that first made it, here and below.
+    pub fn remove(&mut self, removal: Removal, origin: u64) {
+        match &mut self.ops[..] {
+            [.., Op::Carried(Carried::Origin(last)), Op::Carried(Carried::Removals(removals))]
+                if *last == origin =>
+            {
+                removals.push(removal)
+            }
+            _ => self.push_from(origin, Op::Carried(Carried::Removals(vec![removal]))),
         }
     }
 
-    pub fn roll_back(&mut self, to: u64, until: u64) {
-        self.ops.push(Op::Carried(Carried::Rollback { to, until }));
+    pub fn roll_back(&mut self, to: u64, until: u64, origin: u64) {
+        self.push_from(origin, Op::Carried(Carried::Rollback { to, until }));
     }
 
-    pub fn delete_region(&mut self, request: Digest) {
-        self.ops.push(Op::Delete { request });
+    pub fn delete_region(&mut self, request: Digest, origin: u64) {
+        self.push_from(origin, Op::Delete { request });
+    }
+
+    fn push_from(&mut self, origin: u64, op: Op) {
+        self.ops.extend([Op::Carried(Carried::Origin(origin)), op]);
     }
 
     pub fn set(&mut self, settings: RegionSettings) {
@@ -71,6 +80,14 @@ impl CarriedCommit {
 }
 
 impl Region {
+    /// Gives a region that doesn't exist yet the `settings` that it had in a lost history.
+    pub async fn carry_first_settings(&self, settings: RegionSettings) -> Result<()> {
+        let (head, mut commit) = (self.head().await?, CarriedCommit::default());
+        commit.set(settings);
+        // Whoever else has written to it meanwhile has made it, with settings of their own.
+        self.carry(&head, commit, head.state.carried.clone()).await.map(drop)
+    }
+
     /// Logs `commit` directly after `head`, together with how far each lost history has then been
     /// `carried`. There is no new head if another write has come first.
     pub async fn carry(

@@ -38,7 +38,7 @@ use tokio::sync::Notify;
 use crate::Result;
 use crate::context::Context;
 use crate::log::{Coalesced, Log, Tip};
-pub(crate) use acts::{Act, SentRun, SentWrite, SlotActs};
+pub(crate) use acts::{Act, LoggedAct, SentRun, SentWrite, SlotActs};
 pub(crate) use batch::{Batch, fault};
 pub(crate) use carried_commit::CarriedCommit;
 pub(crate) use feed::{Cursor, FeedEntry};

@@ -47,8 +47,7 @@ pub(crate) enum Write {
     Restore {
         at_least: u64,
     },
-    Settings(RegionSettings),
-    /// The same for a request. A region that is new or deleted gets the `first` settings instead.
+    /// Sets `settings`. A region that is new or deleted gets the `first` settings instead.
     Configure {
         ticket: Ticket,
         settings: RegionSettings,
@@ -163,6 +162,9 @@ impl Write {
             Write::Rollback { .. } if state.is_deleted() => {
                 return Err(Error::NotFound("the region has been deleted".into()));
             }
+            Write::Rollback { ticket, to } if state.deleted_slot > ticket.since_slot => {
+                return Err(Error::Gone(format!("version {to} went when the region was deleted")));
+            }
             &Write::Rollback { ticket, to } => Op::Rollback { request: ticket.request, to },
             Write::Epoch(epoch) if *epoch <= state.epoch => return Ok(nothing),
             Write::Epoch(epoch) => Op::Epoch(*epoch),
@@ -174,7 +176,7 @@ impl Write {
             Write::Configure { first, .. } if is_absent => Op::Settings(*first),
             Write::Configure { settings, .. } => Op::Settings(*settings),
             Write::Refuse(_) => return Ok(Decision::Refuse),
-            Write::Settings(settings) | Write::FirstSettings(settings) => Op::Settings(*settings),
+            Write::FirstSettings(settings) => Op::Settings(*settings),
             Write::Archive { device, slot, moved } => {
                 if state.devices.get(device).is_none_or(|marks| marks.archive_slot >= *slot) {
                     return Ok(nothing);

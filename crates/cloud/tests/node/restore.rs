@@ -1,6 +1,11 @@
 //! What a restore does about all that was revoked and deleted after its backup.
 
+mod branches;
 mod carrying;
+mod damage;
+mod model;
+mod random;
+mod settings;
 mod versions;
 
 use std::time::Duration;
@@ -114,7 +119,7 @@ async fn a_lost_store_that_is_damaged_or_is_not_the_lost_one_is_refused() {
     }
     assert_eq!(restored.region("north").await, (1, 3));
     assert_eq!(restore(&restored, &lost, true).await.unwrap().faults.len(), 1);
-    assert_eq!(present(&restored, "a b c").await, "b c");
+    assert_eq!(present(&restored, "a b c").await, "b");
 }
 
 #[tokio::test(start_paused = true)]

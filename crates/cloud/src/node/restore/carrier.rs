@@ -9,19 +9,24 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 
 use super::decide::Decision;
+use super::faults::Faults;
 use super::lost_history::{LostHistory, Place};
 use super::own_writes::OwnWrites;
-use crate::api::Carried;
+use crate::api::{Carried, RegionSettings};
 use crate::log::ATTEMPTS;
 use crate::node::Served;
 use crate::region::carried::{LogEnd, Removal, Writer};
-use crate::region::{Act, CarriedCommit, Head, Region, SlotActs};
+use crate::region::{Act, CarriedCommit, Head, Region, RegionState, SlotActs};
 use crate::{Error, Result};
 
 /// A slot's entry stays in nodes' memory, so a commit takes no more acts than this.
 const MAX_COMMIT_ACTS: usize = 4096;
+/// The lost history may have issued versions in slots that can't be read. It is a second's worth of
+/// a restore's jump.
+const UNSEEN_VERSIONS: u64 = 1 << 20;
 
 pub(super) struct Carrier<'a> {
+    pub region: &'a str,
     pub log: Arc<Region>,
     /// There is none while the collection has no records.
     pub served: Option<Arc<Served>>,
@@ -31,6 +36,7 @@ pub(super) struct Carrier<'a> {
     pub awaited: BTreeSet<String>,
     pub commit_bytes: usize,
     pub counts: &'a mut Carried,
+    pub faults: &'a mut Faults,
 }
 
 /// What goes into one commit.
@@ -40,41 +46,51 @@ enum Step<'a> {
     /// The settings that the lost history ended with.
     Settings,
     Slots(&'a [SlotActs]),
-    /// The deletion of the region at this place.
-    Deletion(Place),
+    Deletion(Deletion),
     /// Some of the records that went with it.
-    Cleared(Place, &'a [String]),
+    Cleared(Deletion, &'a [String]),
+    /// The settings that went with it.
+    Reset,
+}
+
+/// When the lost history deleted the region.
+#[derive(Clone, Copy)]
+struct Deletion {
+    place: Place,
+    origin: u64,
 }
 
 impl Carrier<'_> {
     pub async fn run(&mut self) -> Result<()> {
         let (start, end) = (self.lost.start, self.lost.head.slot);
         if start == end {
-            return Ok(());
+            // Recorded all the same, as an older backup may be restored after this store.
+            let head = LogEnd { slot: end, digest: self.lost.head.digest };
+            let is_news = end > 0 && self.lost.carried != Some(head);
+            return self.commit(Step::Slots(&[]), is_news.then_some(head)).await;
         }
         self.commit(Step::Jump, None).await?;
-        if self.lost.begins_after_gap {
-            if (1..=start).contains(&self.lost.deleted_slot) {
-                self.delete_region(start, None).await?;
-            }
-            self.commit(Step::Settings, None).await?;
+        if (1..=start).contains(&self.lost.deleted_slot) {
+            self.delete_region(start, 0, None).await?;
         }
+        self.commit(Step::Settings, None).await?;
         let mut slots = self.lost.log.acts(start + 1..=end);
         let (mut group, mut bytes, mut acts) = (Vec::new(), 0, 0);
         while let Some(slot) = slots.try_next().await? {
             self.check_readable(&slot)?;
-            let is_deletion = self.lost.deletes_region(&slot);
+            let deletion = self.lost.deletion_in(&slot);
             let is_rollback = self.lost.rollbacks.contains_key(&slot.number);
-            if is_deletion || is_rollback || bytes >= self.commit_bytes || acts >= MAX_COMMIT_ACTS {
+            let is_full = bytes >= self.commit_bytes || acts >= MAX_COMMIT_ACTS;
+            if deletion.is_some() || is_rollback || is_full {
                 self.commit_slots(&std::mem::take(&mut group)).await?;
                 (bytes, acts) = (0, 0);
             }
-            if is_deletion {
-                self.delete_region(slot.number, self.end_of(&slot)).await?;
+            if let Some(origin) = deletion {
+                self.delete_region(slot.number, origin, self.end_of(&slot)).await?;
             } else if is_rollback {
-                self.commit_slots(&[slot]).await?;
+                self.roll_back(slot).await?;
             } else {
-                bytes += slot.acts.iter().map(|(_, act)| act.bytes()).sum::<usize>();
+                bytes += slot.acts.iter().map(|logged| logged.act.bytes()).sum::<usize>();
                 acts += slot.acts.len();
                 group.push(slot);
             }
@@ -84,7 +100,7 @@ impl Carrier<'_> {
 
     /// Fails at damage that has come since the first reading, and so was never accepted.
     fn check_readable(&self, slot: &SlotActs) -> Result<()> {
-        slot.acts.iter().try_for_each(|(_, act)| match act {
+        slot.acts.iter().try_for_each(|logged| match &logged.act {
             Act::Unreadable(error) if self.lost.fault.is_none() => Err(error.clone()),
             _ => Ok(()),
         })
@@ -100,26 +116,38 @@ impl Carrier<'_> {
         self.commit(Step::Slots(slots), end).await
     }
 
+    /// Makes the rollback in a lost `slot`. A running node may collect its version at the last moment,
+    /// so it counts as carried over only once it is published. Making it twice does no harm.
+    async fn roll_back(&mut self, slot: SlotActs) -> Result<()> {
+        let (rollback, end) = (self.lost.rollbacks[&slot.number], self.end_of(&slot));
+        let Some(served) = self.served.clone().filter(|_| rollback.to < rollback.until) else {
+            return self.commit(Step::Slots(&[slot]), end).await;
+        };
+        self.commit(Step::Slots(&[slot]), None).await?;
+        self.faults.check_rollback(self.region, &served, rollback.to, self.lost.fork).await?;
+        self.commit(Step::Slots(&[]), end).await
+    }
+
     /// Deletes the region as a lost `slot` did. If it has taken later writes, it has to stay, and
     /// loses its earlier records one by one.
-    async fn delete_region(&mut self, slot: u64, end: Option<LogEnd>) -> Result<()> {
-        let place = Place { slot, ..Place::default() };
+    async fn delete_region(&mut self, slot: u64, origin: u64, end: Option<LogEnd>) -> Result<()> {
+        let deletion = Deletion { place: Place { slot, ..Place::default() }, origin };
         self.catch_up().await?;
         self.counts.deleted_regions += 1;
-        if self.own.last <= place {
-            return self.commit(Step::Deletion(place), end).await;
+        if self.own.last <= deletion.place {
+            return self.commit(Step::Deletion(deletion), end).await;
         }
-        if let Some(served) = self.served.clone() {
+        if let Some(served) = self.served.clone().filter(|_| !self.own.has_deleted_region) {
             served.catch_up().await?;
             let mut pages = served.publication.clone().export();
             while let Some(records) = pages.try_next().await? {
                 let ids = Vec::from_iter(records.into_iter().map(|record| record.id));
                 for ids in ids.chunks(MAX_COMMIT_ACTS) {
-                    self.commit(Step::Cleared(place, ids), None).await?;
+                    self.commit(Step::Cleared(deletion, ids), None).await?;
                 }
             }
         }
-        self.commit(Step::Slots(&[]), end).await
+        self.commit(Step::Reset, end).await
     }
 
     async fn catch_up(&mut self) -> Result<Head> {
@@ -152,22 +180,35 @@ impl Carrier<'_> {
         let mut decision = Decision::new(&self.log, head, lost, &self.own, &self.awaited);
         match step {
             Step::Jump if head.state.version < state.version => {
-                decision.commit.jump(state.version + 1);
+                decision.commit.jump(state.version + UNSEEN_VERSIONS);
             }
-            Step::Settings if !state.is_deleted() => decision.set(lost.settings()),
+            // A region that stays deleted for now gets its mode from the write that makes it again.
+            Step::Settings
+                if !state.is_deleted() && (lost.begins_after_gap || !head.state.is_deleted()) =>
+            {
+                decision.set(lost.settings())
+            }
             Step::Jump | Step::Settings => {}
             Step::Slots(slots) => {
                 for slot in slots {
                     decision.take(slot).await?;
                 }
             }
-            Step::Deletion(place) if self.own.last > place => return Err(written_meanwhile()),
-            Step::Deletion(_) => decision.commit.delete_region(lost.head.digest),
-            Step::Cleared(place, ids) => {
+            Step::Deletion(Deletion { place, .. }) if self.own.last > place => {
+                return Err(written_meanwhile());
+            }
+            Step::Deletion(Deletion { origin, .. }) => {
+                decision.commit.delete_region(lost.head.digest, origin)
+            }
+            Step::Reset => {
+                let keep_captures = Some(RegionState::default().keep_captures);
+                decision.set(RegionSettings { captures: None, keep_captures });
+            }
+            Step::Cleared(Deletion { place, origin }, ids) => {
                 // As with a device's delete, no rollback may bring these back.
                 let record = Some(Writer::Device);
                 for id in ids.iter().cloned() {
-                    decision.remove(Removal { id, record, ends_capture: false }, place);
+                    decision.remove(Removal { id, record, ends_capture: false }, place, origin);
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_protocol::{Position, StreamId, split_capture_id};
 
-use super::lost_history::{LostHistory, Place};
+use super::lost_history::{LostHistory, Place, Rollback};
 use super::own_writes::OwnWrites;
 use crate::Result;
 use crate::api::{Carried, RegionSettings};
@@ -49,54 +49,64 @@ impl<'a> Decision<'a> {
 
     /// Carries over all that a slot did, but for a deletion of the region.
     pub async fn take(&mut self, slot: &SlotActs) -> Result<()> {
-        for (act, (version, what)) in slot.acts.iter().enumerate() {
-            let (place, is_undone) =
-                (Place { slot: slot.number, act, seq: 0 }, self.lost.undone.has(*version));
+        for (act, logged) in slot.acts.iter().enumerate() {
+            let (what, origin) = (&logged.act, logged.first_version());
+            let place = Place { slot: slot.number, act, seq: 0 };
+            let is_undone = self.lost.undone.has(logged.version);
+            if place <= self.lost.known && !matches!(what, Act::Upload(_)) {
+                continue;
+            }
             // The write is not carried over, but it made the region again.
             if self.is_deleted && matches!(what, Act::Upsert(_) | Act::Import(_)) {
-                self.set(RegionSettings::default());
+                self.set(RegionSettings {
+                    captures: Some(self.lost.head.state.mode),
+                    keep_captures: None,
+                });
             }
             match what {
-                Act::Upload(run) => self.upload(run, place).await?,
+                Act::Upload(run) => self.upload(run, place, origin).await?,
                 Act::Remove(removal) => {
                     let holds = |by: &Writer| {
                         *by == Writer::Device || !(is_undone || self.own.is_rolled_back)
                     };
                     let record = removal.record.filter(holds);
-                    self.remove(Removal { record, ..removal.clone() }, place);
+                    self.remove(Removal { record, ..removal.clone() }, place, origin);
                 }
                 // The record went with the region, so nobody will write it again to end the capture.
                 Act::Upsert(id) if slot.number < self.lost.deleted_slot && !is_undone => {
-                    self.remove(
-                        Removal { id: id.clone(), record: None, ends_capture: true },
-                        place,
-                    );
+                    let removal = Removal { id: id.clone(), record: None, ends_capture: true };
+                    self.remove(removal, place, origin);
                 }
-                &Act::Rollback { to, until } if self.needs_rollback(slot.number) => {
-                    self.commit.roll_back(to, until.min(self.lost.fork.version));
-                    self.counts.rollbacks += 1;
+                Act::Rollback { .. } => self.roll_back(slot.number, origin),
+                // Uploads keep the mode that they met, so the region needn't go through each again.
+                Act::Settings(settings) => {
+                    let captures = Some(self.lost.head.state.mode);
+                    self.set(RegionSettings { captures, ..*settings });
                 }
-                Act::Settings(settings) => self.set(*settings),
                 _ => {}
             }
         }
         Ok(())
     }
 
-    fn needs_rollback(&self, slot: u64) -> bool {
+    fn roll_back(&mut self, slot: u64, origin: u64) {
         let is_superseded = self.own.is_rolled_back || self.own.has_deleted_region;
-        self.lost.rollbacks.contains_key(&slot) && !is_superseded
+        let rollback = self.lost.rollbacks.get(&slot).filter(|_| !is_superseded);
+        if let Some(&Rollback { to, until }) = rollback {
+            self.commit.roll_back(to, until, origin);
+            self.counts.rollbacks += u64::from(to < until);
+        }
     }
 
     /// Makes as much of a removal at `place` as leaves later writes alone.
-    pub fn remove(&mut self, removal: Removal, place: Place) {
+    pub fn remove(&mut self, removal: Removal, place: Place, origin: u64) {
         let (own, id) = (self.own.to(&removal.id), removal.id);
         let record = removal.record.filter(|_| own.record <= place);
         let is_capture =
             split_capture_id(&id).is_some() && own.record.max(own.held_capture) <= place;
         let ends_capture = removal.ends_capture && is_capture;
         if record.is_some() || ends_capture {
-            self.commit.remove(Removal { id, record, ends_capture });
+            self.commit.remove(Removal { id, record, ends_capture }, origin);
             self.counts.deletes += 1;
         }
     }
@@ -113,7 +123,7 @@ impl<'a> Decision<'a> {
         }
     }
 
-    async fn upload(&mut self, run: &SentRun, place: Place) -> Result<()> {
+    async fn upload(&mut self, run: &SentRun, place: Place, origin: u64) -> Result<()> {
         let mark = self.mark(&run.device, run.stream).await?;
         let is_left_to_device = self.is_left_to_device(run).await?;
         let fate = |write| (self.fate(run, write, mark, Place { seq: write.seq, ..place }), write);
@@ -132,7 +142,7 @@ impl<'a> Decision<'a> {
             for write in writes.iter().filter(|write| !write.is_add && !run.is_overtaken) {
                 if is_left_to_device || fate == Fate::Overtaken {
                     let removal = Removal::whole(write.id.clone(), Writer::Device);
-                    self.remove(removal, Place { seq: write.seq, ..place });
+                    self.remove(removal, Place { seq: write.seq, ..place }, origin);
                 } else {
                     self.counts.deletes += 1;
                 }

@@ -8,9 +8,11 @@ use std::time::Duration;
 use cellsync_protocol::{Position, StreamId};
 use futures::TryStreamExt;
 
+use super::backup_end::BackupEnd;
 use crate::api::RegionSettings;
+use crate::log::Divergence;
 use crate::region::carried::LogEnd;
-use crate::region::{Act, Head, Region, SlotActs, Undone};
+use crate::region::{Act, Head, LoggedAct, Region, SlotActs, Undone};
 use crate::{Error, Result};
 
 /// For this long a device keeps its confirmed writes, to send them again.
@@ -40,11 +42,21 @@ pub(super) struct Fork {
     pub is_exact: bool,
 }
 
+/// A rollback that still holds. It undoes the restored store's versions above `to`, up to `until`.
+#[derive(Clone, Copy)]
+pub(super) struct Rollback {
+    pub to: u64,
+    pub until: u64,
+}
+
 /// The part of a lost region's log that the restored store lacks.
 pub(super) struct LostHistory {
     pub log: Arc<Region>,
     pub head: Head,
     pub fork: Fork,
+    pub backup: BackupEnd,
+    /// The backup has all that the back office did up to here, though it comes after the fork.
+    pub known: Place,
     /// The slots up to this one are in the backup, carried over already, or collected.
     pub start: u64,
     /// Whether slots that the restored store lacks have been collected before that.
@@ -55,27 +67,28 @@ pub(super) struct LostHistory {
     pub carried: Option<LogEnd>,
     /// The first thing that can't be read.
     pub fault: Option<Error>,
+    /// When it was itself last restored since the fork, or 0.
+    pub restored_ms: u64,
     pub undone: Undone,
     /// The last slot that deleted the region, or 0.
     pub deleted_slot: u64,
-    /// By slot, the rollbacks that still hold, to versions that the backup has superseded.
-    pub rollbacks: BTreeMap<u64, u64>,
+    /// By slot.
+    pub rollbacks: BTreeMap<u64, Rollback>,
     /// By stream, and by the number of each run's last write: the place of its first.
     runs: BTreeMap<(String, StreamId), BTreeMap<u64, Place>>,
 }
 
 impl LostHistory {
     /// Reads all that `lost` has and `own` lacks.
-    pub async fn read(own: &Region, lost: Arc<Region>, now_ms: u64) -> Result<LostHistory> {
-        let (own_head, head, floor) =
-            (own.head().await?, lost.head().await?, lost.log().floor().await?);
-        let common = own.log().last_common_slot(lost.log()).await?;
+    pub async fn read(own: &Arc<Region>, lost: Arc<Region>, now_ms: u64) -> Result<LostHistory> {
+        let Divergence { tip: head, common, fault } = own.log().compare(lost.log()).await?;
+        let (own_head, floor) = (own.head().await?, lost.log().floor().await?);
         let carried = furthest_carried(&own_head, &lost, &head).await?;
         let known = common.max(carried.map(|end| end.slot));
         let too_old = Error::Gone("the backup is older than the logs' retention".into());
         let (start, fault) = match known {
-            Some(slot) => (slot, None),
-            None if floor >= own.log().floor().await? => (floor - 1, Some(too_old)),
+            Some(slot) => (slot, fault),
+            None if floor >= own.log().floor().await? => (floor - 1, fault.or(Some(too_old))),
             // The lost log's slots are not known to come after the backup.
             None => return Err(too_old),
         };
@@ -93,11 +106,14 @@ impl LostHistory {
             log: lost,
             head,
             fork,
+            backup: BackupEnd::at(fork),
+            known: Place::default(),
             start,
             begins_after_gap,
             lacks_recent_writes,
             carried,
             fault,
+            restored_ms: 0,
             undone,
             deleted_slot,
             rollbacks,
@@ -106,30 +122,42 @@ impl LostHistory {
         if begins_after_gap && history.head.state.deleted_slot > own_head.state.deleted_slot {
             history.deleted_slot = history.head.state.deleted_slot.min(start);
         }
-        history.read_slots().await?;
-        // A missing slot looks like the end of the log.
-        match history.log.log().check_end().await {
-            Err(error @ Error::Damaged(_)) => _ = history.fault.get_or_insert(error),
-            checked => checked?,
+        if start < history.head.slot {
+            let mut marked = history.read_slots().await?;
+            // If that date is still to come, one of the calendars is wrong.
+            if fork.is_exact && history.restored_ms <= now_ms {
+                history.backup = BackupEnd::find(own, &own_head, fork, history.restored_ms).await?;
+            }
+            let known = marked.iter().rfind(|(_, logged)| history.backup.has(logged));
+            history.known = known.map_or_else(Place::default, |&(place, _)| place);
+            marked.retain(|(place, _)| *place > history.known);
+            history.weigh(&marked);
         }
         Ok(history)
     }
 
-    async fn read_slots(&mut self) -> Result<()> {
-        let (mut slots, mut rollbacks) = (self.log.acts(self.start + 1..=self.head.slot), vec![]);
-        let mut deletions = Vec::new();
+    /// Returns its rollbacks and deletions of the region, and the last removal of each version.
+    async fn read_slots(&mut self) -> Result<Vec<(Place, LoggedAct)>> {
+        // An interrupted restore may have got past the slot that dates this history.
+        let first = if self.fork.is_exact { self.fork.slot } else { self.start } + 1;
+        let (mut slots, mut marked) = (self.log.acts(first..=self.head.slot), Vec::new());
         while let Some(slot) = slots.try_next().await? {
-            for (act, (version, what)) in slot.acts.into_iter().enumerate() {
-                match what {
+            for (act, logged) in slot.acts.into_iter().enumerate() {
+                let place = Place { slot: slot.number, act, seq: 0 };
+                match logged.act {
+                    Act::Restore => self.restored_ms = slot.unix_ms,
+                    _ if slot.number <= self.start => {}
                     Act::Upload(run) => {
                         let (seq, last) = run.numbers().into_inner();
                         let runs = self.runs.entry((run.device, run.stream)).or_default();
-                        runs.insert(last, Place { slot: slot.number, act, seq });
+                        runs.insert(last, Place { seq, ..place });
                     }
-                    Act::Rollback { to, until } => {
-                        rollbacks.push((slot.number, version, to, until))
+                    Act::Rollback { .. } | Act::DeleteRegion | Act::Remove(_) => {
+                        marked.pop_if(|(_, last): &mut (_, LoggedAct)| {
+                            last.version == logged.version
+                        });
+                        marked.push((place, logged));
                     }
-                    Act::DeleteRegion => deletions.push((slot.number, version)),
                     Act::Unreadable(error) => {
                         self.fault.get_or_insert(error);
                         self.lacks_recent_writes = true;
@@ -138,17 +166,25 @@ impl LostHistory {
                 }
             }
         }
-        for &(_, version, to, until) in rollbacks.iter().rev() {
-            self.undone.add_earlier_rollback(version, to, until);
+        Ok(marked)
+    }
+
+    /// Works out which of its rollbacks and deletions of the region still hold.
+    fn weigh(&mut self, acts: &[(Place, LoggedAct)]) {
+        for &(Place { slot, .. }, LoggedAct { ref act, version, .. }) in acts.iter().rev() {
+            match *act {
+                _ if self.undone.has(version) => {}
+                Act::DeleteRegion => self.deleted_slot = self.deleted_slot.max(slot),
+                Act::Rollback { to, until } => {
+                    self.undone.add_earlier_rollback(version, to, until);
+                    if slot > self.deleted_slot {
+                        let until = self.backup.reach_of_rollback(until, self.fork);
+                        self.rollbacks.insert(slot, Rollback { to, until });
+                    }
+                }
+                _ => {}
+            }
         }
-        let last_deletion = deletions.iter().rfind(|(_, version)| !self.undone.has(*version));
-        self.deleted_slot = last_deletion.map_or(self.deleted_slot, |&(slot, _)| slot);
-        // One to a later version undid only writes that are not carried over.
-        rollbacks.retain(|&(slot, version, to, _)| {
-            to < self.fork.version && slot > self.deleted_slot && !self.undone.has(version)
-        });
-        self.rollbacks = rollbacks.into_iter().map(|(slot, _, to, _)| (slot, to)).collect();
-        Ok(())
     }
 
     /// The settings that it ended with.
@@ -157,9 +193,14 @@ impl LostHistory {
         RegionSettings { captures: Some(state.mode), keep_captures: Some(state.keep_captures) }
     }
 
-    /// Whether `slot` deleted the region. Earlier releases let a rollback undo that.
-    pub fn deletes_region(&self, slot: &SlotActs) -> bool {
-        matches!(slot.acts[..], [(version, Act::DeleteRegion)] if !self.undone.has(version))
+    /// The first version of the deletion of the region, if `slot` has one that the backup lacks.
+    /// Earlier releases let a rollback undo that.
+    pub fn deletion_in(&self, slot: &SlotActs) -> Option<u64> {
+        let [logged @ LoggedAct { act: Act::DeleteRegion, .. }] = &slot.acts[..] else {
+            return None;
+        };
+        let holds = slot.number > self.known.slot && !self.undone.has(logged.version);
+        holds.then(|| logged.first_version())
     }
 
     /// When this history took a device's write. One from before its start has the first place.
@@ -182,7 +223,7 @@ async fn furthest_carried(own: &Head, lost: &Region, head: &Head) -> Result<Opti
         let digest = match end.slot == head.slot {
             true => head.digest,
             false => match lost.log().read(end.slot + 1, end.slot + 1).await {
-                Err(Error::Gone(_)) => continue,
+                Err(Error::Gone(_) | Error::Damaged(_)) => continue,
                 next => next?[0].parent,
             },
         };

@@ -7,74 +7,61 @@ use cellsync_protocol::Digest;
 use object_store::path::Path;
 
 use super::carrier::Carrier;
-use super::lost_history::LostHistory;
+use super::faults::Faults;
+use super::lost_history::{LostHistory, Rollback};
 use super::own_writes::OwnWrites;
-use crate::api::Carried;
+use crate::api::{Action, Carried};
 use crate::audit::Author;
-use crate::control::{Control, Edit};
+use crate::control::{Control, Edit, Edited};
+use crate::error::overtaken;
+use crate::log::Divergence;
 use crate::node::Cloud;
-use crate::region::Write;
 use crate::store::Format;
 use crate::{Error, Result};
 
-/// What can't be read of a lost store.
-struct Faults {
-    are_accepted: bool,
-    found: Vec<String>,
-}
-
-impl Faults {
-    /// The outcome of reading `what`, unless it is lost and the operator accepts that.
-    fn check<T>(&mut self, what: &str, outcome: Result<T>) -> Result<Option<T>> {
-        let Err(error @ (Error::Damaged(_) | Error::Gone(_))) = outcome else {
-            return outcome.map(Some);
-        };
-        let fault = format!("{what} can't all be carried over: {error}");
-        if !self.are_accepted {
-            return Err(Error::Conflict(format!(
-                "{fault}. Give --accept-loss to carry over the rest"
-            )));
-        }
-        self.found.push(fault);
-        Ok(None)
-    }
-}
-
 impl Cloud {
-    /// Reads and checks the lost logs before it writes anything.
+    /// Reads and checks the lost logs before it writes anything. Returns their highest version too.
     pub(super) async fn carry_over(
         &self,
         lost: &Cloud,
         accept_loss: bool,
         author: Author,
-    ) -> Result<Carried> {
+    ) -> Result<(Carried, u64)> {
         if self.shares_store_with(lost).await? {
             return Err(Error::invalid("the lost store is the very one that is being restored"));
         }
-        let (own, theirs) = (self.control.refresh().await?, lost.control.refresh().await?);
-        let (own, theirs) = (&own.state, &theirs.state);
+        let mut faults = Faults::new(accept_loss);
+        let Divergence { tip, common, fault } =
+            self.control.compare(&lost.control).await.map_err(overtaken)?;
+        let (own, theirs) = (&self.control.refresh().await?.state, &tip.state);
         let id = |control: &Control| control.collection().map(|collection| collection.id);
-        if id(own).is_some() && id(own) != id(theirs) {
+        let may_be_unread = fault.is_some() && id(theirs).is_none();
+        if id(own).is_some() && id(own) != id(theirs) && !may_be_unread {
             return Err(Error::Conflict("the lost store belongs to another cloud".into()));
         }
-        let mut faults = Faults { are_accepted: accept_loss, found: Vec::new() };
-        faults.check("revocations", lost.control.check_end().await)?;
-        let edited = faults.check("tokens", self.devices_edited_apart_from(lost).await)?;
-        let edited = edited.unwrap_or_else(|| own.devices.keys().cloned().collect());
+        let mut regions = BTreeSet::from_iter(&theirs.regions);
+        if let Some(fault) = fault {
+            faults.check::<()>("revocations", Err(fault))?;
+            regions.extend(&own.regions);
+            regions.extend(theirs.devices.values().flat_map(|device| &device.regions));
+        }
         let mut histories = Vec::new();
-        for region in &theirs.regions {
-            let history = self.read_lost(own, region, lost, &mut faults).await?;
+        for region in regions {
+            let history = self.read_lost(own, region, (lost, theirs), &mut faults).await?;
             histories.extend(history.map(|history| (region, history)));
         }
+        let now_ms = self.context.host.clock.unix_ms();
+        let restored = histories.iter().map(|(_, history)| history.restored_ms);
+        let restored_ms = restored.filter(|&date| date <= now_ms).max().unwrap_or(0);
+        let edited = faults.check("tokens", self.edited_since(common, restored_ms).await)?;
+        let edited = edited.unwrap_or_else(|| Edited::all_of(own));
+        let versions = histories.iter().map(|(_, history)| history.head.state.version);
+        let highest_version = versions.max().unwrap_or(0);
 
         self.require_format(Format::Third).await?;
         // Before its tablets are let in, so that no capture reaches a region in the wrong mode.
         for (region, history) in histories.iter().filter(|(name, _)| !own.regions.contains(*name)) {
-            let log = self.region(region);
-            let state = &log.head().await?.state;
-            if state.is_new || state.mode != history.head.state.mode {
-                log.write(Write::Settings(history.settings())).await?;
-            }
+            self.region(region).carry_first_settings(history.settings()).await?;
         }
         let mut carried = Carried::default();
         for edit in own.adopt(theirs, &edited) {
@@ -89,7 +76,7 @@ impl Cloud {
             }
             self.carry_region(&control, region, history, &mut carried, &mut faults).await?;
         }
-        Ok(Carried { faults: faults.found, ..carried })
+        Ok((Carried { faults: faults.found, ..carried }, highest_version))
     }
 
     /// Whether `other` is this very store under another name: then it shows what is written here.
@@ -101,14 +88,16 @@ impl Cloud {
         Ok(is_shown)
     }
 
-    /// The devices that this history has changed since it parted from the `lost` one.
-    async fn devices_edited_apart_from(&self, lost: &Cloud) -> Result<BTreeSet<String>> {
+    /// What operators have changed here after the `common` slot. Edits from before the lost store
+    /// was restored are the backup's.
+    async fn edited_since(&self, common: Option<u64>, restored_ms: u64) -> Result<Edited> {
         let too_old = || Error::Gone("the backup is older than the logs' retention".into());
-        let common = self.control.last_common_slot(&lost.control).await?.ok_or_else(too_old)?;
-        let mut edited = BTreeSet::new();
-        for number in common + 1..=self.control.refresh().await?.slot {
-            for slot in self.control.read(number, number).await? {
-                edited.extend(slot.entry.edits.iter().filter_map(Edit::device).cloned());
+        let mut edited = Edited::default();
+        for number in common.ok_or_else(too_old)? + 1..=self.control.refresh().await?.slot {
+            let slot = self.control.read(number, number).await?.remove(0);
+            let is_carried = slot.entry.author.is_some_and(|by| by.action == Action::Restore);
+            if !is_carried && slot.unix_ms >= restored_ms {
+                slot.entry.edits.iter().for_each(|edit| edited.note(edit));
             }
         }
         Ok(edited)
@@ -119,40 +108,43 @@ impl Cloud {
         &self,
         control: &Control,
         region: &str,
-        lost: &Cloud,
+        (lost, lost_control): (&Cloud, &Control),
         faults: &mut Faults,
     ) -> Result<Option<LostHistory>> {
         let (what, now_ms) = (format!("the writes to {region}"), self.context.host.clock.unix_ms());
+        let published = lost.last_published_slot(lost_control, region).await?;
         let history = LostHistory::read(&self.region(region), lost.region(region), now_ms).await;
         let Some(mut history) = faults.check(&what, history)? else { return Ok(None) };
+        // A log that has lost its last slots looks whole.
+        if published > history.head.slot {
+            let end = history.head.slot;
+            let fault = format!("it has published slot {published}, but its log ends at {end}");
+            history.fault.get_or_insert(Error::Damaged(fault));
+        }
         faults.check(&what, history.fault.clone().map_or(Ok(()), Err))?;
-        for (slot, to) in history.rollbacks.clone() {
-            if !self.keeps_version(control, region, to, faults).await? {
+        let served = control.collection().map(|_| self.served(control, region)).transpose()?;
+        for (slot, Rollback { to, until }) in history.rollbacks.clone() {
+            let can_be_made = match &served {
+                _ if until <= to => true,
+                Some(served) => faults.check_rollback(region, served, to, history.fork).await?,
+                None => false,
+            };
+            if !can_be_made {
                 history.rollbacks.remove(&slot);
             }
         }
         Ok(Some(history))
     }
 
-    /// Whether the store has all that a lost rollback to `version` needs. Its age doesn't matter:
-    /// the rollback was made in time.
-    async fn keeps_version(
-        &self,
-        control: &Control,
-        region: &str,
-        version: u64,
-        faults: &mut Faults,
-    ) -> Result<bool> {
+    /// It is 0 if that can't be read.
+    async fn last_published_slot(&self, control: &Control, region: &str) -> Result<u64> {
         if control.collection().is_none() {
-            return Ok(false);
+            return Ok(0);
         }
-        let served = self.served(control, region)?;
-        served.catch_up().await?;
-        let kept = match served.publication.keeps(version, &served.replay).await? {
-            true => Ok(()),
-            false => Err(Error::Gone(format!("version {version} is no longer kept"))),
-        };
-        Ok(faults.check(&format!("the rollbacks of {region}"), kept)?.is_some())
+        match self.served(control, region)?.publication.published(u64::MAX).await {
+            Err(Error::Damaged(_)) => Ok(0),
+            published => Ok(published?.slot),
+        }
     }
 
     async fn carry_region(
@@ -165,21 +157,19 @@ impl Cloud {
     ) -> Result<()> {
         let working = control.devices.iter().filter(|(_, device)| !device.is_revoked());
         let awaited = working.filter(|_| lost.lacks_recent_writes).map(|(name, _)| name.clone());
-        let rollbacks = Vec::from_iter(lost.rollbacks.values().copied());
         let mut carrier = Carrier {
+            region,
             log: self.region(region),
             served: control.collection().map(|_| self.served(control, region)).transpose()?,
-            own: OwnWrites::after(lost.fork.slot),
+            own: OwnWrites::after(lost.fork.slot, control.default_captures),
             awaited: awaited.collect(),
             commit_bytes: self.context.tuning.commit_bytes,
             lost,
             counts,
+            faults,
         };
-        // Running nodes may collect their own writes, or a rollback's version, meanwhile.
-        faults.check(&format!("the uploads to {region}"), carrier.run().await)?;
-        for version in rollbacks {
-            self.keeps_version(control, region, version, faults).await?;
-        }
-        Ok(())
+        // Running nodes may collect their own writes meanwhile.
+        let outcome = carrier.run().await;
+        faults.check(&format!("the uploads to {region}"), outcome).map(drop)
     }
 }

@@ -3,8 +3,10 @@
 //! A backup knows nothing of what was captured, revoked or deleted after it. That is carried over
 //! from the lost store, or else the operator has to accept that it is undone.
 
+mod backup_end;
 mod carrier;
 mod decide;
+mod faults;
 mod lost_history;
 mod lost_store;
 mod own_writes;
@@ -16,6 +18,7 @@ use cellsync_protocol::Digest;
 use super::{Cloud, Command};
 use crate::api::{Action, Restore, Restored};
 use crate::audit::{Author, KeyId};
+use crate::control::Control;
 use crate::region::Write;
 use crate::{Error, Result};
 
@@ -59,8 +62,8 @@ impl Cloud {
         let restore = async {
             let (mut carried, mut above) = (None, above);
             if let Some(lost) = lost {
-                carried = Some(self.carry_over(lost, accept_loss, command.author).await?);
-                above = above.max(lost.highest_readable_version().await?);
+                let (counts, issued) = self.carry_over(lost, accept_loss, command.author).await?;
+                (carried, above) = (Some(counts), above.max(issued));
             }
             Ok(Restored { versions: self.jump_versions(above, command).await?, carried })
         };
@@ -79,15 +82,25 @@ impl Cloud {
         self.restore(restore, lost, command).await
     }
 
-    async fn highest_readable_version(&self) -> Result<u64> {
-        let mut highest = 0;
-        for region in &self.control.refresh().await?.state.regions {
-            match self.region(region).head().await {
-                Err(Error::Damaged(_)) => {}
-                head => highest = highest.max(head?.state.version),
+    /// Has a new `region` start where the others are, if the store has been restored. The lost
+    /// history may have had one of its name, which tablets still hold.
+    pub(super) async fn start_above_lost_versions(
+        &self,
+        control: &Control,
+        region: &str,
+    ) -> Result<()> {
+        for other in &control.regions {
+            let at_least = match self.region(other).head().await {
+                Err(Error::Damaged(_)) => continue,
+                head => head?.state.version,
+            };
+            let log = self.region(region);
+            if at_least >= VERSION_MARGIN && log.head().await?.state.version < VERSION_MARGIN {
+                log.write(Write::Restore { at_least }).await?;
             }
+            break;
         }
-        Ok(highest)
+        Ok(())
     }
 
     async fn jump_versions(&self, above: u64, command: Command) -> Result<BTreeMap<String, u64>> {

@@ -11,10 +11,10 @@ use cellsync_protocol::{Position, StreamId};
 use futures::TryStreamExt;
 
 use super::lost_history::{LostHistory, Place};
-use crate::Result;
-use crate::api::RegionSettings;
+use crate::api::{CaptureMode, RegionSettings};
 use crate::node::Served;
-use crate::region::{Act, Head, Region, SentRun};
+use crate::region::{Act, Head, LoggedAct, Region, SentRun};
+use crate::{Error, Result};
 
 /// The last write of each kind to one id. A kind that has none has the first place.
 #[derive(Clone, Copy, Default)]
@@ -31,6 +31,8 @@ pub(super) struct OwnWrites {
     pub slot: u64,
     /// The place of the last of them.
     pub last: Place,
+    /// The capture mode that the collection gives a new region, if one was set.
+    default_mode: Option<CaptureMode>,
     /// The settings that an operator has chosen.
     pub settings: RegionSettings,
     /// Whether the back office has rolled back to the backup's version, or further.
@@ -43,8 +45,8 @@ pub(super) struct OwnWrites {
 }
 
 impl OwnWrites {
-    pub fn after(slot: u64) -> OwnWrites {
-        OwnWrites { slot, ..OwnWrites::default() }
+    pub fn after(slot: u64, default_mode: Option<CaptureMode>) -> OwnWrites {
+        OwnWrites { slot, default_mode, ..OwnWrites::default() }
     }
 
     /// Takes in the slots of `log` up to `head`.
@@ -57,15 +59,26 @@ impl OwnWrites {
     ) -> Result<()> {
         let mut slots = log.acts(self.slot + 1..=head.slot);
         while let Some(slot) = slots.try_next().await? {
-            for (_, act) in slot.acts {
+            for LoggedAct { act, .. } in slot.acts {
                 match act {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upload(run) => self.note_upload(run, lost).await?,
                     // It is as old as the history that it came from.
-                    _ if slot.is_carried => {}
-                    // A region's first settings are the collection's default, and nobody's choice.
-                    Act::Settings(_)
-                        if [0, head.state.deleted_slot].contains(&(slot.number - 1)) => {}
+                    _ if slot.is_carried || slot.number <= lost.backup.slot => {}
+                    Act::Restore => {}
+                    Act::Settings(mut first)
+                        if [0, head.state.deleted_slot].contains(&(slot.number - 1)) =>
+                    {
+                        // The collection's default is nobody's choice. Where a request may have
+                        // asked for the same, holding is the mode that gives nothing away.
+                        let is_chosen = |mode: &CaptureMode| {
+                            *mode == CaptureMode::Hold || Some(*mode) != self.default_mode
+                        };
+                        first.captures = first.captures.filter(is_chosen);
+                        if slot.has_verdict || self.default_mode.is_none() {
+                            self.choose(first);
+                        }
+                    }
                     act => self.note_back_office(act, served, lost).await?,
                 }
             }
@@ -107,17 +120,24 @@ impl OwnWrites {
             }
             (Act::Import(parts), Some(served)) => {
                 let ids = served.publication.imported_ids(&parts).await?;
+                if ids.is_empty() {
+                    return Err(Error::Gone(
+                        "the ids of a later import are no longer known".into(),
+                    ));
+                }
                 self.imported.extend(ids.into_iter().map(|id| id.key()));
             }
             (Act::Rollback { to, .. }, _) => self.is_rolled_back |= to <= lost.fork.version,
             (Act::DeleteRegion, _) => self.has_deleted_region = true,
-            (Act::Settings(RegionSettings { captures, keep_captures }), _) => {
-                self.settings.captures = captures.or(self.settings.captures);
-                self.settings.keep_captures = keep_captures.or(self.settings.keep_captures);
-            }
+            (Act::Settings(settings), _) => self.choose(settings),
             _ => {}
         }
         Ok(())
+    }
+
+    fn choose(&mut self, RegionSettings { captures, keep_captures }: RegionSettings) {
+        self.settings.captures = captures.or(self.settings.captures);
+        self.settings.keep_captures = keep_captures.or(self.settings.keep_captures);
     }
 
     pub fn to(&self, id: &str) -> LastWrites {

@@ -243,3 +243,51 @@ async fn a_tablet_that_takes_a_bundle_after_a_restore_reads_its_receipts_from_th
     let seeded = step(Poll { holds, receipts_through, ..Poll::default() }).await;
     assert!(seeded.is_some_and(|step| step.restored));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_store_that_had_nothing_new_is_known_after_an_older_backup_is_restored() {
+    let first = Cluster::new(Tuning::default());
+    let node = first.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let older = first.backup();
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    let second = first.backup();
+    restore(&second.start_idle().await, &first, false).await.unwrap();
+
+    let third = older.start_idle().await;
+    assert_eq!(restore(&third, &second, false).await.unwrap().deletes, 1);
+    assert_eq!(restore(&third, &first, false).await.unwrap(), Carried::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_whose_version_is_collected_during_a_restore_is_never_dropped_in_silence() {
+    let mut refusals = 0;
+    for delay_ms in (50..1500).step_by(100) {
+        let (store_timeout, retention) = (seconds(3600), seconds(3600));
+        let lost = Cluster::new(Tuning { store_timeout, retention, ..Tuning::tiny() });
+        let node = lost.start_idle().await;
+        let good = node.upsert("north", &["a"]).await;
+        node.region("north").await;
+        node.upsert("north", &["mistake"]).await;
+        node.region("north").await;
+        let backup = lost.backup();
+        node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+
+        let paused = backup.start_idle().await;
+        *paused.link.write_delay.lock() = Duration::from_millis(100);
+        _ = tokio::join!(restore(&paused, &lost, false), async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            paused.link.cut.send_replace(true);
+            let other = backup.start().await;
+            wait(200).await;
+            backup.kill(&other);
+            paused.link.cut.send_replace(false);
+        });
+        let restored = backup.start_idle().await;
+        match restore(&restored, &lost, false).await {
+            Ok(_) => assert_eq!(present(&restored, "a mistake").await, "a", "{delay_ms} ms"),
+            Err(_) => refusals += 1,
+        }
+    }
+    assert!(refusals > 0);
+}

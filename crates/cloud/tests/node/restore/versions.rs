@@ -124,3 +124,41 @@ async fn a_tablet_of_the_first_release_compares_cells_once_a_rollback_revives_on
         assert_eq!(step(poll).await.route == Route::Compare, compares, "{id}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_that_waits_while_its_region_is_deleted_and_made_again_revives_nothing() {
+    let cluster = Cluster::new(Tuning::default());
+    let (paused, node) = (cluster.start_idle().await, cluster.start_idle().await);
+    let old = node.upsert("north", &["old"]).await;
+    node.region("north").await;
+    wait(60).await;
+    let until = tokio::time::Instant::now() + seconds(5);
+    *paused.link.mishap.lock() = Some(("regions/north/slots", Mishap::Frozen(until)));
+    let (status, ()) = tokio::join!(roll_back(&paused, old), async {
+        wait(1).await;
+        node.ok("DELETE /v1/regions/north", Value::Null).await;
+        node.upsert("north", &["new"]).await;
+    });
+    assert_eq!((status, &*present(&node, "old new").await), (410, "new"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_only_a_vanished_store_had_starts_above_its_versions_there() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("south", &["a"]).await;
+    let restored = lost.backup().start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let issued = node.upsert("north", &["b"]).await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let Next::Step(step) = tablet.poll(&node, &Poll::default()).await.unwrap().next else {
+        panic!("it has nothing to download");
+    };
+
+    restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    assert!(restored.upsert("north", &["c"]).await > issued);
+    let (holds, tablet) = (Some(step.target.held()), Tablet::enroll(&restored, "t", "north").await);
+    let poll = Poll { holds, receipts_through: issued, ..Poll::default() };
+    let next = tablet.poll(&restored, &poll).await.unwrap().next;
+    assert!(matches!(next, Next::Step(step) if step.restored));
+}

@@ -1,0 +1,89 @@
+//! A lost store that is damaged costs only what the damage is in.
+
+use super::*;
+
+/// Spoils or removes the slot of `log` that has `later` others after it.
+async fn damage(cluster: &Cluster, log: &str, later: usize, removes: bool) {
+    let slots = cluster.stored(&format!("{log}/slots")).await;
+    let (name, bytes) = slots.into_iter().nth_back(later).unwrap();
+    let mut bytes = bytes.to_vec();
+    bytes[20] ^= 1;
+    match removes {
+        true => cluster.objects.delete(&name.into()).await.unwrap(),
+        false => drop(cluster.objects.put(&name.into(), bytes.into()).await.unwrap()),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_slot_loses_only_its_own_write_and_none_that_the_backup_has() {
+    let ids = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    for (checkpoint_slots, removes) in [(3, false), (3, true), (64, false), (64, true)] {
+        for spoilt in 0..ids.len() {
+            let lost = Cluster::new(Tuning { checkpoint_slots, ..Tuning::default() });
+            let node = lost.start_idle().await;
+            node.upsert("north", &ids).await;
+            let mut backup = None;
+            for id in ids {
+                node.ok(CHANGE, json!({"delete": [id]})).await;
+                if id == "d" {
+                    backup = Some(lost.backup());
+                }
+            }
+            let version = node.region("north").await.0;
+            wait(1).await;
+            damage(&lost, "regions/north", ids.len() - 1 - spoilt, removes).await;
+
+            let (restored, is_lost) = (backup.unwrap().start_idle().await, spoilt > 3);
+            let case = format!("{spoilt}, {checkpoint_slots}, {removes}");
+            assert_eq!(restore(&restored, &lost, false).await.is_err(), is_lost, "{case}");
+            restore(&restored, &lost, true).await.unwrap();
+            let left = if is_lost { ids[spoilt] } else { "" };
+            assert_eq!(present(&restored, &ids.join(" ")).await, left, "{case}");
+            let rollback = json!({"version": version});
+            assert_eq!(restored.ask("POST /v1/regions/north/rollback", rollback).await.0, 410);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_control_log_loses_only_the_revocation_that_is_in_the_damage() {
+    for (spoilt, removes) in [(0, false), (0, true), (1, false), (1, true), (2, false)] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        let mut tablets = Vec::new();
+        for name in 0..3 {
+            tablets.push(Tablet::enroll(&node, &name.to_string(), "north").await);
+        }
+        node.ok("DELETE /v1/devices/0", Value::Null).await;
+        let restored = lost.backup().start_idle().await;
+        node.ok("DELETE /v1/devices/1", Value::Null).await;
+        tablets[2].capture(&node, 1).await;
+        node.ok("DELETE /v1/devices/2", Value::Null).await;
+        damage(&lost, "control", 2 - spoilt, removes).await;
+
+        let outcome = restore(&restored, &lost, false).await;
+        assert_eq!(outcome.is_err(), spoilt > 0, "{spoilt}, {removes}: {outcome:?}");
+        restore(&restored, &lost, true).await.unwrap();
+        assert_eq!(restored.captured("north").await, ["2/1"]);
+        for (at, tablet) in tablets.iter().enumerate() {
+            let works = tablet.poll(&restored, &Poll::default()).await.is_ok();
+            assert_eq!(works, at == spoilt && at > 0, "tablet {at}, slot {spoilt}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_store_that_lacks_a_whole_log_is_refused() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    node.upsert("north", &["a"]).await;
+    let restored = lost.backup().start_idle().await;
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    node.region("north").await;
+    for name in lost.stored("regions/north").await.into_keys() {
+        lost.objects.delete(&name.into()).await.unwrap();
+    }
+    let refusal = restore(&restored, &lost, false).await.unwrap_err().to_string();
+    assert!(refusal.contains("its log ends at 0"), "{refusal}");
+}

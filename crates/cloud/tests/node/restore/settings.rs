@@ -1,0 +1,78 @@
+//! No restore changes a capture mode.
+
+use super::*;
+
+const NORTH: &str = "PUT /v1/regions/north";
+
+async fn mode(node: &Member, region: &str) -> Value {
+    node.get(&format!("/v1/regions/{region}")).await["captures"].take()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_mode_for_new_regions_is_the_one_that_was_chosen_last() {
+    for is_chosen_again in [false, true] {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        let (first, last) = if is_chosen_again { ("hold", "share") } else { ("share", "hold") };
+        node.ok("PUT /v1/collection", json!({"captures": first})).await;
+        let restored = lost.backup().start_idle().await;
+        node.ok("PUT /v1/collection", json!({"captures": last})).await;
+        for mode in ["share", "hold"].into_iter().filter(|_| is_chosen_again) {
+            restored.ok("PUT /v1/collection", json!({"captures": mode})).await;
+        }
+        restore(&restored, &lost, false).await.unwrap();
+        restored.upsert("new", &["a"]).await;
+        assert_eq!(mode(&restored, "new").await, "hold");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_is_made_again_before_the_restore_keeps_only_a_mode_that_was_chosen() {
+    let cases = [
+        (None, Some("hold"), "share", "hold"),
+        (None, Some("share"), "hold", "share"),
+        (Some("hold"), Some("hold"), "share", "hold"),
+        (Some("hold"), None, "share", "share"),
+        (Some("share"), None, "hold", "hold"),
+    ];
+    for (default, chosen, lost_mode, expected) in cases {
+        let lost = Cluster::new(Tuning::default());
+        let node = lost.start_idle().await;
+        node.ok("PUT /v1/collection", json!({"captures": default})).await;
+        node.upsert("south", &["a"]).await;
+        let restored = lost.backup().start_idle().await;
+        node.ok(NORTH, json!({"captures": lost_mode})).await;
+        match chosen {
+            Some(mode) => drop(restored.ok(NORTH, json!({"captures": mode})).await),
+            None => drop(restored.upsert("north", &["a"]).await),
+        }
+        restore(&restored, &lost, false).await.unwrap();
+        assert_eq!(mode(&restored, "north").await, expected, "{default:?}, {chosen:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_holds_captures_shares_none_at_any_point_of_a_restore() {
+    let lost = Cluster::new(Tuning { commit_bytes: 1, ..Tuning::default() });
+    let node = lost.start_idle().await;
+    node.hold("north").await;
+    let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
+    node.ok(NORTH, json!({"captures": "share"})).await;
+    tablet.capture(&node, 1).await;
+    node.hold("north").await;
+
+    let (slow, other) = (backup.start_idle().await, backup.start_idle().await);
+    *slow.link.write_delay.lock() = Duration::from_millis(100);
+    let watch = async {
+        loop {
+            assert_eq!(mode(&other, "north").await, "hold");
+            tokio::time::sleep(Duration::from_millis(30)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        carried = restore(&slow, &lost, false) => drop(carried.unwrap()),
+        () = watch => {}
+    }
+    assert_eq!(present(&other, "t%2F1").await, "t%2F1");
+}

@@ -1,4 +1,4 @@
-# Tablets downloaded records that they had, after a rollback or a patch of every payload
+# Tablets downloaded records that they had, after a rollback
 
 ## How it showed
 
@@ -6,21 +6,19 @@ A tablet was offline during each of these.
 
 | The back office | The tablet then downloaded |
 | --- | --- |
-| patched a short field into each of 600,000 records | every code again |
 | overwrote 40% of the region and rolled that back | the undone records, and then those that it had before |
 | imported records that had the region encoded more finely, and rolled that back | the whole region, in the finer codes |
 
 ## The cause
 
 The choice between packs and comparing cells set the size of the stored packs against the size of the region. Both
-are only upper bounds. A stored pack has the codes that a tablet is spared when only a payload changes, and a
-comparison after a rollback finds hardly anything that differs.
+are only upper bounds. A comparison after a rollback finds hardly anything that differs.
 
 A rollback restored only the records whose content differed. Those that had only been encoded again kept their new codes.
 
 ## The fix
 
-Each link now says how many of its pack's bytes are known codes, and how many bytes a rollback removed and brought
+The snapshot now says how many bytes each of the last 16 rollbacks removed and brought
 back. `is_comparing_cheaper` in `publisher/steps.rs` estimates both ways from that, allowing for what the tablet has taken
 of the undone versions.
 
@@ -32,11 +30,11 @@ Sampling the tablet's own snapshot would have measured the comparison directly. 
 
 ## The tests
 
-In `crates/cloud/src/publisher/tests/undo.rs`: `patching_every_record_sends_no_code_though_the_stored_packs_outgrow_the_region`,
+In `crates/cloud/src/publisher/tests/undo.rs`: `patches_and_rollbacks_are_weighed_however_many_versions_lie_between`,
 `a_tablet_takes_no_packs_that_a_rollback_cancels` and `a_rollback_brings_back_the_codes_that_a_bad_import_had_replaced`.
 
 ## What it cost
 
-A link has four more numbers at its end, which earlier releases ignore. Their links count as saving nothing. A tablet that did take
+A snapshot is a little longer, as [patches-resent-the-region.md](patches-resent-the-region.md) says. Earlier releases' rollbacks count as saving nothing. A tablet that did take
 the finer codes now downloads the region again after the rollback. A few codes that the undone records had crowded stay finer,
 unless the whole region was encoded again.

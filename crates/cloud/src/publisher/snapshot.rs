@@ -13,6 +13,7 @@ use crate::store::stored::appended;
 
 /// How long a pack counts towards a region's rate of change.
 const FADE_MS: f64 = 6.0 * 3_600_000.0;
+const RECENT_ROLLBACKS: usize = 16;
 
 /// One entry of a region's chain of publications. Most add a version; some only take in held
 /// captures' receipts, or tidy up.
@@ -57,6 +58,21 @@ pub struct Snapshot {
     /// The last version in which a rollback brought back a record under a capture's id, or 0.
     #[serde(deserialize_with = "appended")]
     pub revived_at: u64,
+    /// The [`Savings::known_codes`] of all packs, since an earlier release last published.
+    #[serde(deserialize_with = "appended")]
+    pub known_codes: u64,
+    /// The last few in that time, oldest first.
+    #[serde(deserialize_with = "appended")]
+    pub rollbacks: Vec<Rollback>,
+}
+
+/// A rollback, as far as it makes the packs before it a detour.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rollback {
+    /// The version before it, and [`Snapshot::pack_offset`] there.
+    pub from: u64,
+    pub pack_offset: u64,
+    pub savings: Savings,
 }
 
 /// How well a region's codes serve it.
@@ -93,6 +109,16 @@ impl Snapshot {
     pub fn every_tree_mut(&mut self) -> BTreeMap<(usize, Option<u64>), &mut Tree> {
         let old = self.epoch_ends.iter_mut().map(|(version, tree)| ((0, Some(*version)), tree));
         (0..).map(|place| (place, None)).zip(self.trees.each_mut()).chain(old).collect()
+    }
+
+    /// Takes in the `savings` of the pack that is about to lead on from this version.
+    pub fn note_savings(&mut self, savings: Savings) {
+        self.known_codes += savings.known_codes;
+        if savings.undone + savings.restored > 0 {
+            let (from, pack_offset) = (self.manifest.version, self.pack_offset);
+            self.rollbacks.push(Rollback { from, pack_offset, savings });
+            self.rollbacks.drain(..self.rollbacks.len().saturating_sub(RECENT_ROLLBACKS));
+        }
     }
 
     /// From now on, devices below `version` compare cells.
@@ -182,12 +208,12 @@ pub struct Link {
     pub is_shared: bool,
     /// Whether the target is the first version of an epoch.
     pub begins_epoch: bool,
-    /// Earlier releases neither write nor read it.
-    #[serde(deserialize_with = "crate::store::stored::appended")]
-    pub savings: Savings,
+    /// [`Snapshot::known_codes`] before. Earlier releases neither write nor read it.
+    #[serde(deserialize_with = "appended")]
+    pub known_codes: u64,
 }
 
-/// The bytes of a link's pack, and of those before it, that some devices can do without.
+/// The bytes of a pack, and of those before it, that some devices can do without.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Savings {
     /// Codes that come with a new payload, and that the device has already.

@@ -10,13 +10,13 @@ use std::ops::Range;
 use cellsync_protocol::{Digest, Features, Held, Manifest, Next, Poll, Route, Step};
 
 use super::merged_packs::Span;
-use super::snapshot::{Link, Snapshot};
+use super::snapshot::{Link, Rollback, Snapshot};
 use super::storage::decode;
 use super::{Publication, receipts};
 use crate::{Error, Result};
 
-/// How much of the list of links one step looks ahead.
-const LINK_BYTES: usize = 1 << 20;
+/// How many blocks of the list of links one step looks ahead.
+const LINK_BLOCKS: usize = 16;
 
 /// A link, and the version that it leads on from.
 type Hop = (u64, Link);
@@ -179,12 +179,13 @@ impl Publication {
         features: Features,
     ) -> Result<Option<Span>> {
         let version = way.start;
-        let mut scan = snapshot.trees.links.scan(version.into(), LINK_BYTES);
+        let mut scan =
+            snapshot.trees.links.scan(version.into(), LINK_BLOCKS * self.shared.tuning.block_bytes);
         let links = scan.next(&self.blobs).await?.unwrap_or_default();
         let hops = links.iter().map(|(from, link)| Ok((*from as u64, decode(link)?)));
         let hops: Vec<Hop> = hops.collect::<Result<_>>()?;
         let is_linked = hops.first().is_some_and(|hop| hop.0 == version);
-        if !is_linked || self.is_comparing_cheaper(snapshot, &hops, features) {
+        if !is_linked || self.is_comparing_cheaper(snapshot, &hops[0], features) {
             return Ok(None);
         }
         let count = self.step_len(snapshot, &hops[..hops.partition_point(|hop| hop.0 < way.end)]);
@@ -193,15 +194,16 @@ impl Publication {
         Ok(Some(Span { from: version, last, count, bytes, target, begins_epoch }))
     }
 
-    /// Whether a device at the start of `hops` gets to the newest version with fewer bytes so.
-    fn is_comparing_cheaper(&self, snapshot: &Snapshot, hops: &[Hop], features: Features) -> bool {
-        let (tuning, start) = (&self.shared.tuning, hops[0].1.pack_offset.0);
-        let (mut known_codes, mut cancelled) = (0, 0);
-        for (_, Link { pack_offset, savings, .. }) in hops {
-            known_codes += savings.known_codes;
+    /// Whether a device at the start of `hop` gets to the newest version with fewer bytes so.
+    fn is_comparing_cheaper(&self, snapshot: &Snapshot, hop: &Hop, features: Features) -> bool {
+        let (tuning, start) = (&self.shared.tuning, hop.1.pack_offset.0);
+        let known_codes = snapshot.known_codes.saturating_sub(hop.1.known_codes);
+        let mut cancelled = 0;
+        for Rollback { pack_offset, savings, .. } in
+            snapshot.rollbacks.iter().filter(|rollback| rollback.from >= hop.0)
+        {
             // The device may have taken some of what the rollback undoes.
-            let (taken, ahead) =
-                (start.saturating_sub(savings.restored_from), pack_offset.0 - start);
+            let (taken, ahead) = (start.saturating_sub(savings.restored_from), pack_offset - start);
             cancelled += savings.undone.min(ahead) + savings.restored.saturating_sub(taken);
         }
         let whole = snapshot.pack_offset - start;

@@ -246,8 +246,10 @@ impl<'a> Draft<'a> {
             snapshot.rewritten_unix_ms = target.unix_ms;
         }
 
-        let before = snapshot.pack_offset;
-        match self.pack.seal(from, to)? {
+        let (before, known_codes) = (snapshot.pack_offset, snapshot.known_codes);
+        let sealed = self.pack.seal(from, to)?;
+        snapshot.note_savings(self.pack.savings);
+        match sealed {
             Some(pack) => {
                 snapshot.pack_offset += pack.len() as u64;
                 edits.packs.insert(from.into(), Some(pack));
@@ -267,7 +269,7 @@ impl<'a> Draft<'a> {
             pack_offset: (before, after),
             is_shared,
             begins_epoch,
-            savings: self.pack.savings,
+            known_codes,
         };
         edits.links.insert(from.into(), Some(encode(&link)));
         Ok(())

@@ -205,3 +205,27 @@ async fn what_a_rollback_a_patch_or_a_deletion_of_the_region_removes_is_erased()
         assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
     }
 }
+
+/// More versions than a step looks ahead, each with a few of the `changes`.
+async fn publish_bit_by_bit(world: &World, node: &Publisher, changes: Vec<Change>) {
+    for few in changes.chunks(5) {
+        world.log(few.iter().cloned());
+        world.publish(node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn patches_and_rollbacks_are_weighed_however_many_versions_lie_between() {
+    let tuning = || PublishTuning { step_bytes: 8 << 10, block_bytes: 512, ..small() };
+    let (world, node, mut tablet) = started(tuning(), RECORDS).await;
+    let patch = |n: u32| Change::Patch { id: (n % RECORDS).to_string(), payload: n.to_string() };
+    publish_bit_by_bit(&world, &node, (0..3000).map(patch).collect()).await;
+    assert!(!tablet.sync(&world, &node).await.contains(&Route::Compare));
+
+    let (mut world, node, mut tablet) = started(tuning(), RECORDS).await;
+    let (good, bad) = (world.head(), world.records(0..600));
+    publish_bit_by_bit(&world, &node, bad.into_iter().map(Change::Upsert).collect()).await;
+    world.log([Change::Rollback { to: good }]);
+    world.publish(&node).await;
+    assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
+}

@@ -45,17 +45,18 @@ pub(super) async fn enroll(
     let seed = secret_for(&cloud, &headers, &body).await?;
     let request = Digest::of(&seed);
     let may_forget = !cloud.has_format(Format::Third);
-    let secret = |device: &Enrolment| {
+    let secret = |control: &Control, device: &Enrolment, may_forget| {
         let derived = *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
-        access.control().secret_to_issue(&device.name, derived, may_forget)
+        control.secret_to_issue(&device.name, derived, may_forget)
     };
     let enroll = async |attempt| {
         let no_dim = "the collection has no dim yet: import records, or PUT /v1/collection";
         let draft = cloud.proposed_collection(access.control(), None);
         let draft = draft.ok_or_else(|| Error::Conflict(no_dim.into()))?;
         let edits = |control: &Control| {
-            let enrolled =
-                devices.iter().map(|device| control.enroll(device, &secret(device), request));
+            let enrolled = devices.iter().map(|device| {
+                control.enroll(device, &secret(control, device, may_forget), request)
+            });
             enrolled.chain([control.fix(&draft)]).filter_map(Result::transpose).collect()
         };
         let control = assign(&cloud, access.control(), attempt, edits).await?;
@@ -72,7 +73,9 @@ pub(super) async fn enroll(
         let kept = &control.devices[&device.name].regions;
         let regions = if device.regions.is_empty() { kept } else { &device.regions };
         let (collection, regions) = (collection.clone(), regions.clone());
-        Token { collection, device: device.name.clone(), regions, secret: secret(device) }.expose()
+        // The one that was logged, which another copy may have chosen under another format.
+        let secret = secret(&control, device, false);
+        Token { collection, device: device.name.clone(), regions, secret }.expose()
     };
     tracing::info!(devices = devices.len(), "enrolled");
     Ok(Json(Tokens { tokens: devices.iter().map(token).collect() }))

@@ -22,9 +22,11 @@ announcement for each region.
 ## Test
 
 `of_deleting_a_region_and_moving_a_tablet_to_it_only_one_succeeds` in `crates/cloud/tests/node/regions.rs` pauses
-each of the two in its commit while the other overtakes it.
+each of the two in its commit while the other overtakes it, in stores of formats 2 and 3.
 
 ## Cost
 
-A deletion takes one more slot. The announcement needs store format 3, as an older node would ignore it. Until a store
-has that, the deletion only looks for tablets again just before its commit, which narrows the race and doesn't close it.
+A deletion takes one more slot. A node of an earlier release neither makes nor heeds the announcement.
+
+At first the announcement was a new kind of edit, and so needed store format 3. That left the race open for a day after
+every upgrade, with no old node running. It is now a field at the end of the entry, which any format can have.

@@ -24,7 +24,7 @@ Every age was one node's calendar less a date from another's, so one wrong calen
 
 The store has a time of its own (`context/clock.rs`). It begins as the first node's calendar, and then counts running time. A slot has that
 time beside the calendar's, which is now only shown to people. Manifests, epochs, objects of uploads and jobs have only the store's time.
-Nodes follow the latest time that they read in a slot, and save it in `clock` every half hour. A starting node believes its calendar for at
+Nodes follow the latest time that they read in a slot or hear in a ping, and save it in `clock` every half hour. A starting node believes its calendar for at
 most an hour past that mark, and only for dates that no node has shown before, so restarting in a loop gains nothing.
 
 A store without a mark takes one from its logs' last slots. A date that an earlier release left in the future no longer holds up erasure: its slot

@@ -1,0 +1,12 @@
+# A folder store's writer could link a rival's bytes as its own
+
+**How it showed.** It was found by reading, in a search for uses of the calendar.
+
+**Cause.** A write goes to a draft `NAME#1`, and is then linked into place. Drafts that look a day old are swept, as one under way does after the calendar steps, or while its writer is paused.
+A rival for the same slot then took the free name `NAME#1`. The first writer linked that file, perhaps half written, and confirmed its own write. A draft that was dated in the future was never swept, though it may hold records.
+
+**Fix.** A draft's number is random, so a swept draft only fails its write, which is tried again. That makes sweeping safe at any time, and drafts that are a day ahead are swept too.
+
+**Test.** `a_writer_whose_draft_a_wrong_calendar_has_swept_finds_no_rivals_in_its_place`. It checks the names, and doesn't stage the race.
+
+**Cost.** None.

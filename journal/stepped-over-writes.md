@@ -18,10 +18,18 @@ both are logged again. `get` fails while the write is awaited, and a write that 
 An add whose key has been deleted and then added again still isn't sent. It would replace the newer capture, and sending
 that again too would put it in the feed twice.
 
+A capture whose receipt came while it was absent returned as not yet covered, so the back office's next delete of it was
+ignored. It now moves the ledger on when it returns.
+
+## What failed
+
+At first any stepped-over add that had been deleted was owed. So was one that had already been logged again, which then
+reached the feed twice. The simulator found that within 600 seeds.
+
 ## Test
 
 `an_add_that_is_deleted_while_it_cannot_be_read_still_reaches_the_feed` and
-`an_add_does_not_overtake_the_unreadable_delete_of_its_key` in the field tests.
+its neighbours in `tablets::unreadable`, in the field tests.
 
 ## Cost
 

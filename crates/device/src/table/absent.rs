@@ -260,7 +260,14 @@ impl WriteTable {
                 let stream = streams.filter(|it| it.base < line.number).max_by_key(|it| it.base);
                 let Some(&stream) = stream else { continue };
                 let name = Position { stream: stream.id, seq: line.number - stream.base };
-                self.slots.push(self.catch_up(line.into(), name, &run));
+                let (slot, is_covered) = self.catch_up(line.into(), name, &run);
+                self.slots.push(slot);
+                if is_covered {
+                    // Its receipt came while the table didn't know its stream.
+                    self.ledger.covered = self.ledger.covered.max(slot.number);
+                    self.ledger.confirmed = self.ledger.confirmed.max(slot.number);
+                    self.show_confirmed(slot.number);
+                }
                 if self.streams.last() != Some(&stream) {
                     self.streams.push(stream);
                 }
@@ -314,10 +321,11 @@ impl WriteTable {
         has_any
     }
 
-    /// Gives a write that has turned up the state that it would have had.
-    fn catch_up(&self, mut slot: Slot, name: Position, run: &Run) -> Slot {
+    /// Gives a write that has turned up the state that it would have had, and says whether a receipt
+    /// has covered it.
+    fn catch_up(&self, mut slot: Slot, name: Position, run: &Run) -> (Slot, bool) {
         if slot.state == WriteState::Delete {
-            return slot;
+            return (slot, false);
         }
         let Absence { receipts, deletes, .. } = &self.ledger.absence;
         slot.state = if run.is_searched() { WriteState::Live } else { run.state };
@@ -343,7 +351,7 @@ impl WriteTable {
         if deletes.get(&slot.key).is_some_and(|&delete| delete > slot.number) {
             slot.state = WriteState::EndedByCloud;
         }
-        slot
+        (slot, is_covered)
     }
 
     /// Keeps receipts for the absent writes. With `restart` they replace all earlier ones.

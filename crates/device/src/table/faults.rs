@@ -111,6 +111,7 @@ impl WriteTable {
             WriteState::EndedByCloud => false,
             WriteState::Deleted => {
                 newest.state == WriteState::Delete
+                    && !self.replaced_adds.contains(&slot.number)
                     && self.replaced_deletes.get(&slot.key).is_none_or(|&it| it < slot.number)
             }
             _ => newest.number == slot.number,

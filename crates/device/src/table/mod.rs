@@ -12,7 +12,7 @@ mod receipts;
 mod uploads;
 mod written_off;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cellsync_codec::{CellSum, Key};
@@ -83,6 +83,8 @@ pub struct WriteTable {
     newest: HashTable<u32>,
     /// The number of the last delete of each key that has been added again since.
     replaced_deletes: BTreeMap<Key, u64>,
+    /// The skipped adds that another add has replaced, as when they were logged again.
+    replaced_adds: BTreeSet<u64>,
     /// By rising base.
     streams: Vec<Stream>,
     ledger: Ledger,
@@ -148,6 +150,7 @@ impl WriteTable {
     fn index_keys(&mut self) {
         self.newest = HashTable::with_capacity(self.slots.len());
         self.replaced_deletes.clear();
+        self.replaced_adds.clear();
         self.live = CellSum::default();
         self.slots.iter().filter(|slot| slot.is_live()).for_each(|slot| self.live.add(slot.key.0));
         (0..self.slots.len()).for_each(|position| self.make_newest(position));
@@ -158,14 +161,20 @@ impl WriteTable {
         let key_at = |position: &u32| slots[*position as usize].key;
         let entry = self.newest.entry(key.0, |at| key_at(at) == key, |at| key_at(at).0);
         let before = std::mem::replace(entry.or_insert(position as u32).get_mut(), position as u32);
+        let is_add = self.slots[position].state != WriteState::Delete;
         match self.slots[before as usize] {
             _ if before as usize == position => {}
             Slot { state: WriteState::Delete, number, .. } => {
-                if self.slots[position].state != WriteState::Delete {
+                if is_add {
                     self.replaced_deletes.insert(key, number);
                 }
             }
-            _ => self.set_state(before as usize, WriteState::Deleted),
+            Slot { number, .. } => {
+                if is_add && self.ledger.skipped.contains_key(&number) {
+                    self.replaced_adds.insert(number);
+                }
+                self.set_state(before as usize, WriteState::Deleted);
+            }
         }
     }
 

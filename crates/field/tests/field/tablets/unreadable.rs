@@ -121,6 +121,23 @@ async fn writes_that_an_open_could_not_read_come_back_as_the_cloud_has_left_them
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_capture_whose_receipt_came_while_it_was_absent_is_ended_by_a_later_delete() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.add([100]);
+    tokio::time::timeout(SECOND, tablet.engine.upload_forever()).await.unwrap_err();
+    site.insert("r", [50]).await;
+    let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    sync_past(&tablet).await;
+    Outage::Away.end(&tablet.disk, &segment);
+    site.delete(&["t/100"]).await;
+    tablet.sync().await;
+    assert_eq!(tablet.found(), set(0..51));
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_that_were_absent_in_the_middle_of_a_stream_are_sent_with_no_call() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -256,10 +273,13 @@ async fn an_add_that_is_deleted_while_it_cannot_be_read_still_reaches_the_feed()
 
         Outage::ReadError.end(&tablet.disk, &segment);
         assert_eq!(tablet.sync().await.damage, [""; 0]);
+        // One that has been logged again isn't owed once more for being deleted.
+        tablet.engine.delete(&["t/102"]).unwrap();
+        tablet.sync().await;
         let tablet = tablet.restart(|_, _| {});
         tablet.sync().await;
         assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140));
-        assert_eq!(tablet.found(), set((0..50).chain(102..140)));
+        assert_eq!(tablet.found(), set((0..50).chain(103..140)));
     }
 }
 

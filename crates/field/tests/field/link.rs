@@ -10,6 +10,7 @@ use axum::Router;
 use axum::http::{HeaderMap, Request, Response};
 use bytes::Bytes;
 use cellsync::{Body, Transport};
+use cellsync_host::Clock;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -90,6 +91,8 @@ pub struct Link {
     pub longest_silence: Arc<Mutex<Duration>>,
     /// How many processes have used it.
     pub opens: AtomicU64,
+    /// The calendar of those processes.
+    pub clock: Arc<dyn Clock>,
 }
 
 impl std::fmt::Debug for Link {
@@ -99,7 +102,7 @@ impl std::fmt::Debug for Link {
 }
 
 impl Link {
-    pub fn new(node: Arc<Mutex<Router>>) -> Arc<Link> {
+    pub fn new(node: Arc<Mutex<Router>>, clock: Arc<dyn Clock>) -> Arc<Link> {
         let pace = Mutex::new((Duration::ZERO, Duration::from_millis(2)));
         Arc::new(Link {
             node,
@@ -120,6 +123,7 @@ impl Link {
             body_bytes: Arc::default(),
             longest_silence: Arc::default(),
             opens: 0.into(),
+            clock,
         })
     }
 

@@ -33,7 +33,7 @@ impl Shift {
         let node = site.tablet().await.link.node.clone();
         let tablet = async |name| {
             let options = Options::synced("https://a", site.token(name, &["r"]).await);
-            Tablet::on(MemoryDisk::new(1), Link::new(node.clone()), options)
+            Tablet::on(MemoryDisk::new(1), Link::new(node.clone(), site.clock.clone()), options)
         };
         let (maker, reader) = (tablet("maker").await, tablet("reader").await);
         reader.sync().await;

@@ -43,7 +43,8 @@ pub struct Site {
     node: Node,
     router: Arc<Mutex<Router>>,
     starts: u64,
-    clock: Arc<dyn Clock>,
+    /// One calendar for every node and tablet, so that backups and closed folders age.
+    pub clock: Arc<dyn Clock>,
 }
 
 fn host(seed: u64) -> Host {
@@ -89,7 +90,7 @@ impl Site {
 
     /// Replaces the node by one on another store.
     pub async fn go_back_to(&mut self, backup: InMemory) {
-        (self.store, self.clock) = (Arc::new(backup), host(self.starts + 1).clock);
+        self.store = Arc::new(backup);
         self.restart_node().await;
     }
 
@@ -211,7 +212,7 @@ impl Site {
         };
         let options =
             Options { tuning, ..Options::synced("https://a", self.token("t", &["r"]).await) };
-        Tablet::on(MemoryDisk::new(1), Link::new(self.router.clone()), options)
+        Tablet::on(MemoryDisk::new(1), Link::new(self.router.clone(), self.clock.clone()), options)
     }
 }
 
@@ -227,7 +228,7 @@ impl Tablet {
         // Each open needs randomness of its own, as on a real machine.
         let seed = 1000 + link.opens.fetch_add(1, Relaxed);
         let engine = Engine::open(
-            Host::simulated(disk.clone(), seed),
+            Host { clock: link.clock.clone(), ..Host::simulated(disk.clone(), seed) },
             link.clone(),
             Path::new("/tablet"),
             &options,

@@ -60,8 +60,7 @@ impl Cluster {
             store_timeout: world.sim.millis(3000..30_000),
             heartbeat_interval: Duration::from_secs(1),
             health_interval: Duration::from_secs(20),
-            // Late copies of requests outlast the smaller ones.
-            recent_requests: world.sim.pick([4, 16, 1024]).unwrap_or_default(),
+            recent_requests: world.recent_requests,
             publish: PublishTuning {
                 rollback_window: world.rollback_window,
                 version_retention: world.rollback_window + world.sim.millis(2000..10_000),
@@ -94,7 +93,7 @@ impl Cluster {
             sim.sleep_ms(0..3000).await;
             if self.backup.is_none() && sim.plans(Fault::CloudRestored, 0.05) {
                 let regions = REGIONS.map(|region| world.model(region).backup());
-                self.backup = Some((self.objects.fork(), regions));
+                self.backup = Some((self.copy_store(), regions));
             }
             let mut partitions = world.network.partitions.lock().clone();
             if sim.plans(Fault::NodeCutOff, 0.1) {
@@ -179,9 +178,18 @@ impl Cluster {
     /// what is known of each region in the backup.
     pub fn go_back(&mut self) -> (Arc<InMemory>, [Backup; REGIONS.len()]) {
         let (backup, regions) = self.backup.take().expect("there is a backup");
+        (self.go_back_to(backup), regions)
+    }
+
+    /// The same for any `backup`.
+    pub fn go_back_to(&mut self, backup: InMemory) -> Arc<InMemory> {
         self.world.sim.record(Fault::CloudRestored);
         self.stop();
-        (std::mem::replace(&mut self.objects, Arc::new(backup)), regions)
+        std::mem::replace(&mut self.objects, Arc::new(backup))
+    }
+
+    pub fn copy_store(&self) -> InMemory {
+        self.objects.fork()
     }
 
     /// Any node that is running.

@@ -50,6 +50,8 @@ faults! {
     LogBitFlipped: "a bit flips in a tablet's capture log",
     LogSectorUnreadable: "a sector of a tablet's capture log can no longer be read",
     LogOutOfReach: "a tablet opens while a part of its capture log is away or can't be read",
+    IndexFileRemoved: "a file of an open index is removed",
+    BundleGone: "the bundle that an app names is gone",
     TabletDiskOld: "a tablet comes back with an old disk",
     TabletDiskEmpty: "a tablet comes back with an empty disk",
     ClockJumped: "a machine's calendar jumps by up to a month",
@@ -84,12 +86,14 @@ faults! {
     FeedBrowsed: "an admin pages through the feed and acknowledges nothing",
     SteadyWrites: "a region is read and synced while its writes never pause",
     ShortLives: "an app lives for under two seconds at a time",
+    ManyOpens: "an app writes in more lives than one upload can name",
     DeleteOnFullDisk: "a delete from the cloud meets a full disk",
     ManyDeletesOnFullDisk: "deletes keep coming while a disk stays full",
     IdleTabletOnline: "a delete or a revocation meets a tablet that is waiting for news",
     RegionDeleted: "a region is deleted, and its name is used again",
     CloudRestored: "the store goes back to a backup",
     LostStoreCarriedOver: "a restore carries over the revocations and deletes of the lost store",
+    OperationsMixed: "restores, rollbacks, promotions, imports and deleted regions follow each other",
 }
 
 /// How often each fault struck.

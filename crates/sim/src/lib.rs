@@ -17,20 +17,24 @@ mod world;
 
 use std::cell::RefCell;
 use std::panic::AssertUnwindSafe;
-use std::sync::Once;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{Result, anyhow};
 pub use faults::{Fault, Tally};
+use run::Run;
+use world::World;
 
 /// In virtual time. A run that takes longer is stuck.
 const TIME_LIMIT: Duration = Duration::from_secs(1800);
+/// One seed in this many goes on to mix an operator's commands, in a cloud of their own.
+const MIXING_SEEDS: u64 = 4;
 
 /// How a run went.
 #[derive(Debug)]
 pub struct Report {
     /// The promise that was broken, if any.
-    pub verdict: anyhow::Result<()>,
+    pub verdict: Result<()>,
     /// The faults that struck.
     pub tally: Tally,
     /// A hash of all that happened and when, which the same seed gives again.
@@ -53,10 +57,22 @@ pub fn simulate(seed: u64, excluded: &[Fault]) -> Report {
         }));
     });
 
+    let mut report = play(|| World::new(seed, excluded), async |run| run.play().await);
+    let mixes = seed.is_multiple_of(MIXING_SEEDS) && !excluded.contains(&Fault::OperationsMixed);
+    if mixes && report.verdict.is_ok() {
+        let world = || World::with_long_memory(!seed, excluded);
+        let Report { verdict, tally, trace } = play(world, async |run| run.mix_operations().await);
+        tally.into_iter().for_each(|(fault, n)| *report.tally.entry(fault).or_default() += n);
+        (report.verdict, report.trace) = (verdict, report.trace ^ trace);
+    }
+    report
+}
+
+fn play(world: impl FnOnce() -> World, story: impl AsyncFnOnce(&mut Run) -> Result<()>) -> Report {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_time().start_paused(true).build().expect("it needs no resource");
-    let world = runtime.block_on(async { world::World::new(seed, excluded) });
-    let play = async { tokio::time::timeout(TIME_LIMIT, run::Run::new(&world).play()).await? };
+    let world = runtime.block_on(async { Arc::new(world()) });
+    let play = async { tokio::time::timeout(TIME_LIMIT, story(&mut Run::new(&world))).await? };
     let played = std::panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(play)));
     let verdict = match (PANIC.take(), played) {
         (None, Ok(verdict)) => world.sim.take_failure().map_or(verdict, Err),

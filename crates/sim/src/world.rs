@@ -43,6 +43,8 @@ pub(crate) struct World {
     pub short_retention: bool,
     /// For how long a region can be rolled back to a version.
     pub rollback_window: Duration,
+    /// How many requests a log's state remembers. Late copies outlast the smaller memories.
+    pub recent_requests: usize,
     /// The back office shares this for its writes, and holds it alone for a rollback, whose result
     /// depends on their order.
     pub admin_writes: RwLock<()>,
@@ -56,7 +58,7 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, excluded: &[Fault]) -> Arc<World> {
+    pub fn new(seed: u64, excluded: &[Fault]) -> World {
         let sim = Sim::new(seed, excluded);
         let keep_captures = if sim.chance(0.2) { 6 } else { 200_000 };
         let modes = [Mode::Shares, Mode::Shares, Mode::Holds, Mode::Holds, Mode::Switches];
@@ -64,7 +66,7 @@ impl World {
         let models = REGIONS.map(|region| (region, model()));
         let network = Network::new(&sim);
         let urls: Vec<_> = (0..sim.range(1..4)).map(|node| format!("https://n{node}")).collect();
-        Arc::new(World {
+        World {
             balancer: sim.chance(0.3).then(|| Balancer::start(&sim, &network, &urls)),
             nodes_without_features: urls
                 .iter()
@@ -77,6 +79,7 @@ impl World {
             metric: sim.pick([Metric::Cosine, Metric::L2, Metric::Dot]).unwrap_or_default(),
             short_retention: sim.chance(0.5),
             rollback_window: sim.millis(3000..30_000),
+            recent_requests: sim.pick([4, 16, 1024]).unwrap_or_default(),
             admin_writes: RwLock::default(),
             answered: Mutex::default(),
             models: Mutex::new(models.into()),
@@ -84,7 +87,19 @@ impl World {
             vector_tags: Mutex::default(),
             have_faults_ended: AtomicBool::new(false),
             sim,
-        })
+        }
+    }
+
+    /// One in which nothing expires, except from the logs' memory of requests.
+    pub fn with_long_memory(seed: u64, excluded: &[Fault]) -> World {
+        let models = REGIONS.map(|region| (region, Model::new(Mode::Shares, 200_000)));
+        World {
+            short_retention: false,
+            rollback_window: Duration::from_hours(1),
+            recent_requests: 2,
+            models: Mutex::new(models.into()),
+            ..World::new(seed, excluded)
+        }
     }
 
     pub fn model(&self, region: &str) -> MappedMutexGuard<'_, Model> {

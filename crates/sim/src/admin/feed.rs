@@ -84,6 +84,12 @@ impl Admin {
         Ok(page.captures.is_empty())
     }
 
+    /// A place after every capture, which the model hears nothing of.
+    pub async fn end_of_feed(&self, region: &str) -> Result<Feed> {
+        let page = self.page(region, None, 1000).await.required()?;
+        Ok(Feed { cursor: Some(page.next), has_gaps: false })
+    }
+
     /// Reads a whole feed anew, and checks that nothing is in it twice.
     pub async fn whole_feed(&self, region: &str) -> Result<BTreeSet<Tag>> {
         let (mut cursor, mut tags) = (None, BTreeSet::new());

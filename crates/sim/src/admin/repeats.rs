@@ -15,7 +15,7 @@ pub(crate) struct Answered {
 
 impl Admin {
     /// Sends an earlier write again. The model hears nothing of it, so any effect shows as a fault.
-    pub(super) async fn repeat_late(&self) -> Result<()> {
+    pub async fn repeat_late(&self) -> Result<()> {
         let earlier = self.0.sim.pick(self.0.answered.lock().iter()).cloned();
         let Some(Answered { sent, answer }) = earlier else { return Ok(()) };
         self.0.sim.record(Fault::RequestRepeatedLate);

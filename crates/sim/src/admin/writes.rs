@@ -4,22 +4,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use cellsync_cloud::ImportPart;
-use cellsync_cloud::api::{RegionInfo, Staged, Written};
+use cellsync_cloud::api::{Promoted, RegionInfo, Staged, Written};
 use http::StatusCode;
-use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Admin, Reply};
 use crate::faults::Fault;
 use crate::model::Tag;
 use crate::payload::Payload;
-
-#[derive(Deserialize)]
-struct Promoted {
-    version: u64,
-    promoted: Vec<String>,
-    skipped: Vec<String>,
-}
 
 impl Admin {
     /// New ids, overwrites, deletes, revivals, and promotions and deletes of captures.
@@ -148,8 +140,7 @@ impl Admin {
             }
             Reply::Refused(StatusCode::GONE, why) => {
                 let is_recent = version == seen && sim.elapsed() - asked < world.rollback_window;
-                let is_excused = world.short_retention || sim.has_injected(Fault::ClockJumped);
-                ensure!(!is_recent || is_excused, "a recent version is refused: {why}");
+                ensure!(!is_recent || world.short_retention, "a recent version is refused: {why}");
                 world.model(region).refused(batch)
             }
             refusal => refusal.or_none().and_then(|_| world.model(region).refused(batch)),
@@ -176,7 +167,7 @@ impl Admin {
         Ok(true)
     }
 
-    fn record(&self, id: &str, tag: Tag) -> Value {
+    pub fn record(&self, id: &str, tag: Tag) -> Value {
         json!({"id": id, "vector": self.0.vector(tag), "payload": Payload::of(tag)})
     }
 
@@ -214,19 +205,10 @@ impl Admin {
     pub async fn import(&self, region: &str, records: u64) -> Result<()> {
         // Staging takes time, in which old ids might stop being safe to write, so these are new.
         let tags: Vec<Tag> = (0..records).map(|_| self.0.new_tag()).collect();
-        let (mut parts, began) = (Vec::new(), self.0.sim.elapsed());
-        for tags in tags.chunks(self.0.sim.range(10..200) as usize) {
-            let mut part = ImportPart::new();
-            for &tag in tags {
-                part.push(&format!("r{tag}"), &Payload::text(tag), &self.0.vector(tag));
-            }
-            let path = format!("regions/{region}/parts");
-            let staged =
-                self.send("POST", &path, part.finish()).await.parsed::<Staged>().or_none()?;
-            let Some(staged) = staged else { return Ok(()) };
-            parts.push(staged.part);
-        }
-        let writes: Vec<_> = tags.iter().map(|&tag| (format!("r{tag}"), Some(tag))).collect();
+        let records = Vec::from_iter(tags.iter().map(|&tag| (format!("r{tag}"), tag)));
+        let began = self.0.sim.elapsed();
+        let Some(parts) = self.stage(region, &records).await? else { return Ok(()) };
+        let writes: Vec<_> = records.into_iter().map(|(id, tag)| (id, Some(tag))).collect();
         let body = json!({"parts": parts, "overwrite": true});
         match self.write(region, "import", body, &writes).await? {
             // Staged parts are kept for longer than a rollback reaches, which is seconds here.
@@ -237,6 +219,27 @@ impl Admin {
             }
             reply => reply.or_none().map(drop),
         }
+    }
+
+    /// Stores the parts of an import, and returns their names unless faults kept one from arriving.
+    pub async fn stage(
+        &self,
+        region: &str,
+        records: &[(String, Tag)],
+    ) -> Result<Option<Vec<String>>> {
+        let mut parts = Vec::new();
+        for records in records.chunks(self.0.sim.range(10..200) as usize) {
+            let mut part = ImportPart::new();
+            for &(ref id, tag) in records {
+                part.push(id, &Payload::text(tag), &self.0.vector(tag));
+            }
+            let path = format!("regions/{region}/parts");
+            let staged =
+                self.send("POST", &path, part.finish()).await.parsed::<Staged>().or_none()?;
+            let Some(staged) = staged else { return Ok(None) };
+            parts.push(staged.part);
+        }
+        Ok(Some(parts))
     }
 
     async fn write_changes(

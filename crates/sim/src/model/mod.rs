@@ -7,6 +7,7 @@
 //! half a batch, or disagreed with another answer about the same version.
 
 mod feed;
+mod history;
 mod outcome;
 mod promotions;
 mod searches;
@@ -18,6 +19,7 @@ mod undo;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+pub(crate) use history::{Event, History};
 pub(crate) use outcome::Saved;
 use outcome::{NEVER, Outcome};
 pub(crate) use undo::Backup;
@@ -88,7 +90,14 @@ impl Model {
 
     fn open(&mut self, author: Option<(String, Saved)>, mode: Mode) -> Batch {
         let versions = self.newest_version + 1..=NEVER;
-        self.outcomes.push(Outcome { versions, confirmed: false, author, upload: None, mode });
+        self.outcomes.push(Outcome {
+            versions,
+            confirmed: false,
+            author,
+            upload: None,
+            sent_after: 0,
+            mode,
+        });
         Batch(self.outcomes.len() - 1)
     }
 
@@ -195,6 +204,16 @@ impl Model {
         };
         let writable = self.writable(None).into_iter();
         writable.filter_map(|(id, tag)| Some((id, tag.filter(|_| is_shared(id))?))).collect()
+    }
+
+    /// Whether `tag` was written to this region.
+    pub fn has_write(&self, tag: Tag) -> bool {
+        self.writes.values().flatten().any(|write| write.1 == Some(tag))
+    }
+
+    /// How many writes there have been to the ids that are `counted`.
+    pub fn count_writes(&self, is_counted: impl Fn(&str) -> bool) -> usize {
+        self.writes.iter().filter(|(id, _)| is_counted(id)).map(|(_, writes)| writes.len()).sum()
     }
 
     /// Any id that was ever written.

@@ -1,5 +1,6 @@
 //! One run: work under faults, then healing, then proof that everything has converged.
 
+mod operations;
 mod restore;
 mod scenarios;
 
@@ -13,7 +14,6 @@ use tokio::time::sleep;
 
 use crate::admin::{Admin, Feed};
 use crate::cluster::Cluster;
-use crate::faults::Fault;
 use crate::model::Mode;
 use crate::tablet::{SYNC_TIME, Tablet};
 use crate::world::{REGIONS, World};
@@ -55,10 +55,7 @@ impl Run {
         self.check_convergence().await.context("after healing")?;
         if self.cluster.has_backup() {
             self.restore().await.context("after the store went back to a backup")?;
-        } else if self.world.short_retention
-            && !self.world.sim.has_injected(Fault::ClockJumped)
-            && self.world.sim.chance(0.3)
-        {
+        } else if self.world.short_retention && self.world.sim.chance(0.3) {
             self.tablets.iter_mut().for_each(Tablet::stop);
             self.cluster.check_erasure().await?;
         }
@@ -104,7 +101,7 @@ impl Run {
     /// Mends what the faults have left broken, and waits until none can still have an effect.
     pub async fn heal(&mut self) -> Result<()> {
         self.cluster.heal().await?;
-        self.tablets.iter_mut().for_each(Tablet::heal);
+        self.tablets.iter_mut().try_for_each(Tablet::heal)?;
         sleep(SETTLING).await;
         Ok(())
     }
@@ -112,6 +109,9 @@ impl Run {
     /// Brings every tablet in step with all the others.
     async fn catch_up(&mut self) -> Result<()> {
         try_join_all(self.tablets.iter_mut().map(Tablet::settle_enrolment)).await?;
+        for tablet in &mut self.tablets {
+            tablet.sync_past_a_bad_sector().await?;
+        }
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {
             for tablet in &mut self.tablets {

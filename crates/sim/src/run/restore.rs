@@ -75,6 +75,7 @@ impl Run {
                 try_join_all(self.tablets.iter_mut().map(Tablet::work_unmodelled)),
             )?;
             self.heal().await?;
+            self.tablets.iter_mut().try_for_each(Tablet::end_bad_sector)?;
         }
         // The first round uploads what the second must find everywhere.
         for _ in 0..2 {
@@ -244,8 +245,7 @@ impl Run {
                     let is_resent = !self.world.short_retention && !tablet.may_be_wiped();
                     let standing =
                         owed[region].get(id).filter(|_| is_resent || fork.whole.contains(*region));
-                    let is_deleted =
-                        is_own && standing == Some(&None) && !tablet.is_near_log_damage(id);
+                    let is_deleted = is_own && standing == Some(&None);
                     ensure!(!is_deleted && !fork.ended.contains(&tag), "{id} is back");
                     if cloud.get(id) != Some(&tag) {
                         ensure!(is_own, "{} still has {id}", tablet.name);
@@ -257,9 +257,9 @@ impl Run {
                     }
                 }
             }
-            if fork.whole.len() < REGIONS.len() {
-                lost.retain(|&(_, tag)| !tablet.may_have_wiped(tag, fork));
-            }
+            let is_carried =
+                |tag| fork.whole.iter().any(|region| self.world.model(region).has_write(tag));
+            lost.retain(|&(_, tag)| is_carried(tag) || !tablet.may_have_wiped(tag, fork));
             tablet.check_losses(&lost)?;
         }
         Ok(())

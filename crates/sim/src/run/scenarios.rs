@@ -18,7 +18,7 @@ use crate::world::REGIONS;
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
 /// The faults that have one.
-const SCENARIOS: [Fault; 11] = [
+const SCENARIOS: [Fault; 12] = [
     Fault::OpenIndexBitFlipped,
     Fault::IndexSectorUnreadable,
     Fault::ShortLives,
@@ -30,6 +30,7 @@ const SCENARIOS: [Fault; 11] = [
     Fault::Wiped,
     Fault::RegionDeleted,
     Fault::ManyDeletesOnFullDisk,
+    Fault::ManyOpens,
 ];
 
 impl Run {
@@ -49,6 +50,7 @@ impl Run {
             Fault::DeleteOnFullDisk | Fault::ManyDeletesOnFullDisk => {
                 tablet.delete_on_a_full_disk(scenario).await
             }
+            Fault::ManyOpens => tablet.open_often().await,
             Fault::KeyReused => tablet.reuse_keys_on_a_new_image().await,
             Fault::SteadyWrites => self.read_beside_steady_writes(number).await,
             Fault::NodeLostStore => self.sync_past_a_lost_store().await,

@@ -35,9 +35,8 @@ impl Tablet {
             Ok(status) => {
                 ensure!(self.revoked_at.is_none(), "{} syncs with a revoked token", self.name);
                 (self.rolled_back_at, self.forgotten_uploads) = (None, BTreeSet::new());
-                let may_wait = self.has_bad_log_sector() && !self.world.have_faults_ended();
                 ensure!(
-                    status.pending == 0 || may_wait,
+                    status.pending <= self.most_unreadable_writes(),
                     "a sync left {} writes pending",
                     status.pending
                 );
@@ -64,9 +63,7 @@ impl Tablet {
         let mut status = engine.status();
         status.complete &= found.complete;
         ensure!(status.versions == *found.versions, "a search and the status name other versions");
-        let is_short = status.complete
-            && !self.may_have_index_damage
-            && status.count != found.hits.len() as u64;
+        let is_short = status.complete && status.count != found.hits.len() as u64;
         ensure!(!is_short, "a search found {} of {} records", found.hits.len(), status.count);
         self.world.check_scores(&query, &found.hits)?;
         let tags = |&region: &&'static str| Ok((region, tags_of(&found.hits, region)?));
@@ -75,9 +72,14 @@ impl Tablet {
 
     /// A filter, a scope, `list` and `get` must each show their part of what a plain search does.
     pub(super) fn cross_check(&self, engine: &Engine) -> Result<()> {
-        if self.may_have_index_damage {
-            return Ok(());
-        }
+        // One of the calls may come upon damage, and from then on the tablet has fewer records.
+        let may_differ = || {
+            self.may_have_index_damage && (self.has_damaged_filters || !engine.status().complete)
+        };
+        self.compare_calls(engine).or_else(|error| if may_differ() { Ok(()) } else { Err(error) })
+    }
+
+    fn compare_calls(&self, engine: &Engine) -> Result<()> {
         let (world, sim) = (&self.world, &self.world.sim);
         let ((contents, _), query) = (self.contents(engine)?, world.query());
         let RandomFilter { json, accepts } = RandomFilter::new(sim);
@@ -109,7 +111,7 @@ impl Tablet {
             return Ok(());
         };
         let record = match engine.get(&id) {
-            Err(_) if self.is_dead() => return Ok(()),
+            Err(_) if self.is_dead() || self.may_be_unreadable(&id) => return Ok(()),
             record => record?,
         };
         let Some(record) = record else {
@@ -154,7 +156,9 @@ impl Tablet {
         for (&region, records) in contents {
             for (id, tag) in self.world.model(region).unsent_captures(&self.name) {
                 let is_listed = listed.get(&(region.into(), id.into())) == Some(&tag);
-                let is_excused = records.get(id) != Some(&tag) || self.is_near_log_damage(id);
+                let is_excused = records.get(id) != Some(&tag)
+                    || self.is_near_log_damage(id)
+                    || self.may_miss_log;
                 ensure!(is_listed || is_excused, "{id} isn't listed as pending");
             }
         }
@@ -185,14 +189,12 @@ impl Tablet {
             excused.retain(|_| self.seeded.contains(&(region.into(), *acknowledged)));
             let saw_some = || model.saw_some(name, *acknowledged, seen, &excused);
             match version {
-                Some(version) if *complete && !self.may_have_index_damage => {
-                    model.saw_all(Some(name), version, seen, &excused)
-                }
-                _ if self.may_have_index_damage => saw_some(),
+                Some(version) if *complete => model.saw_all(Some(name), version, seen, &excused),
+                _ if self.may_have_index_damage || self.may_miss_log => saw_some(),
                 _ => saw_some().and(model.saw_own(name, seen)),
             }
             .with_context(|| format!("{name}'s search of {region}"))?;
-            if *pending == 0 {
+            if *pending == 0 && (*complete || !self.may_miss_log) {
                 model.drained(name);
             }
         }
@@ -263,15 +265,19 @@ impl Tablet {
     /// Checks the tablet's own among `lost` captures. Damage to its log excuses those that it hit,
     /// which for a flipped bit is one, if the tablet still reports it.
     pub fn check_losses(&self, lost: &BTreeSet<(String, Tag)>) -> Result<()> {
-        let own: Vec<_> = lost.iter().filter(|(id, _)| id.starts_with(&self.name)).collect();
+        let is_owed = |(id, tag): &&(String, Tag)| {
+            id.starts_with(&self.name) && !self.is_superseded(id, *tag)
+        };
+        let own: Vec<_> = lost.iter().filter(is_owed).collect();
         if own.is_empty() {
             return Ok(());
         }
-        let is_excused = self.log_damage.as_ref().is_some_and(|LogDamage { fault, around }| {
-            let hit = Payload::tags_in(around);
-            own.iter().all(|(_, tag)| hit.contains(tag))
-                && (own.len() == 1 || *fault == Fault::LogSectorUnreadable)
-        });
+        let is_excused =
+            self.log_damage.as_ref().is_some_and(|LogDamage { fault, around, .. }| {
+                let hit = Payload::tags_in(around);
+                own.iter().all(|(_, tag)| hit.contains(tag))
+                    && (own.len() == 1 || *fault == Fault::LogSectorUnreadable)
+            });
         ensure!(is_excused, "the cloud never got {own:?}");
         let reports = self.running.iter().flat_map(|(engine, _)| engine.status().damage).count();
         ensure!(reports > 0, "the loss of {own:?} isn't reported");

@@ -4,7 +4,6 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
-use cellsync_host::files::if_found;
 use cellsync_host::{Disk, MemoryDisk};
 
 use super::{Backup, FOLDER, LogDamage, RESERVE_BYTES, Tablet};
@@ -13,7 +12,7 @@ use crate::model::Batch;
 use crate::payload::MAX_PAYLOAD_BYTES;
 use crate::world::REGIONS;
 
-const LOG_FOLDER: &str = "/tablet/captures";
+pub(super) const LOG_FOLDER: &str = "/tablet/captures";
 const INDEX_FOLDER: &str = "/tablet/index";
 /// What one unreadable sector takes with it.
 const PAGE_BYTES: u64 = 4096;
@@ -60,8 +59,15 @@ impl Tablet {
                 self.damage_index(fault)?;
             }
         }
+        if self.running.is_some()
+            && self.armed.is_none()
+            && sim.plans(Fault::IndexFileRemoved, 0.005)
+        {
+            self.damage_index(Fault::IndexFileRemoved)?;
+        }
         if self.has_opened
             && self.log_damage.is_none()
+            && self.outage.is_none()
             && !self.may_have_index_damage
             && sim.chance(0.03)
         {
@@ -73,36 +79,15 @@ impl Tablet {
         if sim.chance(0.02) { self.crash() } else { Ok(()) }
     }
 
-    pub fn heal(&mut self) {
+    /// Ends every fault but a bad sector.
+    pub fn heal(&mut self) -> Result<()> {
         self.offline.store(false, Relaxed);
         self.disk.set_capacity(None);
-        if self.armed.is_some() {
+        self.has_small_disk = false;
+        if self.armed.is_some() || self.has_unlinked_file {
             self.stop();
         }
-        if self.has_bad_log_sector() {
-            self.replace_bad_sectors().expect("the disk has no other fault");
-        }
-    }
-
-    /// Whether the log has had a sector that can't be read. Its writes stay pending meanwhile.
-    pub fn has_bad_log_sector(&self) -> bool {
-        self.log_damage.as_ref().is_some_and(|damage| damage.fault == Fault::LogSectorUnreadable)
-    }
-
-    /// Puts blank sectors in place of the log's bad ones, as a drive does. What they held is lost.
-    fn replace_bad_sectors(&mut self) -> Result<()> {
-        if self.is_dead() {
-            self.stop();
-        }
-        for (path, size) in self.disk.files().iter().filter(|it| it.0.starts_with(LOG_FOLDER)) {
-            let (file, mut bytes) = (self.disk.open(path)?, vec![0; *size as usize]);
-            file.salvage_at(0, &mut bytes)?;
-            if file.has_bad_sectors() {
-                file.write_at(0, &bytes)?;
-                file.sync()?;
-            }
-        }
-        Ok(())
+        self.end_outage()
     }
 
     /// Ends the process, and perhaps harms the disk while it is down.
@@ -115,7 +100,7 @@ impl Tablet {
         }
         if let Some(backup) = self.backup.take_if(|_| sim.injects(Fault::TabletDiskOld, 0.1)) {
             self.forget_writes(backup.taken);
-            (self.disk, self.acknowledged) = (backup.disk, backup.acknowledged);
+            (self.disk, self.acknowledged, self.outage) = (backup.disk, backup.acknowledged, None);
             self.rolled_back_at = Some(sim.elapsed());
             self.forgotten_uploads = &self.uploads() - &backup.uploads;
         } else if sim.injects(Fault::TabletDiskEmpty, 0.02) {
@@ -132,7 +117,7 @@ impl Tablet {
             REGIONS.iter().for_each(|region| world.model(region).given_old_replica(&self.name));
         } else if sim.plans(Fault::IndexBitFlipped, 0.2) {
             self.damage_index(Fault::IndexBitFlipped)?;
-        } else if self.log_damage.is_none() {
+        } else if self.log_damage.is_none() && self.outage.is_none() {
             let faults = [(Fault::LogBitFlipped, 0.03), (Fault::LogSectorUnreadable, 0.02)];
             if let Some((fault, _)) =
                 faults.into_iter().find(|&(fault, odds)| sim.plans(fault, odds))
@@ -141,37 +126,6 @@ impl Tablet {
             }
         }
         Ok(())
-    }
-
-    /// Opens the device and runs its upkeep while a segment of its log is away or can't be read.
-    fn live_without_log(&mut self) -> Result<()> {
-        let (world, disk) = (self.world.clone(), self.disk.clone());
-        let picked = world.pick_bit(&disk, |path| path.ends_with(".log"));
-        let Some((path, bit)) = picked.filter(|_| !self.has_bad_log_sector()) else {
-            return Ok(());
-        };
-        let (away, is_away) = (path.with_extension("away"), world.sim.chance(0.5));
-        let moved = |from: &Path, to: &Path| {
-            disk.rename(from, to)?;
-            disk.sync_dir(path.parent().context("a file has a folder")?)
-                .map_err(anyhow::Error::from)
-        };
-        if is_away {
-            moved(&path, &away)?
-        } else {
-            disk.break_sector(&path, bit / 8)?
-        }
-        world.sim.record(Fault::LogOutOfReach);
-        if let Some(engine) = self.engine()? {
-            (0..world.sim.range(0..4)).for_each(|_| drop(engine.maintain()));
-        }
-        self.stop();
-        // Upkeep may have removed a segment of which it needed nothing.
-        if is_away {
-            moved(&away, &path)
-        } else {
-            Ok(if_found(disk.mend_sectors(&path)).map(drop)?)
-        }
     }
 
     /// Flips a bit in the capture log's folder, or makes a sector there unreadable.
@@ -191,7 +145,8 @@ impl Tablet {
             _ => self.disk.break_sector(&path, start)?,
         }
         world.sim.record(fault);
-        (self.log_damage, self.backup) = (Some(LogDamage { fault, around }), None);
+        let unreadable = (fault == Fault::LogSectorUnreadable).then_some(path);
+        (self.log_damage, self.backup) = (Some(LogDamage { fault, around, unreadable }), None);
         REGIONS
             .iter()
             .for_each(|region| world.model(region).damaged(|id| self.is_near_log_damage(id)));
@@ -217,7 +172,8 @@ impl Tablet {
         self.forget_writes([Batch::FIRST; _]);
         (self.disk, self.backup) = (MemoryDisk::new(self.world.sim.seed()), None);
         self.acknowledged.clear();
-        self.has_opened = false;
+        (self.has_opened, self.outage) = (false, None);
+        self.log_damage.iter_mut().for_each(|damage| damage.unreadable = None);
     }
 
     fn forget_writes(&self, since: [Batch; REGIONS.len()]) {
@@ -226,7 +182,7 @@ impl Tablet {
         }
     }
 
-    /// Flips a bit of an index, or makes a sector of it unreadable.
+    /// Flips a bit of an index, makes a sector of it unreadable, or removes one of its files.
     pub(super) fn damage_index(&mut self, fault: Fault) -> Result<()> {
         let Some((path, bit)) =
             self.world.pick_bit(&self.disk, |path| path.starts_with(INDEX_FOLDER))
@@ -235,10 +191,14 @@ impl Tablet {
         };
         match fault {
             Fault::IndexSectorUnreadable => self.disk.break_sector(&path, bit / 8)?,
+            Fault::IndexFileRemoved => self.disk.remove_file(&path)?,
             _ => self.disk.flip_mapped_bit(&path, bit)?,
         }
         self.world.sim.record(fault);
         self.may_have_index_damage = true;
+        self.has_damaged_filters |=
+            self.running.is_some() && path.extension() == Some("filters".as_ref());
+        self.has_unlinked_file |= fault == Fault::IndexFileRemoved;
         Ok(())
     }
 }

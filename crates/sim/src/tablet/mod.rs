@@ -4,11 +4,12 @@ mod checks;
 mod faults;
 mod link;
 mod observer;
+mod outages;
 mod scenarios;
 mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use cellsync_host::{Host, MemoryDisk};
 use cellsync_replica::Bundle;
 pub(crate) use checks::SYNC_TIME;
 use futures::executor::block_on;
+pub(crate) use workload::add_one;
 
 use crate::env::balancer::BALANCER_URL;
 use crate::env::clock::WallClock;
@@ -27,6 +29,7 @@ use crate::faults::Fault;
 use crate::model::{Batch, Tag};
 use crate::tablet::link::TabletLink;
 use crate::tablet::observer::LinkObserver;
+use crate::tablet::outages::Outage;
 use crate::world::{REGIONS, World};
 
 const FOLDER: &str = "/tablet";
@@ -44,7 +47,16 @@ pub(crate) struct Tablet {
     pub acknowledged: BTreeMap<String, u64>,
     /// An index may have damage that no check has reached yet, so a search may miss a record.
     pub may_have_index_damage: bool,
+    /// A file of the open index has lost its name, which a simulated disk's handles don't notice.
+    has_unlinked_file: bool,
+    /// A filter's index has been damaged since the open, so perhaps after searches had checked it.
+    has_damaged_filters: bool,
     log_damage: Option<LogDamage>,
+    outage: Option<Outage>,
+    /// It may not have read its whole log since an outage began.
+    may_miss_log: bool,
+    /// The captures that have been out of reach.
+    missed: BTreeSet<Tag>,
     pub token: String,
     /// When, in each region, the cloud confirmed that it had revoked `token`.
     revoked_at: Option<[Batch; REGIONS.len()]>,
@@ -61,6 +73,8 @@ pub(crate) struct Tablet {
     pub bundle: Option<Bundle>,
     disk: Arc<MemoryDisk>,
     has_small_disk: bool,
+    /// Its full disk refuses new folders and empty files too.
+    names_need_room: bool,
     has_opened: bool,
     /// Its next starts sync and check in the background, at the default intervals.
     has_default_pace: bool,
@@ -77,6 +91,8 @@ struct LogDamage {
     fault: Fault,
     /// What lay within an entry's length of it.
     around: Vec<u8>,
+    /// The file, while a sector of it can't be read.
+    unreadable: Option<PathBuf>,
 }
 
 struct Backup {
@@ -104,7 +120,12 @@ impl Tablet {
             is_reassigned: false,
             acknowledged: BTreeMap::new(),
             may_have_index_damage: false,
+            has_unlinked_file: false,
+            has_damaged_filters: false,
             log_damage: None,
+            outage: None,
+            may_miss_log: false,
+            missed: BTreeSet::new(),
             token,
             revoked_at: None,
             rolled_back_at: None,
@@ -114,6 +135,7 @@ impl Tablet {
             bundle: None,
             disk: MemoryDisk::new(world.sim.seed()),
             has_small_disk: false,
+            names_need_room: world.sim.chance(0.5),
             has_opened: false,
             has_default_pace: false,
             backup: None,
@@ -154,7 +176,11 @@ impl Tablet {
     }
 
     fn start(&mut self) -> cellsync::Result<(Engine, Process)> {
-        let (world, sim, process) = (&self.world, &self.world.sim, Process::default());
+        let (world, process) = (self.world.clone(), Process::default());
+        let sim = &world.sim;
+        if self.names_need_room {
+            self.disk.need_room_for_names();
+        }
         sim.trace(format_args!("{} starts", self.name));
         let tail_records = sim.range(1..10) as usize;
         let tuning = Tuning {
@@ -184,26 +210,8 @@ impl Tablet {
             connections: Default::default(),
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
-        if let Some(bundle) = &self.bundle {
-            self.seeded.insert((bundle.region().into(), bundle.step().target.version));
-            world.model(bundle.region()).given_old_replica(&self.name);
-            let before = engine.status().versions;
-            match block_on(engine.seed(bundle)) {
-                Ok(()) if engine.status().versions != before => sim.record(Fault::Seeded),
-                Ok(()) => {}
-                // It may have been reassigned or have no room. That goes as in `Device::open`.
-                Err(error @ (Error::Mismatch(_) | Error::DiskFull)) => {
-                    let is_unused = engine.status().pending == 0
-                        && self.acknowledged.values().all(|&version| version == 0);
-                    match engine.tolerate_seed(Err(error)) {
-                        // Nothing is at stake, and the app does without the bundle.
-                        Err(_) if is_unused => {}
-                        outcome => outcome?,
-                    }
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        self.may_miss_log = self.outage.is_some();
+        self.seed(&engine)?;
         if self.has_default_pace || sim.chance(0.8) {
             let engine = engine.clone();
             process.spawn(async move {
@@ -212,6 +220,44 @@ impl Tablet {
         }
         *self.observer.engine.lock() = Some(engine.clone());
         Ok((engine, process))
+    }
+
+    /// Installs its bundle as `Device::open` does, and fails only where that would with no reason.
+    fn seed(&mut self, engine: &Engine) -> cellsync::Result<()> {
+        let Some(bundle) = &self.bundle else { return Ok(()) };
+        let (sim, region, before) = (&self.world.sim, bundle.region(), engine.status());
+        let (is_gone, faults) = (sim.injects(Fault::BundleGone, 0.1), self.disk.counters().faults);
+        let outcome = if is_gone {
+            Err(Error::Invalid("the bundle is gone".into()))
+        } else {
+            self.seeded.insert((region.into(), bundle.step().target.version));
+            self.world.model(region).given_old_replica(&self.name);
+            block_on(engine.seed(bundle))
+        };
+        let Err(error) = outcome else {
+            if engine.status().versions != before.versions {
+                sim.record(Fault::Seeded);
+            }
+            return Ok(());
+        };
+        let has_reason = match error {
+            Error::Mismatch(_) => {
+                !before.regions.iter().any(|own| own == region)
+                    || sim.has_injected(Fault::CloudRestored)
+            }
+            Error::DiskFull => self.has_small_disk,
+            _ => is_gone || self.disk.counters().faults > faults,
+        };
+        if !has_reason {
+            return Err(error);
+        }
+        let is_unused =
+            before.pending == 0 && self.acknowledged.values().all(|&version| version == 0);
+        match engine.tolerate_seed(Err(error)) {
+            // Nothing is at stake, and the app does without the bundle.
+            Err(_) if is_unused => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// How long it keeps a confirmed write.
@@ -236,7 +282,7 @@ impl Tablet {
     pub fn stop(&mut self) {
         // The disk goes first, so that nothing is saved on the way out.
         self.disk.restart();
-        self.armed = None;
+        (self.armed, self.has_unlinked_file, self.has_damaged_filters) = (None, false, false);
         self.observer.note_departures();
         self.observer.engine.lock().take();
         if let Some((_, process)) = self.running.take() {
@@ -254,7 +300,9 @@ impl Tablet {
         let Err(error) = write() else { return Ok(true) };
         self.world.sim.trace(format_args!("{} fails to write: {error}", self.name));
         let is_excused = match error.kind() {
-            ErrorKind::Storage => self.is_dead() || self.disk.counters().faults > faults,
+            ErrorKind::Storage => {
+                self.is_dead() || self.disk.counters().faults > faults || self.outage.is_some()
+            }
             ErrorKind::DiskFull => {
                 self.world.sim.record(Fault::TabletDiskFull);
                 self.has_small_disk

@@ -7,9 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::{Engine, ErrorKind};
 use cellsync_host::Disk;
+use cellsync_protocol::MAX_UPLOAD_STREAMS;
 use tokio::time::sleep;
 
-use super::{RESERVE_BYTES, SYNC_TIME, Tablet};
+use super::{RESERVE_BYTES, SYNC_TIME, Tablet, add_one};
 use crate::admin::Admin;
 use crate::faults::Fault;
 use crate::model::Tag;
@@ -70,6 +71,30 @@ impl Tablet {
             left = format!("{faults:?}, {status:?}");
         }
         bail!("{} never finishes in short lives: {left}", self.name)
+    }
+
+    /// The app writes in more lives than one upload can name, and little of that lasts.
+    pub async fn open_often(&mut self) -> Result<()> {
+        let (world, region) = (self.world.clone(), self.regions[0]);
+        world.sim.record(Fault::ManyOpens);
+        self.bundle = None;
+        for _ in 0..=MAX_UPLOAD_STREAMS {
+            self.stop();
+            let (engine, tag) = (self.healthy_engine()?, world.new_tag());
+            let ids = add_one(&engine, &world, &format!("k{tag}"), tag)?;
+            self.wrote(region, &[(&ids[0], Some(tag))], true);
+            if world.sim.chance(0.8) {
+                engine.delete(&ids)?;
+                self.wrote(region, &[(&ids[0], None)], true);
+            }
+        }
+        self.catch_up().await?;
+        sleep(self.retention().min(Duration::from_secs(10))).await;
+        let engine = self.healthy_engine()?;
+        self.finish_upkeep(&engine)?;
+        self.stop();
+        let engine = self.healthy_engine()?;
+        self.add(&engine, 0.)
     }
 
     /// Another app takes every free byte. Deletes still take effect, the cloud's and its own.

@@ -10,7 +10,7 @@ use crate::admin::Admin;
 use crate::faults::Fault;
 use crate::model::{Model, Saved, Tag};
 use crate::payload::Payload;
-use crate::world::REGIONS;
+use crate::world::{REGIONS, World};
 
 const MAX_UPKEEP_STEPS: u32 = 10_000;
 
@@ -141,6 +141,8 @@ impl Tablet {
             (tag.is_none() && model.is_last_writer(&self.name, id) && !model.is_being_promoted(id))
                 || (model.has_only_admin_writes(id) && is_unseen(id))
         };
+        // A tablet that can't tell whether a key is free may refuse it.
+        let reuse = if self.may_miss_log { 0. } else { reuse };
         let mut reused = sim.pick(self.own_ids(home, is_free)).filter(|_| sim.chance(reuse));
         let count = if sim.chance(0.1) { sim.range(4..14) } else { sim.range(1..3) };
         let record = |_| {
@@ -158,7 +160,7 @@ impl Tablet {
 
         // An app that is told of a failure tries again, and so may one that isn't sure.
         let mut is_saved = self.attempt(|| engine.add(&captures))?;
-        if sim.chance(0.2) {
+        if sim.chance(0.2) && (!is_saved || self.outage.is_none()) {
             is_saved |= self.attempt(|| engine.add(&captures))?;
         }
         let writes: Vec<_> =
@@ -178,7 +180,7 @@ impl Tablet {
             })
         });
         let Some((id, &tag)) = sim.pick(own) else { return Ok(()) };
-        if self.may_have_index_damage || self.is_near_log_damage(id) {
+        if self.may_have_index_damage || self.may_miss_log || self.is_near_log_damage(id) {
             return Ok(());
         }
         let new_tag = if sim.chance(0.5) { tag } else { world.new_tag() };
@@ -217,7 +219,7 @@ impl Tablet {
         Ok(())
     }
 
-    fn wrote(&self, home: &str, writes: &[(&str, Option<Tag>)], is_saved: bool) {
+    pub(super) fn wrote(&self, home: &str, writes: &[(&str, Option<Tag>)], is_saved: bool) {
         let saved = if is_saved { Saved::Yes } else { Saved::Maybe };
         self.world.sim.trace(format_args!("{} writes {writes:?}: {saved:?}", self.name));
         for &(id, tag) in writes {
@@ -231,7 +233,7 @@ impl Tablet {
             while !engine.scrub(4096)? {}
         }
         self.finish_upkeep(engine)?;
-        self.may_have_index_damage = false;
+        (self.may_have_index_damage, self.may_miss_log) = (false, self.outage.is_some());
         Ok(())
     }
 
@@ -243,4 +245,14 @@ impl Tablet {
         }
         Ok(())
     }
+}
+
+/// Adds the capture `tag` under `key`.
+pub(crate) fn add_one(
+    engine: &Engine,
+    world: &World,
+    key: &str,
+    tag: Tag,
+) -> cellsync::Result<Vec<String>> {
+    engine.add(&[Capture::new(&world.vector(tag)).key(key).payload(&Payload::text(tag))])
 }

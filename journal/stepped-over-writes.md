@@ -21,6 +21,14 @@ that again too would put it in the feed twice.
 A capture whose receipt came while it was absent returned as not yet covered, so the back office's next delete of it was
 ignored. It now moves the ledger on when it returns.
 
+The simulator's lasting outages found three more. On a brief link a retry carries writes without first asking what the
+cloud has, so a write whose reply had been lost was stepped over and arrived twice. It is now stepped over only after the
+cloud has been asked. A write that couldn't be read stopped hiding the region's record with its id, so a deleted record
+showed. And a wipe missed a segment that had been away when it expired.
+
+A request that the cloud logs even later than it answers that question can still double a write that became unreadable
+in between. Only a new message could tell.
+
 ## What failed
 
 At first any stepped-over add that had been deleted was owed. So was one that had already been logged again, which then
@@ -29,7 +37,7 @@ reached the feed twice. The simulator found that within 600 seeds.
 ## Test
 
 `an_add_that_is_deleted_while_it_cannot_be_read_still_reaches_the_feed` and
-its neighbours in `tablets::unreadable`, in the field tests.
+its neighbours in `tablets::unreadable` and `tablets::outages`, in the field tests.
 
 ## Cost
 

@@ -125,7 +125,7 @@ impl Log {
 
     /// The segments of which any file is there, each with the numbers that it can hold. One that is
     /// only `known` still cuts off the one before.
-    fn list(&self, known: &[(u32, u64)]) -> Result<Vec<(Segment, Range<u64>)>> {
+    pub fn list(&self, known: &[(u32, u64)]) -> Result<Vec<(Segment, Range<u64>)>> {
         let mut segments: Vec<_> =
             self.disk.list(&self.dir)?.iter().filter_map(|name| parse(name)).collect();
         segments.sort_by_key(Segment::name);

@@ -67,6 +67,7 @@ pub struct State {
     /// How many records the latest download leads to.
     pub target_count: Option<u64>,
     admission: sync::Admission,
+    in_flight: upload::InFlight,
     /// How many held captures to search, as the last poll said.
     keep_captures: u64,
     segments: Vec<Segment>,

@@ -225,6 +225,7 @@ impl Region {
             table,
             target_count: None,
             admission: Default::default(),
+            in_flight: Default::default(),
             keep_captures: u64::MAX,
             segments,
             to_compact,

@@ -126,7 +126,10 @@ impl Region {
             captures.memtable.retain(|capture| table.is_live(capture.number));
             let keys =
                 table.after(0).iter().map(|slot| slot.key).filter(|&key| table.overrides(key));
-            records.iter_mut().for_each(|it| it.hide(&self.context.device, keys.clone()));
+            if let Some(records) = records {
+                records.uncover(table, &Vec::from_iter(records.hidden.iter().copied()));
+                records.hide(&self.context.device, keys);
+            }
             state.compare_index(index.snapshot());
             state.captures.is_behind = state.has_backlog();
         }

@@ -175,7 +175,21 @@ impl Region {
                 table.slot(number).is_some() || table.has_absent(&(number..number + 1))
             })?;
         }
+        self.remove_strays()?;
         Ok(self.log.disk.sync_dir(&self.log.dir)?)
+    }
+
+    /// Removes the segments that were away when their writes were forgotten, and have come back.
+    fn remove_strays(&self) -> Result<()> {
+        let names = self.state().table.ledger().segments.clone();
+        let mut strays = self.log.list(&names)?;
+        let state = self.state();
+        strays.retain(|(segment, span)| {
+            let place = state.segments.binary_search_by_key(&segment.name(), Segment::name);
+            place.is_err_and(|place| place < state.segments.len()) && !state.table.has_absent(span)
+        });
+        drop(state);
+        strays.iter().try_for_each(|(segment, _)| self.log.remove(segment))
     }
 
     fn expire(&self, upkeep: &mut LogUpkeep) {

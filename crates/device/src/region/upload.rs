@@ -10,6 +10,26 @@ use super::Region;
 use crate::Result;
 use crate::table::Skip;
 
+/// The writes that requests have carried since the cloud last answered one that only asked.
+#[derive(Debug, Default)]
+pub(super) struct InFlight {
+    last: u64,
+    is_only_asking: bool,
+}
+
+impl InFlight {
+    fn note_request(&mut self, last_sent: Option<u64>) {
+        self.last = self.last.max(last_sent.unwrap_or(0));
+        self.is_only_asking = last_sent.is_none();
+    }
+
+    fn note_reply(&mut self) {
+        if self.is_only_asking {
+            self.last = 0;
+        }
+    }
+}
+
 impl Region {
     pub(super) fn read_batch(&self, plan: BatchPlan) -> Result<Batch> {
         if plan.has_frames() && !self.state().table.ledger().offered {
@@ -21,6 +41,7 @@ impl Region {
         let mut batch = plan.start(state.table.streams_to_ask(), state.table.confirmed());
         drop(state);
 
+        let mut last_sent = None;
         while let Some((sent, after)) = batch.next_frame() {
             let Some((numbers, first)) = self.next_run(sent, &batch) else { break };
             let state = self.state();
@@ -32,7 +53,12 @@ impl Region {
             let originals: Vec<_> =
                 self.read(&numbers[..in_turn])?.into_iter().map_while(|read| read).collect();
             let Some(more) = originals.len().checked_sub(1) else {
-                self.state().table.step_over(numbers[0]);
+                let mut state = self.state();
+                if numbers[0] <= state.in_flight.last {
+                    // An earlier request may have brought it. The reply to this one will tell.
+                    break;
+                }
+                state.table.step_over(numbers[0]);
                 batch.skip(numbers[0]);
                 continue;
             };
@@ -49,7 +75,9 @@ impl Region {
             let vectors = PackedVectors::pack(&values, self.context.collection.dtype);
             let frame = seal(&Frame { first, after, writes: writes.collect(), vectors });
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
+            last_sent = Some(numbers[more]);
         }
+        self.state().in_flight.note_request(last_sent);
         // Once a later write is logged, only the ledger tells that a damaged one wasn't.
         let steps_over = self.state().table.steps_over_any(batch.confirmed());
         if steps_over {
@@ -75,6 +103,7 @@ impl Region {
     }
 
     pub(super) fn take_reply(&self, batch: &Batch, reply: UploadReply) -> Result<bool> {
+        self.state().in_flight.note_reply();
         let is_known =
             self.state().table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
         reply.refused.map_or(Ok(()), |refusal| self.step_over(refusal))?;

@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cellsync_codec::Key;
@@ -30,6 +30,8 @@ pub(super) struct Absence {
     receipts: Vec<Receipt>,
     /// The deletes that have been forgotten meanwhile, with their numbers.
     deletes: BTreeMap<Key, u64>,
+    /// The records that were hidden when they went missing, and that no other write hides.
+    hidden: BTreeSet<Key>,
 }
 
 /// Absent writes of which the same is known.
@@ -189,6 +191,12 @@ impl WriteTable {
                 }
             }
         }
+        if lost > 0 {
+            let hidden = self.ledger.hidden_keys.iter().flat_map(|hidden| &hidden.keys);
+            let mut hidden = BTreeSet::from_iter(hidden.copied());
+            self.slots.iter().for_each(|slot| _ = hidden.remove(&slot.key));
+            self.ledger.absence.hidden.append(&mut hidden);
+        }
         if !runs.is_empty() {
             let all = &mut self.edit_ledger().absence.runs;
             all.extend(runs);
@@ -228,6 +236,11 @@ impl WriteTable {
             |run: &Run| run.evidence == Evidence::Room && self.is_awaited(&run.noted);
         self.awaited_runs().any(Run::is_searched)
             || self.ledger.absence.runs.iter().any(may_hold_some)
+    }
+
+    /// Whether a write that is awaited may be what hides the record with this key.
+    pub(super) fn absent_may_override(&self, key: Key) -> bool {
+        self.ledger.absence.hidden.contains(&key) && self.awaited_runs().any(Run::is_searched)
     }
 
     /// Takes back the absent writes among those `found`, and says whether there were any. With
@@ -287,10 +300,18 @@ impl WriteTable {
                 let mut rest = Run { numbers, ..run.clone() };
                 let holders = found.iter().filter(|found| rest.overlaps(&found.span));
                 let was_sought = holders.clone().next().is_some();
+                // A compaction leaves such a hole for a write that it finds destroyed.
+                let has_later = |found: &Found| {
+                    found.lines.last().is_some_and(|it| it.number >= rest.numbers.end)
+                };
+                let is_hole = run.evidence == Evidence::Ledger
+                    && holders
+                        .clone()
+                        .any(|it| it.span.start <= rest.numbers.start && has_later(it));
                 let faults = Vec::from_iter(holders.filter_map(|found| found.segment.fault));
                 let is_unread = faults.contains(&Fault::Unreadable);
                 // If no segment has a fault, their file is missing.
-                if !faults.is_empty() {
+                if !faults.is_empty() || is_hole {
                     rest.noted.fault = if is_unread { Fault::Unreadable } else { Fault::Destroyed };
                 }
                 if run.evidence == Evidence::Room && was_sought && !is_unread {
@@ -313,7 +334,10 @@ impl WriteTable {
             self.index_keys();
             self.ledger.hidden_keys = None;
             (self.states_changed, self.ledger_changed) = (true, true);
-            if self.ledger.absence.runs.iter().all(Run::is_room) {
+            let is_no_loss = |run: &Run| run.is_room() && run.noted.fault != Fault::Destroyed;
+            if self.ledger.absence.runs.iter().all(is_no_loss)
+                && found.iter().all(|it| it.segment.fault.is_none())
+            {
                 self.ledger.damage.retain(|(_, description)| !Self::tells_of_absence(description));
             }
         }
@@ -392,7 +416,7 @@ impl WriteTable {
     }
 
     fn tidy_absence(&mut self) {
-        let Absence { runs, receipts, deletes } = &self.ledger.absence;
+        let Absence { runs, receipts, deletes, .. } = &self.ledger.absence;
         let is_hopeless = receipts.len() + deletes.len() > MAX_MISSED
             && !runs.iter().any(|run| self.is_awaited(&run.noted));
         if is_hopeless {
@@ -403,9 +427,9 @@ impl WriteTable {
                 run.first_missed = 0;
             }
         }
-        let Absence { runs, receipts, deletes } = &mut self.ledger.absence;
+        let Absence { runs, receipts, deletes, hidden } = &mut self.ledger.absence;
         if runs.is_empty() || is_hopeless {
-            (*receipts, *deletes) = Default::default();
+            (*receipts, *deletes, *hidden) = Default::default();
         }
     }
 

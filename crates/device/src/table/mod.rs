@@ -319,15 +319,17 @@ impl WriteTable {
 
     /// Whether a local write takes precedence over the region's record with this key.
     pub fn overrides(&self, key: Key) -> bool {
-        self.newest(key).is_some_and(|slot| match slot.state {
+        let Some(slot) = self.newest(key) else { return self.absent_may_override(key) };
+        match slot.state {
             WriteState::Live => true,
+            WriteState::Unreadable if self.is_awaited_write(slot.number) => true,
             WriteState::Delete => slot.number > self.ledger.covered || self.is_withheld(slot),
             // A capture that was lost or let go may have come after a delete, which must still hold.
             WriteState::Evicted | WriteState::Unreadable => {
                 self.replaced_deletes.get(&key).is_some_and(|&delete| delete > self.ledger.covered)
             }
             _ => false,
-        })
+        }
     }
 
     fn stream_position(&self, number: u64) -> Option<usize> {

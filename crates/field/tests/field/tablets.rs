@@ -4,6 +4,7 @@ mod clocks;
 mod confirmed;
 mod counts;
 mod keys;
+mod outages;
 mod room;
 mod unreadable;
 

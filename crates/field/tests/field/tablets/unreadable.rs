@@ -11,7 +11,7 @@ use crate::site::*;
 
 const LOG: &str = "/tablet/captures/r";
 
-fn files(disk: &MemoryDisk, extension: &str) -> Vec<(PathBuf, u64)> {
+pub fn files(disk: &MemoryDisk, extension: &str) -> Vec<(PathBuf, u64)> {
     let mut files = disk.files();
     files.retain(|(path, size)| *size > 0 && path.extension() == Some(extension.as_ref()));
     files
@@ -19,22 +19,22 @@ fn files(disk: &MemoryDisk, extension: &str) -> Vec<(PathBuf, u64)> {
 
 /// How a segment is out of reach.
 #[derive(Clone, Copy, Debug)]
-enum Outage {
+pub enum Outage {
     ReadError,
     Away,
 }
 
-const OUTAGES: [Outage; 2] = [Outage::ReadError, Outage::Away];
+pub const OUTAGES: [Outage; 2] = [Outage::ReadError, Outage::Away];
 
 impl Outage {
-    fn begin(self, disk: &MemoryDisk, path: &Path) {
+    pub fn begin(self, disk: &MemoryDisk, path: &Path) {
         match self {
             Outage::ReadError => disk.break_sector(path, 0).unwrap(),
             Outage::Away => disk.rename(path, &path.with_extension("away")).unwrap(),
         }
     }
 
-    fn end(self, disk: &MemoryDisk, path: &Path) {
+    pub fn end(self, disk: &MemoryDisk, path: &Path) {
         match self {
             Outage::ReadError => disk.mend_sectors(path).unwrap(),
             Outage::Away => disk.rename(&path.with_extension("away"), path).unwrap(),
@@ -42,14 +42,14 @@ impl Outage {
     }
 }
 
-async fn sorted_feed(site: &Site) -> Vec<u64> {
+pub async fn sorted_feed(site: &Site) -> Vec<u64> {
     let mut feed = site.feed("r").await;
     feed.sort_unstable();
     feed
 }
 
 /// The first sync to miss a write says so. The next goes through.
-async fn sync_past(tablet: &Tablet) -> cellsync::Status {
+pub async fn sync_past(tablet: &Tablet) -> cellsync::Status {
     if let Err(error) = tablet.try_sync(MINUTE).await {
         assert_eq!(error.kind(), ErrorKind::Storage, "{error}");
     }

@@ -1,5 +1,6 @@
 //! Nodes that die, pause and lose touch, and stores that answer ambiguously.
 
+mod every_call;
 mod unfit;
 
 use cellsync_cloud::Tuning;

@@ -36,3 +36,7 @@ These are too large to cross in a test, and were only read:
 | 2²⁶ | numbers left free for an unread end | One call would need over 67 million deletes, or adds beyond 16 GiB. |
 | 2³² | kept writes, and segments | The table alone would take 100 GB. |
 | 2³² | prints of forgotten keys | A false match sends a delete to one more region. |
+
+Folders with 200,000 unsent captures of 128 dimensions and 1 KB of payload, written by each released binary, opened and
+uploaded under a 256 MB limit on data, with at most 34 MB of heap. Building their index again took 65 MB. It holds up the
+open, which took 30 s or more on a loaded machine, with a lightly optimised build.

@@ -66,3 +66,17 @@ async fn a_delete_reaches_each_region_that_may_have_the_id() {
         assert_eq!(tablet.found(), set(0..50));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is taken for a retry")]
+async fn a_multiple_of_the_shared_record_is_a_conflict_under_cosine() {
+    let site = Site::with_dim("share", 64).await;
+    let first = site.tablet().await;
+    first.add([100]);
+    first.sync().await;
+    let reimaged = Tablet::on(MemoryDisk::new(2), first.link.clone(), first.options.clone());
+    reimaged.sync().await;
+    let double = Vec::from_iter(vector(100, 64).iter().map(|value| 2.0 * value));
+    let added = reimaged.engine.add(&[Capture::new(&double).key("100").payload("100")]);
+    assert!(added.is_err(), "it is taken for a retry");
+}

@@ -77,3 +77,19 @@ async fn a_wipe_erases_a_segment_that_was_away_when_its_writes_expired() {
     tablet.try_sync(MINUTE).await.unwrap_err();
     assert!(tablet.engine.status().wiped && tablet.disk.open(&segment).is_err());
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the first capture never arrives")]
+async fn an_unreadable_add_reaches_the_feed_though_its_key_has_been_used_again() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 140).unwrap();
+    let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+    Outage::ReadError.begin(&tablet.disk, &segment);
+    sync_past(&tablet).await;
+    Outage::ReadError.end(&tablet.disk, &segment);
+    tablet.sync().await;
+    assert!(site.feed("r").await.contains(&100), "the first capture never arrives");
+}

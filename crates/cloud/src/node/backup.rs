@@ -12,8 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStore;
 use object_store::path::Path;
 
+use super::Node;
 use crate::context::Context;
 use crate::control::Control;
 use crate::log::{Floor, Log};
@@ -60,6 +62,15 @@ pub(crate) async fn back_up(
     }
     copier.folder(REQUESTS).await?;
     with_retries(async || to.store.delete(&UNFINISHED.into()).await).await
+}
+
+impl Node {
+    /// Does to this node's store what [`StoreAt::back_up`](crate::StoreAt::back_up) does.
+    pub async fn back_up(&self, to: Arc<dyn ObjectStore>) -> Result<()> {
+        let from = &self.cloud.context;
+        let to = Context::new("backup", from.host.clone(), to, from.tuning.clone());
+        back_up(from, &to, &|_| ()).await
+    }
 }
 
 async fn read_control(context: &Arc<Context>) -> Result<Control> {

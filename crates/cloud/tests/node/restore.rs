@@ -1,5 +1,6 @@
 //! What a restore does about all that was revoked and deleted after its backup.
 
+mod backups;
 mod branches;
 mod carrying;
 mod damage;

@@ -182,7 +182,7 @@ async fn restore_until_killed(cluster: &Cluster, lost: &Cluster, writes: u64) ->
     has_ended
 }
 
-async fn records(node: &Member) -> BTreeMap<String, Value> {
+pub async fn records(node: &Member) -> BTreeMap<String, Value> {
     let export = node.send_bytes("GET /v1/regions/north/export", ()).await.into_body();
     let lines = str::from_utf8(&export).unwrap().lines();
     let records = lines.map(|line| serde_json::from_str::<Value>(line).unwrap());

@@ -1,0 +1,104 @@
+//! Backups of a store that is being written and collected, which may be killed and run again.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use cellsync_cloud::ImportPart;
+
+use super::*;
+
+/// How many of the newest records `write` keeps.
+const KEPT: u64 = 5;
+
+/// Adds the `seq`th record and capture, and deletes an older record.
+async fn write(node: &Member, tablet: &Tablet, seq: u64) {
+    let payload = json!("long enough for an object of uploads ".repeat(20) + &seq.to_string());
+    let long = Write { action: Action::Add { payload: payload.to_string() }, ..add("capture") };
+    let stream = 1 + (seq / 4) as u8;
+    tablet.upload(node, &[], &[Tablet::frame((stream, seq), None, &[long])]).await;
+    if seq.is_multiple_of(7) {
+        let mut part = ImportPart::new();
+        part.push("imported", "", &vector(&seq.to_string()));
+        let staged = node.send_bytes("POST /v1/regions/north/parts", part.finish()).await;
+        let part = serde_json::from_slice::<Value>(staged.body()).unwrap()["part"].take();
+        node.ok("POST /v1/regions/north/import", json!({"parts": [part], "overwrite": true})).await;
+    }
+    let mut change = upserts(&[&seq.to_string()]);
+    change["delete"] = json!([seq.wrapping_sub(KEPT).to_string()]);
+    node.ok(CHANGE, change).await;
+}
+
+/// Checks that `copy` is sound, and has one whole version with the write `seq` or a later one.
+async fn check(copy: &Cluster, seq: u64) {
+    let node = copy.start_idle().await;
+    assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+    let numbers = super::random::records(&node).await.into_keys();
+    let mut numbers = Vec::from_iter(numbers.filter_map(|id| id.parse::<u64>().ok()));
+    numbers.sort_unstable();
+    assert_eq!(numbers, Vec::from_iter(numbers[0]..numbers[0] + KEPT));
+    assert!(numbers[0] + KEPT > seq, "{numbers:?} lacks {seq}");
+    assert!(!node.captured("north").await.is_empty());
+}
+
+fn slow_link(cluster: &Cluster, delay_ms: u64) -> Arc<Link> {
+    let write_delay = Duration::from_millis(delay_ms).into();
+    Arc::new(Link { objects: cluster.objects.clone(), write_delay, ..Link::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_races_collections_is_whole_however_often_it_is_killed() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let (node, written) = (cluster.start().await, AtomicU64::new(0));
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let keep_writing = async {
+        for seq in 1.. {
+            write(&node, &tablet, seq).await;
+            written.store(seq, Relaxed);
+            wait(8).await;
+        }
+    };
+    let back_up = async {
+        wait(200).await;
+        for (delay_ms, life_s) in [(100, 1), (300, 7), (500, 600), (700, 45), (900, 600)] {
+            let (copy, seq) = (Cluster::new(Tuning::tiny()), written.load(Relaxed));
+            let link = slow_link(&copy, delay_ms);
+            let mut lives = [life_s, life_s, life_s, 600].map(seconds).into_iter();
+            loop {
+                let backup = node.node.back_up(link.clone());
+                match tokio::time::timeout(lives.next().unwrap(), backup).await {
+                    Ok(ended) => break ended.unwrap(),
+                    Err(_) => wait(40).await,
+                }
+            }
+            check(&copy, seq).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = back_up => {}
+        () = keep_writing => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_killed_after_any_write_is_no_store_until_it_is_finished() {
+    let cluster = Cluster::new(Tuning::tiny());
+    let node = cluster.start_idle().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    for seq in 1..=8 {
+        write(&node, &tablet, seq).await;
+    }
+    for writes in 1.. {
+        let (from, copy) = (cluster.backup().start_idle().await, Cluster::new(Tuning::tiny()));
+        let life = Duration::from_millis(100 * writes + 50);
+        if tokio::time::timeout(life, from.node.back_up(slow_link(&copy, 100))).await.is_ok() {
+            break;
+        }
+        let link = Link { objects: copy.backup().objects, ..Link::default() };
+        assert!(copy.start_on(link).await.is_err());
+        write(&from, &tablet, 9).await;
+        from.node.back_up(slow_link(&copy, 0)).await.unwrap();
+        check(&copy, 9).await;
+    }
+}

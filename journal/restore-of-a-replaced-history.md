@@ -19,4 +19,5 @@ here is logged too, as a record for a newer backup. The control log uses the sam
 **Tests.** `restore/branches.rs`, and `restore/random.rs` with its model.
 
 **Cost.** A few bytes for each carried version. One case is refused without `--accept-loss`: the lost store was rolled back to a version that an earlier restore
-of this backup jumped over. Telling the backup's slots from later ones rests on two machines' calendars. If the lost store's restore is dated in the future, they all count as later.
+of this backup jumped over. Telling the backup's slots from later ones rests on two machines' calendars. Where the dates contradict each other and it matters,
+that is refused too. No date can make a revoked token work again.

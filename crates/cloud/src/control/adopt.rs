@@ -40,8 +40,10 @@ impl Control {
         if lost.default_captures != self.default_captures && !edited.default_captures {
             edits.extend(lost.default_captures.map(Edit::DefaultCaptures));
         }
-        for name in lost.devices.keys() {
-            edits.extend(self.adopt_device(lost, name, edited.devices.contains(name)));
+        for (name, theirs) in &lost.devices {
+            // Whatever the logs' dates say, a token that was ended here is the older one.
+            let is_ended = theirs.secret.is_some_and(|secret| self.has_retired(name, secret));
+            edits.extend(self.adopt_device(lost, name, is_ended || edited.devices.contains(name)));
         }
         edits
     }

@@ -8,6 +8,16 @@ pub(crate) struct Undone {
 }
 
 impl Undone {
+    /// What these `rollbacks` undo. Each is the version that it made and the one that it went back
+    /// to, oldest first.
+    pub fn by(rollbacks: &[(u64, u64)]) -> Undone {
+        let mut undone = Undone::default();
+        for &(version, to) in rollbacks.iter().rev() {
+            undone.add_earlier_rollback(version, to, u64::MAX);
+        }
+        undone
+    }
+
     /// Takes in the rollback that made `version`, and undid what came after `to`, up to `until`.
     /// It counts for nothing if a later one has undone it in turn.
     pub fn add_earlier_rollback(&mut self, version: u64, to: u64, until: u64) {

@@ -13,6 +13,9 @@ use super::lost_history::Fork;
 use crate::Result;
 use crate::region::{Act, Head, LoggedAct, Region};
 
+/// How far calendars may differ without any being wrong.
+const SKEW_MS: u64 = 60_000;
+
 #[derive(Clone, Copy)]
 pub(super) struct BackupEnd {
     pub slot: u64,
@@ -27,21 +30,43 @@ impl BackupEnd {
         BackupEnd { slot: fork.slot, version: None, restored_version: 0 }
     }
 
-    /// The last of `own` slots from before the lost store was restored, at `restored_ms`.
+    /// The last of `own` slots from before the lost store was restored, at `restored_ms`. There is
+    /// none if it matters, and the dates contradict each other.
     pub async fn find(
         own: &Arc<Region>,
         head: &Head,
         fork: Fork,
         restored_ms: u64,
-    ) -> Result<BackupEnd> {
-        let (mut end, mut slots) = (BackupEnd::at(fork), own.acts(fork.slot + 1..=head.slot));
-        while let Some(slot) = slots.try_next().await?.filter(|slot| slot.unix_ms < restored_ms) {
-            (end.slot, end.version) = (slot.number, Some(slot.version));
-            if matches!(slot.acts[..], [LoggedAct { act: Act::Restore, .. }]) {
-                end.restored_version = slot.version;
+        now_ms: u64,
+    ) -> Result<Option<BackupEnd>> {
+        let mut end = BackupEnd::at(fork);
+        if restored_ms == 0 || !fork.is_exact {
+            return Ok(Some(end));
+        }
+        let (mut is_past, mut matters) = (false, false);
+        let (mut is_consistent, mut fork_ms) = (restored_ms <= now_ms, 0);
+        let mut slots = own.acts(fork.slot.max(1)..=head.slot);
+        while let Some(slot) = slots.try_next().await? {
+            if slot.number == fork.slot {
+                fork_ms = slot.unix_ms;
+                continue;
+            }
+            let is_write =
+                |logged: &LoggedAct| !matches!(logged.act, Act::Upload(_) | Act::Restore);
+            matters |= !slot.is_carried && slot.acts.iter().any(is_write);
+            let is_earlier = slot.unix_ms < restored_ms;
+            is_past |= !is_earlier;
+            is_consistent &= !(is_past && is_earlier)
+                && slot.unix_ms.min(restored_ms) + SKEW_MS >= fork_ms
+                && slot.unix_ms <= now_ms + SKEW_MS;
+            if !is_past {
+                (end.slot, end.version) = (slot.number, Some(slot.version));
+                if matches!(slot.acts[..], [LoggedAct { act: Act::Restore, .. }]) {
+                    end.restored_version = slot.version;
+                }
             }
         }
-        Ok(end)
+        Ok(if is_consistent { Some(end) } else { (!matters).then(|| BackupEnd::at(fork)) })
     }
 
     /// Whether it has an act of the lost log, as its own or as one that it carried over.

@@ -16,7 +16,7 @@ use crate::api::{Carried, RegionSettings};
 use crate::log::ATTEMPTS;
 use crate::node::Served;
 use crate::region::carried::{LogEnd, Removal, Writer};
-use crate::region::{Act, CarriedCommit, Head, Region, RegionState, SlotActs};
+use crate::region::{Act, CarriedCommit, Head, LoggedAct, Region, RegionState, SlotActs};
 use crate::{Error, Result};
 
 /// A slot's entry stays in nodes' memory, so a commit takes no more acts than this.
@@ -47,7 +47,7 @@ enum Step<'a> {
     Settings,
     Slots(&'a [SlotActs]),
     Deletion(Deletion),
-    /// Some of the records that went with it.
+    /// Some of the ids that went with it.
     Cleared(Deletion, &'a [String]),
     /// The settings that went with it.
     Reset,
@@ -137,17 +137,43 @@ impl Carrier<'_> {
         if self.own.last <= deletion.place {
             return self.commit(Step::Deletion(deletion), end).await;
         }
-        if let Some(served) = self.served.clone().filter(|_| !self.own.has_deleted_region) {
-            served.catch_up().await?;
-            let mut pages = served.publication.clone().export();
-            while let Some(records) = pages.try_next().await? {
-                let ids = Vec::from_iter(records.into_iter().map(|record| record.id));
-                for ids in ids.chunks(MAX_COMMIT_ACTS) {
-                    self.commit(Step::Cleared(deletion, ids), None).await?;
+        if !self.own.has_deleted_region {
+            self.clear(deletion).await?;
+        }
+        self.commit(Step::Reset, end).await
+    }
+
+    /// Removes the records that are older than a `deletion`, and the ids in the kept log, which a
+    /// promotion or a rollback could make records of.
+    async fn clear(&mut self, deletion: Deletion) -> Result<()> {
+        let head = self.log.head().await?;
+        let first = self.log.log().floor().await?.max(head.state.deleted_slot);
+        let (mut slots, mut logged) = (self.log.acts(first..=head.slot), BTreeSet::new());
+        while let Some(slot) = slots.try_next().await? {
+            for LoggedAct { act, .. } in slot.acts {
+                match act {
+                    Act::Upload(run) => logged.extend(run.writes.into_iter().map(|write| write.id)),
+                    Act::Upsert(id) | Act::Remove(Removal { id, .. }) => _ = logged.insert(id),
+                    Act::Unreadable(error) => return Err(error),
+                    _ => {}
                 }
             }
         }
-        self.commit(Step::Reset, end).await
+        self.clear_ids(deletion, Vec::from_iter(logged)).await?;
+        let Some(served) = self.served.clone() else { return Ok(()) };
+        served.catch_up().await?;
+        let mut pages = served.publication.clone().export();
+        while let Some(records) = pages.try_next().await? {
+            self.clear_ids(deletion, records.into_iter().map(|record| record.id).collect()).await?;
+        }
+        Ok(())
+    }
+
+    async fn clear_ids(&mut self, deletion: Deletion, ids: Vec<String>) -> Result<()> {
+        for ids in ids.chunks(MAX_COMMIT_ACTS) {
+            self.commit(Step::Cleared(deletion, ids), None).await?;
+        }
+        Ok(())
     }
 
     async fn catch_up(&mut self) -> Result<Head> {
@@ -206,9 +232,8 @@ impl Carrier<'_> {
             }
             Step::Cleared(Deletion { place, origin }, ids) => {
                 // As with a device's delete, no rollback may bring these back.
-                let record = Some(Writer::Device);
                 for id in ids.iter().cloned() {
-                    decision.remove(Removal { id, record, ends_capture: false }, place, origin);
+                    decision.remove(Removal::whole(id, Writer::Device), place, origin);
                 }
             }
         }

@@ -67,7 +67,7 @@ impl<'a> Decision<'a> {
                 Act::Upload(run) => self.upload(run, place, origin).await?,
                 Act::Remove(removal) => {
                     let holds = |by: &Writer| {
-                        *by == Writer::Device || !(is_undone || self.own.is_rolled_back)
+                        *by == Writer::Device || !(is_undone || self.is_rolled_back())
                     };
                     let record = removal.record.filter(holds);
                     self.remove(Removal { record, ..removal.clone() }, place, origin);
@@ -89,8 +89,12 @@ impl<'a> Decision<'a> {
         Ok(())
     }
 
+    fn is_rolled_back(&self) -> bool {
+        self.own.is_rolled_back(self.lost.backup.reach_of_rollback(u64::MAX, self.lost.fork))
+    }
+
     fn roll_back(&mut self, slot: u64, origin: u64) {
-        let is_superseded = self.own.is_rolled_back || self.own.has_deleted_region;
+        let is_superseded = self.is_rolled_back() || self.own.has_deleted_region;
         let rollback = self.lost.rollbacks.get(&slot).filter(|_| !is_superseded);
         if let Some(&Rollback { to, until }) = rollback {
             self.commit.roll_back(to, until, origin);
@@ -166,7 +170,7 @@ impl<'a> Decision<'a> {
         let rival = match (write.is_add, run.shared) {
             // A held capture replaces no record.
             (true, true) => own.record.max(own.delete),
-            (true, false) => own.record.max(own.delete).max(own.held_capture),
+            (true, false) => own.record.max(own.capture_end).max(own.held_capture),
             (false, _) => own.record.max(own.held_capture),
         };
         if run.is_overtaken || rival > place { Fate::Overtaken } else { Fate::Logged }

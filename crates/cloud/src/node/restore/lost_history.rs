@@ -124,14 +124,21 @@ impl LostHistory {
         }
         if start < history.head.slot {
             let mut marked = history.read_slots().await?;
-            // If that date is still to come, one of the calendars is wrong.
-            if fork.is_exact && history.restored_ms <= now_ms {
-                history.backup = BackupEnd::find(own, &own_head, fork, history.restored_ms).await?;
+            match BackupEnd::find(own, &own_head, fork, history.restored_ms, now_ms).await? {
+                Some(end) => history.backup = end,
+                None => {
+                    let cause = "a calendar was wrong, so the backup's own writes can't be told \
+                                 from later ones";
+                    history.fault.get_or_insert(Error::Gone(cause.into()));
+                }
             }
             let known = marked.iter().rfind(|(_, logged)| history.backup.has(logged));
             history.known = known.map_or_else(Place::default, |&(place, _)| place);
             marked.retain(|(place, _)| *place > history.known);
             history.weigh(&marked);
+            if own_head.state.deleted_slot > history.backup.slot {
+                history.rollbacks.retain(|_, rollback| rollback.until <= rollback.to);
+            }
         }
         Ok(history)
     }

@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use super::lost_history::{LostHistory, Place};
 use crate::api::{CaptureMode, RegionSettings};
 use crate::node::Served;
-use crate::region::{Act, Head, LoggedAct, Region, SentRun};
+use crate::region::{Act, Head, LoggedAct, Region, SentRun, Undone};
 use crate::{Error, Result};
 
 /// The last write of each kind to one id. A kind that has none has the first place.
@@ -22,6 +22,8 @@ pub(super) struct LastWrites {
     pub record: Place,
     pub held_capture: Place,
     pub delete: Place,
+    /// The same, even if a rollback has undone it: that brings back no held capture.
+    pub capture_end: Place,
 }
 
 /// One region's writes since the fork.
@@ -35,11 +37,16 @@ pub(super) struct OwnWrites {
     default_mode: Option<CaptureMode>,
     /// The settings that an operator has chosen.
     pub settings: RegionSettings,
-    /// Whether the back office has rolled back to the backup's version, or further.
-    pub is_rolled_back: bool,
     pub has_deleted_region: bool,
+    /// Those of tablets.
     by_id: BTreeMap<String, LastWrites>,
-    imported: BTreeSet<Key>,
+    /// The versions at which the back office wrote each id, and deleted it.
+    upserts: BTreeMap<Key, Vec<u64>>,
+    deletes: BTreeMap<Key, Vec<u64>>,
+    imports: Vec<(u64, BTreeSet<Key>)>,
+    /// The version that each rollback made, and the one that it went back to.
+    rollbacks: Vec<(u64, u64)>,
+    undone: Undone,
     /// By stream, and by the number of each run's last write: that of its first.
     runs: BTreeMap<(String, StreamId), BTreeMap<u64, u64>>,
 }
@@ -59,7 +66,7 @@ impl OwnWrites {
     ) -> Result<()> {
         let mut slots = log.acts(self.slot + 1..=head.slot);
         while let Some(slot) = slots.try_next().await? {
-            for LoggedAct { act, .. } in slot.acts {
+            for LoggedAct { act, version, .. } in slot.acts {
                 match act {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upload(run) => self.note_upload(run, lost).await?,
@@ -79,7 +86,7 @@ impl OwnWrites {
                             self.choose(first);
                         }
                     }
-                    act => self.note_back_office(act, served, lost).await?,
+                    act => self.note_back_office(act, version, served).await?,
                 }
             }
             self.slot = slot.number;
@@ -109,14 +116,14 @@ impl OwnWrites {
     async fn note_back_office(
         &mut self,
         act: Act,
+        version: u64,
         served: Option<&Served>,
-        lost: &LostHistory,
     ) -> Result<()> {
         self.last = Place::AFTER_ALL;
         match (act, served) {
-            (Act::Upsert(id), _) => self.by_id.entry(id).or_default().record = self.last,
+            (Act::Upsert(id), _) => self.upserts.entry(Key::of(&id)).or_default().push(version),
             (Act::Remove(removal), _) => {
-                self.by_id.entry(removal.id).or_default().delete = self.last
+                self.deletes.entry(Key::of(&removal.id)).or_default().push(version)
             }
             (Act::Import(parts), Some(served)) => {
                 let ids = served.publication.imported_ids(&parts).await?;
@@ -125,9 +132,12 @@ impl OwnWrites {
                         "the ids of a later import are no longer known".into(),
                     ));
                 }
-                self.imported.extend(ids.into_iter().map(|id| id.key()));
+                self.imports.push((version, ids.into_iter().map(|id| id.key()).collect()));
             }
-            (Act::Rollback { to, .. }, _) => self.is_rolled_back |= to <= lost.fork.version,
+            (Act::Rollback { to, .. }, _) => {
+                self.rollbacks.push((version, to));
+                self.undone = Undone::by(&self.rollbacks);
+            }
             (Act::DeleteRegion, _) => self.has_deleted_region = true,
             (Act::Settings(settings), _) => self.choose(settings),
             _ => {}
@@ -141,14 +151,26 @@ impl OwnWrites {
     }
 
     pub fn to(&self, id: &str) -> LastWrites {
-        let mut writes = self.by_id.get(id).copied().unwrap_or_default();
-        if !self.imported.is_empty() && self.imported.contains(&Key::of(id)) {
+        let (mut writes, key) = (self.by_id.get(id).copied().unwrap_or_default(), Key::of(id));
+        let holds = |version: &u64| !self.undone.has(*version);
+        let mut imports = self.imports.iter().filter(|(_, ids)| ids.contains(&key));
+        if self.upserts.get(&key).into_iter().flatten().any(holds)
+            || imports.any(|(version, _)| holds(version))
+        {
             writes.record = Place::AFTER_ALL;
         }
-        if self.has_deleted_region {
+        let deletes = self.deletes.get(&key);
+        if self.has_deleted_region || deletes.into_iter().flatten().any(holds) {
             writes.delete = Place::AFTER_ALL;
         }
+        writes.capture_end = if deletes.is_some() { Place::AFTER_ALL } else { writes.delete };
         writes
+    }
+
+    /// Whether the back office has gone back to the backup's last `version`, or further. That undoes
+    /// its lost writes too.
+    pub fn is_rolled_back(&self, version: u64) -> bool {
+        self.rollbacks.iter().any(|&(made, to)| to <= version && !self.undone.has(made))
     }
 
     /// Whether this write of `run` is among them. Its stream's mark doesn't say: a tablet leaves out

@@ -13,6 +13,7 @@ use super::changes::NetChanges;
 use crate::publisher::metadata::RegionMetadata;
 use crate::publisher::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Snapshot};
 use crate::publisher::storage::{Entry, decode};
+use crate::region::Undone;
 use crate::region::carried::Writer;
 use crate::region::history::{Change, History};
 use crate::{Error, Result};
@@ -78,6 +79,7 @@ impl Draft<'_> {
         history: &dyn History,
     ) -> Result<Since> {
         let (mut since, mut slot) = (Since::default(), base.slot);
+        let (mut later, mut rollbacks) = (Vec::new(), Vec::new());
         while slot < self.snapshot.slot {
             for commit in history.after(slot).await? {
                 slot = commit.slot;
@@ -85,14 +87,22 @@ impl Draft<'_> {
                 for (version, change) in changes {
                     if version <= to {
                         since.up_to_version.push(change);
+                    } else if version > until && change.writer() == Writer::BackOffice {
+                        later.push((version, self.written_ids(&change).await?));
+                        if let Change::Rollback { to } = change {
+                            rollbacks.push((version, to));
+                        }
                     } else if version > until {
-                        since.rewritten.extend(self.written_ids(&change).await?);
+                        since.rewritten.extend(written_by_device(&change));
                     } else if let Some(id) = written_by_device(&change) {
                         since.by_devices.insert(id, slot);
                     }
                 }
             }
         }
+        let undone = Undone::by(&rollbacks);
+        later.retain(|(version, _)| !undone.has(*version));
+        since.rewritten.extend(later.into_iter().flat_map(|(_, ids)| ids));
         since.by_devices.retain(|id, _| !since.rewritten.contains(id));
         Ok(since)
     }

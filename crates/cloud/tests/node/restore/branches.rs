@@ -47,3 +47,49 @@ async fn what_was_removed_before_the_backup_is_not_removed_again() {
     };
     assert_eq!(present(&after_two_restores(delete_region, nothing).await, "a b c").await, "b");
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_wrong_calendar_neither_revives_a_delete_nor_drops_a_later_write_in_silence() {
+    for (misdated, days) in (0..4).flat_map(|step| [(step, -400), (step, 400)]) {
+        let date = |node: &Member, step| {
+            node.calendar.set_error_days(if step == misdated { days } else { 0 });
+        };
+        let first = Cluster::new(Tuning::default());
+        let node = first.start_idle().await;
+        node.upsert("north", &["a"]).await;
+        let monday = first.backup();
+        date(&node, 0);
+        node.upsert("north", &["b"]).await;
+        let tuesday = first.backup();
+
+        wait(600).await;
+        let second = monday.start_idle().await;
+        date(&second, 1);
+        restore(&second, &first, false).await.unwrap();
+        second.ok(CHANGE, json!({"delete": ["a", "b"]})).await;
+        wait(600).await;
+        let third = tuesday.start_idle().await;
+        date(&third, 2);
+        third.upsert("north", &["a"]).await;
+        date(&third, 3);
+        match restore(&third, &monday, false).await {
+            Ok(_) => assert_eq!(present(&third, "a b").await, "a", "{misdated}, {days}"),
+            Err(error) => assert!(error.to_string().contains("calendar"), "{error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_was_revoked_under_a_wrong_date_stays_revoked() {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    let (tablet, backup) = (Tablet::enroll(&node, "t", "north").await, lost.backup());
+    node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+
+    let restored = backup.start_idle().await;
+    restored.calendar.set_error_days(-400);
+    restored.ok("DELETE /v1/devices/t", Value::Null).await;
+    restored.calendar.set_error_days(0);
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(tablet.poll(&restored, &Poll::default()).await, Err(401));
+}

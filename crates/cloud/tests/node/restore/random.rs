@@ -20,6 +20,8 @@ struct History {
     tablet: Tablet,
     random: ChaCha8Rng,
     now: Moment,
+    /// Whether it writes to a backup that has yet to be restored.
+    is_early: bool,
     frames: BTreeMap<Moment, Vec<u8>>,
     /// Those of every store that it has had.
     versions: Vec<(Moment, u64)>,
@@ -38,7 +40,18 @@ impl History {
         let tablet = Tablet::enroll(&node, "t", "north").await;
         let (random, now) = (SeedableRng::seed_from_u64(seed), 0);
         let (model, frames, versions, backups) = Default::default();
-        History { cluster, node, model, tablet, random, now, frames, versions, backups }
+        History {
+            cluster,
+            node,
+            model,
+            tablet,
+            random,
+            now,
+            is_early: false,
+            frames,
+            versions,
+            backups,
+        }
     }
 
     fn note(&mut self, op: Op) {
@@ -62,17 +75,16 @@ impl History {
         let (id, mode) = (format!("t/{key}"), ["share", "hold"][self.random.random_range(0..2)]);
         match self.random.random_range(0..60) {
             kind @ 0..16 => {
-                let action = Action::Add { payload: now.to_string() };
-                let (write, op) = match (kind, state.mode) {
-                    (0..4, _) => (delete(&key), Op::TabletDelete(id)),
-                    (_, "share") => (Write { key, action }, Op::Capture(id)),
-                    _ => (Write { key, action }, Op::Hold(id)),
-                };
-                let seq = self.frames.len() as u64 + 1;
-                let frame = Tablet::frame((1, seq), (seq > 1).then(|| (1, seq - 1)), &[write]);
-                self.tablet.upload(&node, &[], std::slice::from_ref(&frame)).await;
-                self.frames.insert(now, frame);
-                self.note(op);
+                // A tablet that is ahead of the store frees a key before it uses it again.
+                if self.is_early {
+                    self.upload(delete(&key), Op::TabletDelete(id.clone())).await;
+                }
+                let action = Action::Add { payload: self.now.to_string() };
+                match (kind, state.mode) {
+                    (0..4, _) => self.upload(delete(&key), Op::TabletDelete(id)).await,
+                    (_, "share") => self.upload(Write { key, action }, Op::Capture(id)).await,
+                    _ => self.upload(Write { key, action }, Op::Hold(id)).await,
+                }
             }
             16..24 => {
                 node.ok(CHANGE, json!({"delete": [id]})).await;
@@ -88,7 +100,7 @@ impl History {
                 node.ok("POST /v1/regions/north/import", import).await;
                 self.note(Op::Upsert(id, now));
             }
-            35..39 if state.records.contains_key(&id) => {
+            35..39 if state.records.contains_key(&id) && !self.is_early => {
                 node.ok(CHANGE, json!({"patch": [{"id": id, "payload": now}]})).await;
                 self.note(Op::Patch(id));
             }
@@ -105,7 +117,9 @@ impl History {
             }
             55..57 => {
                 node.ok("PUT /v1/collection", json!({"captures": mode})).await;
-                self.note(Op::DefaultMode(mode));
+                if state.default_mode != Some(mode) {
+                    self.note(Op::DefaultMode(mode));
+                }
             }
             57..59 => self.assign(if state.assigned == "north" { "south" } else { "north" }).await,
             _ => {
@@ -124,6 +138,15 @@ impl History {
         self.note_version().await;
     }
 
+    async fn upload(&mut self, write: Write, op: Op) {
+        let seq = self.frames.len() as u64 + 1;
+        let after = (seq > 1 && !self.is_early).then(|| (1, seq - 1));
+        let frame = Tablet::frame((1 + u8::from(self.is_early), seq), after, &[write]);
+        self.tablet.upload(&self.node, &[], std::slice::from_ref(&frame)).await;
+        self.frames.insert(self.now, frame);
+        self.note(op);
+    }
+
     async fn upsert(&mut self, id: String) {
         let record = json!({"id": id, "vector": vector(&id), "payload": self.now});
         self.node.ok(CHANGE, json!({"upsert": [record]})).await;
@@ -132,7 +155,9 @@ impl History {
 
     async fn assign(&mut self, region: &'static str) {
         self.node.ok("PUT /v1/devices/t", json!({"regions": [region]})).await;
-        self.note(Op::Assign(region));
+        if self.model.state().assigned != region {
+            self.note(Op::Assign(region));
+        }
     }
 
     async fn roll_back(&mut self) {
@@ -252,5 +277,35 @@ async fn a_restore_that_is_killed_after_any_write_comes_to_the_same() {
                 break;
             }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_backup_takes_before_it_is_restored_comes_after_all_that_is_carried_over() {
+    for seed in 0..80 {
+        let mut history = History::new(seed).await;
+        for step in 0..24 {
+            history.write().await;
+            if step == 9 {
+                history.backups.push((history.cluster.backup(), history.model.clone()));
+            }
+        }
+        let (backup, model) = history.backups.pop().unwrap();
+        history.versions.retain(|(moment, _)| model.0.contains_key(moment));
+        (history.node, history.is_early) = (backup.start_idle().await, true);
+        let lost = std::mem::replace(&mut history.cluster, backup);
+        let lost_model = std::mem::replace(&mut history.model, model);
+        if seed.is_multiple_of(3) {
+            history.node.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+        }
+        for _ in 0..4 {
+            history.write().await;
+        }
+        restore(&history.node, &lost, false).await.unwrap();
+        let model = history.model.restored_after(&lost_model);
+        let (mut found, mut expected) = (observe(&history.cluster).await, model.state().to_json());
+        // Its feed is in the order of arrival, and outlasts a deletion that the region was spared.
+        _ = (found["feed"].take(), expected["feed"].take());
+        assert_eq!(found, expected, "seed {seed}: {model:?}");
     }
 }

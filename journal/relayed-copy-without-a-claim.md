@@ -10,6 +10,3 @@ the relay was of commit c35b7ec and many writes had come between, or the pause h
 **Tests.** `a_copy_that_an_earlier_release_relayed_is_looked_for_from_the_slot_that_it_names` and `a_relayed_copy_that_has_outlasted_its_claim_is_refused`. Both failed before.
 
 **Cost.** One header on a relayed write.
-
-A client's own repeat of a request that only an old node took is still known for just 1,024 writes. In rolling upgrades from each release under load, every one of about 3,500 writes was sent again at the end,
-and 13% and 21% of them, those from before the upgrade that were out of that memory, got a new version. Making claims for them would mean reading a week of every region's log.

@@ -70,6 +70,10 @@ impl<E> Slot<E> {
         Written { unix_ms: self.unix_ms, store_ms: self.store_ms }
     }
 
+    pub fn is_from_earlier_release(&self) -> bool {
+        self.store_ms.is_none()
+    }
+
     pub fn moment(&self) -> Moment {
         Moment { store_ms: Some(self.steady_unix_ms()), unix_ms: self.unix_ms }
     }

@@ -11,8 +11,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
+use super::Scope;
 use crate::context::Context;
-use crate::log::{Log, State, Tip};
+use crate::log::{Log, Slot, State, Tip};
 use crate::node::with_retries;
 use crate::store::{Store, numbered, stored};
 use crate::{Error, Result};
@@ -22,7 +23,7 @@ const FOLDER: &str = "requests";
 pub(super) const RETENTION: Duration = Duration::from_hours(7 * 24);
 /// A claim is kept for one to two of these. The eighth day is slack.
 const PERIOD: Duration = Duration::from_hours(8 * 24);
-const PARALLEL_CLAIMS: usize = 32;
+pub(super) const PARALLEL_CLAIMS: usize = 32;
 
 /// A slot of the log that orders a request.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +58,10 @@ pub(super) enum Answer {
 impl Place {
     pub fn of<S>(tip: &Tip<S>) -> Place {
         Place { slot: tip.slot, digest: tip.digest }
+    }
+
+    pub fn before<E>(slot: &Slot<E>) -> Place {
+        Place { slot: slot.number - 1, digest: slot.parent }
     }
 
     /// Whether `tip` descends from it, as far as the kept slots show.
@@ -108,8 +113,14 @@ pub(super) struct Claims<'a> {
 }
 
 impl Claims<'_> {
-    pub fn new(context: &Context, id: Digest) -> Claims<'_> {
-        Claims { context, name: id.to_string(), period: period(context) }
+    pub fn new<'a>(context: &'a Context, scope: Scope<'_>, request: Digest) -> Claims<'a> {
+        let name = Digest::of_value(&(scope, request)).to_string();
+        Claims { context, name, period: period(context) }
+    }
+
+    /// Stores `claim` unless this period has one, and says whether it did.
+    pub async fn create(&self, claim: &Claim) -> Result<bool> {
+        self.context.store.create(&self.path(self.period), stored::seal(claim).0).await
     }
 
     /// The claim that has an answer, or else the earliest, which may be this copy's `own`.
@@ -121,7 +132,7 @@ impl Claims<'_> {
         let [before, now, after] = [self.period.saturating_sub(1), self.period, self.period + 1]
             .map(|period| self.path(period));
         let claim = async {
-            match store.create(&now, stored::seal(&own).0).await? {
+            match self.create(&own).await? {
                 true => Ok(own.clone()),
                 false => store.get_or_create(&now, || Ok(own.clone())).await,
             }

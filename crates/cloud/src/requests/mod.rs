@@ -6,6 +6,7 @@
 //! verdict, and a log's state needs to remember only the newest.
 
 mod claims;
+mod unclaimed;
 mod verdicts;
 
 use cellsync_protocol::Digest;
@@ -119,7 +120,7 @@ impl Cloud {
         if !is_repeatable {
             return Box::pin(write(Attempt { ticket, earlier: None, is_repeatable })).await;
         }
-        let claims = Claims::new(&self.context, Digest::of_value(&(scope, id)));
+        let claims = Claims::new(&self.context, scope, id);
         let mut claim = claims.first(Claim::new(since)).await?;
         if let Some(Answer::Success { place, .. }) = claim.answer
             && !self.has_place(scope, place, claim.is_from_lost).await?
@@ -167,7 +168,11 @@ impl Cloud {
                 Some(tip) => Place::of(&tip),
                 None => Place::of(&*self.control.refresh().await?),
             },
-            Scope::Region(region) => Place::of(&*self.region(region).head().await?),
+            Scope::Region(region) => {
+                let head = self.region(region).head().await?;
+                Box::pin(self.claim_unclaimed(region, &head)).await?;
+                Place::of(&head)
+            }
             Scope::Unlogged => Place::default(),
         })
     }

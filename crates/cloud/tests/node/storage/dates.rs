@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::calendars::{DAY, cluster};
 use crate::audit::entries;
 use crate::rig::*;
-use crate::upgrade::{sealed, start_old_node};
+use crate::upgrade::{backdate_last_slot, sealed, start_old_node};
 
 const START_OF_2030_MS: u64 = 1_893_456_000_000;
 
@@ -96,11 +96,7 @@ async fn an_earlier_releases_write_to_a_store_that_was_long_idle_is_erased_in_ti
     let writer = cluster.start_idle().await;
     writer.upsert("north", &["the deleted one"]).await;
     cluster.kill(&writer);
-    let (name, slot) = cluster.stored("regions/north/slots").await.pop_last().unwrap();
-    let end = 9 + u32::from_le_bytes(slot[5..9].try_into().unwrap()) as usize;
-    let store_time = postcard::to_stdvec(&Some(START_OF_2030_MS)).unwrap().len();
-    let older = [&sealed(2, &slot[9..end - store_time])[..], &slot[end + 16..]].concat();
-    cluster.objects.put(&name.into(), older.into()).await.unwrap();
+    backdate_last_slot(&cluster).await;
 
     let node = cluster.start().await;
     assert_eq!(node.region("north").await.1, 2);

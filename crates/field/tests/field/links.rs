@@ -138,6 +138,24 @@ async fn a_node_that_goes_silent_in_mid_upload_is_soon_left() {
     assert!(waits[31] < 5 * SECOND, "{waits:?}");
 }
 
+/// As when a paused node comes back, and the uploads that were given up drain through the same link.
+#[tokio::test(start_paused = true)]
+async fn a_link_that_was_slow_for_a_moment_does_not_put_off_the_next_failover() {
+    let (site, began) = (Site::with_dim("hold", 384).await, Instant::now());
+    let tablet = draining_for(&site, 30 * SECOND).await;
+    tablet.link.pace.lock().0 *= 4;
+    sleep(6 * SECOND).await;
+    tablet.link.throttle();
+    sleep(30 * SECOND).await;
+
+    let (silent, since) = (hosts_of_uploads_since(&tablet, began).pop().unwrap().1, Instant::now());
+    *tablet.link.silent.lock() = Some(silent.clone());
+    sleep(20 * SECOND).await;
+    let mut uploads = hosts_of_uploads_since(&tablet, since).into_iter();
+    let (wait, _) = uploads.find(|(_, host)| *host != silent).unwrap();
+    assert!(wait < 5 * SECOND, "{wait:?}");
+}
+
 /// The times here are virtual, so they are the same on every machine.
 #[tokio::test(start_paused = true)]
 async fn the_late_replies_of_a_paused_node_do_not_put_off_the_next_failover() {

@@ -21,6 +21,8 @@ use crate::urls::Visit;
 const LEAST_ALLOWANCE: Duration = Duration::from_secs(2);
 /// The same if the node defers slow replies, so that only the link can delay their start.
 const LEAST_ALLOWANCE_IF_DEFERRED: Duration = Duration::from_millis(1100);
+/// The same if that node answers probes. The link is slow then, or only the one connection is lost.
+const LEAST_ALLOWANCE_IF_ALIVE: Duration = Duration::from_secs(5);
 
 /// The longest that a probe takes on a good link, with its handshake and beside an upload.
 const USUAL_PROBE_TIME: Duration = Duration::from_secs(2);
@@ -69,10 +71,11 @@ impl Link {
         purpose: Purpose,
     ) -> Attempt<Option<Bytes>> {
         let is_download = matches!(purpose, Purpose::Download);
+        let overdue = Instant::now() + self.allowed_delay(purpose);
         tokio::select! {
             biased;
             chunk = reply.next() => chunk,
-            _ = self.until_overdue(&visit.url, purpose, Instant::now(), 1), if is_download => {
+            _ = self.until_overdue(&visit.url, purpose, overdue), if is_download => {
                 Err(Failure::Stalled)
             }
         }
@@ -96,7 +99,13 @@ impl Link {
             copies.push(async move { (self.send(&to, request).await, to, due, earlier > 0) });
             let overdue = async {
                 is_oldest.cancelled().await;
-                let other = self.until_overdue(&url, purpose, due, 1 << earlier.min(8)).await;
+                let if_alive = if self.is_deferred(purpose) {
+                    LEAST_ALLOWANCE_IF_ALIVE
+                } else {
+                    Duration::ZERO
+                };
+                let other =
+                    self.until_lost(&url, purpose, due, 1 << earlier.min(8), if_alive).await;
                 if request.budget.allows(request.body_bytes()) { other } else { pending().await }
             };
             let check = async {
@@ -153,7 +162,7 @@ impl Link {
             let due = Instant::now() + Deferred::INTERVAL;
             let overdue = async {
                 is_oldest.cancelled().await;
-                self.until_overdue(&visit.url, purpose, due, 1).await
+                self.until_lost(&visit.url, purpose, due, 1, Duration::ZERO).await
             };
             let other = tokio::select! {
                 biased;
@@ -168,17 +177,50 @@ impl Link {
         }
     }
 
-    /// Resolves once `factor` allowances have passed since `due`, and some URL has answered a probe.
-    /// That is `silent` itself only if it is the one URL, or the others have failed. It also gives
-    /// the time that the probe took.
-    async fn until_overdue(
+    /// [`Link::until_overdue`], once `factor` allowances have passed since `due`. But an upload's node
+    /// is probed beside the others as soon as its reply is late. If only they answer, it is left
+    /// whatever the allowance. While it answers too, it has at least `if_alive`.
+    async fn until_lost(
         &self,
         silent: &str,
         purpose: Purpose,
         due: Instant,
         factor: u32,
+        if_alive: Duration,
     ) -> (String, Duration) {
         let overdue = due + factor * self.allowed_delay(purpose);
+        if !matches!(purpose, Purpose::Upload { .. }) || self.url_count() == 1 {
+            return self.until_overdue(silent, purpose, overdue).await;
+        }
+        let (least, latest) = (factor * self.least_delay(purpose), overdue.max(due + if_alive));
+        let (mut late, mut limit) = ((due + least).max(Instant::now()), overdue);
+        while late <= latest {
+            sleep_until(late - PROBE_TIME).await;
+            let asked = Instant::now();
+            let only_others = async {
+                let (other, took) = self.until_overdue(silent, purpose, late).await;
+                // Its own probe may need a handshake where theirs didn't.
+                sleep_until(limit.min(asked + 2 * took + PROBE_SPREAD)).await;
+                (other, took)
+            };
+            tokio::select! {
+                biased;
+                other = only_others => return other,
+                true = is_healthy(&*self.transport, silent) => {}
+            }
+            (late, limit) = (Instant::now() + PROBE_TIME + least / 2, latest);
+        }
+        self.until_overdue(silent, purpose, latest).await
+    }
+
+    /// Resolves once it is `overdue`, and some URL has answered a probe. That is `silent` itself only
+    /// if it is the one URL, or the others have failed. It also gives the time that the probe took.
+    async fn until_overdue(
+        &self,
+        silent: &str,
+        purpose: Purpose,
+        overdue: Instant,
+    ) -> (String, Duration) {
         sleep_until(overdue - PROBE_TIME).await;
         let mut urls = self.urls(purpose).after(silent);
         let (healthy, took) = Box::pin(first_healthy(&*self.transport, &urls)).await;
@@ -202,9 +244,11 @@ impl Link {
     }
 
     fn allowed_delay(&self, purpose: Purpose) -> Duration {
-        let least =
-            if self.is_deferred(purpose) { LEAST_ALLOWANCE_IF_DEFERRED } else { LEAST_ALLOWANCE };
-        self.allowance(purpose).at_least(least)
+        self.allowance(purpose).at_least(self.least_delay(purpose))
+    }
+
+    fn least_delay(&self, purpose: Purpose) -> Duration {
+        if self.is_deferred(purpose) { LEAST_ALLOWANCE_IF_DEFERRED } else { LEAST_ALLOWANCE }
     }
 
     /// Whether a slow reply to such a request begins early.

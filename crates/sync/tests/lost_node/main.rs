@@ -21,7 +21,8 @@ const TABLETS: u64 = 2000;
 const RUN: Duration = Duration::from_secs(100);
 
 /// Checks each tablet's longest stall that no fault of its link explains, and how full the links were.
-async fn drain_through_a_loss(urls: &[String]) {
+/// Returns the longest of all.
+async fn drain_through_a_loss(urls: &[String]) -> Duration {
     let (mut stalls, mut used) = (Vec::new(), 0.0);
     for seed in 0..TABLETS {
         let network = Arc::new(Network::new(seed));
@@ -47,12 +48,16 @@ async fn drain_through_a_loss(urls: &[String]) {
     let [p50, p90, p99, worst] = [50, 90, 99, 100].map(|p| stalls[(stalls.len() - 1) * p / 100]);
     println!("{}: {p50:?} {p90:?} {p99:?} {worst:?}, {used:.3} of the link", urls[0]);
     assert!(p50 < Duration::from_secs(5) && p99 < Duration::from_millis(7500) && used > 0.7);
+    worst
+}
+
+fn every_url() -> Vec<String> {
+    (0..NODES).map(|node| format!("https://node-{node}")).collect()
 }
 
 #[tokio::test(start_paused = true)]
 async fn most_tablets_that_have_every_url_stall_for_under_five_seconds() {
-    drain_through_a_loss(&Vec::from_iter((0..NODES).map(|node| format!("https://node-{node}"))))
-        .await;
+    drain_through_a_loss(&every_url()).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -63,4 +68,15 @@ async fn so_do_most_behind_a_balancer() {
 #[tokio::test(start_paused = true)]
 async fn and_behind_one_that_closes_the_connections_to_a_lost_node() {
     drain_through_a_loss(&["https://resetting-balancer".into()]).await;
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a tablet stalled")]
+    async fn no_tablet_stalls_for_over_five_seconds() {
+        let worst = drain_through_a_loss(&every_url()).await;
+        assert!(worst <= Duration::from_secs(5), "a tablet stalled for {worst:?}");
+    }
 }

@@ -1,0 +1,14 @@
+# A slow moment on the link put off the next failover
+
+**How it showed.** With three real nodes paused in turn, 24 draining tablets had 10 to 18 stalls over 5 s, and up to 11.3 s, though late replies no longer counted.
+
+**Cause.** A log of each connection showed it. When a paused node comes back, the two uploads that were given up drain through the same link, for up to 4 s.
+The live upload was then late, and was copied, which made it later. The allowance that this taught, of up to 9 s, applied to the next lost node too.
+
+**Fix.** A late upload's own node is probed beside the others. If only they answer, it is left whatever the allowance. While it answers too, nothing is copied for 5 s.
+Probing twice a second used 71.6% of the modelled link, and about once a second 72.3%.
+
+**Test.** `a_link_that_was_slow_for_a_moment_does_not_put_off_the_next_failover`, which waited 6.8 s before.
+
+**Cost.** The modelled link was used to 73.5% before. The real run still had 4 stalls over 5 s, and up to 7.5 s, mostly where the next node was lost while those uploads drained.
+Closing a connection doesn't take back what it has sent, so `no_tablet_stalls_for_over_five_seconds` is expected to fail.

@@ -13,6 +13,10 @@ use crate::{Error, Result};
 
 /// The most that the reserve grows by in one step of upkeep.
 const STEP_BYTES: u64 = 1 << 20;
+/// The most that is taken back at once. It covers the whole reserve on default settings.
+const TAKE_BACK_BYTES: u64 = 8 << 20;
+/// What is given up first for work that found the disk full. Another app may take whatever is.
+const FIRST_RELEASE_BYTES: u64 = 64 << 10;
 /// More than any disk has, and little enough that sums with it don't overflow.
 const MAX_MARGIN_BYTES: u64 = 1 << 60;
 /// The first amount that is borrowed for a write of unknown size.
@@ -54,14 +58,19 @@ impl DiskReserve {
 
     /// Runs `work`, and again with the reserve's space if the disk is full.
     pub fn retry_if_full<T>(&self, mut work: impl FnMut() -> Result<T>) -> Result<T> {
-        match work() {
-            Err(Error::DiskFull) => {
-                let _spending = self.spending.read_recursive();
-                self.release_for(u64::MAX)?;
-                work()
+        let mut outcome = work();
+        for bytes in [FIRST_RELEASE_BYTES, u64::MAX] {
+            if !matches!(outcome, Err(Error::DiskFull)) {
+                break;
             }
-            outcome => outcome,
+            let _spending = self.spending.read_recursive();
+            self.release_for(self.free_bytes()?.saturating_add(bytes))?;
+            outcome = work();
+            if self.file.size() == 0 {
+                break;
+            }
         }
+        outcome
     }
 
     /// Like [`DiskReserve::retry_if_full`], for work that a delete needs. If the reserve is spent,
@@ -97,7 +106,8 @@ impl DiskReserve {
     pub fn take_back(&self) -> Result<()> {
         let Some(_alone) = self.spending.try_write() else { return Ok(()) };
         let size = self.file.size();
-        let within_reach = self.wanted.load(Relaxed).min(size + self.free_bytes()?.min(STEP_BYTES));
+        let within_reach =
+            self.wanted.load(Relaxed).min(size + self.free_bytes()?.min(TAKE_BACK_BYTES));
         Ok(self.file.resize(within_reach.max(size))?)
     }
 

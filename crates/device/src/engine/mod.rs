@@ -123,7 +123,7 @@ impl Engine {
 
     /// See [`crate::Device::delete`].
     pub fn delete(&self, ids: &[impl AsRef<str>]) -> Result<()> {
-        writes::delete(&self.core, ids)
+        writes::delete(&self.core, ids).inspect(|()| self.core.take_back_reserve())
     }
 
     /// How the device stands.

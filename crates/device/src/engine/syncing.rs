@@ -28,6 +28,7 @@ pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, mut options: SyncOptio
         core.saved.save_if_due()
     };
     _ = engine.offload(save).await;
+    engine.offload(Core::take_back_reserve).await;
     outcome?;
 
     for (region, last) in regions.all.iter().zip(goals) {

@@ -31,11 +31,8 @@ pub fn maintain(core: &Core) -> Result<bool> {
     let log_bytes = regions.all.iter().map(|region| region.state().log_bytes()).max();
     let refilled = context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0)));
     let is_busy = regions.all.iter().any(|region| region.is_busy());
-    let is_space_in_use =
-        (is_busy && outcome.is_ok()) || regions.all.iter().any(|region| region.is_using_reserve());
-    if !is_space_in_use && context.reserve.is_short() {
-        // If this fails, the space is still there for a delete, only not held.
-        _ = context.reserve.take_back();
+    if !is_busy || outcome.is_err() {
+        core.take_back_reserve();
     }
     outcome.and(refilled)?;
     if !context.reserve.is_short() {

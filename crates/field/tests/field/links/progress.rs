@@ -219,3 +219,26 @@ async fn a_pack_that_the_cloud_fails_to_read_gives_way_to_the_comparison_that_it
     tablet.sync().await;
     assert_eq!(tablet.found(), set(1..50));
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletes_go_on_arriving_while_another_app_takes_all_space_that_comes_free() {
+    let site = Site::with_dim("hold", 384).await;
+    site.insert("r", 50..600).await;
+    let tablet = site.tablet().await.restart(|_, options| options.tuning = Default::default());
+    tablet.add(1000..1100);
+    tablet.sync().await;
+    tablet.finish_upkeep();
+    let fill = || tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    for number in 0..400 {
+        fill();
+        if number % 4 == 0 {
+            tablet.engine.delete(&[format!("t/{}", 1000 + number / 4)]).unwrap();
+            fill();
+        }
+        site.delete(&[&format!("r{number}")]).await;
+        tablet.sync().await;
+        fill();
+        (0..100).take_while(|_| tablet.engine.maintain().unwrap_or(false)).for_each(drop);
+    }
+    assert_eq!(tablet.found(), set(400..600));
+}

@@ -134,18 +134,26 @@ impl Model {
 
     /// Whether a tablet has written to `id` after its capture `tag`, on any of its disks.
     pub fn is_replaced_by_tablet(&self, id: &str, tag: Tag) -> bool {
-        self.tablets_writes_after(id, tag).next().is_some()
-    }
-
-    /// The same, for another capture.
-    pub fn is_added_again(&self, id: &str, tag: Tag) -> bool {
-        self.tablets_writes_after(id, tag).any(|write| write.1.is_some())
-    }
-
-    fn tablets_writes_after(&self, id: &str, tag: Tag) -> impl Iterator<Item = &Write> {
         let writes = self.writes.get(id).into_iter().flatten();
-        let later = writes.skip_while(move |write| write.1 != Some(tag)).skip(1);
-        later.filter(|(batch, _)| self.outcomes[batch.0].author.is_some())
+        let mut later = writes.skip_while(|write| write.1 != Some(tag)).skip(1);
+        later.any(|(batch, _)| self.outcomes[batch.0].author.is_some())
+    }
+
+    /// The part of `seen` whose ids have no write of a tablet's but one of these `captures`, and
+    /// that shows something else.
+    pub fn uncovered(
+        &self,
+        captures: &BTreeSet<Tag>,
+        seen: &BTreeMap<String, Tag>,
+    ) -> BTreeMap<String, Tag> {
+        let mut uncovered = seen.clone();
+        uncovered.retain(|id, tag| {
+            let writes = self.writes.get(id).into_iter().flatten();
+            let own =
+                Vec::from_iter(writes.filter(|write| self.outcomes[write.0.0].author.is_some()));
+            matches!(own[..], [&(_, Some(own))] if own != *tag && captures.contains(&own))
+        });
+        uncovered
     }
 
     /// Whether the only write to `id` is a capture.

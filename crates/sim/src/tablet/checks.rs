@@ -187,6 +187,12 @@ impl Tablet {
             // A bundle can't tell a disk that has gone back which of its captures were deleted.
             let mut excused = model.undeleted(name, &self.forgotten_uploads, seen);
             excused.retain(|_| self.seeded.contains(&(region.into(), *acknowledged)));
+            if self.may_miss_log && !complete {
+                // A capture whose key can't be read can't hide the region's record of that id.
+                let uncovered = model.uncovered(&self.missed, seen);
+                model.saw_some("no tablet", *acknowledged, &uncovered, &excused)?;
+                excused.extend(uncovered.into_keys());
+            }
             let saw_some = || model.saw_some(name, *acknowledged, seen, &excused);
             match version {
                 Some(version) if *complete => model.saw_all(Some(name), version, seen, &excused),
@@ -265,9 +271,8 @@ impl Tablet {
     /// Checks the tablet's own among `lost` captures. Damage to its log excuses those that it hit,
     /// which for a flipped bit is one, if the tablet still reports it.
     pub fn check_losses(&self, lost: &BTreeSet<(String, Tag)>) -> Result<()> {
-        let is_owed = |(id, tag): &&(String, Tag)| {
-            id.starts_with(&self.name) && !self.is_superseded(id, *tag)
-        };
+        let is_owed =
+            |(id, tag): &&(String, Tag)| id.starts_with(&self.name) && !self.is_withdrawn(id, *tag);
         let own: Vec<_> = lost.iter().filter(is_owed).collect();
         if own.is_empty() {
             return Ok(());

@@ -74,11 +74,10 @@ impl Tablet {
         Ok(())
     }
 
-    /// Whether the app has deleted a capture that was out of reach, and used its key again. Sending
-    /// it after all would overwrite the newer one.
-    pub(super) fn is_superseded(&self, id: &str, tag: Tag) -> bool {
-        let is_added_again = |region: &&str| self.world.model(region).is_added_again(id, tag);
-        self.missed.contains(&tag) && REGIONS.iter().any(is_added_again)
+    /// Whether the app has deleted a capture that has been out of reach.
+    pub(super) fn is_withdrawn(&self, id: &str, tag: Tag) -> bool {
+        let is_replaced = |region: &&str| self.world.model(region).is_replaced_by_tablet(id, tag);
+        self.missed.contains(&tag) && REGIONS.iter().any(is_replaced)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> Result<()> {

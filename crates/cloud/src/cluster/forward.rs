@@ -24,8 +24,12 @@ use crate::store::usual_time;
 /// On a request, the key of the node that it is meant for. On the answer, the same key again.
 pub(crate) const PEER_KEY: &str = "cellsync-peer-key";
 
-/// A node that still beats is out of reach once it has answered nothing at all for this long.
+/// How long a request may be on its way to a writer. A ping gets half of it.
 pub(super) const BEATS_OF_SILENCE: u32 = 7;
+/// A node that may still beat is out of reach once it has answered nothing at all for this long.
+const BEATS_TO_LOSS: u32 = 5;
+/// A request waits this long even so, as the silence may have been this node's own.
+const LEAST_BEATS_TO_WAIT: u32 = 2;
 /// How long a writer may have a request in hand, unless that is a job.
 const BEATS_TO_WORK: u32 = 30;
 /// How long a question to all the nodes waits for each.
@@ -175,7 +179,8 @@ impl Cluster {
             if !peer.takes_requests() {
                 return Fault::Withdrawn;
             }
-            if peer.liveness.lock().answered.max(asked).elapsed() >= silence {
+            let is_silent = peer.liveness.lock().answered.elapsed() >= self.beats(BEATS_TO_LOSS);
+            if is_silent && asked.elapsed() >= self.beats(LEAST_BEATS_TO_WAIT) {
                 return Fault::Gone;
             }
             if waiting.time_missing() >= silence + sending && self.has_been_well_for(Duration::ZERO)

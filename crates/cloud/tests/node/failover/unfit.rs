@@ -314,3 +314,19 @@ async fn a_writer_that_is_late_between_its_beats_stays_away_until_it_is_not() {
     wait(6).await;
     assert_eq!(health(&writer).await, 200);
 }
+
+/// A tablet may stall for 5 s in all, and its link takes about two of them.
+#[tokio::test(start_paused = true)]
+async fn a_paused_writer_is_left_within_three_seconds_of_its_pause() {
+    for (phase_ms, asked_after_ms) in [(0, 0), (130, 600), (260, 1200), (390, 1700)] {
+        let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
+        sleep(seconds(10) + Duration::from_millis(phase_ms)).await;
+        writer.deaf.send_replace(true);
+        writer.link.cut.send_replace(true);
+        within(3, async {
+            sleep(Duration::from_millis(asked_after_ms)).await;
+            other.upsert("north", &["a"]).await
+        })
+        .await;
+    }
+}

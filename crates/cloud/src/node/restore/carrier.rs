@@ -120,6 +120,13 @@ impl Carrier<'_> {
     /// so it counts as carried over only once it is published. Making it twice does no harm.
     async fn roll_back(&mut self, slot: SlotActs) -> Result<()> {
         let (rollback, end) = (self.lost.rollbacks[&slot.number], self.end_of(&slot));
+        let made = slot.acts.last().map_or(0, LoggedAct::first_version);
+        if (rollback.to + 1..made).contains(&self.own.settled_origin) {
+            let cause = "one undid what an earlier restore has carried over, so restore a new \
+                         copy of the backup";
+            let what = format!("the rollbacks of {}", self.region);
+            self.faults.check::<()>(&what, Err(Error::Gone(cause.into())))?;
+        }
         let Some(served) = self.served.clone().filter(|_| rollback.to < rollback.until) else {
             return self.commit(Step::Slots(&[slot]), end).await;
         };

@@ -13,6 +13,7 @@ use futures::TryStreamExt;
 use super::lost_history::{LostHistory, Place};
 use crate::api::{CaptureMode, RegionSettings};
 use crate::node::Served;
+use crate::region::carried::Writer;
 use crate::region::{Act, Head, LoggedAct, Region, SentRun, Undone};
 use crate::{Error, Result};
 
@@ -38,6 +39,9 @@ pub(super) struct OwnWrites {
     /// The settings that an operator has chosen.
     pub settings: RegionSettings,
     pub has_deleted_region: bool,
+    /// The lost version of the last delete or rollback that a finished restore has carried over.
+    pub settled_origin: u64,
+    carried_origin: u64,
     /// Those of tablets.
     by_id: BTreeMap<String, LastWrites>,
     /// The versions at which the back office wrote each id, and deleted it.
@@ -66,13 +70,22 @@ impl OwnWrites {
     ) -> Result<()> {
         let mut slots = log.acts(self.slot + 1..=head.slot);
         while let Some(slot) = slots.try_next().await? {
-            for LoggedAct { act, version, .. } in slot.acts {
+            for LoggedAct { act, version, origin } in slot.acts {
                 match act {
                     Act::Unreadable(error) => return Err(error),
                     Act::Upload(run) => self.note_upload(run, lost).await?,
                     // It is as old as the history that it came from.
-                    _ if slot.is_carried || slot.number <= lost.backup.slot => {}
-                    Act::Restore => {}
+                    _ if slot.number <= lost.backup.slot => {}
+                    act if slot.is_carried => {
+                        let is_undoable = match act {
+                            Act::Remove(removal) => removal.record == Some(Writer::BackOffice),
+                            Act::Rollback { to, until } => to < until,
+                            _ => false,
+                        };
+                        let origin = origin.filter(|_| is_undoable);
+                        self.carried_origin = origin.unwrap_or(self.carried_origin);
+                    }
+                    Act::Restore => self.settled_origin = self.carried_origin,
                     Act::Settings(mut first)
                         if [0, head.state.deleted_slot].contains(&(slot.number - 1)) =>
                     {

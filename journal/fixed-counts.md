@@ -10,6 +10,7 @@ tests, which then cross them many times.
 | 128 | of those that are in doubt | The rest are asked about next. | `tablets::counts`, at 258 |
 | 8*, 64 | writes in a frame | Another frame follows. | `tablets::counts`, at 257 |
 | 256 | writes read or logged again at a time | Another chunk follows. | the same |
+| 16 | failed reads in a row | An upload steps over the write. | the same |
 | 16 | reports of damage | The oldest is dropped. | the same |
 | 16,384 | receipts and deletes that absent writes keep | Confirmed ones are given up. | `tablets::counts`, at 16,385 |
 | 7 days | for which an unreadable write is awaited | It is tried at each open and daily check. | `tablets::unreadable` |

@@ -26,6 +26,10 @@ cloud has, so a write whose reply had been lost was stepped over and arrived twi
 cloud has been asked. A write that couldn't be read stopped hiding the region's record with its id, so a deleted record
 showed. And a wipe missed a segment that had been away when it expired.
 
+An open that missed stepped-over writes took them for confirmed, since later ones were, and a wipe then erased them. They
+now stay unconfirmed. And where only some reads fail, an upload tries 16 in a row before it steps over anything. Only the
+drill has tested that.
+
 A request that the cloud logs even later than it answers that question can still double a write that became unreadable
 in between. Only a new message could tell.
 

@@ -10,6 +10,10 @@ use super::Region;
 use crate::Result;
 use crate::table::Skip;
 
+/// A loose contact fails some reads and not others, and a write that is stepped over loses its turn.
+/// So that is done only once this many have failed in a row.
+const MAX_FAILED_READS: u32 = 16;
+
 /// The writes that requests have carried since the cloud last answered one that only asked.
 #[derive(Debug, Default)]
 pub(super) struct InFlight {
@@ -41,7 +45,7 @@ impl Region {
         let mut batch = plan.start(state.table.streams_to_ask(), state.table.confirmed());
         drop(state);
 
-        let mut last_sent = None;
+        let (mut last_sent, mut failed_reads) = (None, 0);
         while let Some((sent, after)) = batch.next_frame() {
             let Some((numbers, first)) = self.next_run(sent, &batch) else { break };
             let state = self.state();
@@ -54,6 +58,10 @@ impl Region {
                 self.read(&numbers[..in_turn])?.into_iter().map_while(|read| read).collect();
             let Some(more) = originals.len().checked_sub(1) else {
                 let mut state = self.state();
+                if failed_reads < MAX_FAILED_READS && state.table.is_awaited_write(numbers[0]) {
+                    failed_reads += 1;
+                    continue;
+                }
                 if numbers[0] <= state.in_flight.last {
                     // An earlier request may have brought it. The reply to this one will tell.
                     break;
@@ -75,7 +83,7 @@ impl Region {
             let vectors = PackedVectors::pack(&values, self.context.collection.dtype);
             let frame = seal(&Frame { first, after, writes: writes.collect(), vectors });
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
-            last_sent = Some(numbers[more]);
+            (last_sent, failed_reads) = (Some(numbers[more]), 0);
         }
         self.state().in_flight.note_request(last_sent);
         // Once a later write is logged, only the ledger tells that a damaged one wasn't.

@@ -172,7 +172,9 @@ impl WriteTable {
                 let state = if is_stale { WriteState::Evicted } else { state };
                 let is_confirmed = numbers.start < unsure;
                 let kept = self.within(numbers.clone()).iter().map(|slot| slot.number);
-                for numbers in without(numbers, kept) {
+                let gaps = without(numbers, kept);
+                for (numbers, is_passed) in gaps.flat_map(|gap| self.split_at_unsent(gap, state)) {
+                    let is_confirmed = is_confirmed && !is_passed;
                     lost += (numbers.end - numbers.start) * u64::from(evidence == Evidence::Ledger);
                     let next = self.after(numbers.end - 1).first();
                     let next = next.filter(|it| it.number < unconfirmed);
@@ -208,6 +210,18 @@ impl WriteTable {
     /// Whether these absent numbers are the ones left free after an end that couldn't be read.
     pub fn is_unseen_end(numbers: &Range<u64>) -> bool {
         numbers.end - numbers.start > UNSEEN_WRITES / 2
+    }
+
+    /// Parts absent writes by whether uploads have gone past them, and they are still to be sent.
+    fn split_at_unsent(&self, numbers: Range<u64>, state: WriteState) -> Vec<(Range<u64>, bool)> {
+        let skipped = self.ledger.skipped.range(numbers.clone());
+        let unsent = skipped.filter(|&(&number, skip)| {
+            skip.is_withheld() && state != WriteState::Deleted && !self.is_given_up(number)
+        });
+        let unsent = Vec::from_iter(unsent.map(|(&number, _)| number));
+        let others = without(numbers, unsent.iter().copied()).map(|gap| (gap, false));
+        let runs = unsent.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1);
+        runs.map(|run| (run, true)).chain(others).collect()
     }
 
     /// Whether any of these writes is absent.

@@ -97,6 +97,13 @@ pub enum Skip {
     Unchecked,
 }
 
+impl Skip {
+    /// Whether the cloud may lack the write, even once later ones are confirmed.
+    pub(super) fn is_withheld(&self) -> bool {
+        !matches!(self, Skip::DamagedAfterConfirmation | Skip::Unchecked)
+    }
+}
+
 /// Saved before a version is installed, so that a crash can't part it from its receipts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Staged {

@@ -14,8 +14,7 @@ impl WriteTable {
 
     /// Whether the cloud lacks this write, even once later ones are confirmed.
     pub(super) fn is_withheld(&self, slot: &Slot) -> bool {
-        let skip = self.ledger.skipped.get(&slot.number);
-        skip.is_some_and(|skip| !matches!(skip, Skip::DamagedAfterConfirmation | Skip::Unchecked))
+        self.ledger.skipped.get(&slot.number).is_some_and(Skip::is_withheld)
     }
 
     pub(super) fn is_in_doubt(&self, slot: &Slot) -> bool {

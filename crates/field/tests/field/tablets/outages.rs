@@ -79,6 +79,28 @@ async fn a_wipe_erases_a_segment_that_was_away_when_its_writes_expired() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_that_uploads_have_passed_stay_pending_through_an_open_and_a_wipe_that_miss_them() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    let (segment, _) = files(&tablet.disk, "log").swap_remove(1);
+    Outage::Away.begin(&tablet.disk, &segment);
+    let pending = sync_past(&tablet).await.pending;
+    let tablet = tablet.restart(|_, _| {});
+    assert_eq!(tablet.engine.status().pending, pending);
+    site.call("DELETE", "devices/t?wipe=true", json!(null)).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+
+    let token = site.token("t", &["r"]).await;
+    let tablet = tablet.restart(|disk, options| {
+        Outage::Away.end(disk, &segment);
+        options.token = Some(token);
+    });
+    tablet.sync().await;
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140));
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the first capture never arrives")]
 async fn an_unreadable_add_reaches_the_feed_though_its_key_has_been_used_again() {
     let site = Site::new("hold").await;

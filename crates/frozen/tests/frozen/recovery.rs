@@ -1,6 +1,7 @@
 //! What c35b7ec left after a restore, rollbacks, new tokens and downloads that were cut.
 
 use cellsync::Device;
+use cellsync_cloud::StoreAt;
 use cellsync_frozen::Recorder;
 use cellsync_frozen::story::IMPORTED;
 use cellsync_frozen::story::recovery::*;
@@ -62,6 +63,16 @@ async fn its_backup_is_restored_with_what_the_lost_store_knew() {
     cloud.restore_after(read_files(&RELEASE.path("lost")).unwrap()).await.unwrap();
     assert_eq!(exported(&cloud, "north").await, (DELETED.end..IMPORTED.end).collect());
     assert_tokens_are_ended(&cloud).await;
+}
+
+#[tokio::test]
+async fn the_heartbeat_in_its_snapshot_does_not_stop_a_restore_with_no_node() {
+    let (backup, lost) = (RELEASE.copy_of("backup"), RELEASE.copy_of("lost"));
+    assert!(backup.path().join("nodes").read_dir().unwrap().next().is_some());
+    let [backup, lost] = [&backup, &lost]
+        .map(|dir| StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false });
+    let restored = backup.restore_after(lost, Default::default()).await.unwrap();
+    assert!(restored.carried.unwrap().deletes > 0);
 }
 
 #[tokio::test(start_paused = true)]

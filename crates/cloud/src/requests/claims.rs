@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellsync_protocol::Digest;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -129,8 +130,7 @@ impl Claims<'_> {
     /// found here.
     pub async fn first(&self, own: Claim) -> Result<Claim> {
         let store = &self.context.store;
-        let [before, now, after] = [self.period.saturating_sub(1), self.period, self.period + 1]
-            .map(|period| self.path(period));
+        let [before, now, after] = self.paths();
         let claim = async {
             match self.create(&own).await? {
                 true => Ok(own.clone()),
@@ -139,20 +139,34 @@ impl Claims<'_> {
         };
         let (claim, before, after) =
             tokio::try_join!(biased; claim, store.get_value(&before), store.get_value(&after))?;
-        let claims = [before, Some(claim), after].into_iter().flatten();
-        let is_from_lost = claims.clone().any(|claim| claim.is_from_lost);
-        let first = claims.min_by_key(|claim| (claim.answer.is_none(), claim.since.slot));
-        Ok(Claim { is_from_lost, ..first.expect("it has one") })
+        Ok(foremost(vec![before, Some(claim), after]).expect("it has one"))
     }
 
-    pub async fn answer(&self, claim: Claim, answer: Answer) -> Result<()> {
-        let answered = Claim { answer: Some(answer), ..claim };
-        self.context.store.put_value(&self.path(self.period), &answered).await
+    /// The same among the claims that are stored already.
+    pub async fn find(&self) -> Result<Option<Claim>> {
+        let paths = self.paths();
+        let reads = paths.iter().map(|path| self.context.store.get_value(path));
+        Ok(foremost(try_join_all(reads).await?))
+    }
+
+    pub async fn replace(&self, claim: &Claim) -> Result<()> {
+        self.context.store.put_value(&self.path(self.period), claim).await
+    }
+
+    fn paths(&self) -> [Path; 3] {
+        [self.period.saturating_sub(1), self.period, self.period + 1].map(|at| self.path(at))
     }
 
     fn path(&self, period: u64) -> Path {
         numbered(&FOLDER.into(), period).join(&self.name[..2]).join(&*self.name)
     }
+}
+
+fn foremost(claims: Vec<Option<Claim>>) -> Option<Claim> {
+    let is_from_lost = claims.iter().flatten().any(|claim| claim.is_from_lost);
+    let claims = claims.into_iter().flatten();
+    let first = claims.min_by_key(|claim| (claim.answer.is_none(), claim.since.slot))?;
+    Some(Claim { is_from_lost, ..first })
 }
 
 /// Removes the claims that no copy looks for any more.
@@ -175,8 +189,8 @@ pub(super) async fn adopt(context: &Context, lost: &Store) -> Result<()> {
         };
         let name = path.filename().unwrap_or_default().into();
         let claims = Claims { context, name, period: period(context) };
-        let (path, claim) = (claims.path(claims.period), Claim { is_from_lost: true, ..claim });
-        with_retries(|| context.store.put_value(&path, &claim)).await
+        let claim = Claim { is_from_lost: true, ..claim };
+        with_retries(|| claims.replace(&claim)).await
     };
     for folder in with_retries(|| folders(lost, |_| true)).await? {
         let paths = with_retries(|| lost.list_digests(&folder)).await?;

@@ -121,7 +121,10 @@ impl Cloud {
             return Box::pin(write(Attempt { ticket, earlier: None, is_repeatable })).await;
         }
         let claims = Claims::new(&self.context, scope, id);
-        let mut claim = claims.first(Claim::new(since)).await?;
+        let mut claim = match scope {
+            Scope::Unlogged => claims.find().await?.unwrap_or(Claim::new(since)),
+            _ => claims.first(Claim::new(since)).await?,
+        };
         if let Some(Answer::Success { place, .. }) = claim.answer
             && !self.has_place(scope, place, claim.is_from_lost).await?
         {
@@ -153,12 +156,15 @@ impl Cloud {
         if outcome.is_err() {
             self.refuse(scope, ticket).await?;
         }
-        let kept = claims.answer(claim, answer).await;
-        // A verdict in a log is enough to keep a repeat from taking effect.
-        if matches!(scope, Scope::Unlogged) {
-            kept?;
+        let answered = Claim { answer: Some(answer), ..claim };
+        if !matches!(scope, Scope::Unlogged) {
+            // Its verdict is enough to keep a repeat from taking effect.
+            _ = claims.replace(&answered).await;
+            return outcome;
         }
-        outcome
+        // No log makes its copies agree, so the success that was stored first stands.
+        let first = claims.first(answered).await?.answer.and_then(|first| first.repeat(read)?.ok());
+        outcome.map(|own| first.unwrap_or(own))
     }
 
     async fn place_now(&self, scope: Scope<'_>) -> Result<Place> {

@@ -161,3 +161,25 @@ async fn a_request_that_an_earlier_release_took_is_still_known_long_after_the_up
     assert_eq!(send(&node, CHANGE, &upserts(&["x"])).await, 200);
     assert!(!has_x(&node).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_copy_of_a_retrain_replaces_no_answer() {
+    let cluster = Cluster::new(Tuning::default());
+    let (paused, node) = (cluster.start_idle().await, cluster.start_idle().await);
+    let ids = Vec::from_iter((0..200).map(|n| n.to_string()));
+    node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+    let retrain = async |node: &Member| {
+        let request = node.request("POST /v1/retrain").header("idempotency-key", "1");
+        node.send(request.body(().into()).unwrap()).await.into_body()
+    };
+    let pause = Mishap::Frozen(tokio::time::Instant::now() + seconds(25));
+    *paused.link.mishap.lock() = Some(("audit/notes", pause));
+    let overtake = async {
+        wait(1).await;
+        let first = retrain(&node).await;
+        assert_eq!(node.ok("POST /v1/retrain", Value::Null).await["epoch"], 2);
+        first
+    };
+    let (late, first) = tokio::join!(retrain(&paused), overtake);
+    assert_eq!([late, retrain(&cluster.start_idle().await).await], [first.clone(), first]);
+}

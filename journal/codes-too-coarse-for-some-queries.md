@@ -18,15 +18,20 @@ Under l2 the encoder moves up to eight values to their next levels, the cheapest
 Under dot, the region's recall check takes the directions of 32 records out of the other sampled ones. If under a tenth of most is left, those rests
 are queries too, and the worse loss decides the extra bits. Theirs counts double: counted once, it left real queries at 0.947 and 0.952 in two runs. Other data gets no such queries, and so no larger codes.
 
+That reached only 32 directions, only dot, and no captures. With 64 huge dimensions recall was 0.861. So the encoder now turns 32 differences of each group back to the
+user's dimensions. If some dominate, it makes the codes as fine as the rest need. That gives 0.972 to 0.991 with 3 to 250 huge dimensions, under cosine and among captures
+too. Dimensions within the codes' own noise are left out, or constant ones would make each code finer than the last.
+
 ## Tests
 
-`a_short_query_under_l2_ranks_points_of_one_length` got 0.881 before. `probes_show_what_a_few_huge_dimensions_cost_under_dot` shows that a region's own
+`a_short_query_under_l2_ranks_points_of_one_length` got 0.881 before. `a_query_that_is_zero_in_huge_dimensions_ranks_by_the_others` got 0.157.
+`probes_show_what_a_few_huge_directions_cost_under_dot` shows that a region's own
 records miss the loss.
 
 ## Cost
 
-An l2 code has the same bytes and a little more error in other directions. A region with huge dimensions gets up to four more bits a value, and is encoded
-again for each. Old l2 codes need an import. An old dot region is mended at its next recall check, once a quarter of it is new.
+An l2 code has the same bytes and a little more error in other directions. A region with huge dimensions gets up to eight more bits a value. One whose huge
+directions lie along no dimension gets up to four, and is encoded again for each. Old l2 codes need an import. An old dot region is mended at its next recall check, once a quarter of it is new.
 
-A tablet's own captures have no recall check, so under dot they are as before. Under l2 the length is from the origin, so it doesn't help a mean of records
-that share a large offset.
+A tablet's own captures have no recall check, so huge directions that lie along no dimension are as before there. Records that share an offset have
+[a file of their own](means-in-a-thin-shell.md).

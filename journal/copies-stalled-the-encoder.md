@@ -19,6 +19,9 @@ All the copies get the one code.
 That mended the encoder alone, but through a node the families still got 0.868, since it needn't encode them in one group. So a point with sixteen
 copies or more is now kept to a millionth of its length, whatever its neighbours. An anchor carries that precision once for all of them.
 
+The survey of suspects still compared each with its whole group, which is quadratic if they are distinct. Many are now surveyed in parts. That was found by reading:
+two writes amid 40,000 near copies took a node 0.05 s with or without it.
+
 ## Tests
 
 `copies_are_refined_once_for_the_writes_beside_them` and `large_families_of_copies_are_told_apart`. Both failed before.

@@ -11,8 +11,8 @@ or a tablet's captures, it is part of a crowd.
 
 ## Fix
 
-A ball that is twelve times smaller than a point's top ten counts as four points at least. My first try gave every ball a least count of six. That
-took data of two dimensions, where every point has a close neighbour, to 11.8 bits a value.
+Every ball counts as eight points at least. The first fix counted four, and only for a ball twelve times smaller than the top ten's, to spare data of two dimensions.
+That left a gap: near-duplicates at a cosine of 0.995 got 0.921 over eight regions. They now get 0.978 or more at every distance tried.
 
 This mends only what a region can see a sign of. A record with no near-duplicate in its own region gets an ordinary code, whatever other regions hold.
 Mending that needs the encoder to search the other regions, or finer codes for all.
@@ -23,4 +23,5 @@ Mending that needs the encoder to search the other regions, or finer codes for a
 
 ## Cost
 
-Near-duplicates that come in twos to fives get two or three more bits a value. Old codes need an import.
+Near-duplicates that come in twos to fives get three or four more bits a value, and data of two or three dimensions about one. Real text takes 0.6 bytes a record
+more than with the first fix. Old codes need an import.

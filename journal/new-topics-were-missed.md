@@ -20,6 +20,8 @@ opens, and upkeep rebuilds it. A trailing byte after the leaves' totals says whi
 
 The estimate of recall is withheld once a 32nd of the rows are newer than its trials, and upkeep then runs them again.
 
+A rebuild puts the strays back in ordinary leaves, which [needed a rule of its own](small-topics-after-a-rebuild.md).
+
 ## What else I tried or considered
 
 - **Widening the leaf's variance.** I didn't build it: a leaf's rank is its distance plus a share of its variance, so that would rank it lower.

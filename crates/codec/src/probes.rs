@@ -14,7 +14,7 @@ const LEAST_LEFT: f32 = 1e-8;
 
 /// Points lie in a shell if their squared distances from their centre vary under this many times the
 /// mean, over the root of the dimension. Those of a Gaussian cloud vary by 1.4 such.
-const THIN: f32 = 0.5;
+const THIN: f32 = 0.9;
 /// How many times nearer to the centre its probes are. A mean of some hundred points is about as near.
 const SHRINK: f32 = 16.0;
 

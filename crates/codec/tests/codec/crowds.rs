@@ -1,6 +1,6 @@
 //! Codes keep recall where the distances within a group say too little of what it takes.
 
-use cellsync_codec::{Metric, RecallSample, Space, probes};
+use cellsync_codec::{Budget, Metric, RecallSample, Space, encode_group_within, probes};
 
 use crate::region::Region;
 use crate::{near, nested, seeded};
@@ -62,23 +62,37 @@ fn probes_show_what_a_few_huge_directions_cost_under_dot() {
     assert_probes_show_a_loss(&Region::of(Metric::Dot, &vectors));
 }
 
+/// Vectors that were scaled to unit length, and then shifted by `offset`.
+fn shell(offset: &[f32], count: usize, seed: u64) -> Vec<Vec<f32>> {
+    let shift = |vector: Vec<f32>| {
+        let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        vector.iter().zip(offset).map(|(value, offset)| value / length + offset).collect()
+    };
+    nested(&[0.0; DIM], &[(count, 1.0)], &mut seeded(seed)).into_iter().map(shift).collect()
+}
+
 #[test]
 fn probes_show_what_a_thin_shell_costs_queries_near_its_centre() {
     let mut random = seeded(6);
     let offset = near(&[0.0; DIM], 3.0, &mut random);
-    let mut vectors = nested(&[0.0; DIM], &[(2000, 1.0)], &mut random);
     for metric in [Metric::Cosine, Metric::L2] {
-        let cloud = Region::of(metric, &nested(&offset, &[(128, 1.0)], &mut random));
-        assert_eq!(probes(&cloud.space, &cloud.points.concat()), [0.0; 0]);
+        let probes_of = |vectors: &[Vec<f32>]| {
+            let region = Region::of(metric, vectors);
+            probes(&region.space, &region.points.concat())
+        };
+        assert!(probes_of(&nested(&offset, &[(128, 1.0)], &mut random)).is_empty());
+        assert!(!probes_of(&shell(&offset, 128, 1)).is_empty(), "{metric}");
     }
-    for vector in &mut vectors {
-        let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
-        vector
-            .iter_mut()
-            .zip(&offset)
-            .for_each(|(value, offset)| *value = *value / length + offset);
-    }
-    assert_probes_show_a_loss(&Region::of(Metric::L2, &vectors));
+    assert_probes_show_a_loss(&Region::of(Metric::L2, &shell(&offset, 2000, 1)));
+}
+
+#[test]
+fn more_suspects_than_can_be_compared_in_pairs_are_all_surveyed() {
+    let region = Region::of(Metric::L2, &nested(&[0.0; 64], &[(2500, 1.0)], &mut seeded(10)));
+    let codes = Vec::from_iter(region.codes.iter().map(Vec::as_slice));
+    let finer = Budget { records: 0, extra_bits: 3 };
+    let encoded = encode_group_within(&region.anchors, 1 << 20, &codes, &region.points[0], finer);
+    assert!(encoded.too_coarse.len() > 2400 && encoded.too_coarse.is_sorted());
 }
 
 #[track_caller]
@@ -161,10 +175,23 @@ fn pairs_of_near_duplicates_are_told_from_those_of_other_regions() {
 }
 
 mod known_issues {
+    use super::*;
+
+    /// A tablet's own captures have no recall check to give them more bits.
+    #[test]
+    #[should_panic(expected = "recall is only")]
+    fn captures_in_a_thin_shell_are_ranked_for_a_query_near_its_centre() {
+        let mut random = seeded(6);
+        let offset = near(&[0.0; DIM], 3.0, &mut random);
+        let region = Region::of(Metric::L2, &shell(&offset, 2000, 1));
+        let recall = region.recall(&nested(&offset, &[(100, 0.1)], &mut random));
+        assert!(recall >= 0.95, "recall is only {recall}");
+    }
+
     #[test]
     #[should_panic(expected = "recall is only")]
     fn lone_near_duplicates_are_told_from_those_of_other_regions() {
-        let recall = super::recall_over_regions(16, 1, 0.02);
+        let recall = recall_over_regions(16, 1, 0.02);
         assert!(recall >= 0.95, "recall is only {recall}");
     }
 }

@@ -45,12 +45,12 @@ impl Cloud {
     ) -> Result<Retrained> {
         let retrain = async {
             let epoch = self.newest_epoch(control).await?;
-            if u64::from(epoch) <= self.first_proposal(command.request, epoch.into()).await? {
-                return self.retrain(control).await;
-            }
-            let regions = Vec::from_iter(control.regions.iter().cloned());
-            self.publish_regions(control, &regions, epoch).await?;
-            Ok(Retrained::Published { epoch })
+            let replaced = self.first_proposal(command.request, epoch.into()).await? as u32;
+            Ok(match self.retrain(control, Some(replaced)).await? {
+                // Every copy of the request names the same one, whatever has been trained since.
+                Retrained::Published { .. } => Retrained::Published { epoch: replaced + 1 },
+                outcome => outcome,
+            })
         };
         self.audited(command, None, retrain).await
     }

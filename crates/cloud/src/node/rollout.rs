@@ -15,8 +15,13 @@ use crate::region::Write;
 const PARALLEL_REGIONS: usize = 4;
 
 impl Cloud {
-    /// Trains the next epoch, and returns once every region has published it.
-    pub async fn retrain(self: &Arc<Self>, control: &Control) -> Result<Retrained> {
+    /// Trains the next epoch, unless there is one past the epoch to `replace`, and returns once every
+    /// region has published it.
+    pub async fn retrain(
+        self: &Arc<Self>,
+        control: &Control,
+        replace: Option<u32>,
+    ) -> Result<Retrained> {
         if control.collection().is_none() {
             return Ok(Retrained::TooFewRecords {
                 records: 0,
@@ -25,7 +30,7 @@ impl Cloud {
         }
         let regions: Vec<String> = control.regions.iter().cloned().collect();
         self.publish_regions(control, &regions, 0).await?;
-        let epoch = match self.vectors(control)?.publisher.train(&regions).await? {
+        let epoch = match self.vectors(control)?.publisher.train_once(&regions, replace).await? {
             Training::Trained(epoch) => epoch,
             Training::TooFew { records, needed } => {
                 return Ok(Retrained::TooFewRecords { records, needed });

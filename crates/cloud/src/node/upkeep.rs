@@ -93,7 +93,7 @@ impl Cloud {
         let now_ms = self.context.steady_unix_ms();
         let due = newest.is_some_and(|epoch| now_ms.abs_diff(epoch.trained_unix_ms) >= interval_ms);
         if (outgrown || (due && self.cluster.writer(CLOUD_WIDE).is_none())) && self.may_retrain() {
-            let outcome = self.retrain(control).await?;
+            let outcome = self.retrain(control, None).await?;
             tracing::info!(?outcome, outgrown, "retrained");
         }
         Ok(())

@@ -82,10 +82,21 @@ impl Publisher {
         Ok(self.shared.epochs.refresh().await?.state.clone())
     }
 
-    /// Trains and stores the next epoch from a sample of what `regions` have published.
+    #[cfg(test)]
     pub async fn train(&self, regions: &[String]) -> Result<Training> {
+        self.train_once(regions, None).await
+    }
+
+    /// Trains and stores the next epoch from a sample of what `regions` have published. If there
+    /// is one past the epoch to `replace` by now, that does as well.
+    pub async fn train_once(&self, regions: &[String], replace: Option<u32>) -> Result<Training> {
         let _turn = self.training.lock().await;
         let last = self.shared.epochs.refresh().await?;
+        if let Some((newest, old)) = last.state.as_ref().zip(replace)
+            && newest.number > old
+        {
+            return Ok(Training::Trained(newest.clone()));
+        }
         self.train_after(&last, &self.sources(regions).await?).await
     }
 

@@ -50,6 +50,25 @@ async fn a_retrain_takes_effect_once_whichever_nodes_it_is_repeated_to() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_of_a_retrain_that_another_overtakes_trains_no_second_epoch() {
+    let cluster = Cluster::new(Tuning::default());
+    let (slow, quick) = (cluster.start_idle().await, cluster.start_idle().await);
+    let ids = Vec::from_iter((0..200).map(|n| n.to_string()));
+    quick.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
+    let frozen = Mishap::Frozen(tokio::time::Instant::now() + seconds(20));
+    *slow.link.mishap.lock() = Some(("jobs/", frozen));
+    let retrain = async |node: &Member, after| {
+        wait(after).await;
+        let request = node.request("POST /v1/retrain").header("idempotency-key", "1");
+        node.send(request.body("".into()).unwrap()).await.into_body()
+    };
+    for answer in <[_; 2]>::from(tokio::join!(retrain(&slow, 0), retrain(&quick, 1))) {
+        assert_eq!(answer, r#"{"outcome":"published","epoch":1}"#);
+    }
+    assert_eq!(quick.get("/v1/regions/north").await["epoch"], 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_retrain_or_a_restore_takes_effect_once_whenever_its_nodes_die() {
     let commands =
         [("POST /v1/retrain", json!({})), ("POST /v1/restore", json!({"accept_loss": true}))];

@@ -197,8 +197,13 @@ impl Tablet {
         for (path, size) in self.disk.files() {
             left.extend(Payload::tags_in(&self.disk.open(&path)?.map(0..size)?));
         }
+        // A capture that damage kept from being sent is unconfirmed too, and may have no other copy.
+        let damaged = self.log_damage.iter().flat_map(|damage| Payload::tags_in(&damage.around));
+        let unsent = &BTreeSet::from_iter(damaged) - &self.uploads();
+        left.retain(|tag| !unsent.contains(tag));
         let kept = left.split_off(&first_unconfirmed);
-        let shown = contents.values().map(|all| all.len()).sum::<usize>();
+        let shown = contents.values().flat_map(|all| all.values());
+        let shown = shown.filter(|tag| !unsent.contains(tag)).count();
         ensure!(shown > 0 && shown == kept.len(), "it searches {shown} of the captures {kept:?}");
         ensure!(left.is_empty(), "{} still has the records {left:?}", self.name);
         // An app that kept its bundle would bring the records back itself.

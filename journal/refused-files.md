@@ -16,8 +16,7 @@ Only a read that gave `EIO` counted as damage. The open wrote the log's last cal
 Those errors count as unreadable, also when a file is opened. The last call is written again before the next one
 instead, if there is no room at the open. An unreadable identity fails the open, as an unreadable ledger does.
 
-A file of the replica, or the reserve, that can't be opened still fails the open, with the system's error. That changes
-nothing, and removing the file mends it.
+The replica's files and the reserve have [a fix of their own](unusable-index-files.md).
 
 ## Test
 

@@ -1,15 +1,15 @@
 //! Small files, and names that may be missing.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{Disk, File};
+use crate::{Disk, File, is_unreadable};
 
 /// Turns "no such file" into `None`.
 pub fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         outcome => outcome.map(Some),
     }
 }
@@ -17,6 +17,34 @@ pub fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 /// Opens a file, creating it if need be.
 pub fn open_or_create(disk: &dyn Disk, path: &Path) -> io::Result<Arc<dyn File>> {
     if_found(disk.open(path))?.map_or_else(|| disk.create(path), Ok)
+}
+
+/// Turns into `None` an error that lies with one file: it is damaged, closed to this user, or no
+/// file at all. A lack of memory or of descriptors says nothing of the file, and stays an error.
+pub fn if_usable<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    let is_unusable = |error: &io::Error| {
+        is_unreadable(error)
+            || matches!(error.kind(), ErrorKind::IsADirectory | ErrorKind::PermissionDenied)
+            || matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO))
+    };
+    match outcome {
+        Err(error) if is_unusable(&error) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// [`open_or_create`] for a file that can be made again. An empty one replaces one that is unusable.
+pub fn open_or_replace(disk: &dyn Disk, path: &Path) -> io::Result<Arc<dyn File>> {
+    let replace = || remove(disk, path).and_then(|()| disk.create(path));
+    if_usable(open_or_create(disk, path))?.map_or_else(replace, Ok)
+}
+
+/// Removes whatever has this name, if anything does.
+pub fn remove(disk: &dyn Disk, path: &Path) -> io::Result<()> {
+    match disk.list(path) {
+        Ok(_) => disk.remove_dir_all(path),
+        Err(_) => if_found(disk.remove_file(path)).map(drop),
+    }
 }
 
 /// A whole file's bytes, or `None` if there is no such file. A bad sector reads as zeros.

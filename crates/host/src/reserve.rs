@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 use crate::Disk;
-use crate::files::{if_found, open_or_create};
+use crate::files::{if_found, if_usable, open_or_replace};
 
 /// The file `reserve` of a folder. Its owner decides how large it should be, and when to spend it.
 #[derive(Debug)]
@@ -21,11 +21,11 @@ pub struct ReserveFile {
 }
 
 impl ReserveFile {
-    /// It creates nothing.
+    /// It creates nothing. A file that is unusable holds nothing, and is replaced when it should grow.
     pub fn open(disk: Arc<dyn Disk>, dir: &Path) -> io::Result<ReserveFile> {
         let reserve =
             ReserveFile { disk, dir: dir.to_owned(), size: 0.into(), changing: Mutex::new(()) };
-        if let Some(file) = if_found(reserve.disk.open(&reserve.path()))? {
+        if let Some(Some(file)) = if_usable(if_found(reserve.disk.open(&reserve.path())))? {
             reserve.size.store(file.size()?, Relaxed);
         }
         Ok(reserve)
@@ -64,8 +64,9 @@ impl ReserveFile {
         if bytes == self.size() {
             return Ok(());
         }
-        let file = open_or_create(&*self.disk, &self.path())?;
-        let outcome = if bytes > self.size() { file.allocate(bytes) } else { file.set_size(bytes) };
+        let file = open_or_replace(&*self.disk, &self.path())?;
+        let outcome =
+            if bytes > file.size()? { file.allocate(bytes) } else { file.set_size(bytes) };
         self.size.store(file.size()?, Relaxed);
         outcome
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::files::{if_found, open_or_create};
+use cellsync_host::files::{self, open_or_replace};
 use cellsync_host::{Disk, File};
 use cellsync_protocol::{
     Digest, HEADER_BYTES, Resource, Route, Step, WireError, sealed_len, unseal,
@@ -40,7 +40,7 @@ impl Staging {
                 // What can't be kept is fetched again.
                 let _ = staging.set_aside(&parent.join(&name));
             }
-            staging.disk.remove_dir_all(&parent.join(name))?;
+            files::remove(&*staging.disk, &parent.join(name))?;
         }
         Ok(staging)
     }
@@ -63,7 +63,7 @@ impl Staging {
     ) -> Result<Bytes> {
         let path = self.path(resource);
         loop {
-            let file = open_or_create(&*self.disk, &path)?;
+            let file = open_or_replace(&*self.disk, &path)?;
             let resumed = file.size()? > 0;
             match complete(&*file, source, resource, name).await {
                 // A poll may have the cloud make the same pack again.
@@ -95,8 +95,7 @@ impl Staging {
 
     /// Frees the space of one download, if it was staged.
     pub fn remove(&self, resource: &Resource) -> Result<()> {
-        if_found(self.disk.remove_file(&self.path(resource)))?;
-        Ok(())
+        Ok(files::remove(&*self.disk, &self.path(resource))?)
     }
 
     fn path(&self, resource: &Resource) -> PathBuf {
@@ -106,7 +105,7 @@ impl Staging {
     /// Frees the space of all that has been downloaded.
     pub fn clear(&self) -> Result<()> {
         for name in self.disk.list(&self.dir)? {
-            self.disk.remove_file(&self.dir.join(name))?;
+            files::remove(&*self.disk, &self.dir.join(name))?;
         }
         Ok(())
     }

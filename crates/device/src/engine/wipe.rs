@@ -47,7 +47,7 @@ fn remove_stray_indexes(core: &Core) -> Result<()> {
     let parent = folder.all_indexes();
     for name in if_found(host.disk.list(&parent))?.unwrap_or_default() {
         if check_name(&name).is_ok() && regions.all.iter().all(|region| *region.name != name) {
-            host.disk.remove_dir_all(&folder.indexes(&name))?;
+            cellsync_host::files::remove(&*host.disk, &folder.indexes(&name))?;
             host.disk.sync_dir(&parent)?;
         }
     }

@@ -15,6 +15,8 @@ use crate::fixture::{FOLDER, Offline};
 pub enum Call {
     Open,
     Write,
+    /// Removing a file, or renaming another over it.
+    Remove,
 }
 
 type Hook = dyn Fn(Call, &str) -> io::Result<()> + Send + Sync;
@@ -68,10 +70,12 @@ impl Disk for Hooked<MemoryDisk> {
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        (self.hook)(Call::Remove, to.to_str().unwrap())?;
         self.inner.rename(from, to)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
+        (self.hook)(Call::Remove, path.to_str().unwrap())?;
         self.inner.remove_file(path)
     }
 

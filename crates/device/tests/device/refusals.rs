@@ -40,6 +40,32 @@ fn no_single_file_that_cannot_be_opened_keeps_a_device_from_opening() {
 }
 
 #[test]
+fn a_file_of_an_index_that_cannot_even_be_removed_costs_no_capture() {
+    let original = MemoryDisk::new(1);
+    let engine = open(&original, &enrolled(tiny())).unwrap();
+    add(&engine, 0..30).unwrap();
+    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
+    drop(engine);
+    let paths = [files(&original, "/index/"), files(&original, "/tablet/reserve")];
+    for (path, _) in paths.concat() {
+        let (disk, name) = (original.copy(1), path.to_str().unwrap().to_owned());
+        let refuse = move |call, path: &str| match call != Call::Write && path == name {
+            true => Err(io::ErrorKind::PermissionDenied.into()),
+            false => Ok(()),
+        };
+        for end in [40, 50] {
+            let engine = open_hooked(&disk, &enrolled(tiny()), refuse.clone()).unwrap();
+            add(&engine, end - 10..end).unwrap();
+            let is_done = finish_upkeep(&engine).is_ok();
+            assert!(is_done || path.ends_with("reserve"), "{path:?}");
+            assert_eq!(found(&engine), set(0..end), "{path:?}");
+            disk.lose_power();
+        }
+        assert_eq!(found(&open(&disk, &enrolled(tiny())).unwrap()), set(0..50), "{path:?}");
+    }
+}
+
+#[test]
 fn a_full_disk_that_cannot_even_overwrite_lets_a_killed_device_open() {
     let (disk, is_full) = (MemoryDisk::new(1), Arc::new(AtomicBool::new(true)));
     let engine = open(&disk, &enrolled(Tuning::default())).unwrap();

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cellsync_host::files::{self, if_found};
+use cellsync_host::files::{self, if_found, if_usable};
 use cellsync_host::{Disk, File, unreadable};
 
 #[derive(Clone, Debug)]
@@ -22,13 +22,20 @@ impl Folder {
         self.disk.list(&self.dir)
     }
 
+    /// A file that is unusable is as good as missing: all that it held can be made again.
     pub fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        if_found(self.disk.open(&self.dir.join(name)))
+        Ok(if_usable(if_found(self.disk.open(&self.dir.join(name))))?.flatten())
     }
 
-    /// A whole file, with zeros for any page that the disk refuses to read.
+    /// Whether a file is there, and can't be opened.
+    pub fn is_unusable(&self, name: &str) -> bool {
+        matches!(if_usable(self.disk.open(&self.dir.join(name))), Ok(None))
+    }
+
+    /// A whole file, with zeros for any page that the disk refuses to read. One that is unusable
+    /// reads as a zero.
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        files::read(&*self.disk, &self.dir.join(name))
+        Ok(if_usable(files::read(&*self.disk, &self.dir.join(name)))?.unwrap_or(Some(vec![0])))
     }
 
     /// Opens a file that should exist. One that someone has removed is like one with a bad sector.
@@ -44,12 +51,18 @@ impl Folder {
     }
 
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.disk.rename(&self.dir.join(from), &self.dir.join(to))
+        let rename = || self.disk.rename(&self.dir.join(from), &self.dir.join(to));
+        match rename() {
+            Err(error) if error.kind() == io::ErrorKind::IsADirectory => {
+                self.remove(to).and_then(|()| rename())
+            }
+            outcome => outcome,
+        }
     }
 
     /// A missing file is no error.
     pub fn remove(&self, name: &str) -> io::Result<()> {
-        if_found(self.disk.remove_file(&self.dir.join(name))).map(drop)
+        files::remove(&*self.disk, &self.dir.join(name))
     }
 
     pub fn sync(&self) -> io::Result<()> {

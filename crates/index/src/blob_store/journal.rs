@@ -119,6 +119,8 @@ pub(super) struct Journal {
     folder: Folder,
     /// Whether both mirrors are known to end with the last commit. Only a checkpoint restores that.
     are_mirrors_sound: bool,
+    /// Whether the last checkpoint had to leave a mirror out. Nothing may be appended to that one.
+    lacks_mirror: bool,
     format_at_open: u32,
     /// Rises with every attempt, so that the mirror with the higher one is the newer.
     sequence: u64,
@@ -152,6 +154,7 @@ impl Journal {
         let journal = Journal {
             folder,
             are_mirrors_sound: condition == Condition::Sound,
+            lacks_mirror: false,
             format_at_open: newer.format,
             sequence: newer.sequence,
             len: bytes_a.len() as u64,
@@ -181,7 +184,9 @@ impl Journal {
 
     /// Whether the next commit must be, or had better be, a checkpoint.
     pub fn needs_checkpoint(&self) -> bool {
-        !self.are_mirrors_sound || self.len > 2 * self.checkpoint_len + SLACK_BYTES
+        !self.are_mirrors_sound
+            || self.lacks_mirror
+            || self.len > 2 * self.checkpoint_len + SLACK_BYTES
     }
 
     /// Logs a change to the last commit.
@@ -211,7 +216,16 @@ impl Journal {
             file.sync()?;
             self.folder.rename(&draft, name)
         };
-        MIRRORS.into_iter().try_for_each(replace)?;
+        self.lacks_mirror = false;
+        for name in MIRRORS {
+            match replace(name) {
+                // A damaged inode may not even be replaced. One mirror is then all that there is.
+                Err(_) if !self.lacks_mirror && self.folder.is_unusable(name) => {
+                    self.lacks_mirror = true
+                }
+                outcome => outcome?,
+            }
+        }
         self.folder.sync()?;
         (self.len, self.checkpoint_len) = (frame.len() as u64, frame.len() as u64);
         self.are_mirrors_sound = true;

@@ -61,6 +61,8 @@ pub(super) struct SegmentFiles {
     /// Blobs that the disk had no room for, by the number of a file that will never exist. After
     /// a restart they are missing, and are made again.
     on_heap: BTreeMap<u32, Bytes>,
+    /// The names of the files that couldn't be opened. Their blobs are missing.
+    unusable: Vec<String>,
     next_number: u32,
     largest_blob: u64,
     are_names_synced: bool,
@@ -73,8 +75,13 @@ impl SegmentFiles {
         used: impl Iterator<Item = &'a Location>,
     ) -> io::Result<SegmentFiles> {
         let (mut all, mut current) = (BTreeMap::new(), [None; Stream::ALL.len()]);
+        let (mut unusable, mut next_number) = (Vec::new(), 1);
         for (number, stream) in folder.list()?.iter().filter_map(|name| parse_file_name(name)) {
-            let Some(file) = folder.open(&file_name(number, stream))? else { continue };
+            next_number = next_number.max(number + 1);
+            let Some(file) = folder.open(&file_name(number, stream))? else {
+                unusable.push(file_name(number, stream));
+                continue;
+            };
             let size = file.size()?;
             file.close_descriptor();
             all.insert(
@@ -83,12 +90,12 @@ impl SegmentFiles {
             );
             current[stream as usize] = Some(number);
         }
-        let next_number = all.keys().next_back().map_or(1, |last| last + 1);
         let mut segments = SegmentFiles {
             folder,
             all,
             current,
             on_heap: BTreeMap::new(),
+            unusable,
             next_number,
             largest_blob: 0,
             are_names_synced: true,
@@ -328,6 +335,9 @@ impl SegmentFiles {
         for (number, segment) in unused.collect::<Vec<_>>() {
             self.seal(number);
             let _ = self.folder.remove(&file_name(number, segment.stream));
+        }
+        for name in self.unusable.drain(..) {
+            let _ = self.folder.remove(&name);
         }
     }
 }

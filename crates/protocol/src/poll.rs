@@ -86,6 +86,9 @@ pub enum Next {
     Forked,
     /// The region is no longer one of its own.
     Unassigned,
+    /// Give up the step under way, and ask again: a rollback may have undone what it fetches. Only
+    /// for a poll with [`crate::routes::PENDING_HEADER`].
+    Abandon,
 }
 
 /// One move towards the head. It never leads to a lower version.

@@ -46,6 +46,10 @@ pub const SETTINGS_HEADER: &str = "cellsync-settings";
 /// it, so a region that keeps growing doesn't put off what the device set out to get.
 pub const GOAL_HEADER: &str = "cellsync-goal";
 
+/// A header of a [`poll`] that is made beside a step: the version that this step leads to. It allows
+/// the answer [`crate::Next::Abandon`].
+pub const PENDING_HEADER: &str = "cellsync-pending";
+
 /// A header of a reply: the URL of the node that the device should send its uploads to.
 pub const UPLOAD_TO_HEADER: &str = "cellsync-upload-to";
 

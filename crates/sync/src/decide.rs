@@ -64,9 +64,12 @@ impl Cursor {
         Some(step)
     }
 
-    /// Whether most of the records that the pending step adds are gone again, as after a rollback.
+    /// Whether the cloud has called the pending step off, or most of the records that it adds are
+    /// gone again.
     pub(crate) fn is_overtaken_by(&self, next: &Next) -> bool {
-        let (Some(pending), Next::Step(next)) = (&self.pending, next) else { return false };
+        let (Some(pending), Next::Step(next)) = (&self.pending, next) else {
+            return *next == Next::Abandon;
+        };
         let held = self.manifest.as_ref().map_or(0, |manifest| manifest.count);
         let added = |step: &Step| step.target.count.saturating_sub(held);
         next.target.version > pending.target.version && added(next) < added(pending) / 2
@@ -108,7 +111,7 @@ impl Cursor {
             }
             (Next::Step(step), _) => Decision::Step(if is_ahead { restart(step) } else { step }),
             (Next::Wait, _) => Decision::Wait { head: Some(head).filter(|_| Some(head) > version) },
-            (Next::Unassigned, _) => Decision::Wait { head: None },
+            (Next::Unassigned | Next::Abandon, _) => Decision::Wait { head: None },
             (Next::Forked, _) => Decision::Forked,
         })
     }

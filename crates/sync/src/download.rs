@@ -48,6 +48,20 @@ pub struct Outcome {
     pub must_wait: bool,
 }
 
+/// What a poll asks for, beside the next step.
+pub enum PollKind {
+    Plain,
+    /// The cloud may wait for a change to the region, or to the settings with this tag.
+    Held {
+        hold: Duration,
+        settings: String,
+    },
+    /// Whether the step under way, to this version, is still worth finishing.
+    Beside {
+        pending: u64,
+    },
+}
+
 /// The reply to a held poll, and how the device stood when it was sent.
 pub struct HeldReply<R> {
     regions: Arc<Regions<R>>,
@@ -72,7 +86,7 @@ impl<T: Tablet> Syncer<T> {
             biased;
             () = interrupted => return None,
             () = self.until_outdated(region, &poll) => return None,
-            reply = self.poll(region, &poll, Some((hold, settings)), &budget) => reply,
+            reply = self.poll(region, &poll, PollKind::Held { hold, settings }, &budget) => reply,
         };
         let failed = |_: &_| self.hold_length.lock().failed(hold, sent.elapsed(), Instant::now());
         Some(HeldReply { regions, cursor, answer: reply.inspect_err(failed).ok()? })
@@ -166,7 +180,7 @@ impl<T: Tablet> Syncer<T> {
             Some(held) => (held.cursor, held.answer),
             None => {
                 let poll = self.poll_from(region, &cursor).await?;
-                (cursor, self.poll(region, &poll, None, &turn.budget).await?)
+                (cursor, self.poll(region, &poll, PollKind::Plain, &turn.budget).await?)
             }
         };
         match answer {
@@ -262,7 +276,7 @@ impl<T: Tablet> Syncer<T> {
     /// Polls only so that the fleet page shows the versions that the device has reached.
     pub(crate) async fn show_versions(&self, budget: &Budget) -> Attempt<()> {
         for region in self.tablet.regions().assigned() {
-            self.poll(region, &self.next_poll(region).await?.1, None, budget).await?;
+            self.poll(region, &self.next_poll(region).await?.1, PollKind::Plain, budget).await?;
         }
         Ok(())
     }
@@ -295,13 +309,22 @@ impl<T: Tablet> Syncer<T> {
         &self,
         region: &T::Region,
         poll: &Poll,
-        hold: Option<(Duration, String)>,
+        kind: PollKind,
         budget: &Budget,
     ) -> Attempt<Answer> {
-        let (hold, settings) = hold.unzip();
         let goal = self.goal(region).map(|goal| (routes::GOAL_HEADER, goal.to_string()));
+        let (hold, headers) = match kind {
+            PollKind::Plain => (None, Vec::from_iter(goal)),
+            PollKind::Held { hold, settings } => {
+                (Some(hold), vec![(routes::SETTINGS_HEADER, settings)])
+            }
+            PollKind::Beside { pending } => {
+                let pending = (routes::PENDING_HEADER, pending.to_string());
+                (None, goal.into_iter().chain([pending]).collect())
+            }
+        };
         let request = Request {
-            header: settings.map(|tag| (routes::SETTINGS_HEADER, tag)).or(goal),
+            headers,
             ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll), budget)
         };
         let answer = self.link.ask(request, |bytes| Answer::read(bytes, poll.nonce)).await;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::budget::Budget;
 use crate::decide::Answer;
+use crate::download::PollKind;
 use crate::failure::Failure;
 use crate::{Region, Syncer, Tablet};
 
@@ -76,7 +77,9 @@ impl<T: Tablet> Syncer<T> {
             self.offload(region, |tablet, region| (region.cursor(), tablet.health())).await;
         let cursor = cursor.unwrap_or_default();
         let poll = self.poll_with(&cursor, health.unwrap_or_default());
-        let Answer::Reply(reply) = self.poll(region, &poll, None, budget).await.ok()? else {
+        let pending = cursor.pending.as_ref().map(|step| step.target.version);
+        let kind = pending.map_or(PollKind::Plain, |pending| PollKind::Beside { pending });
+        let Answer::Reply(reply) = self.poll(region, &poll, kind, budget).await.ok()? else {
             return Some(Order::Wipe);
         };
         if reply.lost_writes {

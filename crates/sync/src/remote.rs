@@ -74,7 +74,7 @@ impl<R: Region> Source for Remote<'_, R> {
     ) -> Result<()> {
         if self.link.features().cache {
             let request = Request {
-                header: Some((routes::RESOURCE_HEADER, resource.to_header())),
+                headers: vec![(routes::RESOURCE_HEADER, resource.to_header())],
                 ..self.get(routes::records(self.region.name(), name), offset)
             };
             match self.download(request, sink).await {

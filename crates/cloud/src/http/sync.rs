@@ -9,7 +9,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, middleware};
 use bytes::Bytes;
-use cellsync_protocol::{Features, Next, Poll, PollReply, WipeOrder, open, routes, seal};
+use cellsync_protocol::{
+    Features, Next, Poll, PollReply, Route, Step, WipeOrder, open, routes, seal,
+};
 use cellsync_server::ApiError;
 
 use super::auth::Access;
@@ -105,11 +107,18 @@ pub(super) async fn answer(
         {
             published?;
         }
-        let goal =
-            headers.get(routes::GOAL_HEADER).and_then(|goal| goal.to_str().ok()?.parse().ok());
+        let version_in = |header| headers.get(header)?.to_str().ok()?.parse::<u64>().ok();
+        let (goal, pending) = (version_in(routes::GOAL_HEADER), version_in(routes::PENDING_HEADER));
         let next =
             served.publication.next_towards(name, &poll, features(headers), answer.head, goal);
         answer.next = next.await?;
+        // A comparison keeps what the last one has fetched, so starting again once costs little.
+        if let (Some(pending), Next::Step(Step { target, route: Route::Compare, .. })) =
+            (pending, &answer.next)
+            && served.publication.has_rollback_from(pending..target.version).await?
+        {
+            answer.next = Next::Abandon;
+        }
         let report = Report {
             at: cloud.context.now(),
             holds: poll.holds.map(|held| held.version),

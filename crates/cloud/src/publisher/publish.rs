@@ -1,5 +1,6 @@
 //! Following a region's log, and committing each snapshot by create-if-absent.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_codec::Key;
@@ -278,6 +279,12 @@ impl Publication {
                 done => return done,
             }
         }
+    }
+
+    /// Whether one of the latest rollbacks leads on from any of these versions.
+    pub async fn has_rollback_from(&self, versions: Range<u64>) -> Result<bool> {
+        let snapshot = self.covering(versions.end).await?;
+        Ok(snapshot.rollbacks.iter().any(|rollback| versions.contains(&rollback.from)))
     }
 
     fn describe(&self, snapshot: &Snapshot) -> Published {

@@ -104,8 +104,8 @@ pub struct Request {
     pub budget: Budget,
     /// For the reply to echo in a header, if its body doesn't show which request it answers.
     pub nonce: Option<String>,
-    /// One more header.
-    pub header: Option<(&'static str, String)>,
+    /// Any more headers.
+    pub headers: Vec<(&'static str, String)>,
 }
 
 impl Request {
@@ -280,7 +280,7 @@ impl Link {
     }
 
     async fn send(&self, url: &str, request: &Request) -> Attempt<Response<Body>> {
-        let Request { purpose, path, body, skip, limit, budget, nonce, header: extra } = request;
+        let Request { purpose, path, body, skip, limit, budget, nonce, headers } = request;
         budget.spend(request.body_bytes())?;
         let mut head = http::Request::builder()
             .method(if body.is_some() { Method::POST } else { Method::GET })
@@ -300,7 +300,7 @@ impl Link {
         if let Some(nonce) = nonce {
             head = head.header(routes::NONCE_HEADER, nonce);
         }
-        if let Some((name, value)) = extra {
+        for (name, value) in headers {
             head = head.header(*name, value);
         }
         let body = body.clone().unwrap_or_default();

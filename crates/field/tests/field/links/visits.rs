@@ -89,25 +89,56 @@ async fn a_backlog_drains_though_each_life_of_the_app_carries_less_than_eight_ca
     }
 }
 
-mod known_issues {
-    use super::*;
+/// Overwrites the large records, under the same ids.
+async fn overwrite(site: &Site) {
+    let payload = "y".repeat(4000);
+    let record = |n: u64| json!({"id": format!("r{n}"), "vector": vector(n + 1, site.dim), "payload": payload});
+    let changes = json!({"upsert": Vec::from_iter((100..10_100).map(record))});
+    site.call("POST", "regions/r/changes", changes).await;
+}
 
-    /// A poll shows only a version's count, which overwrites leave as it was.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "no net change took")]
-    async fn a_comparison_is_given_up_once_its_overwrites_are_rolled_back() {
+#[tokio::test(start_paused = true)]
+async fn a_comparison_is_given_up_once_its_overwrites_are_rolled_back() {
+    for restarts in [false, true] {
         let site = Site::new("hold").await;
         let good = site.insert_large(100..10_100).await;
         let tablet = site.tablet().await;
         let whole = tablet.sync().await.received_bytes;
         tablet.link.throttle();
-        let payload = "y".repeat(4000);
-        let record = |n: u64| json!({"id": format!("r{n}"), "vector": vector(n + 1, site.dim), "payload": payload});
-        let changes = json!({"upsert": Vec::from_iter((100..10_100).map(record))});
-        site.call("POST", "regions/r/changes", changes).await;
+        overwrite(&site).await;
         tablet.try_sync(MINUTE).await.unwrap_err();
         site.call("POST", "regions/r/rollback", json!({"version": good})).await;
-        let bytes = tablet.try_sync(DAY).await.unwrap().received_bytes - whole;
+        let (tablet, before) =
+            if restarts { (tablet.restart(|_, _| {}), 0) } else { (tablet, whole) };
+        let bytes = tablet.try_sync(DAY).await.unwrap().received_bytes - before;
         assert!(bytes < whole / 2, "the region is {whole} bytes, and no net change took {bytes}");
+        let record = tablet.engine.get("r5000").unwrap().unwrap();
+        assert!(record.payload.unwrap().contains('x'));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollbacks_of_other_writes_cost_a_comparison_little() {
+    for is_first_download in [false, true] {
+        let site = Site::new("hold").await;
+        site.insert_large(100..10_100).await;
+        let tablet = site.tablet().await;
+        if !is_first_download {
+            tablet.sync().await;
+        }
+        overwrite(&site).await;
+        let before = tablet.engine.status().received_bytes;
+        let whole = tablet.copy(1).sync().await.received_bytes;
+        tablet.link.throttle();
+        for number in 20_000..20_004 {
+            tablet.try_sync(2 * MINUTE).await.unwrap_err();
+            let good = site.insert("r", [number]).await;
+            site.delete(&["r0"]).await;
+            site.call("POST", "regions/r/rollback", json!({"version": good})).await;
+        }
+        let status = tablet.try_sync(DAY).await.unwrap();
+        let bytes = status.received_bytes - before;
+        assert!(bytes < whole + whole / 20, "a change of {whole} bytes took {bytes}");
+        assert_eq!(status.count, 10_054);
     }
 }

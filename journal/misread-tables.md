@@ -22,6 +22,7 @@ A second reader tried 60 more files, and found that several of those rules were 
 | A header after `% ` or `## ` | Ids were row numbers | Those marks are left out too |
 | Two quote marks, with a ragged line between them | The rows between vanished | Refused, if two of the lines have a vector |
 | Two files of numbered columns joined by `cat`; a header of 1, 2, 3 | The header was a record | Refused |
+| The same, where each file began with a byte order mark | The header was a record | Refused |
 | `e`, `e.1`, `e.2`, as pandas renames repeated names | Each vector lost its first value | Refused |
 | Voltages `p1`, `p2` beside `e[0]`, `e[1]`; or in `values` beside `text_embedding` | The voltages were the vector | Refused |
 | A bare matrix with its ids last | The id was part of the vector | Refused |
@@ -33,6 +34,8 @@ A second reader tried 60 more files, and found that several of those rules were 
 - Refusing every list beside numbered columns would refuse 384 columns and a bounding box. The list must be as long as they are
   many, or be named like an embedding. Columns that `--payload-fields` leaves out count too, since the payload's size limit
   would have led people to leave the true vector out.
+- Counting each line's cells refused a plain file of `text,vector`, if one text was like `Hello, Bob⏎bye`. A line is a whole row
+  only if it has a list of numbers wherever the row has one: `texts_of_several_lines_beside_their_vectors_are_one_row_each`.
 - A label alone doesn't make a total: a table of word vectors has the id `total`. Nor does arithmetic alone: `[1,1]` follows
   `[1,0]` and `[0,1]` in many a first trial. The [manual](../docs/import.md#rows-of-totals) has the rule. JSON Lines is never
   checked, so that every export imports.

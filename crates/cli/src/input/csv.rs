@@ -208,7 +208,9 @@ impl Csv {
 
     /// Refuses a row that is the `first` line's header again, or has other rows inside a quote.
     fn check_strays(&self, first: &StringRecord, row: &StringRecord) -> Result<()> {
-        ensure!(!(self.has_header && row == first), "it repeats the header: remove it");
+        // Files that were joined may each have begun with a byte order mark.
+        let cells = row.iter().map(|cell| cell.trim_start_matches('\u{feff}'));
+        ensure!(!(self.has_header && cells.eq(first)), "it repeats the header: remove it");
         let last = self.vector.iter().max();
         let has_vector = |line: &&StringRecord| {
             last.is_some_and(|&last| last < line.len())

@@ -7,6 +7,8 @@ use std::io::{self, BufRead, Read};
 
 use csv::StringRecord;
 
+use super::cells::list_len;
+
 pub const SEVERAL_ROWS: &str = "it opens a quote, and the lines up to its end could be one row or \
     several: if the quote marks are text, save the file with quoting, and otherwise as Parquet or \
     JSON Lines";
@@ -104,8 +106,12 @@ pub fn lines_of(row: &StringRecord, delimiter: char) -> Vec<StringRecord> {
     lines
 }
 
-/// Whether a row spans lines that would each be a whole row.
+/// Whether a row spans lines that would each be a whole row, with a list of numbers wherever it has one.
 pub fn may_be_several_rows(row: &StringRecord, delimiter: char) -> bool {
     let lines = lines_of(row, delimiter);
-    row.len() > 1 && lines.len() > 1 && lines.iter().all(|line| line.len() == row.len())
+    let is_whole = |line: &StringRecord| {
+        line.len() == row.len()
+            && row.iter().zip(line).all(|(cell, piece)| list_len(cell) == 0 || list_len(piece) > 0)
+    };
+    row.len() > 1 && lines.len() > 1 && lines.iter().all(is_whole)
 }

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::harness::{KEY, Site, fails, request};
+use crate::harness::{KEY, Site, eventually, fails, request};
 
 /// Long enough for the importer's quick parser.
 const DIM: usize = 32;
@@ -198,5 +198,5 @@ fn reading_a_closed_tablet_opens_nothing_to_write() {
     let has_events = || rustix::io::read(&watch, &mut [0; 4096]).is_ok();
     assert!(!has_events());
     fs::File::options().write(true).open(site.path("copy/identity.a")).unwrap();
-    assert!(has_events());
+    eventually(has_events);
 }

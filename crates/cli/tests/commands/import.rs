@@ -27,6 +27,8 @@ fn a_bad_file_is_explained_and_changes_nothing() {
         ("height.csv", b"v0;v1;m\n1;2;3\n1;2;4,5\n".into(), &["line 3", "4,5", "--text-fields"]),
         ("toy.csv", b"0,1\n1,0\n".into(), &["a header or a vector"]),
         ("twice.csv", b"v0,v1,a,a\n1,2,3,4\n".into(), &["two columns"]),
+        ("joined.csv", "\u{feff}id,0,1\na,1,2\n\u{feff}id,0,1\n".into(), &["repeats the header"]),
+        ("swallowed.tsv", b"vector\tt\n[1,2]\t\"a\n[3,4]\t5\"\n".into(), &["one row or several"]),
         ("gap.csv", b"v0,v1,v3\n1,2,3\n".into(), &["--vector-field"]),
         ("ids.csv", b"7,0.5,1\n8,1,0.5\n".into(), &["first column looks like ids"]),
         ("excel.csv", b"id,v0,v1\n1.23E+11,1,2\n".into(), &["lost digits"]),
@@ -199,4 +201,18 @@ fn an_export_imports_as_it_was() {
     assert_eq!((north.len(), &north), (3, &south));
     site.refuses("export --region west west.jsonl", &["west"]);
     assert!(!site.path("west.jsonl").exists());
+}
+
+#[test]
+fn texts_of_several_lines_beside_their_vectors_are_one_row_each() {
+    let (site, vector) = (Site::with_cloud(), json!(vectors(1, 1)[0]));
+    let files = [
+        ("first", format!("text,vector\n\"Hello, Bob\nbye\",\"{vector}\"\n")),
+        ("last", format!("vector,text\n\"{vector}\",\"Loose\nbolts, two\"\n")),
+    ];
+    for (region, text) in files {
+        site.write("notes.csv", text);
+        site.run(&format!("import --region {region} notes.csv"));
+        assert_eq!(site.cloud().get(&format!("/v1/regions/{region}"))["count"], 1);
+    }
 }

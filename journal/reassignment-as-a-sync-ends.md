@@ -6,6 +6,6 @@
 
 **Fix.** Such a sync goes on, with what is left of its time and bytes. A new region shows in searches a little before it is listed, so a sync that ends incomplete first waits for any reassignment under way.
 
-**Test.** `a_sync_that_meets_a_reassignment_at_any_moment_ends_complete`.
+**Test.** `a_sync_that_meets_a_reassignment_at_any_moment_ends_complete`, and on real threads `a_sync_that_ends_in_the_middle_of_a_reassignment_goes_on_to_the_new_regions`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A wipe removes every index that belongs to no region of the folder's. The parent of a postponed folder stays postponed. A ledger that has no room no longer keeps the replica from being removed, which makes that room.
 
-**Test.** `a_wipe_erases_the_records_of_a_region_that_a_restored_folder_has_forgotten` and `a_wipe_ends_on_a_full_disk_with_no_reserve_whatever_the_ledger_has_to_note`.
+**Test.** `a_wipe_erases_the_records_of_a_region_that_a_restored_folder_has_forgotten`, `a_wipe_frees_the_room_that_its_ledger_needs` and `a_wipe_ends_on_a_full_disk_with_no_reserve_whatever_the_ledger_has_to_note`.
 
 **Cost.** None.

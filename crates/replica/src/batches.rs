@@ -161,7 +161,7 @@ mod tests {
     fn a_few_records_of_each_cell_take_as_few_requests_as_can_name_them() {
         let table = table((0..2048).map(|_| 1000));
         let picks = Vec::from_iter((0..2048).map(|cell| Pick { cell, positions: vec![7..8; 1] }));
-        assert_eq!(of_records(1, &table, &picks).count(), 2048 / MAX_NAMED);
+        assert_eq!(of_records(1, &table, &picks).count(), 4);
     }
 
     #[test]

@@ -85,7 +85,8 @@ pub struct Link {
     lost_before: AtomicU64,
     /// All that the link has carried, with the overhead of HTTP, TLS and TCP.
     pub wire_bytes: Arc<AtomicU64>,
-    /// The bodies that either end has sent, whether or not the other read them.
+    /// The bodies that either end has sent, whether or not the other read them, less what the
+    /// cut of a reply has kept off the link.
     pub body_bytes: Arc<AtomicU64>,
     /// The longest that a reply has kept a connection idle.
     pub longest_silence: Arc<Mutex<Duration>>,
@@ -282,7 +283,7 @@ impl Link {
         let (silence, mut heard, mut left) = (self.longest_silence.clone(), sent, reply_cut);
         let body_bytes = self.body_bytes.clone();
         let body = body.into_data_stream().map_err(io::Error::other).map_ok(move |chunk| {
-            body_bytes.fetch_add(chunk.len() as u64, Relaxed);
+            body_bytes.fetch_add(chunk.len().min(left) as u64, Relaxed);
             wire_bytes.fetch_add((chunk.len() + WRITE_OVERHEAD_BYTES) as u64, Relaxed);
             let mut silence = silence.lock();
             *silence = std::mem::replace(&mut heard, Instant::now()).elapsed().max(*silence);

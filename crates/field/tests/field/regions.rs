@@ -244,3 +244,27 @@ async fn a_retry_is_known_by_its_record_in_a_region_that_is_joined_again() {
     tablet.sync().await;
     assert_eq!(site.feed("r").await, [100]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_former_regions_confirmed_captures_stay_so_after_a_new_token_or_its_deletion() {
+    for (mode, is_deleted) in [("hold", false), ("share", false), ("share", true)] {
+        let site = Site::new(mode).await;
+        site.insert("s", 500..520).await;
+        let mut tablet = site.tablet().await;
+        tablet.add(100..103);
+        tablet.sync().await;
+        site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+        tablet.sync().await;
+        if is_deleted {
+            site.call("DELETE", "regions/r", Value::Null).await;
+        } else {
+            let token = site.token("t", &["s"]).await;
+            tablet = tablet.restart(|_, options| options.token = Some(token));
+        }
+        for _ in 0..2 {
+            tokio::time::advance(120 * MINUTE).await;
+            tablet.sync().await;
+        }
+        assert_eq!(tablet.found(), set(500..520));
+    }
+}

@@ -338,3 +338,17 @@ async fn a_wipe_ends_on_a_full_disk_with_no_reserve_whatever_the_ledger_has_to_n
         assert_wiped(&tablet, &format!("moving: {is_moving}"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_frees_the_room_that_its_ledger_needs() {
+    let site = Site::new("hold").await;
+    let tablet = in_use(&site).await.restart(|disk, _| {
+        let files = disk.files().into_iter().map(|(path, _)| path);
+        let lost = files.filter(|path| path.ends_with("reserve") || path.ends_with("ledger.b"));
+        lost.for_each(|path| disk.remove_file(&path).unwrap());
+        disk.set_capacity(Some(disk.used_bytes()));
+    });
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    tablet.try_sync(MINUTE).await.unwrap_err();
+    assert!(!has_bytes(&tablet, "r49") && !tablet.found().contains(&49));
+}

@@ -3,6 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync::{ErrorKind, SyncOptions};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::link::{Delivery, carries_writes};
 use crate::site::*;
@@ -70,5 +72,34 @@ async fn a_budget_holds_through_retries_and_below_the_size_of_a_capture() {
     });
     for max_bytes in [0, 1, 100, 2000, 30_000] {
         assert!(!sync_within(&tablet, max_bytes).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn budgets_of_any_size_add_up_through_cuts_kills_and_changes_to_two_regions() {
+    for seed in 0..8 {
+        let site = Site::with_dim("share", 64).await;
+        site.insert("s", 500..600).await;
+        let mut tablet = site.tablet_of(&["r", "s"]).await;
+        let (mut random, mut cuts) =
+            (ChaCha8Rng::seed_from_u64(seed), ChaCha8Rng::seed_from_u64(!seed));
+        tablet.link.throttle();
+        tablet.link.intercept(move |_| match cuts.random_range(0..8) {
+            0 => Delivery::RequestCut(cuts.random_range(0..2000)),
+            1 => Delivery::ReplyCut(cuts.random_range(0..2000)),
+            _ => Delivery::Passes,
+        });
+        for turn in 0..20 {
+            tablet.add(100 + 5 * turn..105 + 5 * turn);
+            site.insert("s", 600 + 10 * turn..610 + 10 * turn).await;
+            site.delete(&[&format!("r{turn}")]).await;
+            sync_within(&tablet, random.random_range(0..6000)).await;
+            if random.random_bool(0.3) {
+                tablet = tablet.restart(|disk, _| disk.lose_power());
+            }
+        }
+        syncs_needed(&tablet, if seed % 2 == 0 { 10_000 } else { u64::MAX }).await;
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..200), "seed {seed}");
+        assert_eq!(tablet.found(), set((20..50).chain(100..200).chain(500..800)), "seed {seed}");
     }
 }

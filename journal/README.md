@@ -1,6 +1,6 @@
 # The journal
 
-Each file records one design decision: the problem, the options with their figures, and the choice. The files are history, so they keep
+Each file records one design decision or one [bug](#bugs). A decision has the problem, the options with their figures, and the choice. The files are history, so they keep
 the words and figures of their day. The [manual](../README.md#manual) describes the product as it is.
 
 ## Codes and search
@@ -77,3 +77,190 @@ the words and figures of their day. The [manual](../README.md#manual) describes 
 | [fleet-scale](fleet-scale.md) | What broke first as the fleet grew. |
 | [year](year.md) | A year is run in fast motion. |
 | [baseline](baseline.md) | The commit that later versions are timed against. |
+
+## Bugs
+
+Each has how it showed, its cause, its fix, its test and what the fix cost.
+
+### A tablet's own writes
+
+- [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
+- [On a full disk a tablet searched only its newest captures](captures-beyond-the-memtable.md)
+- [A capture that the cloud had confirmed was pending again](confirmed-was-pending-again.md)
+- [A torn ledger and one bad sector brought deleted captures back](copies-in-one-sector.md)
+- [One flipped bit undid a delete](damaged-delete.md)
+- [A delete skipped a former region if the new one had the id too](delete-in-two-regions.md)
+- [The fixed counts in a device's code](fixed-counts.md)
+- [Uploads stopped behind 256 streams that had no write left](forgotten-streams.md)
+- [`get` mixed two captures](get-of-two-captures.md)
+- [An add was dropped because its key had been used in a deleted region](key-of-a-deleted-region.md)
+- [Lowering `keep_captures` blocked adds for 25 s](letting-many-captures-go.md)
+- [Payloads that differed in a long number counted as the same](long-numbers.md)
+- [A missing segment let its name and its numbers be used again](missing-segments.md)
+- [A new region on a full disk kept a tablet from opening](no-room-for-a-folder.md)
+- [A tablet of 0.1.0 showed one id twice after a rollback](old-tablet-showed-an-id-twice.md)
+- [A read error that passed made a tablet give up intact captures](passing-read-errors.md)
+- [One file that the system refused kept a tablet from opening](refused-files.md)
+- [A change of working directory took a device from its folder](relative-folder.md)
+- [Writes that came back after an outage were neither synced nor checked for a torn call](returned-writes-not-synced.md)
+- [An add was dropped as a retry of a merely similar capture](similar-capture.md)
+- [Stepping over an unreadable write lost an add or a delete](stepped-over-writes.md)
+- [Wrong calendars expired originals early or never, and stopped the daily check](tablet-clocks.md)
+- [An upgrade didn't send captures that an older release had dropped in the middle of a stream](written-off-in-mid-stream.md)
+- [One flipped bit dropped a whole add of zero-padded vectors](zeros-taken-for-a-tear.md)
+
+### Syncing, bundles and wipes
+
+- [A bundle gave a version to a tablet that had forgotten its uploads](bundle-and-forgotten-uploads.md)
+- [A bundle that had no room kept deletes from a full disk](bundle-blocked-deletes.md)
+- [A bundle from a restore drill took over a live tablet](bundle-of-a-drill.md)
+- [A sync went over its byte budget](byte-budget-overshot.md)
+- [A failed commit forgot the damage that it had found](damage-found-by-a-failed-commit.md)
+- [A download of overwrites went on after their rollback](download-of-rolled-back-overwrites.md)
+- [An earlier release's bundle of a restore drill was still taken](earlier-bundle-of-a-drill.md)
+- [Captures were dropped when a restore undid a reassignment](forbidden-region-after-a-restore.md)
+- [A running tablet never offered a former region's lost captures again](former-region-after-a-restore.md)
+- [No capture arrived if eight didn't fit between two cuts](frames-never-shrank.md)
+- [Frames stayed too long with two backlogs, or in a short-lived app](frames-of-two-regions-and-short-lives.md)
+- [A kill while seeding took a whole tablet's version away](kill-while-seeding.md)
+- [A missing bundle kept a used folder from opening](missing-bundle-stops-an-open.md)
+- [A kill made a wiped tablet forget its new token](new-token-after-a-wipe.md)
+- [An old bundle and a first download were taken for each other](old-bundle-and-a-first-download.md)
+- [One region's failure kept a sync from the others](one-region-starves-another.md)
+- [Patching every payload sent a tablet its whole region](patches-resent-the-region.md)
+- [A paused node slowed the next failover](paused-node-slows-failover.md)
+- [A sync could succeed without its new region](reassignment-as-a-sync-ends.md)
+- [One region could use up every sync](regions-starved-in-a-sync.md)
+- [A file removed from a running tablet's index failed every sync](removed-index-files.md)
+- [A replica that had gone back behind a bundle was searched](replica-behind-a-bundle.md)
+- [A comparison's request didn't fit between two cuts](requests-longer-than-a-stretch.md)
+- [Another app took the reserve, and deletes stopped](reserve-lost-to-another-app.md)
+- [Tablets downloaded records that they had, after a rollback](rolled-back-records-downloaded.md)
+- [A tablet with short visits never finished a large step](short-visits.md)
+- [A slow moment on the link put off the next failover](slow-moment-put-off-a-failover.md)
+- [A step that the cloud couldn't serve was tried for ever](step-that-the-cloud-cannot-serve.md)
+- [A stray file stopped every wipe, or every download](stray-files-stopped-a-wipe.md)
+- [A table from another history was believed](table-of-another-history.md)
+- [Over TLS, a link that was often cut carried nothing](tls-on-a-brief-link.md)
+- [One file of an index that couldn't be opened kept a tablet from opening](unusable-index-files.md)
+- [A pending download kept a wipe away](wipe-behind-a-download.md)
+- [A wipe showed wrongly in answers and in the status](wipe-in-the-status.md)
+- [A wipe left a forgotten region's records, or never ended](wipe-left-records.md)
+
+### Recall and codes
+
+- [A coarse code ranked behind its finer near-duplicates](coarse-code-ranked-last.md)
+- [Codes were too coarse for short l2 queries, and under dot with huge dimensions](codes-too-coarse-for-some-queries.md)
+- [Thousands of copies of a vector stalled the encoder, and got coarse codes](copies-stalled-the-encoder.md)
+- [Damaged leaves hid records from complete answers](damaged-leaves-hid-records.md)
+- [Searches during a large first download lost recall](first-download-lost-recall.md)
+- [Hard queries stopped too soon on small indexes](hard-queries-on-small-indexes.md)
+- [Means of shifted unit vectors missed their neighbours](means-in-a-thin-shell.md)
+- [Near-duplicates in several indexes were ranked wrongly](near-duplicates-in-several-indexes.md)
+- [Records on a new topic were missed until the next rebuild](new-topics-were-missed.md)
+- [Small topics were missed after a rebuild](small-topics-after-a-rebuild.md)
+
+### Backups, restores and rollbacks
+
+- [An audit cursor from before a restore skipped entries](audit-cursor-after-restore.md)
+- [A backup had a new region's name and tablets, but not its log](backup-lacked-a-new-region.md)
+- [A finished backup was refused after a power loss](backup-mark-came-back.md)
+- [A bundle that was made after a restore hid a tablet's own captures](bundle-after-restore.md)
+- [How a restore carries a lost history over](carrying-a-lost-history.md)
+- [A deleted region's records could be read, and rolled back to, once its name was used again](deleted-region-came-back.md)
+- [A restore refused a lost rollback whose version was by then over seven days old](late-restore-dropped-a-rollback.md)
+- [Without the lost store, a newer region's versions began again at 1](new-region-after-a-vanished-store.md)
+- [A promotion overwrote an import, and could not be repeated after a rollback](promote-and-other-writes.md)
+- [The manual's promotion job shared a capture that it had rejected](promote-job-shared-a-rejected-capture.md)
+- [A restore and a rollback, in either order, revived deleted captures](restore-and-rollback-revived-deletes.md)
+- [A restore beside a running node deleted a new capture](restore-beside-a-node.md)
+- [A restore changed capture modes in three more ways](restore-changed-capture-modes.md)
+- [A restore dropped confirmed captures that only the lost store had](restore-dropped-captures.md)
+- [One damaged slot cost a restore a whole region's deletes](restore-from-a-damaged-store.md)
+- [A restore lost the regions that were made or remade after the backup](restore-lost-new-regions.md)
+- [A restore soon after two others lowered the versions](restore-lowered-versions.md)
+- [Going back to Monday's backup and then to Tuesday's revived deletes](restore-of-a-replaced-history.md)
+- [A restore recorded its progress too soon, and not at all](restore-progress.md)
+- [A backup that was resumed after a restore kept the lost history](resumed-backup-kept-a-lost-history.md)
+- [A rollback that waited brought a deleted region back](rollback-across-a-deletion.md)
+- [A rollback to a version of a lost history gave another version's records](rollback-to-a-lost-version.md)
+- [A second restore repeated the lost rollback and deletes](second-restore-repeated-itself.md)
+- [A snapshot taken under an earlier release could not be restored](snapshot-with-an-old-heartbeat.md)
+- [Writes that a backup took before `restore` ran got in its way](writes-before-the-restore.md)
+
+### Repeats, the store and the calendar
+
+- [A wrong calendar shuffled the audit](audit-out-of-order.md)
+- [A region that had shared many captures could not be deleted](busy-region-never-deleted.md)
+- [A node erased files in its cache folder that it hadn't made](cache-erased-other-files.md)
+- [Mending a damaged identity stopped the running nodes](damaged-identity-stopped-nodes.md)
+- [A repeat of a request that had taken effect got a plain refusal](done-request-refused.md)
+- [An enrolment could answer with a token that was never issued](enrolment-across-a-format-switch.md)
+- [A poll that was dated in the future hid all later ones](future-poll-hid-later-ones.md)
+- [A node was healthy while its bucket didn't exist](healthy-without-a-bucket.md)
+- [A late repeat of an admin write took effect again](late-repeats-ran-again.md)
+- [What an old node wrote during an upgrade was erased late](old-writes-in-the-future.md)
+- [A refused change fixed the collection's settings](refused-write-fixed-the-collection.md)
+- [A region was deleted while a tablet was moved to it](region-deleted-under-a-tablet.md)
+- [A relayed copy that found no claim ran again](relayed-copy-without-a-claim.md)
+- [A repeat after a restore ran again, or claimed a success that was lost](repeat-after-a-restore.md)
+- [A repeated import answered with another count](repeated-import-count.md)
+- [A request that an old node had taken ran again after the upgrade](requests-from-before-an-upgrade.md)
+- [A repeated retrain got two different answers](retrain-answered-twice.md)
+- [Two copies of one retrain trained two epochs](retrain-copies-overlap.md)
+- [A retried admin call undid a later one](retried-admin-calls.md)
+- [A node began a new cloud while its store was away](store-away.md)
+- [Other users could read a folder store's keys](store-open-to-others.md)
+- [A wrong calendar expired data early, or never](store-time.md)
+- [Suspending a bucket's versioning left objects that could never be erased](suspended-versioning.md)
+- [A node erased the operator's files in its store's folder](sweeps-erased-other-files.md)
+- [A folder store's writer could link a rival's bytes as its own](swept-draft-name-reused.md)
+- [A folder store confirmed a write whose sync had failed](unsynced-slot-confirmed.md)
+
+### Access, overload and failover
+
+- [Five more kinds of request took more memory than they counted for](bodies-that-outgrew-their-count.md)
+- [A node that was far behind a log never caught up](catching-up-was-dropped.md)
+- [A read-only key's searches took a node past its memory](filters-of-waiting-searches.md)
+- [Held polls filled the connection between two nodes](held-polls-fill-peer-connection.md)
+- [A held poll missed a delete, on a writer that one node passed over](hold-on-a-writer-that-is-passed-over.md)
+- [Idle connections with no key took all of a node's files](idle-connections-on-a-node.md)
+- [An import of ids with slashes took three times the memory](import-of-ids-with-slashes.md)
+- [A node parsed millions of ids before it refused them](lists-counted-after-parsing.md)
+- [Leaving a paused writer took most of a tablet's five seconds](paused-writer-left-no-slack.md)
+- [One payload blocked its region's feed and exports for good](payload-with-the-parsers-mark.md)
+- [A bulk load of many regions took memory for each of them](publish-queue-memory.md)
+- [A node that relayed a read resolved the dot segments of its id](relay-resolves-dot-segments.md)
+- [Four kinds of work still went through for a revoked caller](revoked-callers-missed-checks.md)
+- [A revoked key or token finished the requests that it had begun](revoked-requests-under-way.md)
+- [Nothing said that nodes refused each other's certificates](silent-certificate-faults.md)
+- [A node refused requests after 4 s, though its slow store kept answering](slow-store-taken-for-lost.md)
+- [One client's stalled requests stopped other tablets from syncing](stalled-clients.md)
+- [A few HTTP/2 connections with no key filled a node's memory](streams-without-a-key.md)
+- [One held poll that its tablet didn't read stopped a whole node](unread-poll-freezes-node.md)
+- [Replies that were never read blocked a device's name for good](unread-short-replies.md)
+- [One upload that compressed well killed a node at every start](upload-that-unpacks-to-gigabytes.md)
+- [A wipe reported success and never reached a tablet with an old token](wipe-misses-old-tokens.md)
+- [A writer that answered pings kept its regions, though it got no work done](writer-that-only-answers-pings.md)
+- [A slow writer kept its regions, or kept taking them back](writer-that-sheds-load.md)
+
+### Apps and commands
+
+- [With a crash reporter installed, an unreadable page ended the process](crash-reporters.md)
+- [An export could not be imported, or came back changed](export-round-trip.md)
+- [Long waits in the tuning stopped the daily check or the sync](extreme-tunings.md)
+- [Forked workers that shared a Python `Cloud` read each other's answers](forked-cloud-client.md)
+- [Idle connections stopped a tablet's local API](idle-local-connections.md)
+- [Imported timestamps of one column didn't sort as text](imported-timestamps.md)
+- [Kotlin's `close` left a sync running and the folder in use](kotlin-close.md)
+- [A killed app's folder stayed locked while its forked worker lived](lock-kept-by-a-fork.md)
+- [Unfinished requests with no key took 1.6 GB of a tablet's memory](long-heads-on-a-tablet.md)
+- [A tablet parsed 22 million ids before it refused them](long-lists-on-a-tablet.md)
+- [Ordinary tables were imported wrongly, with no warning](misread-tables.md)
+- [Adds hung in an app's own rayon pool, and in a forked child](other-thread-pools.md)
+- [An export replaced the symbolic link that it was to write to](output-links.md)
+- [Long commands waited for ever on a paused node](paused-node-and-long-commands.md)
+- [A tablet on a read-only disk could not be exported or verified](read-only-rescue.md)
+- [A cut link could end the app with SIGPIPE](sigpipe.md)
+- [`verify` called a sound tablet damaged after a power loss](verify-after-a-power-loss.md)
+- [A watcher that called its device panicked or hung](watcher-on-the-sync-thread.md)

@@ -25,3 +25,6 @@ Mending that needs the encoder to search the other regions, or finer codes for a
 
 Near-duplicates that come in twos to fives get three or four more bits a value, and data of two or three dimensions about one. Real text takes 0.6 bytes a record
 more than with the first fix. Old codes need an import.
+
+The tests' limits rose with that. Bursts of two take 11.6 bits a value, where the limit was 11, and two dimensions take 12.1. Since first codes are finer, bursts that
+arrive frame by frame need 29 mended, where they needed 30 or more.

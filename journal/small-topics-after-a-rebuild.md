@@ -35,3 +35,5 @@ Easy queries on real text scan more, and hard ones no more. Queries in a cluster
 
 In `fleet --preset short`, three runs each, all the fixes since c35b7ec together took a full tablet's p50 from 2.2 to 3.0 ms, and its p99 from 5.9 to 6.8. The hardest kind's
 p99 went from 6.5 to 6.9, and that of held-out queries from 3.1 to 5.3, since more of the easier queries reach the ceiling. I didn't time this fix alone, but it is the likely cause.
+
+Two tests held queries on small topics to under 4,000 and 6,000 codes, which is the stop that lost hits. They still check those queries' recall, and now hold queries on large topics to those limits.

@@ -59,7 +59,7 @@ fn probes_show_what_a_few_huge_directions_cost_under_dot() {
     vectors.iter_mut().flat_map(|vector| &mut vector[..3]).for_each(|value| *value *= 500.0);
     let turned = Region::new(DIM, Metric::Dot);
     let vectors = Vec::from_iter(vectors.iter().map(|vector| turned.project(vector)));
-    assert_probes_show_a_loss(&Region::of(Metric::Dot, &vectors));
+    assert_probes_show_a_loss(&Region::of(Metric::Dot, &vectors), 0.02);
 }
 
 /// Vectors that were scaled to unit length, and then shifted by `offset`.
@@ -83,7 +83,7 @@ fn probes_show_what_a_thin_shell_costs_queries_near_its_centre() {
         assert!(probes_of(&nested(&offset, &[(128, 1.0)], &mut random)).is_empty());
         assert!(!probes_of(&shell(&offset, 128, 1)).is_empty(), "{metric}");
     }
-    assert_probes_show_a_loss(&Region::of(Metric::L2, &shell(&offset, 2000, 1)));
+    assert_probes_show_a_loss(&Region::of(Metric::L2, &shell(&offset, 2000, 1)), 0.03);
 }
 
 #[test]
@@ -96,14 +96,19 @@ fn more_suspects_than_can_be_compared_in_pairs_are_all_surveyed() {
 }
 
 #[track_caller]
-fn assert_probes_show_a_loss(region: &Region) {
+fn assert_probes_show_a_loss(region: &Region, most_own_loss: f32) {
     let (own, codes) =
         (region.points[..128].concat(), Vec::from_iter(region.codes.iter().map(Vec::as_slice)));
     let loss = |queries| {
         RecallSample::take(&region.anchors, queries, &region.points.concat(), &codes).loss()
     };
     let probes = probes(&region.space, &own);
-    assert!(loss(&own) < 0.03 && loss(&probes) > 0.05, "{} and {}", loss(&own), loss(&probes));
+    assert!(
+        loss(&own) < most_own_loss && loss(&probes) > 0.05,
+        "{} and {}",
+        loss(&own),
+        loss(&probes)
+    );
 }
 
 #[test]

@@ -106,7 +106,7 @@ fn bursts_that_arrive_one_frame_at_a_time_are_mended_once_or_twice() {
         vectors.chunks(1).for_each(|vector| region.add(vector));
         let (recall, bits) = (region.recall(&queries), region.bits());
         assert!(recall >= 0.965 && bits <= 9.5, "{metric}: recall {recall} at {bits} bits");
-        assert!((1..vectors.len()).contains(&region.mended), "{} mended", region.mended);
+        assert!((25..vectors.len()).contains(&region.mended), "{} mended", region.mended);
     }
 }
 

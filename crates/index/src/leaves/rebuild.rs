@@ -83,10 +83,13 @@ impl Rebuild {
         // A centroid with too few rows is given up, unless all are such.
         let most = clusters.iter().map(|cluster| cluster.rows.len()).max().unwrap_or(0);
         let kept = clusters.iter().filter(|cluster| cluster.rows.len() >= most.min(FEWEST_ROWS));
-        let branches = routing_branches(
-            space,
-            &Vec::from_iter(kept.map(|one| Leaf::bare(0, one.centroid.clone()))),
-        );
+        let target = |cluster: &Cluster| {
+            // No copy is spilled to a loose leaf, and those that a rebuild makes are not loose.
+            let mut centroid = cluster.centroid.clone();
+            centroid.shape.radius = Shape::NO_RADIUS;
+            Leaf::bare(0, centroid)
+        };
+        let branches = routing_branches(space, &Vec::from_iter(kept.map(target)));
         let members = branches.iter().map(|branch| vec![Members::default(); branch.leaves.len()]);
         let (members, next, leaves, unplaced) =
             (members.collect(), Vec::new(), Vec::new(), Vec::new());
@@ -174,7 +177,7 @@ impl Rebuild {
     ) -> Result<()> {
         let new_leaves = |(members, old): (&Members, &Leaf)| -> Vec<NewLeaf> {
             // Every member was given to its nearest centroid.
-            let (entries, mut old) = (live_entries(members, records), old.centroid.clone());
+            let (entries, old) = (live_entries(members, records), old.centroid.clone());
             let primaries = entries.iter().filter(|entry| entry.is_primary).count();
             // Moving the centroid once more would misplace a few members, and each would start a delta.
             if primaries > 0 && parts_for(primaries, entries.len()) == 1 {
@@ -184,7 +187,6 @@ impl Rebuild {
                     Order::Arranged,
                 )];
             }
-            old.shape.radius = Shape::NO_RADIUS;
             let successors =
                 |piece| Batch::decode(piece, records).successors(&tree.space, &old, &self.branches);
             entries.par_chunks(piece(&tree.space)).flat_map_iter(successors).collect()

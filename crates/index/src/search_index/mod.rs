@@ -240,9 +240,33 @@ mod tests {
 
     use cellsync_codec::Metric;
     use cellsync_host::MemoryDisk;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
 
     use super::*;
     use crate::{Index, Original};
+
+    #[test]
+    fn a_rebuild_spills_copies() {
+        let space = Space::new(64, Metric::L2, 1).unwrap();
+        let mut index = Index::open(MemoryDisk::new(1), Path::new("/index"), space).unwrap();
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let original = |number: u32| Original {
+            id: number.to_string(),
+            payload: String::new(),
+            point: (0..64).map(|_| random.random()).collect(),
+        };
+        let mut change = index.begin();
+        change.upsert_originals(&Vec::from_iter((0..3000).map(original)), &|_| None).unwrap();
+        change.commit(&[]).unwrap();
+        while index.is_busy() {
+            index.maintain().unwrap();
+        }
+        let tree = index.snapshot().search_index.tree;
+        let lists = tree.leaves().flat_map(|leaf| leaf.lists(64));
+        let copies: usize = lists.map(|list| list.rows.len()).sum();
+        assert!(copies > 3100, "{copies}");
+    }
 
     #[test]
     fn rows_that_an_older_release_added_are_scanned_whole_until_a_rebuild() {

@@ -182,6 +182,26 @@ fn pairs_of_near_duplicates_are_told_from_those_of_other_regions() {
 mod known_issues {
     use super::*;
 
+    #[test]
+    #[should_panic(expected = "recall is only")]
+    fn a_query_ranks_by_a_few_small_dimensions_among_huge_ones() {
+        let mut vectors = nested(&[0.0; DIM], &[(1600, 1.0)], &mut seeded(7));
+        let mut queries = vectors.split_off(1500);
+        vectors.iter_mut().flat_map(|vector| &mut vector[40..]).for_each(|value| *value *= 30.0);
+        queries.iter_mut().for_each(|query| query[40..].fill(0.0));
+        let recall = Region::of(Metric::Dot, &vectors).recall(&queries);
+        assert!(recall >= 0.95, "recall is only {recall}");
+    }
+
+    #[test]
+    #[should_panic(expected = "there are no probes")]
+    fn a_thin_shell_is_probed_despite_a_few_outliers() {
+        let mut vectors = shell(&near(&[0.0; DIM], 3.0, &mut seeded(6)), 128, 1);
+        vectors.iter_mut().step_by(50).flatten().for_each(|value| *value *= 1.5);
+        let region = Region::of(Metric::L2, &vectors);
+        assert!(!probes(&region.space, &region.points.concat()).is_empty(), "there are no probes");
+    }
+
     /// A tablet's own captures have no recall check to give them more bits.
     #[test]
     #[should_panic(expected = "recall is only")]

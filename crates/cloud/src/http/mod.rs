@@ -39,6 +39,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::admission::{Exchange, QUERY_BYTES, Urgency};
+use crate::api::IDEMPOTENCY_KEY;
 use crate::cluster::PEER_KEY;
 use crate::context::stopped;
 use crate::node::Cloud;
@@ -63,7 +64,11 @@ impl Node {
 }
 
 /// Every request's first and last step.
-async fn enter(State(cloud): Shared, request: Request, next: Next) -> Response {
+async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Response {
+    // An empty key, as an unset variable gives, would make repeats of separate requests.
+    if request.headers().get(IDEMPOTENCY_KEY).is_some_and(|key| key.is_empty()) {
+        request.headers_mut().remove(IDEMPOTENCY_KEY);
+    }
     let peer_key = request.headers().get(PEER_KEY).cloned();
     if peer_key.as_ref().is_some_and(|key| !cloud.cluster.is_own_key(key)) {
         let error = ApiError::new(StatusCode::MISDIRECTED_REQUEST, "misdirected", "wrong node");

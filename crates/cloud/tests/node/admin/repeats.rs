@@ -238,3 +238,13 @@ async fn an_import_whose_answer_was_not_kept_gives_the_count_of_its_own_version_
     assert_eq!(node.region("north").await, (3, 3));
     assert_eq!(send(node, import).await, first);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_key_makes_no_request_the_repeat_of_another() {
+    let node = Cluster::lone().await;
+    for mode in ["hold", "share", "hold"] {
+        let request = node.request("PUT /v1/regions/north").header("idempotency-key", "");
+        node.send(request.body(json!({"captures": mode}).to_string().into()).unwrap()).await;
+        assert_eq!(node.get("/v1/regions/north").await["captures"], mode);
+    }
+}

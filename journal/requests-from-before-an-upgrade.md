@@ -9,7 +9,7 @@ In the same two upgrades, all 6,435 repeats then got their first answers.
 
 Reading a week of the log would also find what the old release had already forgotten. In a region that takes captures that is a million slots.
 
-**Test.** `a_request_that_an_earlier_release_took_is_still_known_long_after_the_upgrade`. The bug itself was seen with the released binaries.
+**Test.** `a_request_that_an_earlier_release_took_is_still_known_long_after_the_upgrade`, which fails without the fix. The bug itself was seen with the released binaries.
 
 **Cost.** The first admin write to a region after an upgrade waits for up to 1,024 reads and as many small writes, 32 at a time. After that, a node reads one more slot for its first admin write to each region,
 or for each such write until the store has format 3. That slot is usually in its memory. What an old release had forgotten, and its calls that write no records, can't be mended.

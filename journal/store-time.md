@@ -37,6 +37,6 @@ five tests failed before. The fifth, of a node that restarts 800 times, guards t
 
 ## Cost
 
-Time in which no node runs counts for an hour at most, so an outage of the whole cloud, or the age of a restored backup, puts erasure off by that long. One
+Time in which no node runs counts for an hour at most, unless [a bucket's clock agrees](outage-put-erasure-off.md). So an outage of a cloud on a folder, or the age of a restored backup, puts erasure off by that long. One
 machine can't tell such a gap from a wrong calendar, and keeping is the safe side. A slot is 7 bytes longer, which earlier releases ignore. Each node makes one more read and
 write each half hour. The first start on a store without a mark reads the end of every region's log. A node of an earlier release still sweeps by its own calendar.

@@ -4,12 +4,16 @@
 
 **Cause.** The start-up test looked only at an object that it had just written.
 
-**Fix.** If that object shows that versioning is suspended, the node also lists up to 10,000 objects of each top-level folder, looks at 200 that are spread evenly by age, and refuses the bucket if any has a version. The error now advises a copy to a bucket without versioning.
+**Fix.** If that object shows that versioning is suspended, the node looks at every object in the folders that must be erased, and refuses the bucket if any has a version. It notes in `versions-checked` when a search
+that found none began, so later starts look only at newer objects. The error now advises a copy to a bucket without versioning.
 
-Refusing every suspended bucket would be exact, but would turn away the clean ones that followed the old advice. Looking at every object would take many minutes at each start of a large store. The sample finds a store that was copied in, or that ran, while
-versioning was on, unless that wrote under half a percent of each folder.
-The first sample was the first 200 names, which missed a spell of versioning late in a store's life.
+Refusing every suspended bucket would be simpler, but would turn away the clean ones that followed the old advice. Two samples came first. The first 200 names missed a spell of versioning late in a store's life. Then 200 that
+were spread by age missed a short spell, and anything past a folder's first 10,000 names.
 
-**Test.** `storage::absence::a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_suspended`, and `so_is_one_that_had_versioning_on_for_a_while_late_in_its_life`, which both failed before. They use a mock: no real bucket was tried.
+**Still open.** A version whose object was deleted or replaced before the node started is in no listing of objects. Only `ListObjectVersions` shows it, which the S3 library lacks, and which needs a permission that the documented policy doesn't give.
+Nor does a running node notice that versioning is turned on.
 
-**Cost.** Up to about 2,000 more requests as a node starts, in a suspended bucket only.
+**Tests.** In `storage::absence`, `a_bucket_is_refused_while_it_has_versions_from_before_versioning_was_suspended`, `so_is_one_that_had_versioning_on_for_a_while_late_in_its_life` and
+`so_is_one_with_a_single_such_object_among_more_than_a_listing_gives_at_once` each failed before its step. `a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted` is expected to fail. They use a mock: no real bucket was tried.
+
+**Cost.** In a suspended bucket only, a start lists the store, and makes one request for each object that is newer than the last start, 128 at a time. At 20 ms a request and 100 ms a page, a million objects would take over four minutes. That is worked out, and not timed.

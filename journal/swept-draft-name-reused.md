@@ -7,6 +7,6 @@ A rival for the same slot then took the free name `NAME#1`. The first writer lin
 
 **Fix.** A draft's number is random, so a swept draft only fails its write, which is tried again. That makes sweeping safe at any time, and drafts that are a day ahead are swept too.
 
-**Test.** `a_writer_whose_draft_a_wrong_calendar_has_swept_finds_no_rivals_in_its_place`. It checks the names, and doesn't stage the race.
+**Test.** `a_writer_whose_draft_a_wrong_calendar_has_swept_finds_no_rivals_in_its_place`. It fails with numbers that count from 1. It checks the names, and doesn't stage the race.
 
 **Cost.** None.

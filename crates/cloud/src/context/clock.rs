@@ -3,6 +3,7 @@
 //! Any one calendar may be wrong, so none decides what expires. The store's time begins as the
 //! calendar of its first node, and from then on counts the time that nodes run. Nodes keep each
 //! other in step through the slots that they read, and through a [`Mark`] that outlasts them.
+//! A long time without nodes counts only as far as two independent clocks have both seen it pass.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ pub(crate) struct Mark {
     /// The latest date that any node had shown by then. Only dates after it count as time in which
     /// no node ran, so a calendar that swings is believed once.
     pub latest_unix_ms: u64,
+    /// The date by the calendar of the node that left it.
+    pub unix_ms: u64,
 }
 
 /// When something happened. Of two, the later is the greater, whatever their calendars said.

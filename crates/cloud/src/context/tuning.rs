@@ -15,9 +15,11 @@ pub struct Tuning {
     pub retention: Duration,
     /// Whether a bucket with versioning will do, though it keeps what is erased.
     pub allow_versioning: bool,
+    /// Whether the store dates its objects by a clock that no node shares.
+    pub store_has_own_clock: bool,
     /// How often the store is swept for what has passed its retention.
     pub collect_interval: Duration,
-    /// How often a node saves the store's time. Of a time in which no node ran, twice this counts.
+    /// How often a node saves the store's time. One calendar is believed for twice this.
     pub clock_interval: Duration,
     /// How often a node publishes what nobody has asked for yet.
     pub publish_interval: Duration,
@@ -68,6 +70,7 @@ impl Default for Tuning {
             checkpoint_slots: 64,
             retention: Duration::from_secs(30 * 24 * 3600),
             allow_versioning: false,
+            store_has_own_clock: false,
             collect_interval: Duration::from_secs(6 * 3600),
             clock_interval: Duration::from_secs(1800),
             publish_interval: Duration::from_secs(5),

@@ -1,5 +1,7 @@
 //! Keeping the [store's time](crate::context::StoreClock) from one run of a node to the next.
 
+use std::time::Duration;
+
 use futures::{StreamExt, stream};
 use object_store::path::Path;
 
@@ -7,9 +9,12 @@ use super::Cloud;
 use crate::context::Mark;
 use crate::log::Written;
 use crate::region::Region;
+use crate::store::numbered;
 use crate::{Error, Result};
 
 const MARK: &str = "clock";
+/// How long each outage counts for, by the mark that it began with.
+const OUTAGES: &str = "outages";
 const PARALLEL_LOGS: usize = 16;
 
 impl Cloud {
@@ -20,20 +25,45 @@ impl Cloud {
             None => self.mark_from_logs().await?,
         };
         let context = &self.context;
-        // A mark is one interval old at most when the last node stops. The rest covers a restart.
-        context.clock.set(mark, context.host.clock.unix_ms(), 2 * context.tuning.clock_interval);
+        context.clock.set(mark, context.host.clock.unix_ms(), self.longest_restart());
         Ok(())
     }
 
+    /// Counts the time since the last mark, as far as both this node's calendar and the store's own
+    /// clock, which shows `store_now_ms`, have seen it pass.
+    ///
+    /// It must come before the node's first write, which it would otherwise age.
+    pub(super) async fn count_outage(&self, store_now_ms: u64) -> Result<()> {
+        let (context, store) = (&self.context, &self.context.store);
+        let Some(mark) = self.stored_mark().await? else { return Ok(()) };
+        let Some(marked_ms) = store.written_ms(&MARK.into()).await? else { return Ok(()) };
+        let by_store_ms = store_now_ms.saturating_sub(marked_ms);
+        if by_store_ms <= self.longest_restart().as_millis() as u64 {
+            return Ok(());
+        }
+        let own_ms = by_store_ms.min(context.host.clock.unix_ms().saturating_sub(mark.unix_ms));
+        // The first node decides. A later one that counted more would age what that has taken.
+        let outage = numbered(&OUTAGES.into(), mark.store_ms);
+        let decided = store.get_or_create(&outage, || Ok(own_ms)).await;
+        context.clock.reach(mark.store_ms + unless_damaged(decided.map(Some))?.unwrap_or(0));
+        Ok(())
+    }
+
+    /// A mark is one interval old at most when the last node stops. The rest covers a restart.
+    fn longest_restart(&self) -> Duration {
+        2 * self.context.tuning.clock_interval
+    }
+
     /// Catches up with the other nodes' copies, and leaves a mark for those that start later.
-    pub(super) async fn save_clock(&self) -> Result<()> {
+    pub async fn save_clock(&self) -> Result<()> {
         let context = &self.context;
-        let mut latest_unix_ms = context.host.clock.unix_ms();
+        let mut latest_unix_ms = 0;
         if let Some(mark) = self.stored_mark().await? {
             context.clock.reach(mark.store_ms);
-            latest_unix_ms = latest_unix_ms.max(mark.latest_unix_ms);
+            latest_unix_ms = mark.latest_unix_ms;
         }
-        let mark = Mark { store_ms: context.clock.now_ms(), latest_unix_ms };
+        let (store_ms, unix_ms) = (context.clock.now_ms(), context.host.clock.unix_ms());
+        let mark = Mark { store_ms, latest_unix_ms: latest_unix_ms.max(unix_ms), unix_ms };
         context.store.put_value(&Path::from(MARK), &mark).await
     }
 
@@ -61,7 +91,7 @@ impl Cloud {
         let latest = |time: fn(&Written) -> Option<u64>| newest.iter().filter_map(time).max();
         let latest_unix_ms = latest(|written| Some(written.unix_ms)).unwrap_or(unix_ms);
         let store_ms = latest(|written| written.store_ms).unwrap_or(latest_unix_ms.min(unix_ms));
-        Ok(Mark { store_ms, latest_unix_ms })
+        Ok(Mark { store_ms, latest_unix_ms, unix_ms: latest_unix_ms })
     }
 }
 

@@ -69,11 +69,14 @@ impl Node {
         let NodeParts { store, host, cache, url, admin_key, peers, tuning } = parts;
         let lock = cache::claim(&*host.disk, &cache)?;
         let context = Context::new(&url, host, store, tuning);
-        probe(&context).await?;
+        let store_now_ms = probe(&context).await?.filter(|_| context.tuning.store_has_own_clock);
         check_not_unfinished(&context.store).await?;
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
         cloud.context.store.bind(cloud.context.host.random()).await?;
         cloud.read_clock().await?;
+        if let Some(store_now_ms) = store_now_ms {
+            cloud.count_outage(store_now_ms).await?;
+        }
         cloud.save_clock().await?;
         cloud.control.refresh().await?;
         cloud.cluster.beat().await?;

@@ -1,6 +1,7 @@
 //! Checks that a node's cache folder and its store fit together.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use cellsync_host::files::if_found;
@@ -40,6 +41,13 @@ pub(super) async fn check(cache: &Path, location: &str, store: &Store) -> Result
 pub(super) fn remember(cache: &Path, location: &str) {
     if let Err(error) = fs::write(cache.join(LAST_STORE), name(location)) {
         tracing::warn!(%error, "couldn't note the store in the cache folder");
+    }
+}
+
+/// Keeps other users from the records that a node holds in a cache that it has claimed.
+pub(super) fn close_to_others(cache: &Path) {
+    if let Err(error) = fs::set_permissions(work_dir(cache), Permissions::from_mode(0o700)) {
+        tracing::warn!(%error, "couldn't close the cache folder to other users");
     }
 }
 

@@ -96,6 +96,7 @@ pub async fn serve(
         // The feed and the audit would show its dates.
         return Err(Error::invalid("this machine's clock is not set"));
     }
+    let tuning = Tuning { store_has_own_clock: stores::has_own_clock(&store), ..tuning };
     let (location, store) = (&store, stores::open(&store, instance_credentials)?);
     let before_start = Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::new()));
     cache::check(&cache, location, &before_start).await?;
@@ -130,6 +131,7 @@ pub async fn serve(
     let parts =
         NodeParts { store, host, cache: cache.clone(), url: url.clone(), admin_key, peers, tuning };
     let node = Node::start(parts).await?;
+    cache::close_to_others(&cache);
     cache::remember(&cache, location);
     tracing::info!(url, "serving");
     ready(&url);

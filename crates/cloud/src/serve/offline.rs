@@ -1,5 +1,7 @@
 //! Work on a store that needs no running node.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use cellsync_host::Host;
@@ -30,15 +32,14 @@ impl StoreAt<'_> {
 
     /// Does what [`Client::restore`](crate::Client::restore) does, and needs no running node.
     pub async fn restore(self, restore: Restore) -> Result<Restored> {
-        self.as_lone_node(async |cloud| cloud.restore_without_key(restore, None).await).await
+        self.as_lone_node(async |cloud| restore_and_mark(cloud, restore, None).await).await
     }
 
     /// The same, but first it carries over the devices, keys and deletes that the `lost` store has
     /// and this one lacks. It only reads that store.
     pub async fn restore_after(self, lost: StoreAt<'_>, restore: Restore) -> Result<Restored> {
         let restore = async |cloud: &Cloud| {
-            lost.as_lone_node(async |lost| cloud.restore_without_key(restore, Some(lost)).await)
-                .await
+            lost.as_lone_node(async |lost| restore_and_mark(cloud, restore, Some(lost)).await).await
         };
         self.as_lone_node(restore).await
     }
@@ -49,7 +50,9 @@ impl StoreAt<'_> {
     }
 
     async fn as_lone_node<T>(self, work: impl AsyncFnOnce(&Cloud) -> Result<T>) -> Result<T> {
-        let (context, cache) = (self.context().await?, tempfile::tempdir()?);
+        let context = self.context().await?;
+        let cache =
+            tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()?;
         let cloud = Cloud::alone(context, cache.path().into());
         cloud.read_clock().await?;
         work(&cloud).await
@@ -70,4 +73,15 @@ impl StoreAt<'_> {
             false => Ok(context),
         }
     }
+}
+
+/// Without a new mark, the first node would take a snapshot's age for an outage, and age by it all
+/// that the restore has written.
+async fn restore_and_mark(
+    cloud: &Cloud,
+    restore: Restore,
+    lost: Option<&Cloud>,
+) -> Result<Restored> {
+    let restored = cloud.restore_without_key(restore, lost).await?;
+    with_retries(|| cloud.save_clock()).await.map(|()| restored)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
-use url::Url;
+use url::{Host, Url};
 
 use super::folder::Folder;
 use crate::{Error, Result};
@@ -44,6 +44,26 @@ pub(super) fn folder_at(location: &str) -> Option<PathBuf> {
     path.canonicalize().ok()
 }
 
+/// Whether a store is on another machine, so that this one's calendar doesn't date its objects.
+pub(super) fn has_own_clock(location: &str) -> bool {
+    Url::parse(location).is_ok_and(|url| url.scheme() == "s3")
+        && !endpoint(&AmazonS3Builder::from_env()).is_some_and(|url| is_loopback(&url))
+}
+
+fn endpoint(builder: &AmazonS3Builder) -> Option<String> {
+    let setting = |key| builder.get_config_value(&key);
+    setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint))
+}
+
+fn is_loopback(url: &str) -> bool {
+    Url::parse(url).is_ok_and(|url| match url.host() {
+        Some(Host::Domain(name)) => name.rsplit('.').next() == Some("localhost"),
+        Some(Host::Ipv4(address)) => address.is_loopback() || address.is_unspecified(),
+        Some(Host::Ipv6(address)) => address.is_loopback() || address.is_unspecified(),
+        None => false,
+    })
+}
+
 type Opened = std::result::Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
 
 fn folder(path: &std::path::Path) -> Opened {
@@ -58,11 +78,10 @@ fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened
                     or pass --instance-credentials to use the machine's own"
             .into());
     }
-    let setting = |key| builder.get_config_value(&key);
-    let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
-    let allow_http = setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
+    let allow_http =
+        builder.get_config_value(&AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
     // The client would say only "builder error", at its first request.
-    if endpoint.is_some_and(|url| url.starts_with("http://"))
+    if endpoint(&builder).is_some_and(|url| url.starts_with("http://"))
         && allow_http.is_none_or(|allowed| allowed == "false")
     {
         return Err("its endpoint has no TLS: use https://, or set AWS_ALLOW_HTTP=true".into());
@@ -78,6 +97,13 @@ fn s3(url: &Url, builder: AmazonS3Builder, instance_credentials: bool) -> Opened
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_store_on_this_machine_has_no_clock_of_its_own() {
+        assert!(!has_own_clock("/var/store") && !has_own_clock("file:///var/store"));
+        let local = ["http://127.0.0.1:1", "https://localhost", "http://[::1]:1", "http://0.0.0.0"];
+        assert!(local.into_iter().all(is_loopback) && !is_loopback("https://store.example"));
+    }
 
     /// Opening sends no request, whatever it decides.
     #[test]

@@ -10,6 +10,7 @@ mod probe;
 mod progress;
 pub(crate) mod stored;
 mod trouble;
+mod versions;
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -149,15 +150,13 @@ impl Store {
         self.read(path, Some(range)).await
     }
 
-    /// The id of an object's version, if the store has versioning or once had.
-    async fn version(&self, path: &Path) -> Result<Option<String>> {
-        let object = self.call("get", 0, || self.objects.head(path).map(found)).await?;
-        Ok(object.and_then(|object| object.version))
+    /// When an object was written by the store's own clock, if it exists.
+    pub async fn written_ms(&self, path: &Path) -> Result<Option<u64>> {
+        Ok(self.head(path).await?.as_ref().map(date_ms))
     }
 
-    /// The first `count` objects that a listing of a folder gives.
-    async fn list_first(&self, folder: &Path, count: usize) -> Result<Vec<ObjectMeta>> {
-        self.call("list", 0, || self.objects.list(Some(folder)).take(count).try_collect()).await
+    async fn head(&self, path: &Path) -> Result<Option<ObjectMeta>> {
+        self.call("get", 0, || self.objects.head(path).map(found)).await
     }
 
     /// A value that [`Store::put_value`] wrote, if it exists.
@@ -411,6 +410,10 @@ pub(crate) fn numbered(folder: &Path, number: u64) -> Path {
 /// The number that an object's name starts with, up to any dash.
 pub(crate) fn leading_number(path: &Path) -> Option<u64> {
     path.filename()?.split('-').next()?.parse().ok()
+}
+
+fn date_ms(object: &ObjectMeta) -> u64 {
+    object.last_modified.timestamp_millis().try_into().unwrap_or(0)
 }
 
 fn turns() -> Arc<[Semaphore; 2]> {

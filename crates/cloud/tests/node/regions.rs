@@ -163,3 +163,25 @@ async fn a_search_for_an_older_releases_held_captures_goes_on_from_where_it_stop
     let attempts = attempts_to_delete(&cluster).await;
     assert!(attempts.is_some_and(|attempts| attempts > 1), "{attempts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_held_captures_before_or_after_it_shared_many_is_deleted_as_promptly() {
+    for modes in [["hold", "share"], ["share", "hold"]] {
+        let cluster = Cluster::new(Tuning::default());
+        let node = cluster.start_idle().await;
+        let (tablet, mut seqs) = (Tablet::enroll(&node, "t", "north").await, 1..);
+        for mode in modes {
+            node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
+            for seq in seqs.by_ref().take(450) {
+                tablet.capture(&node, seq).await;
+            }
+        }
+        node.ok("DELETE /v1/devices/t", Value::Null).await;
+        let slow = cluster.start_idle().await;
+        *slow.link.read_delay.lock() = seconds(1);
+        let refusal = tokio::time::timeout(seconds(120), slow.ask(DELETE, Value::Null));
+        assert_eq!(refusal.await.unwrap().0, 409, "{modes:?}");
+        acknowledge_all(&node, "north").await;
+        assert_eq!(attempts_to_delete(&cluster).await, Some(1), "{modes:?}");
+    }
+}

@@ -4,6 +4,7 @@ mod absence;
 mod calendars;
 mod dates;
 mod neighbours;
+mod outages;
 
 use cellsync_cloud::{ImportPart, Tuning};
 use cellsync_protocol::{Next, Poll};

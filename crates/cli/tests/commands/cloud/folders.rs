@@ -95,3 +95,26 @@ fn a_store_is_closed_to_other_users_in_a_folder_that_is_not() {
     try_start(&site, NODE).unwrap();
     assert_eq!(open_entries("store"), ["lost+found"]);
 }
+
+#[test]
+fn the_records_in_a_cache_are_closed_to_other_users() {
+    let site = Site::offline();
+    let work = site.path("cache/regions");
+    fs::create_dir_all(&work).unwrap();
+    fs::set_permissions(&work, Permissions::from_mode(0o755)).unwrap();
+    try_start(&site, NODE).unwrap();
+    assert_eq!(work.metadata().unwrap().permissions().mode() & 0o077, 0);
+}
+
+/// The first node would otherwise take the age of a snapshot's mark for an outage since the restore.
+#[test]
+fn a_restore_marks_the_stores_time() {
+    let site = Site::offline();
+    let node = Server::start(&mut site.command(NODE));
+    node.call(CHANGES, upsert("a"));
+    assert!(node.terminate().success());
+    let mark = || fs::read(site.path("store/clock")).unwrap();
+    let before = mark();
+    site.run("restore --store store --accept-loss");
+    assert_ne!(mark(), before);
+}

@@ -20,7 +20,7 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-pub use store::{Link, Mishap, Tail};
+pub use store::{Dates, Link, Mishap, Tail};
 pub use tablet::{Tablet, add, delete, vector};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -46,6 +46,7 @@ pub struct Cluster {
     started: Mutex<u64>,
     /// What its machines' calendars count from.
     began: Instant,
+    dates: Option<Arc<Dates>>,
 }
 
 #[derive(Default)]
@@ -85,7 +86,19 @@ impl Peers for Network {
 impl Cluster {
     pub fn new(tuning: Tuning) -> Cluster {
         let (objects, network, started) = Default::default();
-        Cluster { objects, tuning, network, started, began: Instant::now() }
+        Cluster { objects, tuning, network, started, began: Instant::now(), dates: None }
+    }
+
+    /// Has the store date its objects by a clock of its own, as a bucket does.
+    pub fn give_store_a_clock(&mut self) -> Arc<Dates> {
+        self.tuning.store_has_own_clock = true;
+        let (calendar, written_ms) = (Calendar::new(self.began, 0), Mutex::default());
+        self.dates.insert(Arc::new(Dates { calendar, written_ms })).clone()
+    }
+
+    /// A sound way to the store.
+    pub fn link(&self) -> Link {
+        Link { objects: self.objects.clone(), dates: self.dates.clone(), ..Link::default() }
     }
 
     /// One node with the default tuning.
@@ -111,7 +124,7 @@ impl Cluster {
 
     /// The same, with a calendar that is this many days ahead.
     pub async fn start_misdated(&self, error_days: i64) -> Member {
-        let link = Link { objects: self.objects.clone(), ..Link::default() };
+        let link = self.link();
         let member = self.start_with(link, error_days).await.unwrap();
         tokio::spawn(member.node.background());
         wait(1).await;
@@ -120,7 +133,7 @@ impl Cluster {
 
     /// Starts a node with no upkeep. It soon counts as dead, and serves every request itself.
     pub async fn start_idle(&self) -> Member {
-        let link = Link { objects: self.objects.clone(), ..Link::default() };
+        let link = self.link();
         self.start_on(link).await.unwrap()
     }
 

@@ -1,10 +1,13 @@
 //! One node's way to the shared store, which a test can break.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use cellsync_host::Clock;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -17,6 +20,23 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Calendar;
+
+/// A store's own clock, and the dates that it has given its objects.
+#[derive(Debug)]
+pub struct Dates {
+    pub calendar: Calendar,
+    pub(super) written_ms: Mutex<BTreeMap<Path, u64>>,
+}
+
+fn dated(dates: &Option<Arc<Dates>>, mut object: ObjectMeta) -> ObjectMeta {
+    if let Some(dates) = dates {
+        let written = Duration::from_millis(dates.written_ms.lock()[&object.location]);
+        object.last_modified = (UNIX_EPOCH + written).into();
+    }
+    object
+}
 
 /// What happens to one write.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +74,7 @@ impl Tail {
 #[derive(Debug, Default)]
 pub struct Link {
     pub objects: Arc<InMemory>,
+    pub dates: Option<Arc<Dates>>,
     /// For the next write whose name has this text.
     pub mishap: Mutex<Option<(&'static str, Mishap)>>,
     /// Reads and writes wait while it is true.
@@ -131,6 +152,9 @@ impl ObjectStore for Link {
             options.mode = PutMode::Overwrite;
         }
         let done = self.objects.put_opts(path, bytes, options).await?;
+        if let Some(dates) = &self.dates {
+            dates.written_ms.lock().insert(path.clone(), dates.calendar.unix_ms());
+        }
         match mishap {
             Some((_, Mishap::LostReply)) => {
                 Err(Error::Generic { store: "test", source: "timed out".into() })
@@ -154,6 +178,7 @@ impl ObjectStore for Link {
         let mut found = self.objects.get_opts(path, options).await?;
         let own = self.versioned.filter(|text| path.as_ref().contains(text));
         found.meta.version = own.or(self.version).map(String::from);
+        found.meta = dated(&self.dates, found.meta);
         Ok(found)
     }
 
@@ -165,7 +190,8 @@ impl ObjectStore for Link {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.objects.list(prefix)
+        let dates = self.dates.clone();
+        self.objects.list(prefix).map_ok(move |object| dated(&dates, object)).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

@@ -68,3 +68,45 @@ async fn so_is_one_that_had_versioning_on_for_a_while_late_in_its_life() {
         cluster.start_on(Link { objects, version, versioned, ..Link::default() }).await.is_err()
     );
 }
+
+fn suspended(cluster: &Cluster, versioned: Option<&'static str>) -> Link {
+    Link { version: Some("null"), versioned, ..cluster.link() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_with_a_single_such_object_among_more_than_a_listing_gives_at_once() {
+    let cluster = Cluster::new(Tuning::default());
+    cluster.start_idle().await;
+    for number in 0..12_000 {
+        cluster.objects.put(&format!("uploads/1/{number:05}").into(), "".into()).await.unwrap();
+    }
+    for name in ["uploads/1/00001", "uploads/1/01000", "uploads/1/11999"] {
+        assert!(cluster.start_on(suspended(&cluster, Some(name))).await.is_err(), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_start_looks_only_at_what_was_written_since_the_last() {
+    let mut cluster = Cluster::new(Tuning::default());
+    cluster.give_store_a_clock();
+    cluster.start_idle().await.upsert("north", &["a"]).await;
+    wait(2 * 3600).await;
+    let node = cluster.start_on(suspended(&cluster, None)).await.unwrap();
+    node.upsert("south", &["a"]).await;
+    wait(2 * 3600).await;
+    assert!(cluster.start_on(suspended(&cluster, Some("regions/south"))).await.is_err());
+    cluster.start_on(suspended(&cluster, Some("regions/north"))).await.unwrap();
+}
+
+/// A known bug: no listing of a bucket's objects shows the versions that a delete has left.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "hidden versions")]
+async fn a_bucket_is_refused_if_all_its_objects_with_versions_have_been_deleted() {
+    let cluster = Cluster::new(Tuning::default());
+    cluster.start_idle().await;
+    let name = "uploads/1/versioned";
+    cluster.objects.put(&name.into(), "a record".into()).await.unwrap();
+    assert!(cluster.start_on(suspended(&cluster, Some(name))).await.is_err());
+    cluster.objects.delete(&name.into()).await.unwrap();
+    assert!(cluster.start_on(suspended(&cluster, Some(name))).await.is_err(), "hidden versions");
+}

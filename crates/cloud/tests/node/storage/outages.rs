@@ -1,0 +1,99 @@
+//! Weeks in which no node runs, with the retentions of production.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::calendars::{DAY, cluster};
+use crate::rig::*;
+
+/// A region is written anew, and the snapshot that this replaces is kept for eight days.
+const LAST_STEP_DAYS: u32 = 9;
+
+/// A cluster on a bucket that has a clock of its own.
+fn on_a_bucket() -> (Cluster, Arc<Dates>) {
+    let mut cluster = cluster();
+    let dates = cluster.give_store_a_clock();
+    (cluster, dates)
+}
+
+/// Deletes a record, lets `days` pass with no node, and runs one until 46 days after the delete, but
+/// for `least_days` at least.
+async fn assert_erased_despite_outage(cluster: Cluster, days: u32, least_days: u32) {
+    let node = cluster.start().await;
+    // A calendar that was once far ahead must not stop later outages from counting.
+    node.calendar.set_error_days(365);
+    sleep(DAY).await;
+    node.calendar.set_error_days(0);
+    sleep(DAY).await;
+    node.upsert("north", &["the deleted one", "kept"]).await;
+    node.region("north").await;
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["the deleted one"]})).await;
+    node.region("north").await;
+    cluster.kill(&node);
+    sleep(days * DAY).await;
+    let node = cluster.start().await;
+    sleep(46_u32.saturating_sub(days).max(least_days) * DAY).await;
+    assert!(!cluster.has_stored("the deleted one").await, "kept past its date, {days} days down");
+    assert_eq!(node.region("north").await.1, 1);
+    cluster.kill(&node);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_whole_cloud_puts_no_erasure_off() {
+    for days in [5, 14, 20, 22, 24, 30, 37, 40, 400] {
+        assert_erased_despite_outage(on_a_bucket().0, days, LAST_STEP_DAYS).await;
+    }
+}
+
+/// A known bug: one calendar can't tell such an outage from its own error.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "kept past its date")]
+async fn nor_does_it_on_a_store_that_shares_its_nodes_calendar() {
+    assert_erased_despite_outage(cluster(), 40, LAST_STEP_DAYS).await;
+}
+
+/// A known bug: the last step of erasure can begin only once a node runs.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "kept past its date")]
+async fn what_fell_due_during_an_outage_is_erased_within_a_day() {
+    assert_erased_despite_outage(on_a_bucket().0, 60, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_one_clock_makes_an_outage_longer_than_it_was() {
+    for errors in [-40, 40].into_iter().flat_map(|days| (0..4).map(move |at| (at, days))) {
+        let error = |at| if errors.0 == at { errors.1 } else { 0 };
+        let (cluster, dates) = on_a_bucket();
+        dates.calendar.set_error_days(error(0));
+        let node = cluster.start_misdated(error(1)).await;
+        Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+        cluster.kill(&node);
+        sleep(28 * DAY).await;
+        dates.calendar.set_error_days(error(2));
+        let node = cluster.start_misdated(error(3)).await;
+        sleep(DAY).await;
+        assert_eq!(node.captured("north").await, ["t/1"], "{errors:?}");
+        cluster.kill(&node);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_slow_to_start_after_an_outage_ages_nothing_that_another_has_taken() {
+    let (cluster, _) = on_a_bucket();
+    cluster.kill(&cluster.start().await);
+    sleep(40 * DAY).await;
+    let mishap = Some(("outages", Mishap::Frozen(tokio::time::Instant::now() + seconds(20))));
+    let slow = cluster.start_on(Link { mishap: mishap.into(), ..cluster.link() });
+    let misdated = async {
+        wait(1).await;
+        let node = cluster.start_misdated(-40).await;
+        Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+        node
+    };
+    let (slow, node) = tokio::join!(slow, misdated);
+    tokio::spawn(slow.unwrap().node.background());
+    sleep(2 * DAY).await;
+    assert_eq!(node.captured("north").await, ["t/1"]);
+}

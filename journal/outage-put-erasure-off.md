@@ -1,0 +1,28 @@
+# An outage of the whole cloud put erasure off by its length
+
+**How it showed.** A record was deleted, and then no node ran for 20 days. It was still stored 46 days after its delete, though every calendar was right.
+
+**Cause.** A starting node believed its calendar for an hour at most, as it had nothing to check that against. See [store-time.md](store-time.md).
+
+**Fix.** A bucket has a clock too, and dates each object by it. A starting node compares the date of its probe with that of `clock`, and its own calendar with the one in that mark.
+It counts the shorter of the two spans, so no one clock can lengthen an outage. Three things were not obvious.
+
+- **It has to happen before the first write.** A jump ages all that is stored. Catching up later, once a wrong calendar is put right, would expire what was written meanwhile.
+- **The first node decides,** by creating `outages/N`. Without that, a slow starter with a right calendar expired a new capture that a node with a wrong one had taken.
+- **A restore leaves a mark.** Otherwise the age of a snapshot would count as an outage, and age the captures that were carried over.
+
+A bucket at a loopback address shares the node's calendar, and so is not asked.
+
+**What can't be fixed.** A folder's dates come from the node's own calendar. A machine that was off for 40 days, and one that restarts with its calendar 40 days ahead, then show the node the very same bytes and
+dates. It must erase in the first case and keep in the second, so one of the two has to be wrong, and keeping can be put right later. The time since boot would tell them apart only if the machine stayed on, and is not used.
+The same holds for a bucket when an outage and a wrong clock come together, as nothing says which of the two clocks is right.
+
+**A wrong guess.** The first test wanted the record gone a day after a long outage. But a region is first written anew, and the snapshot that this replaces is kept for eight days, for rollbacks
+and paused readers. No node can take that step while none runs, so erasure can take until nine days after the restart.
+
+**Not attempted.** A backup and an earlier release's store have no mark, so the time since their last write still counts as an hour. So does a time in which every node's machine was suspended.
+
+**Tests.** `storage::outages` in `cellsync-cloud`, on a mock with a clock of its own: no real bucket was tried. `an_outage_of_the_whole_cloud_puts_no_erasure_off` failed without the fix, and
+`a_node_that_was_slow_to_start_after_an_outage_ages_nothing_that_another_has_taken` without `outages/N`. Two more are expected to fail: on a folder, and for the nine days. `a_restore_marks_the_stores_time` is among the command line's tests.
+
+**Cost.** Two more reads as a node starts on a bucket, and one small object for each outage of over an hour, which stays. Shared captures that pass their 30 days during an outage leave the feed at the first sweep, as in earlier releases.

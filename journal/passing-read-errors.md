@@ -36,6 +36,6 @@ while a segment is away or unreadable.
 
 ## Cost
 
-A recovered capture reaches the feed out of turn. A write in a sector that stays bad counts as pending for 7 days, fails
-one sync after each open in that time, and keeps its segment on the disk. The ledger has new fields and states, which
-older releases can't read.
+A recovered capture reaches the feed out of turn. A write in a sector that stays bad [stays pending](pending-for-only-a-week.md), fails
+one sync after each open for 7 days, and keeps its segment on the disk. The ledger has new fields and states, so
+[older releases refuse it](downgrade-lost-captures.md) while it has such writes.

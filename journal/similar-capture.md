@@ -24,3 +24,12 @@ compared by their bits, so 0 and -0 differ.
 The fingerprint has 16 bits, so one in 65,536 near vectors with the same payload still passes, as may an exact multiple
 under cosine. If the cloud's processor rounds a point otherwise than the tablet's, a true retry is a conflict. That was
 not tested.
+
+## What lost
+
+Answering `Conflict` whenever only the code is left would close both gaps. But a true retry would then fail on every
+re-imaged tablet, and on any tablet a week after a capture was shared. The released docs promise that it succeeds, and an
+app that answers a conflict with a new key would put the capture in the feed twice. That is the common case. The gaps need
+the same key and the same payload as well, and what they drop scores like the record that stays: exactly so for a multiple.
+A longer fingerprint, or one of the vector's length, would change the codes that released tablets read. Both gaps have
+tests in `tablets::keys` that are expected to fail.

@@ -15,23 +15,23 @@ A write that uploads had stepped over was logged again only if it was still the 
 A deleted add is logged again together with its delete. An add whose key has an unsent delete is stepped over too, and
 both are logged again. `get` fails while the write is awaited, and a write that is read again withdraws its report.
 
-An add whose key has been deleted and then added again still isn't sent. It would replace the newer capture, and sending
-that again too would put it in the feed twice.
+An add whose key has been deleted and then added again has [a file of its own](key-reused-while-unreadable.md).
 
 A capture whose receipt came while it was absent returned as not yet covered, so the back office's next delete of it was
 ignored. It now moves the ledger on when it returns.
 
 The simulator's lasting outages found three more. On a brief link a retry carries writes without first asking what the
-cloud has, so a write whose reply had been lost was stepped over and arrived twice. It is now stepped over only after the
-cloud has been asked. A write that couldn't be read stopped hiding the region's record with its id, so a deleted record
+cloud has, so a write whose reply had been lost was stepped over and arrived twice.
+[The tablet now keeps what it has sent](late-upload-doubled.md).
+A write that couldn't be read stopped hiding the region's record with its id, so a deleted record
 showed. And a wipe missed a segment that had been away when it expired.
 
 An open that missed stepped-over writes took them for confirmed, since later ones were, and a wipe then erased them. They
-now stay unconfirmed. And where only some reads fail, an upload tries 16 in a row before it steps over anything. Only the
-drill has tested that.
+now stay unconfirmed. And where only some reads fail, an upload tries 16 in a row before it steps over anything.
 
-A request that the cloud logs even later than it answers that question can still double a write that became unreadable
-in between. Only a new message could tell.
+A sync could end before a write that upkeep had just logged again was sent, since that was noted only after the call. It
+is now noted as the write appears. One run of a drill in 15 showed a late capture, and this is the cause that reading
+found. No test stages it.
 
 ## What failed
 

@@ -25,8 +25,7 @@ it and uploaded more, all within that time, the capture arrives twice, also if t
 Sending none of them loses captures for certain. Asking the cloud which writes it has would need a new message, and it
 doesn't keep the gaps.
 
-Writes that the older release forgot after the retention aren't taken back, though their bytes may be left. They look
-like any expired write, and in a region that was deleted and made anew every mark is 0, so erased captures would return.
+Writes that were dropped longer ago than the retention have [a file of their own](written-off-long-ago.md).
 
 ## Test
 

@@ -30,7 +30,7 @@ impl Region {
     pub fn match_key(&self, add: &Write<'_>) -> Result<KeyMatch> {
         let Some(content) = add.content else { return Ok(KeyMatch::Nothing) };
         let state = self.state();
-        let covered = state.table.ledger().covered;
+        let (covered, expired) = (state.table.ledger().covered, state.table.ledger().expired());
         let may_lack_originals = state.table.may_lack_originals();
         let (slot, has_replica) = (state.table.newest(add.hash).copied(), state.records.is_some());
         let view = self.context.view.load_full();
@@ -53,6 +53,12 @@ impl Region {
                     return Ok(KeyMatch::same_if(content == held));
                 }
                 return self.match_unread(add.key, content, slot.number);
+            }
+            // An upgrade has taken it back, without knowing whether it was shared.
+            Some(slot)
+                if slot.state == WriteState::Evicted && slot.number <= expired.min(covered) =>
+            {
+                may_lack_originals && has_replica
             }
             // In a region that is joined again, its record comes before the receipt that says so.
             Some(slot) => slot.state == WriteState::Evicted && slot.number > covered && has_replica,

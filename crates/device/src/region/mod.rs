@@ -191,8 +191,10 @@ impl Region {
         table.name_segments(segments);
         let ledger = state.table.ledger_to_save();
         drop(state);
-        let saved =
-            self.context.reserve.retry_borrowing(&self.replica_reserve(), || file.save(&ledger));
+        let saved = self
+            .context
+            .reserve
+            .retry_borrowing(&self.replica_reserve(), || file.save_as(ledger.format(), &ledger));
         // A disk that refuses the ledger mustn't keep writes pending.
         self.state().table.show_confirmed(ledger.confirmed);
         saved

@@ -7,6 +7,7 @@ use cellsync_codec::Key;
 use cellsync_index::Filter;
 use cellsync_protocol::{capture_id, split_capture_id};
 
+use super::write::Origin;
 use super::{Content, READ_WRITES, Region, State, Write};
 use crate::Result;
 use crate::log::{Found, Log, Original, Segment};
@@ -146,7 +147,8 @@ impl Region {
     pub(super) fn log_owed(&self) -> Result<()> {
         self.log_destroyed_deletes()?;
         let state = self.state();
-        let owed = Vec::from_iter(state.table.to_log_again().map(|slot| slot.number));
+        let owed = state.table.to_log_again().map(|slot| state.table.logged_again_with(slot));
+        let owed = BTreeSet::from_iter(owed);
         let deleted = state.table.lost_deletes();
         drop(state);
         if owed.is_empty() && deleted.is_empty() {
@@ -155,8 +157,11 @@ impl Region {
         // An open must know that the first ones aren't to be sent.
         self.save_ledger()?;
         let at_once = self.context.tuning.max_tail_records.clamp(1, READ_WRITES);
-        for (numbers, are_deleted) in [(deleted, true), (owed, false)] {
-            numbers.chunks(at_once).try_for_each(|chunk| self.log_again(chunk, are_deleted))?;
+        deleted.chunks(at_once).try_for_each(|chunk| self.log_again(chunk, true))?;
+        for groups in Vec::from_iter(owed).chunks(at_once) {
+            let mut numbers = groups.concat();
+            numbers.sort_unstable();
+            self.log_again(&numbers, false)?;
         }
         Ok(())
     }
@@ -202,13 +207,16 @@ impl Region {
             let content = (!is_delete && !as_deletes).then_some(Content { payload, vector });
             batch.push(Write { index, hash, key, content });
         }
+        let read = BTreeSet::from_iter(batch.iter().map(|write| numbers[write.index]));
         self.write_recovered(&batch, |table, write| {
+            // Its queue may have grown meanwhile.
+            let is_whole = |slot| table.logged_again_with(slot).iter().all(|it| read.contains(it));
             let delete = Write { content: None, ..write };
             let is_newest =
                 |slot: &Slot| table.newest(slot.key).is_some_and(|it| it.number == slot.number);
             match table.slot(numbers[write.index]) {
                 Some(slot) if as_deletes => Vec::from_iter(is_newest(slot).then_some(delete)),
-                Some(slot) if table.is_owed(slot) => match slot.state {
+                Some(slot) if table.is_due_again(slot) && is_whole(slot) => match slot.state {
                     // The feed is owed every add, deleted since or not.
                     WriteState::Deleted => vec![write, delete],
                     _ if table.follows_unsent_delete(slot) => vec![delete, write],
@@ -228,13 +236,10 @@ impl Region {
         if batch.is_empty() {
             return Ok(());
         }
-        self.write_chosen(batch, || {
+        self.write_chosen(batch, Origin::Recovery, || {
             let table = &self.state().table;
             Ok(batch.iter().flat_map(|&write| choose(table, write)).collect())
         })?;
-        let mut state = self.state();
-        state.logged_again = state.table.last();
-        drop(state);
         self.make_adds_searchable()
     }
 

@@ -1,5 +1,7 @@
 //! Reading the log for uploads, and taking the cloud's replies.
 
+use std::collections::BTreeMap;
+
 use cellsync_protocol::{
     Action, Frame, MAX_FRAME_WRITES, PackedVectors, Position, Refusal, UploadReply, Write,
     capture_id, seal,
@@ -8,29 +10,21 @@ use cellsync_sync::{Batch, BatchPlan};
 
 use super::Region;
 use crate::Result;
+use crate::log::Original;
 use crate::table::Skip;
 
 /// A loose contact fails some reads and not others, and a write that is stepped over loses its turn.
 /// So that is done only once this many have failed in a row.
 const MAX_FAILED_READS: u32 = 16;
 
-/// The writes that requests have carried since the cloud last answered one that only asked.
+/// The unconfirmed writes that requests have carried. The cloud may log a request however late, so
+/// such a write mustn't be stepped over and sent under another name, even if the disk stops giving it.
 #[derive(Debug, Default)]
-pub(super) struct InFlight {
-    last: u64,
-    is_only_asking: bool,
-}
+pub(super) struct InFlight(BTreeMap<u64, Original>);
 
 impl InFlight {
-    fn note_request(&mut self, last_sent: Option<u64>) {
-        self.last = self.last.max(last_sent.unwrap_or(0));
-        self.is_only_asking = last_sent.is_none();
-    }
-
-    fn note_reply(&mut self) {
-        if self.is_only_asking {
-            self.last = 0;
-        }
+    fn forget_upto(&mut self, confirmed: u64) {
+        self.0 = self.0.split_off(&(confirmed + 1));
     }
 }
 
@@ -45,7 +39,7 @@ impl Region {
         let mut batch = plan.start(state.table.streams_to_ask(), state.table.confirmed());
         drop(state);
 
-        let (mut last_sent, mut failed_reads) = (None, 0);
+        let mut failed_reads = 0;
         while let Some((sent, after)) = batch.next_frame() {
             let Some((numbers, first)) = self.next_run(sent, &batch) else { break };
             let state = self.state();
@@ -54,44 +48,46 @@ impl Region {
             };
             let in_turn = numbers.iter().position(overtakes).unwrap_or(numbers.len());
             drop(state);
-            let originals: Vec<_> =
-                self.read(&numbers[..in_turn])?.into_iter().map_while(|read| read).collect();
+            let originals = self.read_to_send(&numbers[..in_turn])?;
             let Some(more) = originals.len().checked_sub(1) else {
                 let mut state = self.state();
                 if failed_reads < MAX_FAILED_READS && state.table.is_awaited_write(numbers[0]) {
                     failed_reads += 1;
                     continue;
                 }
-                if numbers[0] <= state.in_flight.last {
-                    // An earlier request may have brought it. The reply to this one will tell.
-                    break;
-                }
-                state.table.step_over(numbers[0]);
+                state.table.step_over_in_turn(numbers[0]);
                 batch.skip(numbers[0]);
                 continue;
             };
             let values: Vec<f32> =
                 originals.iter().flat_map(|read| &read.vector).copied().collect();
-            let writes = originals.into_iter().map(|read| Write {
-                key: read.key,
+            let writes = originals.iter().map(|read| Write {
+                key: read.key.clone(),
                 action: if read.is_delete {
                     Action::Delete
                 } else {
-                    Action::Add { payload: read.payload }
+                    Action::Add { payload: read.payload.clone() }
                 },
             });
             let vectors = PackedVectors::pack(&values, self.context.collection.dtype);
             let frame = seal(&Frame { first, after, writes: writes.collect(), vectors });
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
-            (last_sent, failed_reads) = (Some(numbers[more]), 0);
+            self.state().in_flight.0.extend(numbers.into_iter().zip(originals));
+            failed_reads = 0;
         }
-        self.state().in_flight.note_request(last_sent);
         // Once a later write is logged, only the ledger tells that a damaged one wasn't.
         let steps_over = self.state().table.steps_over_any(batch.confirmed());
         if steps_over {
             self.save_ledger_if_room()?;
         }
         Ok(batch)
+    }
+
+    /// As many of the first of these writes as the disk or an earlier request can give.
+    fn read_to_send(&self, numbers: &[u64]) -> Result<Vec<Original>> {
+        let sent = |number| self.state().in_flight.0.get(number).cloned();
+        let read = numbers.iter().zip(self.read(numbers)?);
+        Ok(read.map_while(|(number, original)| original.or_else(|| sent(number))).collect())
     }
 
     /// The numbers of the next frame's writes after `sent`, and the name of the first, if they are of
@@ -111,9 +107,11 @@ impl Region {
     }
 
     pub(super) fn take_reply(&self, batch: &Batch, reply: UploadReply) -> Result<bool> {
-        self.state().in_flight.note_reply();
-        let is_known =
-            self.state().table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
+        let mut state = self.state();
+        let is_known = state.table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
+        let confirmed = state.table.ledger().confirmed;
+        state.in_flight.forget_upto(confirmed);
+        drop(state);
         reply.refused.map_or(Ok(()), |refusal| self.step_over(refusal))?;
         // The writes stop being pending with this. If it fails, the cloud can be asked again.
         _ = self.save_ledger();

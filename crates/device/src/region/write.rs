@@ -67,11 +67,19 @@ pub(super) struct Writes {
     unproven: Option<Vec<Unproven>>,
 }
 
+/// Who makes a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    App,
+    Recovery,
+}
+
 #[derive(Debug)]
 struct Call {
     lines: Vec<Line>,
     /// Its adds, unless they are too many for the memtable.
     originals: Vec<Original>,
+    origin: Origin,
     outcome: Arc<OnceLock<std::result::Result<(), Arc<io::Error>>>>,
 }
 
@@ -91,13 +99,14 @@ impl Region {
     /// Makes writes with distinct keys durable: all of them, or none. Many adds at once are
     /// searchable only after [`Region::make_adds_searchable`].
     pub fn write(&self, batch: &[Write<'_>]) -> Result<()> {
-        self.write_chosen(batch, || self.without_repeats(batch))
+        self.write_chosen(batch, Origin::App, || self.without_repeats(batch))
     }
 
     /// Writes those of `batch` that `choose` gives, once no other call can write to their keys.
     pub(super) fn write_chosen<'a>(
         &self,
         batch: &[Write<'a>],
+        origin: Origin,
         choose: impl FnOnce() -> Result<Vec<Write<'a>>>,
     ) -> Result<()> {
         let tuning = &self.context.tuning;
@@ -140,7 +149,7 @@ impl Region {
         let lines = writes.appender.append(&self.log, &changes)?;
         let outcome = Arc::new(OnceLock::new());
         writes.unsynced_keys.extend(lines.iter().map(|line| line.key));
-        writes.unsynced.push_back(Call { lines, originals, outcome: outcome.clone() });
+        writes.unsynced.push_back(Call { lines, originals, origin, outcome: outcome.clone() });
         loop {
             match outcome.get() {
                 None => self.sync_log(&mut writes),
@@ -149,8 +158,10 @@ impl Region {
             }
         }
         drop(writes);
-        if changes.iter().any(Change::may_look_torn) {
-            // Only the ledger can tell damage to this call from a crash during it.
+        // Only the ledger can tell damage to such a call from a crash during it, a queued add from one
+        // that is logged again, and that an add has been logged again in a segment that goes missing.
+        let is_queued = self.state().table.queues_any(batch.iter().map(|write| write.hash));
+        if changes.iter().any(Change::may_look_torn) || is_queued || origin == Origin::Recovery {
             self.state().table.limit_lag(0);
             _ = self.save_ledger();
         }
@@ -215,8 +226,15 @@ impl Region {
     /// Shows calls that have become durable to searches and uploads.
     fn publish_calls(&self, appender: &Appender, calls: &mut [Call]) {
         let state = &mut *self.state();
-        for Call { lines, originals, .. } in calls {
+        for Call { lines, originals, origin, .. } in calls {
+            if *origin == Origin::App {
+                state.table.queue_behind_owed(lines);
+            }
             lines.iter().for_each(|&line| state.table.push(appender.stream(), line));
+            if *origin == Origin::Recovery {
+                // A sync that ends now must see that these are still to be sent.
+                state.logged_again = state.table.last();
+            }
             let adds = lines.iter().filter(|line| !line.is_delete).zip(originals.drain(..));
             let fresh = adds.map(|(line, original)| Unindexed { number: line.number, original });
             state.captures.memtable.extend(fresh.map(Arc::new));

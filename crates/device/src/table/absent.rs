@@ -34,6 +34,12 @@ pub(super) struct Absence {
     hidden: BTreeSet<Key>,
 }
 
+impl Absence {
+    pub(super) fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+}
+
 /// Absent writes of which the same is known.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Run {
@@ -63,6 +69,15 @@ enum Evidence {
     EmptyRoom,
     /// An older release forgot them before their time.
     WrittenOff,
+    /// An older release forgot them, and their time is over. They are sought once, since only their
+    /// streams' marks can tell whether that was right.
+    Expired,
+}
+
+impl Evidence {
+    fn is_forgotten(self) -> bool {
+        matches!(self, Evidence::WrittenOff | Evidence::Expired)
+    }
 }
 
 impl Run {
@@ -103,8 +118,11 @@ impl WriteTable {
             match state {
                 Some(state) => expected.push((start..start + count, state, Evidence::Ledger)),
                 None if !self.ledger.is_current => {
-                    let numbers = start.max(self.ledger.ages.expired + 1)..start + count;
-                    expected.push((numbers, WriteState::Live, Evidence::WrittenOff));
+                    let (end, kept) = (start + count, self.ledger.ages.expired + 1);
+                    expected.push((start.max(kept)..end, WriteState::Live, Evidence::WrittenOff));
+                    if self.ledger.offered {
+                        expected.push((start..end.min(kept), WriteState::Live, Evidence::Expired));
+                    }
                 }
                 None => {}
             }
@@ -154,7 +172,7 @@ impl WriteTable {
         for (Range { start, end }, state, evidence) in expected {
             let unconfirmed = ledger.confirmed + 1;
             let unsure = match evidence {
-                Evidence::Ledger => unconfirmed,
+                Evidence::Ledger | Evidence::Expired => unconfirmed,
                 Evidence::Room | Evidence::EmptyRoom => 0,
                 Evidence::WrittenOff => unconfirmed.min(ledger.confirmed_before_damage() + 1),
             };
@@ -168,7 +186,7 @@ impl WriteTable {
                 }
                 let is_behind = numbers.start < unconfirmed;
                 // Uploads went on after those that were written off, and their receipts are gone.
-                let is_stale = is_behind && evidence == Evidence::WrittenOff;
+                let is_stale = is_behind && evidence.is_forgotten();
                 let state = if is_stale { WriteState::Evicted } else { state };
                 let is_confirmed = numbers.start < unsure;
                 let kept = self.within(numbers.clone()).iter().map(|slot| slot.number);
@@ -185,7 +203,7 @@ impl WriteTable {
                         state,
                         evidence,
                         is_confirmed,
-                        is_passed: is_behind && !is_confirmed,
+                        is_passed: is_behind && (!is_confirmed || evidence == Evidence::Expired),
                         covered,
                         first_missed,
                         noted,
@@ -216,7 +234,7 @@ impl WriteTable {
     fn split_at_unsent(&self, numbers: Range<u64>, state: WriteState) -> Vec<(Range<u64>, bool)> {
         let skipped = self.ledger.skipped.range(numbers.clone());
         let unsent = skipped.filter(|&(&number, skip)| {
-            skip.is_withheld() && state != WriteState::Deleted && !self.is_given_up(number)
+            skip.is_withheld() && state != WriteState::Deleted && !self.is_destroyed(number)
         });
         let unsent = Vec::from_iter(unsent.map(|(&number, _)| number));
         let others = without(numbers, unsent.iter().copied()).map(|gap| (gap, false));
@@ -240,8 +258,16 @@ impl WriteTable {
         runs.filter(|run| run.evidence == Evidence::Ledger && self.is_awaited(&run.noted))
     }
 
+    pub(super) fn absent_and_awaited(&self) -> u64 {
+        let awaited = self.awaited_runs().filter(|run| !run.is_confirmed);
+        awaited.map(|run| run.numbers.end - run.numbers.start).sum()
+    }
+
     pub(super) fn absent_and_pending(&self) -> u64 {
-        let pending = self.awaited_runs().filter(|run| !run.is_confirmed);
+        let pending = self.ledger.absence.runs.iter().filter(|run| {
+            let is_wanted = run.state != WriteState::Deleted || self.is_awaited(&run.noted);
+            run.evidence == Evidence::Ledger && run.is_unsent() && is_wanted
+        });
         pending.map(|run| run.numbers.end - run.numbers.start).sum()
     }
 
@@ -268,7 +294,7 @@ impl WriteTable {
         };
         let mut runs = std::mem::take(&mut self.ledger.absence.runs);
         // An older release may have been right to forget an add, whose delete has left the log.
-        let written_off = runs.iter().filter(|run| run.evidence == Evidence::WrittenOff);
+        let written_off = runs.iter().filter(|run| run.evidence.is_forgotten());
         let gaps = written_off
             .flat_map(|run| without(run.numbers.clone(), lines_of(run).iter().map(|it| it.number)));
         let is_gone = |gap: &Range<u64>| {
@@ -279,8 +305,7 @@ impl WriteTable {
 
         let (had, mut left) = (self.slots.len(), Vec::new());
         for run in runs.drain(..) {
-            let is_trusted =
-                |number| run.evidence != Evidence::WrittenOff || number >= trusted_from;
+            let is_trusted = |number| !run.evidence.is_forgotten() || number >= trusted_from;
             let back = lines_of(&run).iter().filter(|line| is_trusted(line.number));
             for &&line in back.clone() {
                 let streams = found.iter().flat_map(|found| &found.streams);
@@ -308,6 +333,9 @@ impl WriteTable {
                         self.written_off.push(line.number);
                     }
                 }
+            }
+            if run.evidence == Evidence::Expired {
+                continue;
             }
             let has_returned = back.clone().next().is_some();
             for numbers in without(run.numbers.clone(), back.map(|line| line.number)) {

@@ -15,7 +15,7 @@ const LONGEST_GAP: u32 = 7;
 const STAMPS: u32 = 32;
 /// How finely the clock is saved while anything waits for it, as a share of the retention.
 const SAVES: u32 = 256;
-/// How long the status lists damage.
+/// How long the status lists damage, unless writes are still pending because of it.
 const DAMAGE_LISTED: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A clock of the table's own, and when writes were confirmed by it.
@@ -79,6 +79,7 @@ impl WriteTable {
     /// Returns whether more writes have outlived the retention.
     pub fn tick(&mut self, calendar_ms: u64, passed: Duration, retention: Duration) -> bool {
         self.advance(calendar_ms, millis(passed), retention);
+        let needs_person = !self.ledger.damage.is_empty() && self.left_behind() > 0;
         let (ledger, gap) = (&mut self.ledger, millis(retention / LONGEST_GAP));
         let ages = &mut ledger.ages;
         let (now, bucket) = (ages.now_ms, millis(retention / STAMPS).max(1));
@@ -88,7 +89,8 @@ impl WriteTable {
             self.ledger_changed = true;
         }
         let is_old = |then: u64| now - then > millis(retention) + gap;
-        ledger.damage.retain(|&(then, _)| now - then <= millis(DAMAGE_LISTED) + gap);
+        let is_recent = |then: u64| now - then <= millis(DAMAGE_LISTED) + gap;
+        ledger.damage.retain(|&(then, _)| needs_person || is_recent(then));
         let old = ages.stamps.partition_point(|&(_, then)| is_old(then));
         let Some((number, _)) = ages.stamps.drain(..old).next_back() else { return false };
         ages.expired = number;
@@ -140,6 +142,7 @@ impl WriteTable {
             }
             WriteState::Unreadable => false,
             _ if self.is_owed(slot) => false,
+            _ if self.is_unchecked(slot) && !short_of_space => false,
             WriteState::Deleted if short_of_space => slot.number <= ledger.confirmed,
             WriteState::Delete if slot.number > ledger.covered.min(first_unsent_absent) => false,
             WriteState::Delete if self.is_refused(slot) && self.overrides(slot.key) => false,
@@ -155,6 +158,10 @@ impl WriteTable {
             self.ledger.lacks_shared |= slot.state == WriteState::Shared;
             self.ledger.skipped.remove(&slot.number);
             self.ledger.faults.remove(&slot.number);
+            self.ledger.replaced_adds.remove(&slot.number);
+            if self.queue(slot.key).last() == Some(&slot.number) {
+                self.ledger.queues.remove(&slot.key);
+            }
         }
         // The back office may yet undo what it did to an add, but not what the device did.
         let may_stand =

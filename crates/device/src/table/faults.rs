@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::{Skip, Slot, WriteState, WriteTable};
 use crate::log::Fault;
 
-/// How long a write that the disk doesn't give is *awaited*: it counts as pending, and is tried
-/// often. After that it is tried at each open and each daily check.
+/// How long a write that the disk doesn't give is *awaited*: it is tried often, and a sync fails for
+/// it. After that it is tried at each open and each daily check, and is still pending if it was.
 pub(super) const PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Why a write couldn't be read, and the age of the table when that began.
@@ -44,8 +44,12 @@ impl WriteTable {
         self.ledger.faults.get(&number).is_some_and(|noted| self.is_awaited(noted))
     }
 
-    pub(super) fn is_given_up(&self, number: u64) -> bool {
-        self.ledger.faults.get(&number).is_some_and(|noted| !self.is_awaited(noted))
+    pub(super) fn is_destroyed(&self, number: u64) -> bool {
+        self.fault(number) == Some(Fault::Destroyed)
+    }
+
+    fn is_overdue(&self, number: u64) -> bool {
+        self.fault(number).is_some() && !self.is_awaited_write(number)
     }
 
     /// Notes a failed read, and says whether that is news.
@@ -109,15 +113,24 @@ impl WriteTable {
     pub fn is_owed(&self, slot: &Slot) -> bool {
         let stands = |newest: &Slot| match slot.state {
             WriteState::EndedByCloud => false,
-            WriteState::Deleted => {
-                newest.state == WriteState::Delete
-                    && !self.replaced_adds.contains(&slot.number)
-                    && self.replaced_deletes.get(&slot.key).is_none_or(|&it| it < slot.number)
-            }
+            WriteState::Deleted if self.is_queued(slot) => true,
+            WriteState::Deleted => newest.state == WriteState::Delete && !self.is_replaced(slot),
             _ => newest.number == slot.number,
         };
         matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Damaged | Skip::InDoubt))
             && self.newest(slot.key).is_some_and(stands)
+    }
+
+    fn is_replaced(&self, add: &Slot) -> bool {
+        self.ledger.replaced_adds.contains(&add.number)
+            || self.replaced_deletes.get(&add.key).is_some_and(|&delete| delete > add.number)
+    }
+
+    pub(super) fn note_replaced_adds(&mut self) {
+        let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
+        let replaced = skipped.filter(|it| it.state == WriteState::Deleted && self.is_replaced(it));
+        let replaced = Vec::from_iter(replaced.map(|slot| slot.number));
+        self.ledger.replaced_adds.extend(replaced);
     }
 
     /// Whether this is an add whose key has an earlier delete that uploads have stepped over. It
@@ -135,7 +148,15 @@ impl WriteTable {
 
     /// The owed writes that can be read, and that the cloud is known to lack.
     pub fn to_log_again(&self) -> impl Iterator<Item = &Slot> {
-        self.owed().filter(|slot| self.fault(slot.number).is_none() && !self.is_in_doubt(slot))
+        self.owed().filter(|slot| self.is_due_again(slot))
+    }
+
+    /// Whether this is one of those.
+    pub fn is_due_again(&self, slot: &Slot) -> bool {
+        self.is_owed(slot)
+            && self.fault(slot.number).is_none()
+            && !self.is_in_doubt(slot)
+            && !self.waits_in_queue(slot)
     }
 
     /// The owed deletes of which only the hash of the key is left.
@@ -154,8 +175,18 @@ impl WriteTable {
 
     /// How many pending writes are waiting for the disk to give them.
     pub fn awaited(&self) -> u64 {
-        let is_awaited = |slot: &&Slot| !self.is_given_up(slot.number);
-        self.owed().filter(is_awaited).count() as u64 + self.absent_and_pending()
+        let awaited = self.owed().filter(|slot| !self.is_overdue(slot.number));
+        awaited.count() as u64 + self.absent_and_awaited()
+    }
+
+    /// How many pending writes uploads have to go on without. Deleting a capture that never comes
+    /// back is how a person ends that.
+    pub(super) fn left_behind(&self) -> u64 {
+        let is_pending = |slot: &&Slot| match slot.state {
+            WriteState::Deleted => !self.is_overdue(slot.number),
+            _ => !self.is_destroyed(slot.number),
+        };
+        self.owed().filter(is_pending).count() as u64 + self.absent_and_pending()
     }
 
     /// Whether searches lack captures that may well be intact.

@@ -1,6 +1,6 @@
 //! The part of a table that the log doesn't hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cellsync_codec::Key;
@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::absent::Absence;
 use super::expiry::RetentionClock;
 use super::faults::Noted;
+use super::queues::Queue;
 use super::{WriteState, WriteTable};
 use crate::log::Segment;
-use crate::sealed::appended;
+use crate::sealed::{Format, appended};
 
 /// The most descriptions of damage that are kept.
 const MAX_DAMAGE_REPORTS: usize = 16;
@@ -69,6 +70,12 @@ pub struct Ledger {
     /// The last manifest that was to be installed with its receipts. It outlives the replica.
     #[serde(deserialize_with = "appended")]
     pub installed: Option<Held>,
+    /// The skipped adds that another add has replaced, as when they were logged again. The log shows
+    /// that only while the other can be read.
+    #[serde(deserialize_with = "appended")]
+    pub(super) replaced_adds: BTreeSet<u64>,
+    #[serde(deserialize_with = "appended")]
+    pub(super) queues: BTreeMap<Key, Queue>,
 }
 
 /// The records that local writes hide in one version of the region.
@@ -117,9 +124,23 @@ pub struct Staged {
 }
 
 impl Ledger {
+    /// The oldest format whose releases would lose none of its writes.
+    pub fn format(&self) -> Format {
+        let is_recovering = !self.faults.is_empty()
+            || !self.absence.is_empty()
+            || self.skipped.values().any(|skip| !matches!(skip, Skip::Refused { .. }))
+            || self.states.iter().any(|(_, state)| *state == Some(WriteState::Unreadable));
+        if is_recovering { Format::Recovering } else { Format::Original }
+    }
+
     /// The newest version that the device may have named.
     pub fn acknowledged(&self) -> u64 {
         self.receipts_through.max(self.seeded.unwrap_or(0))
+    }
+
+    /// The last write that has outlived the retention.
+    pub fn expired(&self) -> u64 {
+        self.ages.expired
     }
 
     /// The last write that was durable when this was saved.
@@ -181,6 +202,7 @@ impl WriteTable {
         if std::mem::take(&mut self.states_changed) {
             self.ledger.states.clear();
         }
+        self.note_replaced_adds();
         let mut written = self.ledger.written();
         for slot in &self.slots[self.position_after(written)..] {
             self.ledger.push_states(slot.number - written - 1, None);

@@ -8,11 +8,12 @@ mod absent;
 mod expiry;
 mod faults;
 mod ledger;
+mod queues;
 mod receipts;
 mod uploads;
 mod written_off;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cellsync_codec::{CellSum, Key};
@@ -83,8 +84,6 @@ pub struct WriteTable {
     newest: HashTable<u32>,
     /// The number of the last delete of each key that has been added again since.
     replaced_deletes: BTreeMap<Key, u64>,
-    /// The skipped adds that another add has replaced, as when they were logged again.
-    replaced_adds: BTreeSet<u64>,
     /// By rising base.
     streams: Vec<Stream>,
     ledger: Ledger,
@@ -150,7 +149,6 @@ impl WriteTable {
     fn index_keys(&mut self) {
         self.newest = HashTable::with_capacity(self.slots.len());
         self.replaced_deletes.clear();
-        self.replaced_adds.clear();
         self.live = CellSum::default();
         self.slots.iter().filter(|slot| slot.is_live()).for_each(|slot| self.live.add(slot.key.0));
         (0..self.slots.len()).for_each(|position| self.make_newest(position));
@@ -162,6 +160,9 @@ impl WriteTable {
         let entry = self.newest.entry(key.0, |at| key_at(at) == key, |at| key_at(at).0);
         let before = std::mem::replace(entry.or_insert(position as u32).get_mut(), position as u32);
         let is_add = self.slots[position].state != WriteState::Delete;
+        if is_add {
+            self.end_queue_before(self.slots[position]);
+        }
         match self.slots[before as usize] {
             _ if before as usize == position => {}
             Slot { state: WriteState::Delete, number, .. } => {
@@ -171,7 +172,7 @@ impl WriteTable {
             }
             Slot { number, .. } => {
                 if is_add && self.ledger.skipped.contains_key(&number) {
-                    self.replaced_adds.insert(number);
+                    self.ledger.replaced_adds.insert(number);
                 }
                 self.set_state(before as usize, WriteState::Deleted);
             }

@@ -21,6 +21,10 @@ impl WriteTable {
         matches!(self.ledger.skipped.get(&slot.number), Some(Skip::InDoubt))
     }
 
+    pub(super) fn is_unchecked(&self, slot: &Slot) -> bool {
+        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Unchecked))
+    }
+
     fn in_doubt(&self) -> impl Iterator<Item = &Slot> {
         let skipped = self.ledger.skipped.iter();
         let skipped = skipped.filter(|(_, skip)| matches!(skip, Skip::InDoubt | Skip::Unchecked));
@@ -29,7 +33,7 @@ impl WriteTable {
 
     /// Whether receipts say nothing of this write, which is still to reach the cloud.
     pub(super) fn is_kept_back(&self, slot: &Slot) -> bool {
-        self.is_withheld(slot) && !self.is_in_doubt(slot) && !self.is_given_up(slot.number)
+        self.is_withheld(slot) && !self.is_in_doubt(slot) && !self.is_destroyed(slot.number)
     }
 
     pub(super) fn is_refused(&self, slot: &Slot) -> bool {
@@ -71,19 +75,20 @@ impl WriteTable {
         let confirmed = self.shown_confirmed;
         let skipped = self.ledger.skipped.range(confirmed + 1..).map(|(&number, _)| number);
         let faulty = self.ledger.faults.range(confirmed + 1..).map(|(&number, _)| number);
-        let given_up = faulty.filter(|number| {
-            self.is_given_up(*number) && !self.ledger.skipped.contains_key(number)
+        let destroyed = faulty.filter(|number| {
+            self.is_destroyed(*number) && !self.ledger.skipped.contains_key(number)
         });
         let left_out =
-            skipped.chain(given_up).filter(|&number| self.slot(number).is_some()).count();
-        (self.after(confirmed).len() - left_out + self.refusals().count()) as u64 + self.awaited()
+            skipped.chain(destroyed).filter(|&number| self.slot(number).is_some()).count();
+        (self.after(confirmed).len() - left_out + self.refusals().count()) as u64
+            + self.left_behind()
     }
 
     /// Whether this is a capture that the cloud has yet to confirm, or has refused.
     pub fn is_pending(&self, slot: &Slot) -> bool {
         match slot.state {
             WriteState::Delete | WriteState::Deleted => false,
-            _ if self.is_owed(slot) => !self.is_given_up(slot.number),
+            _ if self.is_owed(slot) => !self.is_destroyed(slot.number),
             state => {
                 matches!(state, WriteState::Live | WriteState::Unreadable)
                     && (slot.number > self.shown_confirmed || self.is_refused(slot))

@@ -121,7 +121,8 @@ fn damage_to_a_call_of_vectors_with_many_zeros_is_not_taken_for_a_torn_write() {
         }
         (0..bits).for_each(|bit| disk.flip_bit(&files(&disk, ".log")[0].0, 640 + bit).unwrap());
         let status = open(&disk, &options).unwrap().status();
-        assert!(status.count == 19 && !status.damage.is_empty(), "{bits} bits: {status:?}");
+        let is_reported = status.damage.iter().any(|report| report.contains("capture log"));
+        assert!(status.count == 19 && is_reported, "{bits} bits: {status:?}");
     }
 }
 

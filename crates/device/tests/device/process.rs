@@ -72,3 +72,25 @@ fn adds_from_the_apps_own_pool_end() {
         assert_eq!(count.recv_timeout(Duration::from_secs(60)), Ok(4800), "they are stuck");
     }
 }
+
+#[test]
+fn every_kind_of_call_from_a_pool_of_one_thread_ends() {
+    let (done, count) = mpsc::channel();
+    thread::spawn(move || {
+        let folder = tempfile::tempdir().unwrap();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        let open = || Device::open(&folder, plain(Tuning::default())).unwrap();
+        let device = pool.install(open);
+        let work = |number| {
+            add_many(&device, 300);
+            let ids = device.add(&[Capture::new(&vector(number))]).unwrap();
+            device.search(&vector(number), 10).unwrap();
+            device.delete(&ids).unwrap();
+        };
+        pool.install(|| (0..8).into_par_iter().for_each(work));
+        drop(device);
+        std::fs::remove_dir_all(folder.path().join("index")).unwrap();
+        done.send(pool.install(open).status().unwrap().count).unwrap();
+    });
+    assert_eq!(count.recv_timeout(Duration::from_secs(120)), Ok(2400), "they are stuck");
+}

@@ -5,6 +5,7 @@ mod confirmed;
 mod counts;
 mod keys;
 mod outages;
+mod reused;
 mod room;
 mod unreadable;
 

@@ -156,7 +156,7 @@ impl Inode {
     }
 }
 
-fn bad_sector() -> io::Error {
+pub fn bad_sector() -> io::Error {
     io::Error::from_raw_os_error(libc::EIO)
 }
 

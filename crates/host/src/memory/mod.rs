@@ -54,6 +54,7 @@ struct State {
     /// Counts the deaths of the process. Handles and locks of earlier lives are void.
     life: u64,
     halted: bool,
+    failing_reads: u32,
     locks: BTreeSet<PathBuf>,
     capacity: Option<u64>,
     names_need_room: bool,
@@ -133,6 +134,7 @@ impl MemoryDisk {
             rng: ChaCha8Rng::seed_from_u64(seed),
             life: 0,
             halted: false,
+            failing_reads: 0,
             locks: BTreeSet::new(),
             capacity: None,
             names_need_room: false,
@@ -222,6 +224,11 @@ impl MemoryDisk {
     /// Lets a file's unreadable pages be read again, as when a loose contact closes.
     pub fn mend_sectors(&self, path: &Path) -> io::Result<()> {
         self.0.lock().tree.file(path).map(|inode| inode.lock().mend_pages())
+    }
+
+    /// Has the next `count` reads of any file fail, as through a loose contact.
+    pub fn fail_reads(&self, count: u32) {
+        self.0.lock().failing_reads = count;
     }
 
     /// The totals since the disk was made.

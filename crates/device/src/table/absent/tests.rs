@@ -87,3 +87,61 @@ fn an_add_that_an_upload_skipped_is_logged_again_once_it_has_been_read() {
     table.note_readable(3);
     assert_eq!(to_log_again(&table), [3]);
 }
+
+/// The table a long time after an older release dropped the first `count` writes.
+fn long_after_dropping(count: u64) -> WriteTable {
+    let states = vec![(count, None), (5 - count, Some(WriteState::Live))];
+    let mut ledger = Ledger { states, offered: true, ..Ledger::default() };
+    ledger.ages.expired = 5;
+    let mut table = upgraded(ledger, (1..=5).map(add).collect());
+    table.settle_written_off(|_| false);
+    table.forget(false);
+    table
+}
+
+#[test]
+fn adds_that_were_dropped_before_the_retention_are_logged_again_only_if_the_cloud_lacks_them() {
+    for mark in 0..=4 {
+        let mut table = long_after_dropping(4);
+        assert_eq!((table.pending(), table.to_seek(Retry::All)), (0, Vec::new()));
+        table.take_marks(&table.streams_to_ask(), &[mark, 1], 5);
+        table.forget(false);
+        assert_eq!(to_log_again(&table), Vec::from_iter(mark + 1..=4));
+        assert_eq!(table.after(0).len() as u64, 5 - mark);
+    }
+}
+
+#[test]
+#[should_panic(expected = "they pass for expired")]
+fn adds_that_were_dropped_in_the_middle_of_a_stream_before_the_retention_are_logged_again() {
+    let mut table = long_after_dropping(3);
+    table.take_marks(&[FIRST.id, SECOND.id], &[4, 1], 5);
+    assert_eq!(to_log_again(&table), [1, 2, 3], "they pass for expired");
+}
+
+#[test]
+#[should_panic(expected = "it is sent twice")]
+fn an_add_that_was_confirmed_just_before_an_open_dropped_it_is_not_logged_again() {
+    let (mut earlier, week) = (WriteTable::default(), Duration::from_secs(7 * 24 * 3600));
+    earlier.edit_ledger().confirmed = 3;
+    earlier.tick(0, Duration::ZERO, week);
+    earlier.report_damage("the capture log of region r has lost 3 writes".into());
+    earlier.edit_ledger().confirmed = 5;
+    earlier.tick(0, Duration::from_secs(60), week);
+    let states = vec![(3, None), (2, Some(WriteState::Live))];
+    let mut table = upgraded(Ledger { states, ..earlier.ledger }, (1..=5).map(add).collect());
+    table.settle_written_off(|_| false);
+    assert!(to_log_again(&table).is_empty(), "it is sent twice");
+}
+
+#[test]
+fn giving_up_absent_adds_voids_the_list_of_forgotten_keys() {
+    let states = vec![(4, Some(WriteState::Shared)), (1, Some(WriteState::Live))];
+    let ledger = Ledger { states, is_current: true, forgotten_bytes: Some(0), ..Ledger::default() };
+    let mut table = upgraded(ledger, vec![add(5)]);
+    assert_eq!(table.ledger_to_save().forgotten_bytes, Some(0));
+    table.expire_confirmed();
+    table.forget(false);
+    assert!(!table.has_absent(&(1..5)));
+    assert_eq!(table.ledger_to_save().forgotten_bytes, None);
+}

@@ -1,7 +1,11 @@
 //! What else happens while a part of the capture log is out of reach.
 
+use std::sync::Arc;
+
 use cellsync_host::Disk;
+use parking_lot::Mutex;
 use serde_json::json;
+use tower::ServiceExt;
 
 use super::rest;
 use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
@@ -100,18 +104,123 @@ async fn writes_that_uploads_have_passed_stay_pending_through_an_open_and_a_wipe
     assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140));
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the first capture never arrives")]
-async fn an_unreadable_add_reaches_the_feed_though_its_key_has_been_used_again() {
+/// An upload is held up on its way, its writes become unreadable, and then the cloud logs it.
+async fn feed_after_a_late_upload(restarts: bool) -> Vec<u64> {
     let site = Site::new("hold").await;
-    let tablet = site.tablet().await;
+    let mut tablet = site.tablet().await;
     tablet.add(100..140);
-    tablet.engine.delete(&["t/100"]).unwrap();
-    tablet.try_add("100", 140).unwrap();
+    tablet.finish_upkeep();
+    let late = Arc::new(Mutex::new(None));
+    let held = late.clone();
+    tablet.link.intercept(move |request| {
+        if !carries_writes(request) {
+            return Delivery::Passes;
+        }
+        held.lock().get_or_insert_with(|| request.clone());
+        Delivery::RequestCut(0)
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
     let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
     Outage::ReadError.begin(&tablet.disk, &segment);
-    sync_past(&tablet).await;
+    if restarts {
+        tablet = tablet.restart(|_, _| {});
+    }
+    tablet.try_sync(10 * MINUTE).await.unwrap_err();
+
+    let (node, request) = (tablet.link.node.lock().clone(), late.lock().take().unwrap());
+    let Ok(reply) = node.oneshot(request.map(axum::body::Body::from)).await;
+    axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap();
+    assert!(site.feed("r").await.contains(&100));
+    tablet.link.intercept(|_| Delivery::Passes);
     Outage::ReadError.end(&tablet.disk, &segment);
     tablet.sync().await;
-    assert!(site.feed("r").await.contains(&100), "the first capture never arrives");
+    sorted_feed(&site).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_is_logged_late_doubles_no_write_that_has_become_unreadable() {
+    assert_eq!(feed_after_a_late_upload(false).await, Vec::from_iter(100..140));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "captures arrive twice")]
+async fn an_upload_that_is_logged_after_a_restart_doubles_no_write_that_has_become_unreadable() {
+    let feed = feed_after_a_late_upload(true).await;
+    assert!(feed.len() <= 40, "captures arrive twice");
+    assert_eq!(feed, Vec::from_iter(100..140));
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_have_been_out_of_reach_for_weeks_stay_pending_and_outlive_a_wipe() {
+    for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..140);
+        let (segment, _) = files(&tablet.disk, "log").swap_remove(1);
+        outage.begin(&tablet.disk, &segment);
+        let pending = sync_past(&tablet).await.pending;
+        rest(&tablet).await;
+        assert_eq!(tablet.engine.status().pending, pending, "{mode}, {outage:?}");
+        let tablet = tablet.restart(|_, _| {});
+        rest(&tablet).await;
+        let status = sync_past(&tablet).await;
+        assert!(status.pending == pending && !status.damage.is_empty(), "{mode}, {status:?}");
+        site.call("DELETE", "devices/t?wipe=true", json!(null)).await;
+        tablet.try_sync(MINUTE).await.unwrap_err();
+
+        let token = site.token("t", &["r"]).await;
+        let tablet = tablet.restart(|disk, options| {
+            outage.end(disk, &segment);
+            options.token = Some(token);
+        });
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140), "{mode}, {outage:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_has_a_format_that_earlier_releases_refuse_only_once_writes_are_out_of_reach() {
+    let format = |tablet: &Tablet| {
+        let ledger = tablet.disk.open("/tablet/captures/r/ledger.a".as_ref()).unwrap();
+        ledger.map(0..4).unwrap()[3]
+    };
+    for outage in OUTAGES {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..103);
+        tablet.engine.flush().unwrap();
+        assert_eq!(format(&tablet), 1);
+        let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+        let tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
+        assert_eq!(format(&tablet), 2);
+        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, [100, 101, 102]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_failed_reads_cost_no_write_its_turn() {
+    for count in 1..16 {
+        let site = Site::new("hold").await;
+        let tablet = site.tablet().await;
+        tablet.sync().await;
+        tablet.add(100..140);
+        tablet.finish_upkeep();
+        tablet.disk.fail_reads(count);
+        tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
+        assert_eq!(site.feed("r").await, Vec::from_iter(100..140), "{count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they aren't counted")]
+async fn unreadable_adds_that_the_ledger_never_saw_are_pending() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..103);
+    let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+    let status = tablet.restart(|disk, _| Outage::ReadError.begin(disk, &segment)).engine.status();
+    assert!(!status.damage.is_empty());
+    assert!(status.pending > 0, "they aren't counted");
 }

@@ -312,7 +312,7 @@ async fn an_add_does_not_overtake_the_unreadable_delete_of_its_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sector_that_stays_bad_fails_one_sync_of_each_open_and_is_pending_for_a_week() {
+async fn a_sector_that_stays_bad_fails_one_sync_of_each_open_and_is_pending_until_it_is_deleted() {
     let site = Site::new("hold").await;
     let mut tablet = site.tablet().await;
     tablet.add(100..140);
@@ -328,6 +328,13 @@ async fn a_sector_that_stays_bad_fails_one_sync_of_each_open_and_is_pending_for_
         assert_eq!(site.feed("r").await.last(), Some(&number));
     }
     rest(&tablet).await;
+    let arrived = site.feed("r").await;
+    let stuck = (100..140).filter(|number| !arrived.contains(number));
+    let stuck = Vec::from_iter(stuck.map(|number| format!("t/{number}")));
+    let status = tablet.try_sync(MINUTE).await.unwrap();
+    assert!(status.complete && !status.damage.is_empty());
+    assert_eq!(status.pending, stuck.len() as u64);
+    tablet.engine.delete(&stuck).unwrap();
     tablet.sync().await;
 }
 

@@ -85,6 +85,8 @@ class Cloud:
         if not url or not key:
             raise InvalidError("give url and key, or set CELLSYNC_URL and CELLSYNC_ADMIN_KEY")
         self._http = Connection(url, key, ca, timeout_s)
+        # By region: the page that a loop over `captures` is dealing with.
+        self._open_pages: dict[str, Page] = {}
 
     @property
     def url(self) -> str:
@@ -177,16 +179,28 @@ class Cloud:
     def captures(self, region: str, after: str | None = None, limit: int = 1000) -> Iterator[Page]:
         """Every confirmed add once and in order, a page at a time, until the present.
 
+        No page has an id twice, so that an id names one capture while a loop is at its page.
         Reading lets nothing expire: `ack` does.
         """
+        size = limit
         while True:
             cursor = {} if after is None else {"after": after}
-            query = urlencode({"limit": limit, "encoding": "base64"} | cursor)
+            query = urlencode({"limit": size, "encoding": "base64"} | cursor)
             page = self._http.call("GET", f"{_path('regions', region, 'captures')}?{query}")
             if not page["captures"]:
                 return
-            after = str(page["next"])
-            yield Page([_capture(capture) for capture in page["captures"]], after)
+            size = _count_until_repeat(capture["id"] for capture in page["captures"])
+            if size < len(page["captures"]):
+                continue
+            # Pages grow back slowly, or a feed full of corrections would be read many times over.
+            after, size = str(page["next"]), min(limit, 2 * size)
+            opened = Page([_capture(capture) for capture in page["captures"]], after)
+            self._open_pages[region] = opened
+            try:
+                yield opened
+            finally:
+                if self._open_pages.get(region) is opened:
+                    self._open_pages.pop(region, None)
 
     def promote(
         self, region: str, ids: str | Iterable[str], *, cursor: str | None = None
@@ -194,10 +208,15 @@ class Cloud:
         """Make records of up to 10,000 held captures, except those that were deleted meanwhile.
 
         Given the `cursor` that the feed was read up to, it skips captures that came after it.
+        For ids of the page that a loop over `captures` is at, that is the page's end by default.
         """
+        ids, page = _strings(ids), self._open_pages.get(region)
+        if cursor is None and page and {capture.id for capture in page.captures}.issuperset(ids):
+            # Nodes of earlier releases refuse a cursor.
+            with suppress(InvalidError):
+                return self.promote(region, ids, cursor=page.next)
         bound = {} if cursor is None else {"cursor": cursor}
-        path = _path("regions", region, "promote")
-        answer = self._http.call("POST", path, ids=_strings(ids), **bound)
+        answer = self._http.call("POST", _path("regions", region, "promote"), ids=ids, **bound)
         return Promoted(answer["version"], answer["promoted"], answer["skipped"])
 
     def ack(self, region: str, cursor: str) -> None:
@@ -292,6 +311,15 @@ def _path(*segments: str) -> str:
 
 def _strings(one_or_many: str | Iterable[str]) -> list[str]:
     return [one_or_many] if isinstance(one_or_many, str) else list(one_or_many)
+
+
+def _count_until_repeat(ids: Iterable[str]) -> int:
+    seen: set[str] = set()
+    for one in ids:
+        if one in seen:
+            break
+        seen.add(one)
+    return len(seen)
 
 
 def _capture(fields: Mapping[str, Any]) -> Capture:

@@ -38,6 +38,37 @@ def cutting_proxy(cloud: Cloud) -> Iterator[Cloud]:
         server.shutdown()
 
 
+@pytest.mark.parametrize("limit", [1, 3, 1000])
+def test_a_job_that_passes_no_cursor_promotes_just_the_captures_that_it_chose(
+    cloud: Cloud, tmp_path: Path, vectors: Floats, limit: int
+) -> None:
+    cloud.set_collection(16)
+    cloud.set_default_captures("hold")
+    token = cloud.enroll("t", "north")
+    with cellsync.Device.open(tmp_path / "t", cloud=cloud.url, token=token) as device:
+
+        def capture(key: str, is_fault: bool) -> None:
+            device.delete([f"t/{key}"])
+            device.add(vectors[:1], keys=[key], payloads=[is_fault])
+            device.sync()
+
+        for key, is_fault in [("late", True), ("withdrawn", True), ("raised", False)]:
+            capture(key, is_fault)
+        for key, is_fault in [("withdrawn", False), ("raised", True), ("stands", True)]:
+            capture(key, is_fault)
+        read: list[str] = []
+        promoted: list[str] = []
+        for page in cloud.captures("north", limit=limit):
+            if not read:
+                capture("late", False)
+            read += [capture.id for capture in page.captures]
+            if faults := [capture.id for capture in page.captures if capture.payload]:
+                promoted += cloud.promote("north", faults).promoted
+            cloud.ack("north", page.next)
+    assert (promoted, len(read)) == (["t/raised", "t/stands"], 7)
+    assert cloud.promote("north", "t/late").promoted == ["t/late"]
+
+
 def test_the_promote_job_skips_a_deleted_capture(
     cloud: Cloud, tmp_path: Path, vectors: Floats
 ) -> None:

@@ -172,3 +172,15 @@ async fn a_promotion_skips_a_capture_that_has_replaced_the_one_read_from_the_fee
     let answer = node.ok("POST /v1/regions/north/promote", asked).await;
     assert_eq!(answer["promoted"], json!(["t/stands"]));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a capture that was never read is shared")]
+async fn a_promotion_without_a_cursor_skips_a_capture_that_has_replaced_the_one_read() {
+    let node = Cluster::lone().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.capture(&node, 1).await;
+    let read = node.captured("north").await;
+    tablet.upload(&node, &[], &[Tablet::frame((1, 2), None, &[delete("1"), add("1")])]).await;
+    assert!(promote(&node, &read).await.is_empty(), "a capture that was never read is shared");
+}

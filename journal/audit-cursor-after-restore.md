@@ -5,8 +5,9 @@
 **Cause.** The cursor was a slot's number and a count, and the restored audit used the same numbers for other entries.
 
 **Fix.** The cursor also has the start of its slot's digest, as the feed's does, and gets 410 in another history. A cursor without one is still
-taken, unless it counts more entries than its slot has.
+taken, unless it counts more entries than its slot has, or its slot was written in store format 3. The first fix lacked that last rule, so a cursor
+from a store in an earlier format still skipped the restore in silence.
 
-**Test.** `an_audit_cursor_of_the_lost_history_is_refused`.
+**Tests.** `an_audit_cursor_of_the_lost_history_is_refused` and `an_audit_cursor_that_an_earlier_releases_store_gave_is_refused_too`.
 
-**Cost.** Earlier releases refuse the longer cursor, so it is given only from store format 3 on.
+**Cost.** Earlier releases refuse the longer cursor, so it is given only from store format 3 on. A restore with no lost store leaves the format as it is, and in an earlier one such a cursor is still taken.

@@ -195,7 +195,6 @@ impl AuditLog {
         if after.slot > last {
             return Err(lost());
         }
-        let gives_check = self.context.store.format() >= Format::Third;
         let mut number = after.slot.max(floor);
         while number <= last && events.len() < limit {
             let slots = self.log.read(number, last.min(number + PARALLEL_READS as u64 - 1)).await?;
@@ -203,8 +202,11 @@ impl AuditLog {
             for slot in slots {
                 let first = if slot.number == after.slot { after.event } else { 0 };
                 let check = check_of(slot.digest);
-                let is_foreign =
-                    slot.number == after.slot && after.check.is_some_and(|own| own != check);
+                let gives_check = self.context.store.format() >= Format::Third;
+                // This history has given no cursor without a check for a slot in that format.
+                let needs_check = slot.format >= Some(Format::Third);
+                let is_foreign = slot.number == after.slot
+                    && after.check.map_or(needs_check, |own| own != check);
                 if is_foreign || first > slot.entry.events.len() {
                     return Err(lost());
                 }

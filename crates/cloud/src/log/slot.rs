@@ -56,6 +56,9 @@ pub(crate) struct Slot<E> {
     pub digest: Digest,
     #[serde(skip)]
     sealed_bytes: u64,
+    /// The store's format when it was written.
+    #[serde(skip)]
+    pub format: Option<Format>,
 }
 
 /// When a slot was written.
@@ -105,6 +108,7 @@ impl<E: Serialize> Slot<E> {
             store_ms: Some(context.steady_unix_ms()),
             digest: Digest::default(),
             sealed_bytes: 0,
+            format: Some(format),
         };
         let (sealed, digest) = stored::seal_as(format, &slot);
         (slot.digest, slot.sealed_bytes) = (digest, sealed.len() as u64);
@@ -189,7 +193,10 @@ impl<E: DeserializeOwned> Slots<E> {
         }
         self.store.note_format(format);
         self.context.note_time(slot.unix_ms, slot.store_ms);
-        Ok(Some((Slot { digest, sealed_bytes, ..slot }, bytes.split_off(sealed_bytes as usize))))
+        Ok(Some((
+            Slot { digest, sealed_bytes, format: Some(format), ..slot },
+            bytes.split_off(sealed_bytes as usize),
+        )))
     }
 
     /// Whether the store has this very slot.

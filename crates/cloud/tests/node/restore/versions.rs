@@ -103,6 +103,27 @@ async fn an_audit_cursor_of_the_lost_history_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_audit_cursor_that_an_earlier_releases_store_gave_is_refused_too() {
+    let lost = Cluster::new(Tuning::default());
+    let old = crate::upgrade::start_old_node(&lost, 2, seconds(1)).await;
+    let node = lost.start_idle().await;
+    old.abort();
+    node.upsert("north", &["a"]).await;
+    let (common, backup) = (node.get("/v1/audit").await["next"].take(), lost.backup());
+    node.upsert("north", &["b"]).await;
+    let later = node.get("/v1/audit").await["next"].take();
+    assert_eq!(later.as_str().unwrap().split('-').count(), 2);
+
+    let restored = backup.start_idle().await;
+    restore(&restored, &lost, false).await.unwrap();
+    restored.get("/v1/audit").await;
+    for (cursor, status) in [(common, 200), (later, 410)] {
+        let line = format!("GET /v1/audit?after={}", cursor.as_str().unwrap());
+        assert_eq!(restored.ask(&line, Value::Null).await.0, status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tablet_of_the_first_release_compares_cells_once_a_rollback_revives_one_of_its_ids() {
     let node = Cluster::lone().await;
     node.hold("north").await;

@@ -10,5 +10,5 @@
 
 **Test.** `what_a_backup_takes_before_it_is_restored_comes_after_all_that_is_carried_over`.
 
-**Cost.** Emptying such a region reads its whole log. Three things still don't count as later writes: a patch, a call that changed nothing and so left no entry, and a held
-capture against a lost shared one under the same key, with no delete between them. Counting a patch would keep a record that the lost store had deleted.
+**Cost.** Emptying such a region reads its whole log. Other early writes have files of their own: [a patch](patch-before-the-restore.md),
+[a held capture](held-capture-before-the-restore.md), and [calls about tablets and the collection](calls-before-the-restore.md).

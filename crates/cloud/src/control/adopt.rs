@@ -1,13 +1,35 @@
 //! Taking over the devices, keys and settings of a lost history.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use super::{Control, Edit};
+use serde::{Deserialize, Serialize};
+
+use super::{Control, Edit, Entry};
+
+/// What a request decides, whether or not that changes anything.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    /// The regions of this device.
+    Assignment(String),
+    Revocation {
+        device: String,
+        wipe: bool,
+    },
+    DefaultCaptures,
+}
+
+/// What operators have decided about one device in a restored store.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Decided {
+    pub token: bool,
+    pub regions: bool,
+    pub wipe: bool,
+}
 
 /// What operators have changed in a restored store. That is newer than all of the lost history.
 #[derive(Default)]
 pub(crate) struct Edited {
-    devices: BTreeSet<String>,
+    devices: BTreeMap<String, Decided>,
     embedding: bool,
     default_captures: bool,
 }
@@ -15,14 +37,30 @@ pub(crate) struct Edited {
 impl Edited {
     /// All that `control` has, for when its log no longer says.
     pub fn all_of(control: &Control) -> Edited {
-        let devices = control.devices.keys().cloned().collect();
+        let decided = Decided { token: true, ..Decided::default() };
+        let devices = control.devices.keys().map(|name| (name.clone(), decided)).collect();
         Edited { devices, embedding: true, default_captures: control.default_captures.is_some() }
     }
 
-    pub fn note(&mut self, edit: &Edit) {
-        self.devices.extend(edit.device().cloned());
-        self.embedding |= matches!(edit, Edit::Embedding(_));
-        self.default_captures |= matches!(edit, Edit::DefaultCaptures(_));
+    pub fn note(&mut self, entry: &Entry) {
+        match &entry.subject {
+            Some(Subject::Assignment(device)) => return self.device(device).regions = true,
+            Some(Subject::Revocation { device, wipe }) => {
+                let decided = self.device(device);
+                (decided.token, decided.wipe) = (true, decided.wipe || *wipe);
+            }
+            Some(Subject::DefaultCaptures) => self.default_captures = true,
+            None => {}
+        }
+        for edit in &entry.edits {
+            edit.device().into_iter().for_each(|name| self.device(name).token = true);
+            self.embedding |= matches!(edit, Edit::Embedding(_));
+            self.default_captures |= matches!(edit, Edit::DefaultCaptures(_));
+        }
+    }
+
+    fn device(&mut self, name: &str) -> &mut Decided {
+        self.devices.entry(name.into()).or_default()
     }
 }
 
@@ -41,9 +79,10 @@ impl Control {
             edits.extend(lost.default_captures.map(Edit::DefaultCaptures));
         }
         for (name, theirs) in &lost.devices {
+            let mut decided = edited.devices.get(name).copied().unwrap_or_default();
             // Whatever the logs' dates say, a token that was ended here is the older one.
-            let is_ended = theirs.secret.is_some_and(|secret| self.has_retired(name, secret));
-            edits.extend(self.adopt_device(lost, name, is_ended || edited.devices.contains(name)));
+            decided.token |= theirs.secret.is_some_and(|secret| self.has_retired(name, secret));
+            edits.extend(self.adopt_device(lost, name, decided));
         }
         edits
     }

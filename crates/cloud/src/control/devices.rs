@@ -3,6 +3,7 @@
 use cellsync_protocol::{Digest, Token, check_name};
 use serde::{Deserialize, Serialize};
 
+use super::adopt::Decided;
 use super::{Control, Edit};
 use crate::api::Enrolment;
 use crate::{Error, Result};
@@ -173,15 +174,18 @@ impl Control {
         Ok(vec![Edit::Device(name.into(), revoked), Edit::RetiredTokens(name.into(), wiped)])
     }
 
-    /// The edits that give a device the token and regions that it has in a `lost` history. One that
-    /// `was_edited` in this history since the two parted keeps its own, unless `lost` has ended them.
+    /// The edits that give a device the token and regions that it has in a `lost` history. It keeps
+    /// what was `decided` in this history since the two parted, but for a token that `lost` has ended.
     /// Either way it has had the tokens of both histories, and may upload where either let it.
-    pub(super) fn adopt_device(&self, lost: &Control, name: &str, was_edited: bool) -> Vec<Edit> {
+    pub(super) fn adopt_device(&self, lost: &Control, name: &str, decided: Decided) -> Vec<Edit> {
         let (own, theirs) = (self.devices.get(name), &lost.devices[name]);
         let is_ended =
             |own: &Device| own.secret.is_some_and(|secret| lost.has_retired(name, secret));
-        let kept = own.filter(|own| was_edited && !is_ended(own));
+        let kept = own.filter(|own| decided.token && !is_ended(own));
         let mut device = kept.unwrap_or(theirs).clone();
+        if let Some(own) = own.filter(|_| decided.regions) {
+            device.regions.clone_from(&own.regions);
+        }
         if device.issued_by == theirs.issued_by && theirs.is_revoked() {
             device.secret = None;
         }
@@ -194,6 +198,8 @@ impl Control {
         // The history whose device it keeps has the latest token, which goes last.
         let (earlier, later) = if kept.is_some() { (lost, self) } else { (self, lost) };
         let (mut tokens, wipes_all) = (earlier.tokens(name), later.is_to_be_wiped(name));
+        // A wipe here came after every lost token, though the name may have a new one by now.
+        tokens.iter_mut().for_each(|token| token.wipe |= kept.is_some() && decided.wipe);
         for mut token in later.tokens(name) {
             token.wipe |= tokens.extract_if(.., |same| same.secret == token.secret).any(|t| t.wipe);
             tokens.push(token);
@@ -253,6 +259,7 @@ mod tests {
 
     #[test]
     fn a_restore_takes_over_every_token_and_region_of_a_device() {
+        let decided = |token| Decided { token, ..Decided::default() };
         for (was_edited, working) in [(false, 3), (true, 4)] {
             let mut own = Control::default();
             enroll(&mut own, 0, "north");
@@ -263,7 +270,7 @@ mod tests {
             if was_edited {
                 enroll(&mut own, 4, "west");
             }
-            let edits = own.adopt_device(&lost, "t", was_edited);
+            let edits = own.adopt_device(&lost, "t", decided(was_edited));
             apply(&mut own, edits);
 
             let device = &own.devices["t"];
@@ -271,7 +278,10 @@ mod tests {
             assert!(device.writes("south") && device.writes("west") == was_edited);
             assert!((0..working).all(|secret| own.has_retired("t", Digest::of(&[secret]))));
             assert_eq!(own.count_retired_tokens(), usize::from(working));
-            assert!(own.adopt_device(&lost, "t", true).is_empty(), "a second restore changes it");
+            assert!(
+                own.adopt_device(&lost, "t", decided(true)).is_empty(),
+                "a second restore changes it"
+            );
         }
     }
 }

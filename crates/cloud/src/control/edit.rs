@@ -1,6 +1,6 @@
 //! Appending to the control log.
 
-use super::{Control, Edit, Entry};
+use super::{Control, Edit, Entry, Subject};
 use crate::Result;
 use crate::admission::Caller;
 use crate::audit::Author;
@@ -35,18 +35,31 @@ impl Cloud {
     /// is logged, or a late copy of it could undo what came after.
     pub async fn edit_once(
         &self,
-        Attempt { ticket, is_repeatable, .. }: Attempt,
+        attempt: Attempt,
         decide: impl Fn(&Control) -> Result<Vec<Edit>>,
     ) -> Result<Control> {
-        let author = Some(ticket.author);
-        if !is_repeatable {
-            return self.edit(author, decide).await;
-        }
-        let verdict = Some(Verdict { request: ticket.request, version: Some(0) });
+        self.edit_subject(attempt, None, decide).await
+    }
+
+    /// The same for a request that decides a `subject`, which a lost history may have changed.
+    pub async fn edit_subject(
+        &self,
+        Attempt { ticket, is_repeatable, .. }: Attempt,
+        subject: Option<Subject>,
+        decide: impl Fn(&Control) -> Result<Vec<Edit>>,
+    ) -> Result<Control> {
+        let (author, ticket) = (Some(ticket.author), is_repeatable.then_some(ticket));
+        let verdict = ticket.map(|ticket| Verdict { request: ticket.request, version: Some(0) });
         let entry = |control: &Control| {
-            Ok(Entry { edits: decide(control)?, author, verdict, deletion: None })
+            Ok(Entry {
+                edits: decide(control)?,
+                author,
+                verdict,
+                deletion: None,
+                subject: subject.clone(),
+            })
         };
-        match self.append_entry(Some(ticket), entry).await? {
+        match self.append_entry(ticket, entry).await? {
             (_, Some(Fate::Refused)) => Err(refused_before()),
             (control, _) => Ok(control),
         }
@@ -73,7 +86,7 @@ impl Cloud {
                     return Ok(None);
                 }
                 let entry = decide(control)?;
-                if entry.edits.is_empty() && entry.deletion.is_none() {
+                if entry.edits.is_empty() && entry.deletion.is_none() && entry.subject.is_none() {
                     return Ok(entry.verdict.is_some().then_some(entry));
                 }
                 Caller::check_current(control)?;

@@ -20,7 +20,7 @@ use crate::log::State;
 use crate::requests::{Fate, Remembers, Verdict, Verdicts};
 use crate::store::Format;
 use crate::store::stored::appended;
-pub(crate) use adopt::Edited;
+pub(crate) use adopt::{Edited, Subject};
 use collection::Embedding;
 use deletions::Deletion;
 pub(crate) use devices::Device;
@@ -68,6 +68,9 @@ pub(crate) struct Entry {
     /// A region whose deletion it announces. As no edit, this needs no later format.
     #[serde(deserialize_with = "appended")]
     deletion: Option<(String, Deletion)>,
+    /// What its request has decided, even if that needed no edit. Only a restore reads it.
+    #[serde(deserialize_with = "appended")]
+    subject: Option<Subject>,
 }
 
 /// One change to [`Control`].

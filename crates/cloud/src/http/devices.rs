@@ -20,7 +20,7 @@ use super::relay::Repeats;
 use super::{Answer, Shared, refuse, sync};
 use crate::Error;
 use crate::api::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoked, Tokens};
-use crate::control::{Control, Device, Edit};
+use crate::control::{Control, Device, Edit, Subject};
 use crate::node::Cloud;
 use crate::requests::{Attempt, Scope};
 use crate::store::Format;
@@ -59,7 +59,7 @@ pub(super) async fn enroll(
             });
             enrolled.chain([control.fix(&draft)]).filter_map(Result::transpose).collect()
         };
-        let control = assign(&cloud, access.control(), attempt, edits).await?;
+        let control = assign(&cloud, access.control(), attempt, None, edits).await?;
         // A repeat is refused if its tokens have been replaced since.
         match edits(&control)?.is_empty() {
             true => Ok(control),
@@ -92,7 +92,9 @@ pub(super) async fn reassign(
     let assignment: Assignment = parse(&body)?;
     let regions = &assignment.regions;
     let edits = |control: &Control| control.reassign(&device, regions);
-    let reassign = async |attempt| assign(&cloud, access.control(), attempt, edits).await;
+    let subject = || Some(Subject::Assignment(device.clone()));
+    let reassign =
+        async |attempt| assign(&cloud, access.control(), attempt, subject(), edits).await;
     cloud.once_unkept(repeats.of(Action::Reassign, Scope::Control, &body), reassign).await?;
     tracing::info!(device, ?regions, "reassigned");
     Ok(Json(assignment))
@@ -107,6 +109,7 @@ async fn assign(
     cloud: &Cloud,
     checked: &Control,
     attempt: Attempt,
+    subject: Option<Subject>,
     decide: impl Fn(&Control) -> crate::Result<Vec<Edit>>,
 ) -> crate::Result<Control> {
     let planned = if attempt.earlier.is_none() { decide(checked)? } else { Vec::new() };
@@ -130,7 +133,7 @@ async fn assign(
         }
         Ok(edits)
     };
-    cloud.edit_once(attempt, edits).await
+    cloud.edit_subject(attempt, subject, edits).await
 }
 
 fn device_in(edit: &Edit) -> Option<(&String, &Device)> {
@@ -150,7 +153,9 @@ pub(super) async fn revoke(
     repeats: Repeats,
 ) -> Answer<Json<Revoked>> {
     let revoke = async |attempt| {
-        let control = cloud.edit_once(attempt, |control| control.revoke(&device, wipe)).await?;
+        let subject = Some(Subject::Revocation { device: device.clone(), wipe });
+        let control =
+            cloud.edit_subject(attempt, subject, |control| control.revoke(&device, wipe)).await?;
         Ok(Revoked { wipe: wipe || control.is_to_be_wiped(&device) })
     };
     let action = if wipe { Action::Wipe } else { Action::Revoke };

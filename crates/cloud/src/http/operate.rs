@@ -17,7 +17,7 @@ use super::jobs::JobId;
 use super::relay::Repeats;
 use super::{Answer, Shared, page_size};
 use crate::api::{Action, Audit, CollectionSettings, Restore, Restored, Retrained, Verified};
-use crate::control::Control;
+use crate::control::{Control, Subject};
 use crate::requests::{Attempt, Scope};
 
 /// A balancer should send nothing to a node that can't reach the store.
@@ -56,7 +56,10 @@ pub(super) async fn put_collection(
         }
         _ => control.configure(&settings),
     };
-    let set = async |attempt| Ok(cloud.edit_once(attempt, configure).await?.settings());
+    let subject = settings.captures.map(|_| Subject::DefaultCaptures);
+    let set = async |attempt| {
+        Ok(cloud.edit_subject(attempt, subject.clone(), configure).await?.settings())
+    };
     Ok(Json(cloud.once(repeats.of(Action::SetCollection, Scope::Control, &body), set).await?))
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cellsync_protocol::{Action, Collection, Digest, Position, StreamId, Write, capture_id};
 use futures::stream::{self, BoxStream, StreamExt};
 
-use super::carried::{Carried, Removal, Writer};
+use super::carried::{Carried, Effect, Removal, Writer};
 use super::history::{Change, RawRecord};
 use super::replay::{WINDOW, first_frame};
 use super::state::{Entry, LoggedUpload, Op, Run};
@@ -53,6 +53,10 @@ pub(crate) enum Act {
     Upload(SentRun),
     /// The back office wrote a record.
     Upsert(String),
+    Patch {
+        id: String,
+        payload: String,
+    },
     Remove(Removal),
     Import(Vec<Digest>),
     /// It undid the back office's writes after version `to`, up to `until`.
@@ -73,8 +77,7 @@ pub(crate) struct SentRun {
     pub device: String,
     pub stream: StreamId,
     pub shared: bool,
-    /// Whether it only joined the feed.
-    pub is_overtaken: bool,
+    pub effect: Effect,
     /// The write that had to be logged before it.
     pub after: Option<Position>,
     /// There is at least one.
@@ -142,8 +145,12 @@ impl SentRun {
             return Err(Error::Damaged("a logged upload lacks some of its writes".into()));
         }
         let (device, shared) = (upload.device.clone(), upload.shared);
-        let is_overtaken = matches!(op, Op::Carried(_));
-        Ok(SentRun { device, stream: run.stream, shared, is_overtaken, after, writes, frames })
+        let effect = match op {
+            Op::Carried(Carried::Overtaken(_)) => Effect::Overtaken,
+            Op::Carried(Carried::BeforeHeld(_)) => Effect::BeforeHeld,
+            _ => Effect::Whole,
+        };
+        Ok(SentRun { device, stream: run.stream, shared, effect, after, writes, frames })
     }
 }
 
@@ -153,6 +160,7 @@ impl Act {
         match self {
             Act::Upload(run) => run.frames.iter().map(|(_, frame)| frame.len()).sum(),
             Act::Upsert(id) | Act::Remove(Removal { id, .. }) => id.len() + size_of::<Removal>(),
+            Act::Patch { id, payload } => id.len() + payload.len(),
             _ => size_of::<Act>(),
         }
     }
@@ -246,6 +254,7 @@ fn acts_of(op: &Op, bodies: Vec<Bytes>) -> Result<Vec<Act>> {
 fn act_of_change(change: Change) -> Option<Act> {
     match change {
         Change::Upsert(record) => Some(Act::Upsert(record.id)),
+        Change::Patch { id, payload } => Some(Act::Patch { id, payload }),
         Change::Delete(id) => Some(Act::Remove(Removal::whole(id, Writer::BackOffice))),
         _ => None,
     }

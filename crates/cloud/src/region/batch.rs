@@ -81,6 +81,11 @@ impl Batch {
         Stored { upserts, ..Stored::default() }.into()
     }
 
+    /// The same for patches, each an id and a payload.
+    pub(super) fn of_patches(patches: Vec<(String, String)>) -> Batch {
+        Stored { patches, ..Stored::default() }.into()
+    }
+
     /// The changes in a stored batch. Of two upserts of one id, the later wins.
     pub(super) fn decode(bytes: &[u8]) -> Result<impl Iterator<Item = Change> + use<>> {
         let Stored { upserts, deletes, patches } = postcard::from_bytes(bytes)

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::history::Change;
 use super::state::LoggedUpload;
+use crate::log::Piece;
 
 /// One step of a restore.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,6 +35,11 @@ pub(crate) enum Carried {
     Progress(Vec<LogEnd>),
     /// The version that the next op made in the history that first had it.
     Origin(u64),
+    /// Shared captures whose keys a newer held capture has. They become records, and leave it held.
+    BeforeHeld(LoggedUpload),
+    /// Later patches, again, of the records that the op before has written. The body is a
+    /// [`Batch`](super::Batch).
+    Patches(Piece),
 }
 
 /// A slot of some history, which stands for all of that history up to there.
@@ -50,6 +56,16 @@ pub(crate) enum Writer {
     Device,
 }
 
+/// How much of a device's write takes effect. Later writes to its id may leave it less than all.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Whole,
+    /// It writes its record, and ends no held capture.
+    BeforeHeld,
+    /// It only joins the feed.
+    Overtaken,
+}
+
 /// What still holds of a lost delete. An id can name both a record and a held capture: a rollback
 /// brings back only the one, and a new held capture replaces only the other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +78,10 @@ pub(crate) struct Removal {
 
 impl Carried {
     pub fn upload(&self) -> Option<&LoggedUpload> {
-        if let Carried::Overtaken(upload) = self { Some(upload) } else { None }
+        match self {
+            Carried::Overtaken(upload) | Carried::BeforeHeld(upload) => Some(upload),
+            _ => None,
+        }
     }
 
     /// Whether it makes a region exist again that was deleted.
@@ -74,11 +93,16 @@ impl Carried {
     pub fn version_after(&self, version: u64) -> u64 {
         match self {
             Carried::Jump { version: higher } => *higher,
-            Carried::Overtaken(_) | Carried::Removals(_) | Carried::Rollback { .. } => version + 1,
+            Carried::Overtaken(_)
+            | Carried::BeforeHeld(_)
+            | Carried::Patches(_)
+            | Carried::Removals(_)
+            | Carried::Rollback { .. } => version + 1,
             Carried::Mark { .. } | Carried::Progress(_) | Carried::Origin(_) => version,
         }
     }
 
+    /// Those that need no body.
     pub fn changes(&self) -> Vec<Change> {
         match self {
             // Told that it is shared, a tablet stops searching its own copy of a capture.
@@ -95,7 +119,9 @@ impl Carried {
             | Carried::Jump { .. }
             | Carried::Mark { .. }
             | Carried::Progress(_)
-            | Carried::Origin(_) => Vec::new(),
+            | Carried::Origin(_)
+            | Carried::BeforeHeld(_)
+            | Carried::Patches(_) => Vec::new(),
         }
     }
 }

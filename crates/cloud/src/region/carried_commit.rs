@@ -6,9 +6,9 @@
 use cellsync_protocol::{Digest, Position, split_capture_id};
 
 use super::acts::{SentRun, SentWrite};
-use super::carried::{Carried, LogEnd, Removal};
+use super::carried::{Carried, Effect, LogEnd, Removal};
 use super::state::{Entry, LoggedUpload, Op, Run};
-use super::{Head, Region};
+use super::{Batch, Head, Region};
 use crate::Result;
 use crate::api::RegionSettings;
 use crate::log::Body;
@@ -27,7 +27,7 @@ impl CarriedCommit {
 
     /// Logs consecutive `writes` of `sent` under their own stream and numbers, and in the mode that
     /// they met at first.
-    pub fn upload(&mut self, sent: &SentRun, writes: &[SentWrite], is_overtaken: bool) {
+    pub fn upload(&mut self, sent: &SentRun, writes: &[SentWrite], effect: Effect) {
         let (first, last) = (writes[0].seq, writes[writes.len() - 1].seq);
         let frames =
             sent.frames.iter().filter(|(has, _)| *has.start() <= last && first <= *has.end());
@@ -36,10 +36,19 @@ impl CarriedCommit {
         let deletes = writes.iter().filter(|write| !write.is_add).filter_map(delete).collect();
         let runs = vec![Run { stream: sent.stream, first, last, deletes, frames }];
         let upload = LoggedUpload { device: sent.device.clone(), shared: sent.shared, runs };
-        self.ops.push(match is_overtaken {
-            true => Op::Carried(Carried::Overtaken(upload)),
-            false => Op::Upload(upload),
+        self.ops.push(match effect {
+            Effect::Whole => Op::Upload(upload),
+            Effect::BeforeHeld => Op::Carried(Carried::BeforeHeld(upload)),
+            Effect::Overtaken => Op::Carried(Carried::Overtaken(upload)),
         });
+    }
+
+    /// Gives these ids these payloads.
+    pub fn patch(&mut self, patches: Vec<(String, String)>) {
+        if !patches.is_empty() {
+            let body = self.body.push([Batch::of_patches(patches).bytes]);
+            self.ops.push(Op::Carried(Carried::Patches(body)));
+        }
     }
 
     pub fn set_mark(&mut self, device: &str, upto: Position) {

@@ -11,7 +11,7 @@ use cellsync_protocol::{Collection, capture_id, split_capture_id};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::acts::Act;
-use super::carried::Carried;
+use super::carried::{Carried, Effect};
 use super::history::RawRecord;
 use super::id_index::{Fingerprint, is_capture_id, spans};
 use super::replay::WINDOW;
@@ -175,7 +175,7 @@ impl Wanted {
                 let mut last = BTreeMap::new();
                 for write in &run.writes {
                     *passed += u64::from(write.is_add);
-                    if self.ids.contains(&write.id) {
+                    if run.effect == Effect::Whole && self.ids.contains(&write.id) {
                         let is_live = write.is_add && !run.shared && *passed <= self.first;
                         last.insert(&write.id, is_live.then_some(write.seq));
                     }

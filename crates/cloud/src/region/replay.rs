@@ -9,6 +9,7 @@ use cellsync_protocol::{
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::carried::Carried;
 use super::state::{Entry, LoggedUpload, Op, Run};
 use super::{Batch, Region};
 use crate::log::Slot;
@@ -96,7 +97,9 @@ fn decode(
     for op in &slot.entry.ops {
         let mut changes = Vec::new();
         match op {
-            Op::Upload(upload) | Op::StoredUpload { upload, .. } => {
+            Op::Upload(upload)
+            | Op::StoredUpload { upload, .. }
+            | Op::Carried(Carried::BeforeHeld(upload)) => {
                 let LoggedUpload { device, shared, runs } = upload;
                 for run in runs {
                     let adds = match shared {
@@ -114,7 +117,9 @@ fn decode(
                     });
                 }
             }
-            Op::Change { .. } => changes.extend(Batch::decode(body())?),
+            Op::Change { .. } | Op::Carried(Carried::Patches(_)) => {
+                changes.extend(Batch::decode(body())?)
+            }
             Op::Import { parts, .. } => changes.push(Change::Import { parts: parts.clone() }),
             Op::Epoch(epoch) => changes.push(Change::Epoch(*epoch)),
             Op::Restore { .. } => changes.push(Change::Restore),

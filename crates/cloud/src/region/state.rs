@@ -129,9 +129,14 @@ impl Op {
     /// Where its bulk is, in order, with or without that of held captures.
     pub fn sources(&self, with_held: bool) -> Vec<Source> {
         let (upload, object) = match self {
-            Op::Upload(upload) | Op::Carried(Carried::Overtaken(upload)) => (upload, None),
+            Op::Upload(upload)
+            | Op::Carried(Carried::Overtaken(upload) | Carried::BeforeHeld(upload)) => {
+                (upload, None)
+            }
             Op::StoredUpload { upload, object, .. } => (upload, Some(*object)),
-            Op::Change { body, .. } => return vec![Source { object: None, piece: *body }],
+            Op::Change { body, .. } | Op::Carried(Carried::Patches(body)) => {
+                return vec![Source { object: None, piece: *body }];
+            }
             _ => return Vec::new(),
         };
         let runs = upload.runs.iter().filter(|_| upload.shared || with_held);
@@ -294,7 +299,8 @@ impl RegionState {
         (self.version, self.is_new) = (op.version_after(self.version), false);
         self.is_deleted &= !op.revives();
         match op {
-            Op::Upload(upload) | Op::Carried(Carried::Overtaken(upload)) => {
+            Op::Upload(upload)
+            | Op::Carried(Carried::Overtaken(upload) | Carried::BeforeHeld(upload)) => {
                 self.apply_upload(upload)
             }
             Op::StoredUpload { upload, object, .. } => {

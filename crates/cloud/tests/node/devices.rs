@@ -23,7 +23,7 @@ async fn poll_with(tablet: &Tablet, node: &Member, header: &str, value: &str) ->
     node.send(request.header(header, value).body(seal(&Poll::default()).into()).unwrap()).await
 }
 
-async fn is_ordered_to_wipe(tablet: &Tablet, node: &Member) -> bool {
+pub async fn is_ordered_to_wipe(tablet: &Tablet, node: &Member) -> bool {
     let status = poll_with(tablet, node, routes::FEATURES_HEADER, "wipe").await.status();
     status == 200 && tablet.poll(node, &Poll::default()).await == Err(401)
 }

@@ -4,6 +4,7 @@ mod backups;
 mod branches;
 mod carrying;
 mod damage;
+mod early;
 mod model;
 mod random;
 mod settings;

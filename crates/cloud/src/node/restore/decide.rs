@@ -8,7 +8,7 @@ use super::lost_history::{LostHistory, Place, Rollback};
 use super::own_writes::OwnWrites;
 use crate::Result;
 use crate::api::{Carried, RegionSettings};
-use crate::region::carried::{Removal, Writer};
+use crate::region::carried::{Effect, Removal, Writer};
 use crate::region::{Act, CarriedCommit, Head, Region, SentRun, SentWrite, SlotActs};
 
 /// One commit, as it is decided against one `head` of the restored `log`.
@@ -31,8 +31,7 @@ pub(super) struct Decision<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
     LoggedAlready,
-    Logged,
-    Overtaken,
+    Logged(Effect),
 }
 
 impl<'a> Decision<'a> {
@@ -135,16 +134,18 @@ impl<'a> Decision<'a> {
         let (mut rest, mut last) = (&run.writes[..], None);
         for alike in fates.chunk_by(|a, b| a.0 == b.0) {
             let (fate, writes) = (alike[0].0, rest.split_off(..alike.len()).expect("it is within"));
-            if fate == Fate::LoggedAlready {
-                continue;
-            }
+            let Fate::Logged(effect) = fate else { continue };
             if !is_left_to_device {
-                self.commit.upload(run, writes, fate == Fate::Overtaken);
+                self.commit.upload(run, writes, effect);
+                if run.shared && effect != Effect::Overtaken {
+                    self.patch_again(writes);
+                }
                 self.counts.captures += writes.iter().filter(|write| write.is_add).count() as u64;
                 last = writes.last().map(|write| write.seq);
             }
-            for write in writes.iter().filter(|write| !write.is_add && !run.is_overtaken) {
-                if is_left_to_device || fate == Fate::Overtaken {
+            for write in writes.iter().filter(|write| !write.is_add && run.effect == Effect::Whole)
+            {
+                if is_left_to_device || effect == Effect::Overtaken {
                     let removal = Removal::whole(write.id.clone(), Writer::Device);
                     self.remove(removal, Place { seq: write.seq, ..place }, origin);
                 } else {
@@ -162,6 +163,13 @@ impl<'a> Decision<'a> {
         Ok(())
     }
 
+    /// Repeats the later patches that these shared `writes` have just overwritten.
+    fn patch_again(&mut self, writes: &[SentWrite]) {
+        let added = writes.iter().filter(|write| write.is_add);
+        let patch = |write: &SentWrite| Some((write.id.clone(), self.own.patch(&write.id)?.into()));
+        self.commit.patch(added.filter_map(patch).collect());
+    }
+
     fn fate(&self, run: &SentRun, write: &SentWrite, mark: u64, place: Place) -> Fate {
         if write.seq <= mark && (!self.lost.fork.is_exact || self.own.has(run, write.seq)) {
             return Fate::LoggedAlready;
@@ -173,7 +181,11 @@ impl<'a> Decision<'a> {
             (true, false) => own.record.max(own.capture_end).max(own.held_capture),
             (false, _) => own.record.max(own.held_capture),
         };
-        if run.is_overtaken || rival > place { Fate::Overtaken } else { Fate::Logged }
+        Fate::Logged(match run.effect {
+            _ if rival > place => Effect::Overtaken,
+            Effect::Whole if own.held_capture > place => Effect::BeforeHeld,
+            effect => effect,
+        })
     }
 
     /// Whether `run` follows writes that can't be read. If it were logged, its device would take

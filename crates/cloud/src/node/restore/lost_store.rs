@@ -97,7 +97,7 @@ impl Cloud {
             let slot = self.control.read(number, number).await?.remove(0);
             let is_carried = slot.entry.author.is_some_and(|by| by.action == Action::Restore);
             if !is_carried && slot.unix_ms >= restored_ms {
-                slot.entry.edits.iter().for_each(|edit| edited.note(edit));
+                edited.note(&slot.entry);
             }
         }
         Ok(edited)

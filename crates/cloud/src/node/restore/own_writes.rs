@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{Position, StreamId};
+use cellsync_protocol::{Position, StreamId, split_capture_id};
 use futures::TryStreamExt;
 
 use super::lost_history::{LostHistory, Place};
 use crate::api::{CaptureMode, RegionSettings};
 use crate::node::Served;
-use crate::region::carried::Writer;
+use crate::region::carried::{Effect, Writer};
 use crate::region::{Act, Head, LoggedAct, Region, SentRun, Undone};
 use crate::{Error, Result};
 
@@ -47,6 +47,8 @@ pub(super) struct OwnWrites {
     /// The versions at which the back office wrote each id, and deleted it.
     upserts: BTreeMap<Key, Vec<u64>>,
     deletes: BTreeMap<Key, Vec<u64>>,
+    /// The version and payload of each patch of a capture's id.
+    patches: BTreeMap<Key, Vec<(u64, String)>>,
     imports: Vec<(u64, BTreeSet<Key>)>,
     /// The version that each rollback made, and the one that it went back to.
     rollbacks: Vec<(u64, u64)>,
@@ -99,6 +101,12 @@ impl OwnWrites {
                             self.choose(first);
                         }
                     }
+                    // It keeps no record from being deleted, so it doesn't count as the last write.
+                    Act::Patch { id, payload } => {
+                        if split_capture_id(&id).is_some() {
+                            self.patches.entry(Key::of(&id)).or_default().push((version, payload));
+                        }
+                    }
                     act => self.note_back_office(act, version, served).await?,
                 }
             }
@@ -109,7 +117,7 @@ impl OwnWrites {
 
     async fn note_upload(&mut self, run: SentRun, lost: &LostHistory) -> Result<()> {
         let (first, last) = run.numbers().into_inner();
-        for write in run.writes.into_iter().filter(|_| !run.is_overtaken) {
+        for write in run.writes.into_iter().filter(|_| run.effect != Effect::Overtaken) {
             let position = Position { stream: run.stream, seq: write.seq };
             let place = lost.place_of(&run.device, position).await?;
             if place > Place::default() {
@@ -178,6 +186,12 @@ impl OwnWrites {
         }
         writes.capture_end = if deletes.is_some() { Place::AFTER_ALL } else { writes.delete };
         writes
+    }
+
+    /// The payload of the last patch of a capture's `id` that no rollback has undone.
+    pub fn patch(&self, id: &str) -> Option<&str> {
+        let mut patches = self.patches.get(&Key::of(id))?.iter();
+        patches.rfind(|(version, _)| !self.undone.has(*version)).map(|(_, payload)| &**payload)
     }
 
     /// Whether the back office has gone back to the backup's last `version`, or further. That undoes

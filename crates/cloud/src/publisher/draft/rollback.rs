@@ -28,6 +28,8 @@ struct Since {
     by_devices: BTreeMap<IdHash, u64>,
     /// The ids that anyone wrote after the versions that are undone. They stay as they are.
     rewritten: BTreeSet<IdHash>,
+    /// The patches of other ids after those versions, each with its own. They are made again.
+    patches: Vec<(u64, Change)>,
 }
 
 impl Since {
@@ -68,7 +70,14 @@ impl Draft<'_> {
         since.up_to_version.iter().filter_map(Change::id).for_each(|id| self.note_revived(id));
         self.flush().await?;
         self.write(net).await?;
-        self.write_again(&since.by_devices, history).await
+        self.write_again(&since.by_devices, history).await?;
+        if !since.patches.is_empty() {
+            let mut net = NetChanges::default();
+            since.patches.iter().for_each(|(_, patch)| net.add(patch));
+            self.flush().await?;
+            self.write(net).await?;
+        }
+        Ok(())
     }
 
     async fn read_since(
@@ -87,6 +96,8 @@ impl Draft<'_> {
                 for (version, change) in changes {
                     if version <= to {
                         since.up_to_version.push(change);
+                    } else if version > until && matches!(change, Change::Patch { .. }) {
+                        since.patches.push((version, change));
                     } else if version > until && change.writer() == Writer::BackOffice {
                         later.push((version, self.written_ids(&change).await?));
                         if let Change::Rollback { to } = change {
@@ -104,6 +115,10 @@ impl Draft<'_> {
         later.retain(|(version, _)| !undone.has(*version));
         since.rewritten.extend(later.into_iter().flat_map(|(_, ids)| ids));
         since.by_devices.retain(|id, _| !since.rewritten.contains(id));
+        since.patches.retain(|(version, patch)| {
+            let is_rewritten = |id| since.rewritten.contains(&IdHash::of(id));
+            !undone.has(*version) && !patch.id().is_some_and(is_rewritten)
+        });
         Ok(since)
     }
 

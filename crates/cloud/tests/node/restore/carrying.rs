@@ -4,7 +4,7 @@ use cellsync_protocol::Next;
 
 use super::*;
 
-async fn promoted(node: &Member, id: &str) -> bool {
+pub async fn promoted(node: &Member, id: &str) -> bool {
     let answer = node.ok("POST /v1/regions/north/promote", json!({"ids": [id]})).await;
     answer["promoted"] == json!([id])
 }
@@ -308,20 +308,4 @@ async fn a_lost_store_that_went_on_to_undo_what_was_carried_over_is_refused() {
     node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
     let refusal = restore(&restored, &lost, false).await.unwrap_err().to_string();
     assert!(refusal.contains("a new copy of the backup"), "{refusal}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the patch is lost")]
-async fn a_patch_that_comes_before_the_restore_outlasts_a_lost_capture() {
-    let lost = Cluster::new(Tuning::default());
-    let node = lost.start_idle().await;
-    let tablet = Tablet::enroll(&node, "t", "north").await;
-    tablet.capture(&node, 1).await;
-    let restored = lost.backup().start_idle().await;
-    tablet.upload(&node, &[], &[Tablet::frame((1, 2), None, &[delete("1"), add("1")])]).await;
-
-    restored.ok(CHANGE, json!({"patch": [{"id": "t/1", "payload": "patched"}]})).await;
-    restore(&restored, &lost, false).await.unwrap();
-    let record = restored.get("/v1/regions/north/records/t%2F1").await;
-    assert_eq!(record["payload"], "patched", "the patch is lost");
 }

@@ -100,7 +100,7 @@ impl History {
                 node.ok("POST /v1/regions/north/import", import).await;
                 self.note(Op::Upsert(id, now));
             }
-            35..39 if state.records.contains_key(&id) && !self.is_early => {
+            35..39 if state.records.contains_key(&id) => {
                 node.ok(CHANGE, json!({"patch": [{"id": id, "payload": now}]})).await;
                 self.note(Op::Patch(id));
             }
@@ -117,7 +117,7 @@ impl History {
             }
             55..57 => {
                 node.ok("PUT /v1/collection", json!({"captures": mode})).await;
-                if state.default_mode != Some(mode) {
+                if self.is_early || state.default_mode != Some(mode) {
                     self.note(Op::DefaultMode(mode));
                 }
             }
@@ -155,7 +155,7 @@ impl History {
 
     async fn assign(&mut self, region: &'static str) {
         self.node.ok("PUT /v1/devices/t", json!({"regions": [region]})).await;
-        if self.model.state().assigned != region {
+        if self.is_early || self.model.state().assigned != region {
             self.note(Op::Assign(region));
         }
     }
@@ -282,7 +282,7 @@ async fn a_restore_that_is_killed_after_any_write_comes_to_the_same() {
 
 #[tokio::test(start_paused = true)]
 async fn what_a_backup_takes_before_it_is_restored_comes_after_all_that_is_carried_over() {
-    for seed in 0..80 {
+    for seed in 0..200_u64 {
         let mut history = History::new(seed).await;
         for step in 0..24 {
             history.write().await;

@@ -1,0 +1,157 @@
+//! Writes that a backup takes before `restore` runs come after all that the lost store had.
+
+use super::carrying::promoted;
+use super::*;
+use crate::devices::is_ordered_to_wipe;
+
+const RECORD: &str = "/v1/regions/north/records/t%2F1";
+
+/// A cloud that is about to be lost, with a node and its tablet `t`.
+async fn cloud() -> (Cluster, Member, Tablet) {
+    let lost = Cluster::new(Tuning::default());
+    let node = lost.start_idle().await;
+    for region in ["north", "south"] {
+        node.ok(&format!("PUT /v1/regions/{region}"), json!({})).await;
+    }
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    (lost, node, tablet)
+}
+
+async fn patch(node: &Member, id: &str, payload: &str) {
+    node.ok(CHANGE, json!({"patch": [{"id": id, "payload": payload}]})).await;
+}
+
+async fn replace_token(node: &Member) -> Tablet {
+    let devices = json!({"devices": [{"name": "t", "regions": ["north"], "replace": true}]});
+    let token = node.ok("POST /v1/devices", devices).await["tokens"][0].take();
+    Tablet { token: token.as_str().unwrap().into(), region: "north".into() }
+}
+
+async fn works(tablet: &Tablet, node: &Member) -> bool {
+    tablet.poll(node, &Poll::default()).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_that_comes_before_the_restore_outlasts_a_lost_capture() {
+    let (lost, node, tablet) = cloud().await;
+    tablet.capture(&node, 1).await;
+    let restored = lost.backup().start_idle().await;
+    tablet.upload(&node, &[], &[Tablet::frame((1, 2), None, &[delete("1"), add("1")])]).await;
+
+    patch(&restored, "t/1", "first").await;
+    patch(&restored, "t/1", "patched").await;
+    let good = restored.region("north").await.0;
+    patch(&restored, "t/1", "undone").await;
+    restored.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+    for _ in 0..2 {
+        restore(&restored, &lost, false).await.unwrap();
+        assert_eq!(restored.get(RECORD).await["payload"], "patched");
+    }
+    let feed = restored.get("/v1/regions/north/captures").await;
+    assert_eq!(feed["captures"][1]["payload"], json!({"key": "1"}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_keeps_no_upsert_that_a_lost_rollback_undid() {
+    let (lost, node, _) = cloud().await;
+    let good = node.upsert("north", &["a"]).await;
+    let record = node.get("/v1/regions/north/records/a").await;
+    let bad = |id| json!({"id": id, "vector": vector("bad")});
+    node.ok(CHANGE, json!({"upsert": [bad("a"), bad("b")]})).await;
+    let restored = lost.backup().start_idle().await;
+    node.ok("POST /v1/regions/north/rollback", json!({"version": good})).await;
+
+    for id in ["a", "b"] {
+        patch(&restored, id, "patched").await;
+    }
+    restore(&restored, &lost, false).await.unwrap();
+    let found = restored.get("/v1/regions/north/records/a").await;
+    assert_eq!((&found["vector"], &found["payload"]), (&record["vector"], &json!("patched")));
+    assert_eq!(present(&restored, "a b").await, "a");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_shared_capture_ends_no_newer_held_one_with_its_key() {
+    let (lost, node, tablet) = cloud().await;
+    let (backup, spare) = (lost.backup(), lost.backup());
+    tablet.capture(&node, 1).await;
+
+    // The tablet has been imaged again, so it doesn't know that it has used the key.
+    let restored = backup.start_idle().await;
+    restored.hold("north").await;
+    let newer = Write { action: Action::Add { payload: "\"newer\"".into() }, ..add("1") };
+    tablet.upload(&restored, &[], &[Tablet::frame((2, 1), None, &[newer])]).await;
+    restore(&restored, &lost, false).await.unwrap();
+    let restored_again = spare.start_idle().await;
+    restore(&restored_again, &backup, false).await.unwrap();
+    for node in [restored, restored_again] {
+        assert_eq!(node.get(RECORD).await["payload"], json!({"key": "1"}));
+        assert!(promoted(&node, "t/1").await);
+        assert_eq!(node.get(RECORD).await["payload"], "newer");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_setting_that_changed_nothing_outlasts_the_lost_one() {
+    let (lost, node, _) = cloud().await;
+    let set = async |node: &Member, mode: &str, region: &str| {
+        node.ok("PUT /v1/collection", json!({"captures": mode})).await;
+        node.ok("PUT /v1/devices/t", json!({"regions": [region]})).await;
+    };
+    set(&node, "hold", "north").await;
+    let restored = lost.backup().start_idle().await;
+    set(&node, "share", "south").await;
+
+    set(&restored, "hold", "north").await;
+    restore(&restored, &lost, false).await.unwrap();
+    assert_eq!(restored.get("/v1/collection").await["captures"], "hold");
+    assert_eq!(restored.get("/v1/devices/t").await["regions"], json!(["north"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_that_changed_nothing_ends_a_token_of_the_lost_store() {
+    for wipe in [false, true] {
+        let (lost, node, _) = cloud().await;
+        let revoke = format!("DELETE /v1/devices/t?wipe={wipe}");
+        node.ok(&revoke, Value::Null).await;
+        let restored = lost.backup().start_idle().await;
+        let stolen = replace_token(&node).await;
+
+        restored.ok(&revoke, Value::Null).await;
+        restore(&restored, &lost, false).await.unwrap();
+        assert!(!works(&stolen, &restored).await);
+        assert_eq!(is_ordered_to_wipe(&stolen, &restored).await, wipe);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reassignment_and_a_token_of_the_lost_store_both_hold() {
+    for was_revoked in [false, true] {
+        let (lost, node, _) = cloud().await;
+        if was_revoked {
+            node.ok("DELETE /v1/devices/t", Value::Null).await;
+        }
+        let restored = lost.backup().start_idle().await;
+        let tablet = Tablet { region: "south".into(), ..replace_token(&node).await };
+
+        restored.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+        restore(&restored, &lost, false).await.unwrap();
+        assert_eq!(restored.get("/v1/devices/t").await["regions"], json!(["south"]));
+        assert!(works(&tablet, &restored).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wipe_reaches_a_token_of_the_lost_store_though_its_name_is_enrolled_again() {
+    let (lost, node, _) = cloud().await;
+    let restored = lost.backup().start_idle().await;
+    let stolen = replace_token(&node).await;
+
+    restored.ok("DELETE /v1/devices/t?wipe=true", Value::Null).await;
+    let (replaced, newest) = (replace_token(&restored).await, replace_token(&restored).await);
+    for _ in 0..2 {
+        restore(&restored, &lost, false).await.unwrap();
+        assert!(is_ordered_to_wipe(&stolen, &restored).await);
+        assert!(!is_ordered_to_wipe(&replaced, &restored).await && works(&newest, &restored).await);
+    }
+}

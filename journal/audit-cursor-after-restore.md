@@ -11,3 +11,4 @@ from a store in an earlier format still skipped the restore in silence.
 **Tests.** `an_audit_cursor_of_the_lost_history_is_refused` and `an_audit_cursor_that_an_earlier_releases_store_gave_is_refused_too`.
 
 **Cost.** Earlier releases refuse the longer cursor, so it is given only from store format 3 on. A restore with no lost store leaves the format as it is, and in an earlier one such a cursor is still taken.
+`such_a_cursor_is_refused_even_if_the_restore_keeps_the_earlier_format` is expected to fail.

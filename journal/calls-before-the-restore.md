@@ -15,3 +15,6 @@ Logging edits that change nothing would have been shorter, but the audit would h
 **Tests.** Those on settings, revocations, reassignments and wipes in `restore/early.rs`. The model test now counts such calls.
 
 **Cost.** A trailing field, which earlier releases ignore. Such a call takes a slot even without an `Idempotency-Key`. One that a node of an earlier release took is weighed as before.
+
+**Still open.** A revocation, or a new token that names no regions, still keeps the backup's regions against a lost reassignment.
+`a_new_token_that_names_no_regions_leaves_a_lost_reassignment_standing` is expected to fail.

@@ -155,3 +155,16 @@ async fn a_wipe_reaches_a_token_of_the_lost_store_though_its_name_is_enrolled_ag
         assert!(!is_ordered_to_wipe(&replaced, &restored).await && works(&newest, &restored).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reassignment is lost")]
+async fn a_new_token_that_names_no_regions_leaves_a_lost_reassignment_standing() {
+    let (lost, node, _) = cloud().await;
+    let restored = lost.backup().start_idle().await;
+    node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
+
+    restored.ok("POST /v1/devices", json!({"devices": [{"name": "t", "replace": true}]})).await;
+    restore(&restored, &lost, false).await.unwrap();
+    let device = restored.get("/v1/devices/t").await;
+    assert_eq!(device["regions"], json!(["south"]), "the reassignment is lost");
+}

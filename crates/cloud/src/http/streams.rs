@@ -37,6 +37,8 @@ use crate::{Error, Result};
 const MAX_STREAMS: usize = 24;
 /// One key's share, which leaves some for the others.
 const MAX_STREAMS_OF_KEY: usize = 16;
+/// Places beyond those, each for a key that has no other stream. Slow readers may hold all the rest.
+const SPARE_STREAMS: usize = 8;
 const CHUNK_BYTES: usize = 64 << 10;
 /// How long a reader may take for one chunk.
 const READER_PATIENCE: Duration = Duration::from_secs(60);
@@ -152,8 +154,12 @@ fn send(
              a key, or {MAX_STREAMS} in all"
         ))
     };
-    let of_key = cloud.streams.enter(&KeyId::of_request(asked).to_string(), MAX_STREAMS_OF_KEY);
-    let turn = of_key.zip(cloud.streams.enter("", MAX_STREAMS)).ok_or_else(busy)?;
+    let key = KeyId::of_request(asked).to_string();
+    let enter =
+        |of_key, in_all| cloud.streams.enter(&key, of_key).zip(cloud.streams.enter("", in_all));
+    let turn = enter(MAX_STREAMS_OF_KEY, MAX_STREAMS)
+        .or_else(|| enter(1, MAX_STREAMS + SPARE_STREAMS))
+        .ok_or_else(busy)?;
     let is_checked = asked.contains_key(CHECKED_END_HEADER);
     // `None` is the end. Without it the stream was cut.
     let (sender, receiver) = mpsc::channel::<Option<Bytes>>(2);

@@ -92,3 +92,19 @@ async fn readers_that_stall_are_few_and_are_dropped() {
     assert!(checked(begin(&node, "export").await).await.is_some());
     assert_eq!(checked(stalled.remove(0)).await, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_keys_that_read_slowly_leave_an_export_for_each_of_the_next_eight() {
+    let (node, mut slow, mut counts) = (filled().await, Vec::new(), Vec::new());
+    for _ in 0..11 {
+        let made = node.ok("POST /v1/keys", serde_json::json!({"role": "read_only"})).await;
+        let (reader, before) = (node.with_key(made["key"].as_str().unwrap()), slow.len());
+        while let reply = begin(&reader, "export").await
+            && reply.status() == 200
+        {
+            slow.push(reply);
+        }
+        counts.push(slow.len() - before);
+    }
+    assert_eq!(counts, [16, 8, 1, 1, 1, 1, 1, 1, 1, 1, 0]);
+}

@@ -4,19 +4,28 @@
 //! of them. Forgetting a mark would double captures, and keeping all in the log's state would let
 //! it grow for ever. So older marks move to an archive, which is read only for a stream that the
 //! state doesn't have: about once for each open.
+//!
+//! An archive is rewritten whole, so a device with a long one may start streams only at a set pace.
+//! A limit on their number would one day keep an honest device's captures out for good.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellsync_protocol::StreamId;
 use object_store::path::Path;
+use tokio::time::Instant;
 
 use super::state::RegionState;
 use super::{Head, Region, Write};
-use crate::Result;
 use crate::store::{numbered, stored};
+use crate::{Error, Result};
 
-/// All of a device's marks as of one slot. The default is that of a device that has no archive.
+/// A device may start this many streams as fast as it likes, and then one in each [`STREAM_PACE`].
+const UNPACED_STREAMS: usize = 1 << 16;
+const STREAM_PACE: Duration = Duration::from_secs(5);
+
+/// A device's marks as of one slot. The default is that of a device that has no archive.
 #[derive(Default)]
 pub(crate) struct Archive {
     slot: u64,
@@ -52,7 +61,10 @@ impl Region {
         if streams.iter().all(|&stream| none.mark(&head.state, device, stream).is_some()) {
             return Ok((head, none));
         }
-        self.read_archive(head, device).await
+        let (head, Archive { slot, marks }) = self.read_archive(head, device).await?;
+        // An upload keeps it while it waits for its commit.
+        let wanted = streams.iter().filter_map(|stream| Some((*stream, *marks.get(stream)?)));
+        Ok((head, Archive { slot, marks: wanted.collect() }))
     }
 
     /// Moves a device's older marks out of the state, once it has twice as many as it should keep.
@@ -68,14 +80,24 @@ impl Region {
         if recent(&head).len() <= 2 * keep {
             return Ok(head);
         }
+        if self.next_archives.lock().get(device).is_some_and(|&next| Instant::now() < next) {
+            let head = self.head().await?;
+            return if recent(&head).len() <= 2 * keep { Ok(head) } else { Err(too_fast()) };
+        }
         let (head, Archive { mut marks, .. }) = self.read_archive(head, device).await?;
         let mut moved = recent(&head);
         marks.extend(moved.iter().copied());
         moved.truncate(moved.len().saturating_sub(keep));
         // Its content follows from the log up to that slot, so rival writers store the same bytes.
         self.context.store.put_value(&self.archive_path(device, head.slot), &marks).await?;
+        let pause = (marks.len() > UNPACED_STREAMS).then(|| STREAM_PACE * moved.len() as u32);
+        drop(marks);
         let write = Write::Archive { device: device.into(), slot: head.slot, moved };
-        Ok(self.submit(write).await?.head)
+        let head = self.submit(write).await?.head;
+        self.next_archives
+            .lock()
+            .extend(pause.map(|pause| (device.into(), Instant::now() + pause)));
+        Ok(head)
     }
 
     /// Removes the archives that newer ones have replaced. The log never takes an older one.
@@ -117,4 +139,11 @@ impl Region {
     fn archive_path(&self, device: &str, slot: u64) -> Path {
         numbered(&self.folder.clone().join("marks").join(device), slot)
     }
+}
+
+fn too_fast() -> Error {
+    Error::Overloaded(format!(
+        "a device that has been opened over {UNPACED_STREAMS} times may upload the writes of one \
+         more open every {STREAM_PACE:?}"
+    ))
 }

@@ -28,12 +28,14 @@ mod upload;
 mod versions;
 mod write;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::Result;
 use crate::context::Context;
@@ -63,6 +65,8 @@ pub(crate) struct Region {
     /// Whether this node has made a commit that tablets should hear of, since that was last asked.
     has_news: AtomicBool,
     polls: Coalesced<Result<Head>>,
+    /// When each device whose streams are paced may next have its [marks] archived.
+    next_archives: Mutex<BTreeMap<String, Instant>>,
 }
 
 impl Region {
@@ -70,8 +74,8 @@ impl Region {
     pub fn new(context: Arc<Context>, name: &str) -> Region {
         let folder = Path::from_iter(["regions", name]);
         let log = Log::new(context.clone(), folder.clone());
-        let (queue, arrived, has_news, polls) = Default::default();
-        Region { context, folder, log, queue, arrived, has_news, polls }
+        let (queue, arrived, has_news, polls, next_archives) = Default::default();
+        Region { context, folder, log, queue, arrived, has_news, polls, next_archives }
     }
 
     pub fn log(&self) -> &Log<RegionState> {

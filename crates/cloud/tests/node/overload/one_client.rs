@@ -197,3 +197,30 @@ async fn a_change_of_short_numbers_counts_at_the_size_of_its_vectors() {
     });
     assert!(held >= 400_000.0, "{held}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_invents_streams_is_slowed_down_and_loses_no_mark() {
+    let node = Cluster::new(Tuning::default()).start_idle().await;
+    let (faulty, healthy) =
+        (Tablet::enroll(&node, "a", "north").await, Tablet::enroll(&node, "b", "north").await);
+    node.hold("north").await;
+    let vectors = PackedVectors::pack(&vector("k"), Dtype::F32);
+    let frame = |number: u32| {
+        let mut first = Tablet::position((0, 1));
+        first.stream.0[..4].copy_from_slice(&number.to_le_bytes());
+        seal(&Frame { first, after: None, writes: vec![add("k")], vectors: vectors.clone() })
+    };
+    let invent = async |batch: u32| {
+        sleep(seconds(1) / 4).await;
+        let frames = Vec::from_iter((256 * batch..256 * (batch + 1)).map(frame));
+        faulty.send(&node, Tablet::body(&[], &frames)).await.status()
+    };
+    for batch in 0..258 {
+        assert_eq!(invent(batch).await, 200, "{batch}");
+    }
+    assert_eq!(invent(258).await, 429);
+    healthy.capture(&node, 1).await;
+    assert_eq!(faulty.upload(&node, &[0], &[]).await.marks, [1]);
+    wait(256 * 5).await;
+    assert_eq!(invent(258).await, 200);
+}

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::absence::Absence;
 use super::{Cluster, Peer};
-use crate::store::{MOST_TRIAL_BYTES, usual_time};
+use crate::store::{MOST_TRIAL_BYTES, Store};
 
 /// The least time for which a node goes without regions.
 pub(super) const BEATS_AWAY: u32 = 20;
@@ -28,6 +28,8 @@ const BEATS_TO_NOTICE: u32 = 3;
 const NODES_PER_STARVED: usize = 4;
 /// How long what another node has said of itself holds. A starved node gets few answers in time.
 const BEATS_OF_HEARSAY: u32 = 20;
+/// After a slow trial, so many quick ones count for nothing. The store may be slow at random.
+const TRIALS_IN_DOUBT: u32 = 3;
 
 /// What a node says of itself, in answer to a ping.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -57,6 +59,8 @@ pub(super) struct Fitness {
     failed_bytes: Option<u64>,
     /// The size of the last trial if it was quick, and until when that holds.
     quick: Option<(u64, Instant)>,
+    /// How many more quick trials count for nothing.
+    doubted_trials: u32,
     /// The longest trial that was asked for since the last.
     asked_bytes: Option<u64>,
     /// When the store was last seen to be slow or failing for this node.
@@ -179,11 +183,18 @@ impl Cluster {
             };
             // A stall of the whole store may begin or end during the trial.
             let was_witnessed = self.is_quick_elsewhere(bytes);
-            let took = self.store.trial(&path, bytes).await;
+            // Only one that could put this node aside is worth copies, which burden a full link.
+            let took = self.store.trial(&path, bytes, was_witnessed).await;
             {
-                let (mut fitness, quick) = (self.fitness.lock(), usual_time(bytes) / 2);
+                let (mut fitness, quick) = (self.fitness.lock(), Store::quick_time(bytes));
                 let until = Instant::now() + self.beats(1) + quick;
-                fitness.quick = took.filter(|took| *took <= quick).map(|_| (bytes, until));
+                let is_quick = took.is_some_and(|took| took <= quick);
+                fitness.quick = (is_quick && fitness.doubted_trials == 0).then_some((bytes, until));
+                fitness.doubted_trials = if is_quick {
+                    fitness.doubted_trials.saturating_sub(1)
+                } else {
+                    TRIALS_IN_DOUBT
+                };
                 fitness.failed_bytes = took.is_none().then_some(bytes);
             }
             if took.is_none() && was_witnessed && self.is_quick_elsewhere(bytes) {

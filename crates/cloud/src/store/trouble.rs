@@ -7,9 +7,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Store;
 use crate::Result;
@@ -19,6 +20,8 @@ const USUAL_TIME: Duration = Duration::from_secs(1);
 const USUAL_BYTES: u64 = 1 << 20;
 /// No trial is longer than a stripe of a commit.
 pub(crate) const MOST_TRIAL_BYTES: u64 = 4 << 20;
+/// A trial that isn't quick gets up to so many copies, of at most [`USUAL_BYTES`] in all.
+const MOST_COPIES: u64 = 8;
 
 /// How long a call of `bytes` takes at most, on a store in good order.
 pub(crate) fn usual_time(bytes: u64) -> Duration {
@@ -54,6 +57,11 @@ impl Trouble {
 }
 
 impl Store {
+    /// A trial of `bytes` that takes no longer shows that the store is in good order.
+    pub fn quick_time(bytes: u64) -> Duration {
+        usual_time(bytes) / 2
+    }
+
     /// The size of the trial that is called for, if reads or writes have lately gone wrong.
     pub fn trouble(&self) -> Option<u64> {
         let [reads, writes] = self.trouble.each_ref().map(|trouble| *trouble.0.lock());
@@ -61,14 +69,24 @@ impl Store {
     }
 
     /// How long it takes to make a read, and to write `bytes` at `path`. There is no time if either
-    /// fails, or they take twice the [`usual_time`].
-    pub async fn trial(&self, path: &Path, bytes: u64) -> Option<Duration> {
+    /// fails, or they take twice the [`usual_time`]. One slow call may be bad luck, which copies rule out.
+    pub async fn trial(&self, path: &Path, bytes: u64, has_copies: bool) -> Option<Duration> {
         let (bytes, began) = (bytes.min(MOST_TRIAL_BYTES), Instant::now());
-        let calls = async {
+        let copies = if has_copies { (USUAL_BYTES / bytes.max(1)).min(MOST_COPIES) } else { 0 };
+        let gap = usual_time(bytes) / MOST_COPIES as u32;
+        let calls = |delay: Option<Duration>| async move {
+            if let Some(delay) = delay {
+                sleep(delay).await;
+            }
             self.check_identity().await?;
             self.put(path, Bytes::from(vec![0; bytes as usize])).await
         };
-        timeout(2 * usual_time(bytes), calls).await.ok()?.ok()?;
+        let later = (1..=copies).map(|copy| Some(Store::quick_time(bytes) + gap * copy as u32));
+        let mut all = vec![Box::pin(calls(None))];
+        for delay in later {
+            all.push(Box::pin(calls(delay)));
+        }
+        timeout(2 * usual_time(bytes), select_all(all)).await.ok()?.0.ok()?;
         let took = began.elapsed();
         // One that stays is overwritten by the next.
         _ = timeout(USUAL_TIME, self.delete(path)).await;

@@ -11,6 +11,8 @@ use cellsync_protocol::routes::WRITER_HEADER;
 use cellsync_protocol::{Action, Write};
 use futures::future::join_all;
 use futures::stream;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -328,5 +330,108 @@ async fn a_paused_writer_is_left_within_three_seconds_of_its_pause() {
             other.upsert("north", &["a"]).await
         })
         .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stands_aside_is_back_soon_after_the_others_lose_the_store() {
+    let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
+    pauses[0].send_replace(Duration::from_millis(300));
+    wait(15).await;
+    assert_eq!(health(&nodes[0]).await, 503);
+    nodes[1..].iter().for_each(|node| _ = node.link.cut.send_replace(true));
+    wait(15).await;
+    assert_eq!(join_all(nodes.iter().map(health)).await, [200, 503, 503]);
+    within(5, nodes[0].upsert("north", &["a"])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stands_aside_is_back_once_the_others_can_only_read() {
+    let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
+    pauses[0].send_replace(Duration::from_millis(300));
+    wait(15).await;
+    nodes[1..].iter().for_each(|node| *node.link.refused.lock() = Some(""));
+    wait(20).await;
+    for _ in 0..60 {
+        assert_eq!(health(&nodes[0]).await, 200);
+        within(5, nodes[0].upsert("north", &["a"])).await;
+        wait(1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_node_that_is_starved_on_a_slow_store_stays_healthy() {
+    let node = Cluster::lone().await;
+    *node.link.write_delay.lock() = seconds(3);
+    let pause = watch::channel(Duration::from_millis(400)).1;
+    tokio::spawn(with_pauses(node.node.clone().watch_load(), pause));
+    for _ in 0..10 {
+        node.upsert("north", &["a"]).await;
+        assert_eq!(health(&node).await, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_whose_writes_are_slow_at_random_puts_no_healthy_node_aside() {
+    let mut absences = Vec::new();
+    for (seed, slow_percent) in [(1, 5), (2, 10), (3, 20), (4, 30), (5, 50), (6, 80)] {
+        let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+        let mut luck = ChaCha8Rng::seed_from_u64(seed);
+        let write = async |region: u32| loop {
+            nodes[0].upsert(&format!("r{region}"), &["a"]).await;
+            wait(1).await;
+        };
+        let mut tenths_aside = 0;
+        let watch = async {
+            for _ in 0..3000 {
+                for node in &nodes {
+                    let delay_ms = if luck.random_ratio(slow_percent, 100) { 3000 } else { 50 };
+                    *node.link.write_delay.lock() = Duration::from_millis(delay_ms);
+                    tenths_aside += u32::from(health(node).await != 200);
+                }
+                sleep(seconds(1) / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = watch => {}
+            _ = join_all((0..6).map(write)) => {}
+        }
+        nodes.iter().for_each(|node| node.node.kill());
+        absences.push(tenths_aside);
+    }
+    assert_eq!(absences, [0; 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_could_all_only_read_are_healthy_again_with_no_request_to_show_it() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    nodes.iter().for_each(|node| *node.link.refused.lock() = Some(""));
+    join_all(nodes.iter().map(|node| node.ask("POST /v1/regions/north/changes", upserts(&["a"]))))
+        .await;
+    wait(60).await;
+    nodes.iter().for_each(|node| *node.link.refused.lock() = None);
+    wait(5).await;
+    assert_eq!(join_all(nodes.iter().map(health)).await, [200; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_no_node_can_write_leaves_a_healthy_node_for_the_others() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    nodes.iter().for_each(|node| *node.link.refused.lock() = Some("regions/north"));
+    let fail = async |node: &Member| loop {
+        node.ask("POST /v1/regions/north/changes", upserts(&["a"])).await;
+        wait(1).await;
+    };
+    let watch = async {
+        for _ in 0..200 {
+            assert!(join_all(nodes.iter().map(health)).await.contains(&200));
+            wait(1).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = watch => {}
+        _ = join_all(nodes.iter().map(fail)) => {}
     }
 }

@@ -17,7 +17,7 @@ use crate::{Error, Result};
 
 /// Asking again trusts a read of the control log that began at most this long ago. A revocation
 /// returns only this long after it is logged, so by then no node trusts an earlier read.
-pub(crate) const LEASE: Duration = Duration::from_millis(500);
+pub(super) const LEASE: Duration = Duration::from_millis(500);
 
 tokio::task_local! {
     static CURRENT: Caller;

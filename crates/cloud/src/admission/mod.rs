@@ -19,10 +19,11 @@ mod download_cache;
 mod exchange;
 mod jobs;
 mod rate;
+mod revocation;
 mod shedder;
 
 pub(crate) use budget::{Budget, QUERY_BYTES, Reservation};
-pub(crate) use caller::{Caller, Credential, LEASE, Reply};
+pub(crate) use caller::{Caller, Credential, Reply};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;

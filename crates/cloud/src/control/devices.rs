@@ -48,6 +48,10 @@ impl Device {
         self.write_regions.iter().any(|name| name == region)
     }
 
+    pub fn write_regions(&self) -> &[String] {
+        &self.write_regions
+    }
+
     fn assign(&mut self, regions: &[String]) -> Result<()> {
         if !(1..=MAX_DEVICE_REGIONS).contains(&regions.len()) {
             return Err(Error::Invalid(format!("a device has 1 to {MAX_DEVICE_REGIONS} regions")));
@@ -81,11 +85,6 @@ impl Control {
     /// Whether the device used to have the token whose secret has this hash.
     pub fn has_retired(&self, name: &str, secret: Digest) -> bool {
         self.retired(name).iter().any(|retired| retired.secret == secret)
-    }
-
-    /// How many tokens have been revoked or replaced.
-    pub fn count_retired_tokens(&self) -> usize {
-        self.retired_tokens.values().map(Vec::len).sum()
     }
 
     /// Whether a tablet that shows `token` is to erase its records.
@@ -277,7 +276,7 @@ mod tests {
             assert_eq!(device.secret, Some(Digest::of(&[working])));
             assert!(device.writes("south") && device.writes("west") == was_edited);
             assert!((0..working).all(|secret| own.has_retired("t", Digest::of(&[secret]))));
-            assert_eq!(own.count_retired_tokens(), usize::from(working));
+            assert_eq!(own.retired_tokens.values().flatten().count(), usize::from(working));
             assert!(
                 own.adopt_device(&lost, "t", decided(true)).is_empty(),
                 "a second restore changes it"

@@ -27,6 +27,11 @@ impl Control {
         working.map(|(&hash, _)| hash).find(|&hash| is_named(hash))
     }
 
+    /// Whether any key has this name, though it may be revoked.
+    pub fn has_key_name(&self, name: &str) -> bool {
+        self.key_names.values().any(|own| own == name)
+    }
+
     /// The edits that make the key with this hash, unless an earlier copy of the request has.
     pub fn create_key(&self, hash: Digest, asked: &KeyRequest) -> Result<Vec<Edit>> {
         if self.keys.contains_key(&hash) {

@@ -3,16 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, Method};
+use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cellsync_protocol::{Digest, Token};
 use cellsync_server::{ApiError, bearer};
 
-use super::{Answer, Shared, refuse};
-use crate::admission::{Caller, ConcurrencyLimit, Credential, DeviceRateLimiter, LEASE, Permit};
+use super::{Answer, refuse};
+use crate::admission::{Caller, ConcurrencyLimit, Credential, DeviceRateLimiter, Permit};
 use crate::api::{Action, Role};
 use crate::audit::{Author, KeyId};
 use crate::cluster::PEER_KEY;
@@ -164,26 +163,6 @@ pub(super) async fn guard(
         Ok(false) => revoked().into_response(),
         Err(error) => error.into_response(),
     }
-}
-
-/// Holds back the answer to a request that ends a key or a token, until no node trusts that.
-pub(super) async fn outlast_lease(
-    State(cloud): Shared,
-    Extension(access): Extension<Access>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let is_revocation = request.method() == Method::DELETE;
-    let response = next.run(request).await;
-    let has_replaced = |tip: Arc<Tip<Control>>| {
-        tip.state.count_retired_tokens() != access.control().count_retired_tokens()
-    };
-    if response.status().is_success()
-        && (is_revocation || cloud.control.seen().is_none_or(has_replaced))
-    {
-        tokio::time::sleep(LEASE).await;
-    }
-    response
 }
 
 pub(super) fn revoked() -> ApiError {

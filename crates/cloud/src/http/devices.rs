@@ -68,6 +68,11 @@ pub(super) async fn enroll(
     };
     let once = repeats.of(Action::Enroll, Scope::Control, &body);
     let control = cloud.once_unkept(once, enroll).await?;
+    let replaced = devices.iter().filter(|device| device.replace).map(|device| &*device.name);
+    let replaced = Vec::from_iter(replaced.filter(|name| control.last_secret(name).is_some()));
+    if !replaced.is_empty() {
+        cloud.shut_out_tokens(&control, &replaced).await?;
+    }
     let collection = control.collection().expect("an enrolment fixes it");
     let token = |device: &Enrolment| {
         let kept = &control.devices[&device.name].regions;
@@ -160,6 +165,7 @@ pub(super) async fn revoke(
     };
     let action = if wipe { Action::Wipe } else { Action::Revoke };
     let revoked = cloud.once(repeats.of(action, Scope::Control, &[]), revoke).await?;
+    cloud.shut_out_tokens(&cloud.control.refresh().await?.state, &[&device]).await?;
     tracing::info!(device, wipe, "revoked");
     Ok(Json(revoked))
 }

@@ -94,6 +94,8 @@ pub(super) async fn revoke(
         let has_id = |hash: &Digest| KeyId::of_hash(*hash).to_string() == id_or_name;
         let hash = hashes(&cloud, control).into_iter().find(has_id);
         match hash.or_else(|| control.key_named(&id_or_name)) {
+            // An earlier revocation may have failed to shut out the key's writes.
+            None if control.has_key_name(&id_or_name) => Ok(Vec::new()),
             // It may be the key itself, given by mistake, so the message doesn't repeat it.
             None => Err(Error::NotFound("no key has that id or name".into())),
             Some(hash) if hash == own => Err(Error::Conflict(
@@ -104,7 +106,8 @@ pub(super) async fn revoke(
         }
     };
     let once = repeats.of(Action::RevokeKey, Scope::Control, &[]);
-    cloud.once_unkept(once, |attempt| cloud.edit_once(attempt, revoke)).await?;
+    let control = cloud.once_unkept(once, |attempt| cloud.edit_once(attempt, revoke)).await?;
+    cloud.shut_out_key(&control).await?;
     tracing::info!(key = id_or_name, "revoked a key");
     Ok(Json(json!({})))
 }

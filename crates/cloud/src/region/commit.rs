@@ -81,6 +81,14 @@ impl Region {
         Ok(self.submit(Write::Refuse(ticket)).await?.version.is_none())
     }
 
+    /// Makes every commit that has chosen its slot, on any node, land now or decide again.
+    pub async fn overtake_commits(&self) -> Result<()> {
+        let head = self.head().await?;
+        let (entry, body, _) = self.plan(&head, [&Write::Pad]);
+        // If another writer takes the slot, that does as well.
+        self.log.append(&head, entry, body).await.map(drop)
+    }
+
     async fn commit_until_idle(self: Arc<Self>) {
         while let Some(mut group) = self.next_group().await {
             let recent = self.queue.lock().last_commit.take_if(|at| at.elapsed() < SOLE_WRITER_FOR);

@@ -67,9 +67,15 @@ impl Region {
         if is_foreign {
             return Err(Error::Gone("the cursor is not from this history".into()));
         }
-        if cursor.passed() > self.acknowledged().await?.passed() {
+        let (earlier, path) = (self.acknowledged().await?, self.acknowledged_path());
+        if cursor.passed() > earlier.passed() {
             Caller::confirm_current().await?;
-            self.context.store.put_value(&self.acknowledged_path(), &cursor).await?;
+            self.context.store.put_value(&path, &cursor).await?;
+            // It is no slot, so a revocation can't overtake it.
+            if let Err(refusal) = Caller::confirm_current().await {
+                self.context.store.put_value(&path, &earlier).await?;
+                return Err(refusal);
+            }
         }
         Ok(())
     }

@@ -30,11 +30,11 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/v1/regions/{region}/captures?after&skip&limit&encoding", serve.large("feed", captures)),
         ("/v1/regions/{region}/records/{*id}", serve.at_writer(READ, get(regions::record))),
         ("/v1/regions/{region}/search", serve.large("search", search)),
-        ("/v1/devices", serve.ending_access(post(devices::enroll))),
+        ("/v1/devices", serve.here(ADMIN, post(devices::enroll))),
         ("/v1/devices/{name}", serve.here(READ, get(devices::status))),
         ("/v1/devices/{name}", serve.here(ADMIN, put(devices::reassign))),
-        ("/v1/devices/{name}?wipe", serve.ending_access(delete(devices::revoke))),
+        ("/v1/devices/{name}?wipe", serve.here(ADMIN, delete(devices::revoke))),
         ("/v1/keys", serve.here(ADMIN, get(keys::list).post(keys::create))),
-        ("/v1/keys/{key_id}", serve.ending_access(delete(keys::revoke))),
+        ("/v1/keys/{key_id}", serve.here(ADMIN, delete(keys::revoke))),
     ]
 }

@@ -99,11 +99,6 @@ impl RouteBuilder<'_> {
         route.route_layer(from_fn_with_state((self.2.clone(), Need::Token), intake::take_in))
     }
 
-    /// An admin's write that may end a key or a token.
-    fn ending_access(&self, route: Route) -> Route {
-        self.here(ADMIN, route.route_layer(from_fn_with_state(self.0.clone(), auth::outlast_lease)))
-    }
-
     /// On the region's writer, if that can be reached.
     fn at_writer(&self, need: Need, route: Route) -> Route {
         self.here(need, route)

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::rig::*;
 
@@ -179,4 +180,89 @@ async fn an_upload_that_trickles_ends_with_its_token() {
         node.ok("DELETE /v1/devices/t", Value::Null).await
     });
     assert_eq!(answer.expect("the node still reads it").status(), 401);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_on_its_way_to_the_store_does_not_land_after_the_revocation() {
+    let replace = json!({"devices": [{"name": "t", "regions": ["south"], "replace": true}]});
+    for (line, body) in [
+        ("DELETE /v1/keys/leaked", Value::Null),
+        ("DELETE /v1/devices/t", Value::Null),
+        ("POST /v1/devices", replace),
+    ] {
+        let cluster = Cluster::new(Tuning::default());
+        let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+        slow.upsert("north", &["a"]).await;
+        slow.upsert("south", &["a"]).await;
+        let (leaked, lost) =
+            (with_leaked_key(&slow).await, Tablet::enroll(&slow, "t", "north").await);
+        let before = other.region("north").await;
+        let until = Instant::now() + seconds(10);
+        *slow.link.mishap.lock() = Some(("north/slots", Mishap::Frozen(until)));
+        let upload = Tablet::body(&[1], &[Tablet::frame((1, 1), None, &[add("d")])]);
+        let write = async {
+            match line.contains("keys") {
+                true => leaked.ask("POST /v1/regions/north/changes", upserts(&["c"])).await.0,
+                false => lost.send(&slow, upload).await.status().as_u16(),
+            }
+        };
+        let (status, _) = tokio::join!(write, async {
+            wait(2).await;
+            other.ok(line, body).await;
+            assert!(Instant::now() < until, "it waited for the slow node");
+        });
+        wait(20).await;
+        assert_eq!((status, other.region("north").await), (503, before), "{line}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_that_cannot_shut_out_writes_under_way_holds_but_reports_no_success() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let leaked = with_leaked_key(&node).await;
+    *node.link.refused.lock() = Some("north/slots");
+    assert_eq!(node.ask("DELETE /v1/keys/leaked", Value::Null).await.0, 503);
+    assert_eq!(leaked.ask("GET /v1/keys", Value::Null).await.0, 401);
+    *node.link.refused.lock() = None;
+    node.ok("DELETE /v1/keys/leaked", Value::Null).await;
+}
+
+/// The status of a region's deletion, `after_s` into an acknowledgement whose key is revoked meanwhile.
+/// That takes 10 s to reach the store, and so does each later write of its node.
+async fn deletion_after_a_late_acknowledgement(after_s: u64) -> u16 {
+    let cluster = Cluster::new(Tuning::default());
+    let (slow, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    let (leaked, tablet) =
+        (with_leaked_key(&slow).await, Tablet::enroll(&slow, "t", "north").await);
+    slow.hold("north").await;
+    tablet.capture(&slow, 1).await;
+    other.ok("DELETE /v1/devices/t", Value::Null).await;
+    let cursor = json!({"cursor": slow.get("/v1/regions/north/captures").await["next"]});
+    let ack = leaked.ask("POST /v1/regions/north/captures/ack", cursor);
+    let slow_down = async {
+        // The request's earlier writes go through, up to the acknowledgement itself.
+        *slow.link.mishap.lock() =
+            Some(("north/ack", Mishap::Frozen(Instant::now() + seconds(10))));
+        wait(2).await;
+        other.ok("DELETE /v1/keys/leaked", Value::Null).await;
+        *slow.link.mishap.lock() = None;
+        *slow.link.write_delay.lock() = seconds(10);
+    };
+    let delete = async {
+        wait(after_s).await;
+        other.ask("DELETE /v1/regions/north", Value::Null).await.0
+    };
+    tokio::join!(biased; slow_down, ack, delete).2
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acknowledgement_that_lands_after_its_keys_revocation_is_taken_back() {
+    assert_eq!(deletion_after_a_late_acknowledgement(40).await, 409);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it counted for a moment")]
+async fn an_acknowledgement_that_lands_after_its_keys_revocation_never_counts() {
+    assert_eq!(deletion_after_a_late_acknowledgement(12).await, 409, "it counted for a moment");
 }

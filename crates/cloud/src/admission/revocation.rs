@@ -1,0 +1,49 @@
+//! Making sure that no write of a revoked caller lands after its revocation has returned.
+//!
+//! A commit picks its slot, checks its callers, and then creates the slot, which may take any time.
+//! Once the [`LEASE`] is over no check passes, so filling each log's next slot stops all that did.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use super::caller::LEASE;
+use crate::control::Control;
+use crate::node::Cloud;
+use crate::{Error, Result};
+
+const REGIONS_AT_ONCE: usize = 64;
+
+impl Cloud {
+    /// Completes the revocation of a key, which `control` has.
+    pub async fn shut_out_key(&self, control: &Control) -> Result<()> {
+        self.shut_out(control.regions.iter().cloned().collect()).await
+    }
+
+    /// The same for the retired tokens of `devices`.
+    pub async fn shut_out_tokens(&self, control: &Control, devices: &[&str]) -> Result<()> {
+        let devices = devices.iter().filter_map(|&name| control.devices.get(name));
+        let written = devices.flat_map(|device| device.write_regions());
+        let existing = written.filter(|&region| control.regions.contains(region));
+        self.shut_out(existing.cloned().collect()).await
+    }
+
+    async fn shut_out(&self, regions: BTreeSet<String>) -> Result<()> {
+        sleep(LEASE).await;
+        let overtake = |region: String| async move {
+            let error = self.region(&region).overtake_commits().await.err()?;
+            tracing::warn!(region, %error, "a revocation could not stop the writes under way");
+            // A damaged log would fail every revocation until it is restored.
+            (!matches!(error, Error::Damaged(_))).then_some(region)
+        };
+        let failed: Vec<_> =
+            stream::iter(regions).map(overtake).buffered(REGIONS_AT_ONCE).collect().await;
+        match failed.into_iter().flatten().next() {
+            None => Ok(()),
+            Some(region) => Err(Error::Unavailable(format!(
+                "the revocation holds, but a write to {region} that was under way may still land: ask again"
+            ))),
+        }
+    }
+}

@@ -3,11 +3,14 @@
 //! The order is by region, and then by the hash of the id. That stays the same as a capture moves
 //! from the memtable to an index and on into its region, so paging gives each record once.
 
+use std::collections::BTreeSet;
+
 use cellsync_codec::Key;
 use cellsync_index::Filter;
 use cellsync_protocol::{capture_id, check_name};
 
 use super::Core;
+use crate::log::Fault;
 use crate::region::{READ_WRITES, Region};
 use crate::view::record;
 use crate::{Error, List, MAX_LIST, Page, Record, Result};
@@ -56,12 +59,13 @@ fn list_pending(
     let pending = state.table.pending_captures().filter(|_| !core.context.is_plain);
     let mut pending: Vec<_> = pending.map(|slot| (slot.key, slot.number)).collect();
     drop(state);
-    let after = after.map(Key::of);
-    pending.retain(|&(key, _)| Some(key) > after);
+    let last = after.map(Key::of);
+    pending.retain(|&(key, _)| Some(key) > last);
     pending.sort_unstable();
 
     // Reads in the order of keys are scattered. So each round takes many more, in the log's order.
     let (mut records, mut rest, mut round) = (Vec::new(), &pending[..], limit);
+    let mut unread = BTreeSet::new();
     while records.len() < limit && !rest.is_empty() {
         let taken;
         (taken, rest) = rest.split_at(round.min(rest.len()));
@@ -69,16 +73,44 @@ fn list_pending(
         let mut numbers: Vec<_> = taken.iter().map(|&(_, number)| number).collect();
         numbers.sort_unstable();
         for chunk in numbers.chunks(READ_WRITES) {
-            let matches = region
-                .read(chunk)?
-                .into_iter()
-                .flatten()
-                .filter(|read| filter.matches(&read.payload));
+            let read = region.read(chunk)?;
+            let missed = chunk.iter().zip(&read).filter(|(_, read)| read.is_none());
+            unread.extend(missed.filter_map(|(&number, _)| key_if_only_unreadable(region, number)));
+            let matches = read.into_iter().flatten().filter(|read| filter.matches(&read.payload));
             let id = |key: &str| capture_id(&core.context.device, key);
             records.extend(matches.map(|read| record(&region.name, id(&read.key), read.payload)));
         }
     }
+    records.extend(list_from_index(core, region, filter, after, &unread));
     records.sort_by_cached_key(|record| Key::of(&record.id));
     records.truncate(limit);
     Ok(records)
+}
+
+/// The key of a capture that is searched, though the disk refuses its original.
+fn key_if_only_unreadable(region: &Region, number: u64) -> Option<Key> {
+    let table = &region.state().table;
+    let is_unreadable = table.fault(number) == Some(Fault::Unreadable);
+    table.slot(number).filter(|slot| slot.is_live() && is_unreadable).map(|slot| slot.key)
+}
+
+/// The captures with these keys, which lie after `after`, as searches have them.
+fn list_from_index(
+    core: &Core,
+    region: &Region,
+    filter: &Filter,
+    after: Option<&str>,
+    keys: &BTreeSet<Key>,
+) -> Vec<Record> {
+    let view = core.context.view.load_full();
+    let (Some(shown), Some(&last)) = (view.region(&region.name), keys.last()) else {
+        return Vec::new();
+    };
+    let own = filter.clone().owned_by(&core.context.device);
+    let next_page = |page: &Vec<Record>| {
+        let end = page.last().filter(|record| Key::of(&record.id) < last)?;
+        Some(shown.list(&own, Some(&end.id), MAX_LIST))
+    };
+    let pages = std::iter::successors(Some(shown.list(&own, after, MAX_LIST)), next_page);
+    pages.flatten().filter(|record| keys.contains(&Key::of(&record.id))).collect()
 }

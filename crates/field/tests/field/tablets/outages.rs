@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cellsync::List;
 use cellsync_host::Disk;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -223,4 +224,26 @@ async fn unreadable_adds_that_the_ledger_never_saw_are_pending() {
     let status = tablet.restart(|disk, _| Outage::ReadError.begin(disk, &segment)).engine.status();
     assert!(!status.damage.is_empty());
     assert!(status.pending > 0, "they aren't counted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_captures_are_listed_while_their_originals_cannot_be_read() {
+    for outage in OUTAGES {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.add(100..103);
+        tablet.sync().await;
+        tablet.add(103..140);
+        tablet.finish_upkeep();
+        outage.begin(&tablet.disk, &files(&tablet.disk, "log")[0].0);
+        let (mut listed, mut next) = (Vec::<u64>::new(), String::new());
+        for _ in 0..10 {
+            let list = List { pending: true, after: Some(&next), limit: 5, ..List::default() };
+            let page = tablet.engine.list(list).unwrap();
+            listed.extend(page.records.iter().map(|it| it.id[2..].parse::<u64>().unwrap()));
+            next = page.next;
+        }
+        listed.sort_unstable();
+        assert_eq!(listed, Vec::from_iter(103..140), "{outage:?}");
+    }
 }

@@ -26,7 +26,7 @@ A second reader tried 60 more files, and found that several of those rules were 
 | `e`, `e.1`, `e.2`, as pandas renames repeated names | Each vector lost its first value | Refused |
 | Voltages `p1`, `p2` beside `e[0]`, `e[1]`; or in `values` beside `text_embedding` | The voltages were the vector | Refused |
 | A bare matrix with its ids last | The id was part of the vector | Refused |
-| Rows `mean` and `std` at the end, or a mean first | Records | Refused |
+| Rows `mean` and `std` at the end, a mean first, or one last under a label such as `Mittelwert` | Records | Refused |
 
 **What each rule must not refuse.** The hard part was the files that were read correctly, which must still import.
 

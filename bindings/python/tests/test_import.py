@@ -434,12 +434,15 @@ def test_tables_that_could_be_read_two_ways_are_refused(tmp_path: Path, vectors:
         r'"p1".*"e\[1\]"': matrix.add_prefix("e[").add_suffix("]").assign(**volts).to_csv(),
         '"text_embedding" has more': lists.to_csv(),
         "row 200.*the mean": pd.concat([frame, frame.agg(["mean", "std"])]).to_csv(),
+        "last row.*a mean": pd.concat([frame, frame.mean().to_frame("Mittelwert").T]).to_csv(),
         "first row.*a mean": pd.concat([frame.agg(["mean"]), frame]).to_csv(),
     }
     for cause, text in texts.items():
         path.write_text(text)
         with pytest.raises(ValueError, match=cause):
             imported(path)
+    pd.DataFrame(vectors[[0] * 9]).add_prefix("v").assign(grade="average").to_csv(path)
+    assert len(imported(path)) == 9
     for mark in ("% ", "## ", "//"):
         header, rows = ",".join(["id", *frame]), np.c_[100:300, vectors]
         np.savetxt(path, rows, delimiter=",", header=header, comments=mark)

@@ -19,6 +19,8 @@ pub struct Totals {
     rows: usize,
     sums: Vec<f64>,
     has_fractions: bool,
+    /// Whether a row was far from the mean of those before. If none is, any row is the mean.
+    is_varied: bool,
     /// The first row's vector, if that row has the label of a total.
     labelled_first: Option<Vec<f32>>,
     /// Whether the latest row is a total, unless another follows.
@@ -32,13 +34,15 @@ impl Totals {
         let is_labelled_sum = has_label && self.rows > 1 && is_near(1, ROUNDED);
         ensure!(!is_labelled_sum, "it is the total of the rows above it, not a record: remove it");
         let is_telling = self.is_telling();
-        let is_labelled_mean = is_telling && has_label && is_near(self.rows, ROUNDED);
+        let is_mean = |tolerance| is_telling && self.is_varied && is_near(self.rows, tolerance);
+        let is_labelled_mean = has_label && is_mean(ROUNDED);
         ensure!(
             !(is_labelled_mean && is_one_of(&row.id, &SUMMARIES)),
             "it is the mean of the rows above it, not a record: remove it"
         );
-        self.ends_in_total =
-            is_one_of(&row.id, &TOTALS) || is_telling && is_near(1, EXACT) || is_labelled_mean;
+        let is_exact = is_telling && is_near(1, EXACT) || is_mean(EXACT);
+        self.is_varied = self.is_varied || self.rows > 0 && !is_near(self.rows, ROUNDED);
+        self.ends_in_total = is_one_of(&row.id, &TOTALS) || is_exact || is_labelled_mean;
 
         if self.rows == 0 {
             self.sums = vec![0.0; row.vector.len()];
@@ -60,7 +64,7 @@ impl Totals {
         // The sums have the first row in them too.
         let is_total = |first: &Vec<f32>| {
             self.rows > 2 && self.is_near(first, 2, ROUNDED)
-                || self.is_telling() && self.is_near(first, self.rows, ROUNDED)
+                || self.is_telling() && self.is_varied && self.is_near(first, self.rows, ROUNDED)
         };
         let starts_in_total = self.labelled_first.as_ref().is_some_and(is_total);
         ensure!(!starts_in_total, "its first row looks like a total or a mean: {advice}");

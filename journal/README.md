@@ -85,28 +85,38 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 ### A tablet's own writes
 
 - [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
+- [Other users could read the records in a node's cache](cache-open-to-others.md)
 - [On a full disk a tablet searched only its newest captures](captures-beyond-the-memtable.md)
 - [A capture that the cloud had confirmed was pending again](confirmed-was-pending-again.md)
 - [A torn ledger and one bad sector brought deleted captures back](copies-in-one-sector.md)
 - [One flipped bit undid a delete](damaged-delete.md)
 - [A delete skipped a former region if the new one had the id too](delete-in-two-regions.md)
+- [An earlier release lost captures in a folder that was recovering](downgrade-lost-captures.md)
+- [An empty Idempotency-Key made separate requests repeats](empty-idempotency-key.md)
 - [The fixed counts in a device's code](fixed-counts.md)
 - [Uploads stopped behind 256 streams that had no write left](forgotten-streams.md)
 - [`get` mixed two captures](get-of-two-captures.md)
+- [A token that invented streams grew its archive of marks as fast as it could upload](invented-streams.md)
 - [An add was dropped because its key had been used in a deleted region](key-of-a-deleted-region.md)
+- [An unreadable add was lost if its key was deleted and added again](key-reused-while-unreadable.md)
+- [A capture arrived twice if the cloud logged its upload late](late-upload-doubled.md)
 - [Lowering `keep_captures` blocked adds for 25 s](letting-many-captures-go.md)
 - [Payloads that differed in a long number counted as the same](long-numbers.md)
 - [A missing segment let its name and its numbers be used again](missing-segments.md)
 - [A new region on a full disk kept a tablet from opening](no-room-for-a-folder.md)
 - [A tablet of 0.1.0 showed one id twice after a rollback](old-tablet-showed-an-id-twice.md)
 - [A read error that passed made a tablet give up intact captures](passing-read-errors.md)
+- [An unreadable capture stopped being pending after a week](pending-for-only-a-week.md)
+- [The list of pending captures left out those that couldn't be read](pending-list-left-out-unreadable.md)
 - [One file that the system refused kept a tablet from opening](refused-files.md)
 - [A change of working directory took a device from its folder](relative-folder.md)
 - [Writes that came back after an outage were neither synced nor checked for a torn call](returned-writes-not-synced.md)
 - [An add was dropped as a retry of a merely similar capture](similar-capture.md)
 - [Stepping over an unreadable write lost an add or a delete](stepped-over-writes.md)
 - [Wrong calendars expired originals early or never, and stopped the daily check](tablet-clocks.md)
+- [Two keys that read slowly held all of a node's exports](two-keys-held-every-export.md)
 - [An upgrade didn't send captures that an older release had dropped in the middle of a stream](written-off-in-mid-stream.md)
+- [An upgrade left out captures that had been written off over a week before](written-off-long-ago.md)
 - [One flipped bit dropped a whole add of zero-padded vectors](zeros-taken-for-a-tear.md)
 
 ### Syncing, bundles and wipes
@@ -158,6 +168,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Means of shifted unit vectors missed their neighbours](means-in-a-thin-shell.md)
 - [Near-duplicates in several indexes were ranked wrongly](near-duplicates-in-several-indexes.md)
 - [Records on a new topic were missed until the next rebuild](new-topics-were-missed.md)
+- [Rebuilds made no spilled copies](rebuilds-spilled-nothing.md)
 - [Small topics were missed after a rebuild](small-topics-after-a-rebuild.md)
 
 ### Backups, restores and rollbacks
@@ -166,10 +177,13 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A backup had a new region's name and tablets, but not its log](backup-lacked-a-new-region.md)
 - [A finished backup was refused after a power loss](backup-mark-came-back.md)
 - [A bundle that was made after a restore hid a tablet's own captures](bundle-after-restore.md)
+- [A restore overrode calls about tablets and the collection](calls-before-the-restore.md)
 - [How a restore carries a lost history over](carrying-a-lost-history.md)
 - [A deleted region's records could be read, and rolled back to, once its name was used again](deleted-region-came-back.md)
+- [A lost shared capture ended a newer held one](held-capture-before-the-restore.md)
 - [A restore refused a lost rollback whose version was by then over seven days old](late-restore-dropped-a-rollback.md)
 - [Without the lost store, a newer region's versions began again at 1](new-region-after-a-vanished-store.md)
+- [A patch that a backup took before `restore` ran was overwritten](patch-before-the-restore.md)
 - [A promotion overwrote an import, and could not be repeated after a rollback](promote-and-other-writes.md)
 - [The manual's promotion job shared a capture that it had rejected](promote-job-shared-a-rejected-capture.md)
 - [A restore and a rollback, in either order, revived deleted captures](restore-and-rollback-revived-deletes.md)
@@ -200,6 +214,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A node was healthy while its bucket didn't exist](healthy-without-a-bucket.md)
 - [A late repeat of an admin write took effect again](late-repeats-ran-again.md)
 - [What an old node wrote during an upgrade was erased late](old-writes-in-the-future.md)
+- [An outage of the whole cloud put erasure off by its length](outage-put-erasure-off.md)
 - [A refused change fixed the collection's settings](refused-write-fixed-the-collection.md)
 - [A region was deleted while a tablet was moved to it](region-deleted-under-a-tablet.md)
 - [A relayed copy that found no claim ran again](relayed-copy-without-a-claim.md)
@@ -211,6 +226,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A retried admin call undid a later one](retried-admin-calls.md)
 - [A node began a new cloud while its store was away](store-away.md)
 - [Other users could read a folder store's keys](store-open-to-others.md)
+- [Healthy nodes stood aside on a store that was slow at random](store-that-is-slow-at-random.md)
 - [A wrong calendar expired data early, or never](store-time.md)
 - [Suspending a bucket's versioning left objects that could never be erased](suspended-versioning.md)
 - [A node erased the operator's files in its store's folder](sweeps-erased-other-files.md)
@@ -243,6 +259,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A wipe reported success and never reached a tablet with an old token](wipe-misses-old-tokens.md)
 - [A writer that answered pings kept its regions, though it got no work done](writer-that-only-answers-pings.md)
 - [A slow writer kept its regions, or kept taking them back](writer-that-sheds-load.md)
+- [A write that was on its way to the store landed after its key's revocation](writes-that-landed-after-a-revocation.md)
 
 ### Apps and commands
 

@@ -98,3 +98,27 @@ fn a_damaged_shard_hides_no_match() {
     assert_eq!(BTreeSet::from_iter(ids(&found)), BTreeSet::from_iter(3100..4000));
     assert!(snapshot.is_damaged());
 }
+
+#[test]
+fn a_bit_that_flips_in_a_small_shard_after_its_check_hides_no_match() {
+    let mut model = Model::of(Metric::Cosine, &Source::new().blob(70, 8));
+    let filter = Filter::try_from(serde_json::json!({"n": {"gte": 10}})).unwrap();
+    let point = model.points[&0].clone();
+    let has_all = |model: &Model| {
+        let snapshot = model.index.snapshot();
+        let found = search(&[&snapshot], Query { point: &point, k: MAX_K, filter: Some(&filter) });
+        found.hits.len() == 60
+    };
+    let mut files = model.disk.files();
+    files.retain(|(path, _)| path.extension().is_some_and(|it| it == "brief"));
+    assert!(!files.is_empty());
+    for (path, size) in files {
+        for bit in (0..8 * size).step_by(51) {
+            model.reopen();
+            assert!(has_all(&model));
+            model.disk.flip_mapped_bit(&path, bit).unwrap();
+            assert!(has_all(&model) || model.index.snapshot().is_damaged(), "bit {bit}");
+            model.disk.flip_mapped_bit(&path, bit).unwrap();
+        }
+    }
+}

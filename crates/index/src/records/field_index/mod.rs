@@ -19,7 +19,7 @@ use bytes::Bytes;
 
 use super::{Records, Row, kind};
 use crate::Result;
-use crate::blob_store::{Blob, BlobId, BlobStore, Check};
+use crate::blob_store::{Blob, BlobId, BlobStore, Check, Trust};
 pub(crate) use dictionary::Dictionary;
 pub(crate) use places::{Circle, Places};
 pub(crate) use postings::{Bitmap, Matches};
@@ -29,6 +29,8 @@ pub(crate) use value::{Kind, Payload, Place, Value, for_each_value};
 
 /// Shards start and end on words of the liveness bitmap.
 const WORD_ROWS: Row = 64;
+/// A smaller shard takes so little to hash that no search relies on an earlier check.
+const ALWAYS_CHECKED_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct FieldIndex {
@@ -77,7 +79,8 @@ impl Records {
     /// Whether a search may go by one of the shards. If not, the damage is noted.
     pub fn is_shard_intact(&self, shard: &Shard) -> bool {
         let (bytes, check) = &*self.field_index.checks[&shard.rows().start];
-        let is_intact = check.passes(bytes, self.trust());
+        let trust = if bytes.len() < ALWAYS_CHECKED_BYTES { Trust::NONE } else { self.trust() };
+        let is_intact = check.passes(bytes, trust);
         if !is_intact {
             self.note_damage();
         }

@@ -146,6 +146,13 @@ impl Region {
         state.drop_ended();
         let unloaded = self.unloaded(state);
         let State { table, captures, records, needs_records, .. } = state;
+        let lacks_captures = table.lacks_captures();
+        let lacked =
+            self.context.view.load().region(&self.name).is_some_and(|it| it.lacks_captures);
+        if let Some(records) = records.as_mut().filter(|_| lacked && !lacks_captures) {
+            // A capture that is no longer awaited stops hiding the record with its id.
+            records.uncover(table, &Vec::from_iter(records.hidden.iter().copied()));
+        }
         let view = records.as_ref().map(|records| &records.view);
         let through = table.ledger().acknowledged();
         let manifest = view.and_then(|view| view.manifest.as_ref());
@@ -163,7 +170,7 @@ impl Region {
             unloaded,
             version: manifest.map(|manifest| (manifest.version, manifest.epoch)),
             complete: is_whole,
-            lacks_captures: table.lacks_captures(),
+            lacks_captures,
         });
         if self.flush_is_due(state) {
             self.context.upkeep_is_due.notify_one();

@@ -274,6 +274,13 @@ impl Region {
             self.state().segments[position].fault = Some(Fault::Unreadable);
             return Ok(());
         };
+        // The copy has no trace of a destroyed write, so an open would take it for out of reach.
+        let destroyed = lines.iter().zip(&locations).filter(|(_, moved)| moved.bytes() == 0);
+        let destroyed = Vec::from_iter(destroyed.map(|(line, _)| line.number));
+        if !destroyed.is_empty() {
+            destroyed.into_iter().for_each(|number| self.note_fault(number, Fault::Destroyed));
+            self.save_ledger()?;
+        }
         if !lines.iter().any(|line| line.is_delete) {
             self.log.remove_copies(&segment)?;
         }

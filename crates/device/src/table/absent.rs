@@ -21,6 +21,8 @@ use crate::log::{Contents, Fault, Found, Segment};
 const UNSEEN_WRITES: u64 = 1 << 26;
 /// Writes that are no longer awaited keep no more events than this. Confirmed ones are then given up.
 const MAX_MISSED: usize = 16 << 10;
+/// Ends the reports of damage that no returning write can take back.
+const PERMANENT: &str = "; the damage is permanent";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Absence {
@@ -28,8 +30,8 @@ pub(super) struct Absence {
     runs: Vec<Run>,
     /// The receipts that have been applied meanwhile.
     receipts: Vec<Receipt>,
-    /// The deletes that have been forgotten meanwhile, with their numbers.
-    deletes: BTreeMap<Key, u64>,
+    /// The writes that have been forgotten meanwhile and may have replaced them, with their numbers.
+    forgotten: BTreeMap<Key, u64>,
     /// The records that were hidden when they went missing, and that no other write hides.
     hidden: BTreeSet<Key>,
 }
@@ -37,6 +39,11 @@ pub(super) struct Absence {
 impl Absence {
     pub(super) fn is_empty(&self) -> bool {
         self.runs.is_empty()
+    }
+
+    /// Whether a later write to this key has been forgotten.
+    fn has_replaced(&self, key: Key, number: u64) -> bool {
+        self.forgotten.get(&key).is_some_and(|&later| later > number)
     }
 }
 
@@ -308,6 +315,13 @@ impl WriteTable {
             let is_trusted = |number| !run.evidence.is_forgotten() || number >= trusted_from;
             let back = lines_of(&run).iter().filter(|line| is_trusted(line.number));
             for &&line in back.clone() {
+                // Sending it would undo the later write.
+                if (line.is_delete || !run.is_confirmed)
+                    && self.ledger.absence.has_replaced(line.key, line.number)
+                {
+                    self.edit_ledger().skipped.remove(&line.number);
+                    continue;
+                }
                 let streams = found.iter().flat_map(|found| &found.streams);
                 let stream = streams.filter(|it| it.base < line.number).max_by_key(|it| it.base);
                 let Some(&stream) = stream else { continue };
@@ -350,11 +364,14 @@ impl WriteTable {
                     && holders
                         .clone()
                         .any(|it| it.span.start <= rest.numbers.start && has_later(it));
+                // Where that was its last, only the ledger can tell.
+                let is_hole = is_hole || rest.numbers.clone().all(|it| self.is_destroyed(it));
                 let faults = Vec::from_iter(holders.filter_map(|found| found.segment.fault));
                 let is_unread = faults.contains(&Fault::Unreadable);
-                // If no segment has a fault, their file is missing.
-                if !faults.is_empty() || is_hole {
-                    rest.noted.fault = if is_unread { Fault::Unreadable } else { Fault::Destroyed };
+                // If no segment has a fault, their file is missing. What was found destroyed stays so,
+                // also once upkeep has removed its file.
+                if !is_unread && (!faults.is_empty() || is_hole) {
+                    rest.noted.fault = Fault::Destroyed;
                 }
                 if run.evidence == Evidence::Room && was_sought && !is_unread {
                     (rest.evidence, self.ledger_changed) = (Evidence::EmptyRoom, true);
@@ -393,7 +410,7 @@ impl WriteTable {
         if slot.state == WriteState::Delete {
             return (slot, false);
         }
-        let Absence { receipts, deletes, .. } = &self.ledger.absence;
+        let receipts = &self.ledger.absence.receipts;
         slot.state = if run.is_searched() { WriteState::Live } else { run.state };
         let mut is_covered = run.is_confirmed && slot.number <= run.covered;
         let missed = if self.is_withheld(&slot) { &[] } else { &receipts[run.first_missed..] };
@@ -414,7 +431,7 @@ impl WriteTable {
                 _ => {}
             }
         }
-        if deletes.get(&slot.key).is_some_and(|&delete| delete > slot.number) {
+        if self.ledger.absence.has_replaced(slot.key, slot.number) {
             slot.state = WriteState::EndedByCloud;
         }
         (slot, is_covered)
@@ -452,14 +469,22 @@ impl WriteTable {
         self.give_up(|run| {
             !run.is_searched() && run.is_confirmed && run.numbers.end <= expired + 1
         });
-        let forgotten = forgotten.iter().filter(|slot| slot.state == WriteState::Delete);
-        self.ledger.absence.deletes.extend(forgotten.map(|slot| (slot.key, slot.number)));
+        // An unsent write that turns up is sent, unless something shows that its key has a later add.
+        let mut runs = self.ledger.absence.runs.iter();
+        let has_unsent = runs.any(|run| run.is_unsent() && run.evidence != Evidence::EmptyRoom);
+        let replaces = |slot: &&Slot| match slot.state {
+            WriteState::Delete => true,
+            WriteState::Deleted => false,
+            _ => has_unsent && !self.is_withheld(slot),
+        };
+        let later = Vec::from_iter(forgotten.iter().filter(replaces).map(|it| (it.key, it.number)));
+        self.ledger.absence.forgotten.extend(later);
         self.tidy_absence();
     }
 
     fn tidy_absence(&mut self) {
-        let Absence { runs, receipts, deletes, .. } = &self.ledger.absence;
-        let is_hopeless = receipts.len() + deletes.len() > MAX_MISSED
+        let Absence { runs, receipts, forgotten, .. } = &self.ledger.absence;
+        let is_hopeless = receipts.len() + forgotten.len() > MAX_MISSED
             && !runs.iter().any(|run| self.is_awaited(&run.noted));
         if is_hopeless {
             self.give_up(|run| !run.is_unsent());
@@ -469,15 +494,21 @@ impl WriteTable {
                 run.first_missed = 0;
             }
         }
-        let Absence { runs, receipts, deletes, hidden } = &mut self.ledger.absence;
+        let Absence { runs, receipts, forgotten, hidden } = &mut self.ledger.absence;
         if runs.is_empty() || is_hopeless {
-            (*receipts, *deletes, *hidden) = Default::default();
+            (*receipts, *forgotten, *hidden) = Default::default();
         }
     }
 
     fn give_up(&mut self, is_over: impl Fn(&Run) -> bool) {
-        let Ledger { absence, forgotten_bytes, .. } = &mut self.ledger;
+        let Ledger { absence, forgotten_bytes, damage, .. } = &mut self.ledger;
         for run in absence.runs.extract_if(.., |run| is_over(run)) {
+            if run.noted.fault == Fault::Destroyed {
+                // Nothing else is left to tell these reports from those of a later outage.
+                let reports = damage.iter_mut().filter(|(_, it)| Self::tells_of_absence(it));
+                reports.for_each(|(_, description)| description.push_str(PERMANENT));
+                self.ledger_changed = true;
+            }
             // Their keys can't be listed.
             forgotten_bytes.take_if(|_| run.is_confirmed && run.state != WriteState::Deleted);
         }
@@ -491,6 +522,7 @@ impl WriteTable {
 
     fn tells_of_absence(description: &str) -> bool {
         [" has lost ", " damaged bytes "].iter().any(|words| description.contains(words))
+            && !description.ends_with(PERMANENT)
     }
 
     /// Gives up the destroyed writes of a segment that has been copied without them.

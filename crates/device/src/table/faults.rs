@@ -133,11 +133,21 @@ impl WriteTable {
         self.ledger.replaced_adds.extend(replaced);
     }
 
+    pub(super) fn note_out_of_turn(&mut self) {
+        let skipped = self.ledger.skipped.iter().filter(|(_, skip)| matches!(skip, Skip::Damaged));
+        let later = skipped.filter_map(|(&number, _)| {
+            self.newest(self.slot(number)?.key).map(|it| it.number).filter(|&it| it > number)
+        });
+        let numbers = self.ledger.out_of_turn.iter().copied().chain(later);
+        self.ledger.out_of_turn = numbers.filter(|&number| self.slot(number).is_some()).collect();
+    }
+
     /// Whether this is an add whose key has an earlier delete that uploads have stepped over. It
-    /// mustn't overtake that, since a held add leaves the region's record as it is.
+    /// mustn't overtake that, since a held add leaves the region's record as it is. An add that has
+    /// been deleted may, since its own delete follows it.
     pub fn follows_unsent_delete(&self, slot: &Slot) -> bool {
         let delete = self.replaced_deletes.get(&slot.key).filter(|&&delete| delete < slot.number);
-        slot.state != WriteState::Delete
+        !matches!(slot.state, WriteState::Delete | WriteState::Deleted)
             && delete.is_some_and(|it| matches!(self.ledger.skipped.get(it), Some(Skip::Damaged)))
     }
 

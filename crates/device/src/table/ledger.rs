@@ -76,6 +76,9 @@ pub struct Ledger {
     pub(super) replaced_adds: BTreeSet<u64>,
     #[serde(deserialize_with = "appended")]
     pub(super) queues: BTreeMap<Key, Queue>,
+    /// The adds that may have been logged again, and so be older than their numbers say.
+    #[serde(deserialize_with = "appended")]
+    pub(super) out_of_turn: BTreeSet<u64>,
 }
 
 /// The records that local writes hide in one version of the region.
@@ -203,6 +206,7 @@ impl WriteTable {
             self.ledger.states.clear();
         }
         self.note_replaced_adds();
+        self.note_out_of_turn();
         let mut written = self.ledger.written();
         for slot in &self.slots[self.position_after(written)..] {
             self.ledger.push_states(slot.number - written - 1, None);

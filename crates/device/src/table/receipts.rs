@@ -96,6 +96,9 @@ impl WriteTable {
         if self.live() as u64 <= keep {
             return;
         }
+        // A capture that was logged again mustn't displace one that was added after it.
+        let late = self.ledger.out_of_turn.iter().filter(|&&it| keep > 0 && self.is_live(it));
+        let keep = keep.saturating_add(late.count() as u64);
         let mut excess = (self.evictable(held) as u64).saturating_sub(keep);
         for position in 0..self.slots.len() {
             if excess == 0 {

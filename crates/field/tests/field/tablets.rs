@@ -1,5 +1,6 @@
 //! Tablets that die, fill up, lose files or keep bad time.
 
+mod aftermath;
 mod clocks;
 mod confirmed;
 mod counts;

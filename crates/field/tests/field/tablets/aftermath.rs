@@ -1,0 +1,186 @@
+//! What a tablet shows once a part of its capture log has come back, or has proved to be lost.
+
+use cellsync_host::Disk;
+use serde_json::json;
+
+use super::rest;
+use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
+use crate::site::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_is_no_longer_awaited_stops_hiding_the_record_with_its_id() {
+    for is_blanked in [true, false] {
+        let site = Site::new("hold").await;
+        site.upsert("r", [("t/k".into(), 100)]).await;
+        let tablet = site.tablet().await;
+        tablet.try_add("k", 101).unwrap();
+        tablet.sync().await;
+        tablet.engine.flush().unwrap();
+        assert_eq!(tablet.found(), set((0..50).chain([101])));
+        let (segment, size) = files(&tablet.disk, "log").remove(0);
+        let tablet = tablet.restart(|disk, _| Outage::ReadError.begin(disk, &segment));
+        assert!(!tablet.engine.status().complete);
+
+        if is_blanked {
+            tablet.disk.open(&segment).unwrap().write_at(0, &vec![0; size as usize]).unwrap();
+        } else {
+            rest(&tablet).await;
+        }
+        assert!(sync_past(&tablet).await.complete, "{is_blanked}");
+        assert_eq!(tablet.found(), set((0..50).chain([100])), "{is_blanked}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_end_of_an_outage_leaves_an_earlier_loss_reported() {
+    for outage in OUTAGES {
+        let site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        (100..103).for_each(|number| tablet.add([number]));
+        tablet.engine.flush().unwrap();
+        let (damaged, size) = files(&tablet.disk, "log").remove(0);
+        let tablet = tablet.restart(|disk, options| {
+            disk.flip_bit(&damaged, size / 2 * 8).unwrap();
+            options.tuning.retention = MINUTE;
+        });
+        tablet.add(103..140);
+        sync_past(&tablet).await;
+        for _ in 0..20 {
+            tokio::time::advance(MINUTE).await;
+            tablet.finish_upkeep();
+        }
+        assert!(tablet.disk.open(&damaged).is_err());
+        let reports = tablet.engine.status().damage;
+        assert!(!reports.is_empty());
+
+        tablet.add([140]);
+        tablet.engine.flush().unwrap();
+        let (segment, _) = files(&tablet.disk, "log").pop().unwrap();
+        let tablet = tablet.restart(|disk, _| outage.begin(disk, &segment));
+        outage.end(&tablet.disk, &segment);
+        assert_eq!(tablet.sync().await.damage, reports, "{outage:?}");
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter((100..141).filter(|&it| it != 101)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_sync_sends_an_add_and_its_delete_that_have_both_come_back() {
+    for mode in ["share", "hold"] {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..102);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.engine.flush().unwrap();
+        let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).remove(0).0);
+        let tablet =
+            tablet.restart(|disk, _| paths.iter().for_each(|it| Outage::ReadError.begin(disk, it)));
+        tablet.add([102]);
+        sync_past(&tablet).await;
+
+        paths.iter().for_each(|path| Outage::ReadError.end(&tablet.disk, path));
+        assert_eq!(tablet.try_sync(MINUTE).await.unwrap().pending, 0, "{mode}");
+        assert_eq!(sorted_feed(&site).await, [100, 101, 102]);
+        assert_eq!(tablet.found(), set((0..50).chain([101, 102])));
+    }
+}
+
+/// A deleted capture is out of reach for weeks, while its key and `others` are added. Returns
+/// whether the later capture is still there once the first is back.
+async fn outlives_a_returning_delete(others: u64) -> bool {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..102);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.engine.flush().unwrap();
+    let paths = ["log", "del"].map(|extension| files(&tablet.disk, extension).remove(0).0);
+    let tablet =
+        tablet.restart(|disk, _| paths.iter().for_each(|it| Outage::ReadError.begin(disk, it)));
+    tablet.try_add("100", 102).unwrap();
+    let numbers = Vec::from_iter(1000..1000 + others);
+    numbers.chunks(4096).for_each(|numbers| tablet.add(numbers.iter().copied()));
+    sync_past(&tablet).await;
+    rest(&tablet).await;
+
+    let tablet =
+        tablet.restart(|disk, _| paths.iter().for_each(|it| Outage::ReadError.end(disk, it)));
+    for _ in 0..2 {
+        tablet.sync().await;
+    }
+    assert!(tablet.engine.get("t/101").unwrap().is_some());
+    tablet.engine.get("t/100").unwrap().is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_comes_back_after_weeks_leaves_a_later_capture_of_its_key() {
+    assert!(outlives_a_returning_delete(0).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later capture is deleted")]
+async fn a_delete_that_comes_back_after_very_many_writes_leaves_a_later_capture_of_its_key() {
+    assert!(outlives_a_returning_delete(16 << 10).await, "the later capture is deleted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_destroyed_write_is_not_pending_again_once_its_segment_is_removed() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.engine.flush().unwrap();
+    let (segment, size) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| disk.flip_bit(&segment, size / 2 * 8).unwrap());
+    tablet.add([101]);
+    tablet.engine.flush().unwrap();
+    assert_eq!((files(&tablet.disk, "log").len(), tablet.engine.status().pending), (2, 1));
+    // As when a kill follows its removal by upkeep.
+    let tablet = tablet.restart(|disk, _| disk.remove_file(&segment).unwrap());
+    let status = tablet.try_sync(MINUTE).await.unwrap();
+    assert!(status.pending == 0 && status.complete && !status.damage.is_empty(), "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_destroyed_write_that_compaction_leaves_out_at_the_end_is_not_awaited() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    (100..104).for_each(|number| tablet.add([number]));
+    let (segment, size) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|_, options| {
+        (options.tuning.segment_bytes, options.tuning.retention) = (1, MINUTE);
+    });
+    tablet.finish_upkeep();
+    tablet.engine.delete(&["t/100", "t/101", "t/102"]).unwrap();
+    tablet.sync().await;
+    tablet.disk.flip_bit(&segment, (size - 24) * 8).unwrap();
+    for _ in 0..5 {
+        tokio::time::advance(MINUTE).await;
+        tablet.finish_upkeep();
+    }
+    assert_eq!(tablet.disk.open(&segment).unwrap().size().unwrap(), 0);
+    // A summary isn't synced, so a power loss may take it.
+    let tablet =
+        tablet.restart(|disk, _| disk.remove_file(&segment.with_extension("sum")).unwrap());
+    let status = tablet.try_sync(MINUTE).await.unwrap();
+    assert!(status.complete && !status.damage.is_empty(), "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn captures_that_are_sent_late_displace_no_newer_held_one() {
+    let site = Site::new("hold").await;
+    site.call("PUT", "regions/r", json!({"keep_captures": 5})).await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    Outage::ReadError.begin(&tablet.disk, &segment);
+    sync_past(&tablet).await;
+    Outage::ReadError.end(&tablet.disk, &segment);
+    tablet.sync().await;
+    let tablet = tablet.restart(|_, _| {});
+    tablet.sync().await;
+    assert!(tablet.found().is_superset(&set(135..140)), "{:?}", tablet.found());
+
+    tablet.add(140..145);
+    for _ in 0..2 {
+        tablet.sync().await;
+    }
+    assert!(tablet.found().is_superset(&set(140..145)));
+}

@@ -1,0 +1,14 @@
+# The end of an outage withdrew the report of a real loss
+
+**How it showed.** In the simulator, a flipped bit destroyed a capture. Later another file of the log was unreadable for one open, and after
+that the status listed no damage.
+
+**Cause.** When absent writes come back and no destroyed ones are known, all reports of absence are removed. Compaction had dropped the
+destroyed write from the ledger by then.
+
+**Fix.** Giving up a destroyed write marks the standing reports as permanent. Telling reports apart by their age was considered and dropped:
+two can have the same age, and equal texts are listed once.
+
+**Test.** `the_end_of_an_outage_leaves_an_earlier_loss_reported`.
+
+**Cost.** The report of an outage that overlaps such a loss stays for its week too.

@@ -72,7 +72,14 @@ fn play(world: impl FnOnce() -> World, story: impl AsyncFnOnce(&mut Run) -> Resu
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_time().start_paused(true).build().expect("it needs no resource");
     let world = runtime.block_on(async { Arc::new(world()) });
-    let play = async { tokio::time::timeout(TIME_LIMIT, story(&mut Run::new(&world))).await? };
+    let play = async {
+        let mut run = Run::new(&world);
+        tokio::select! {
+            biased;
+            verdict = story(&mut run) => verdict,
+            () = world.sim.run_out_of(TIME_LIMIT) => Err(anyhow!("the run is stuck")),
+        }
+    };
     let played = std::panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(play)));
     let verdict = match (PANIC.take(), played) {
         (None, Ok(verdict)) => world.sim.take_failure().map_or(verdict, Err),

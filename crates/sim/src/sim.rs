@@ -22,6 +22,8 @@ pub(crate) struct Sim(Arc<Mutex<State>>);
 struct State {
     rng: ChaCha8Rng,
     start: Instant,
+    /// The time that has been spent waiting on purpose.
+    rested: Duration,
     /// Scales each fault's odds. Runs that lack some faults reach states that the rest would hide.
     weights: BTreeMap<Fault, f64>,
     /// The kinds that the caller has ruled out.
@@ -39,6 +41,7 @@ impl Sim {
         let state = State {
             rng,
             start,
+            rested: Duration::ZERO,
             weights: BTreeMap::new(),
             excluded: excluded.into(),
             tally: Tally::new(),
@@ -107,6 +110,23 @@ impl Sim {
 
     pub fn elapsed(&self) -> Duration {
         self.0.lock().start.elapsed()
+    }
+
+    /// Lets time pass that doesn't count against the run's limit.
+    pub async fn rest(&self, time: Duration) {
+        self.0.lock().rested += time;
+        tokio::time::sleep(time).await;
+    }
+
+    /// Returns once the run has taken `limit`, apart from its rests.
+    pub async fn run_out_of(&self, limit: Duration) {
+        let deadline = || {
+            let state = self.0.lock();
+            state.start + state.rested + limit
+        };
+        while Instant::now() < deadline() {
+            tokio::time::sleep_until(deadline()).await;
+        }
     }
 
     /// The faults so far, and a hash of the trace.

@@ -90,14 +90,7 @@ impl Model {
 
     fn open(&mut self, author: Option<(String, Saved)>, mode: Mode) -> Batch {
         let versions = self.newest_version + 1..=NEVER;
-        self.outcomes.push(Outcome {
-            versions,
-            confirmed: false,
-            author,
-            upload: None,
-            sent_after: 0,
-            mode,
-        });
+        self.outcomes.push(Outcome { versions, confirmed: false, author, upload: None, mode });
         Batch(self.outcomes.len() - 1)
     }
 

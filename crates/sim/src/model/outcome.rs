@@ -39,8 +39,6 @@ pub(super) struct Outcome {
     pub author: Option<(String, Saved)>,
     /// For a capture.
     pub upload: Option<Upload>,
-    /// How many of its tablet's captures had been sent before it.
-    pub sent_after: usize,
     /// What the region did with it. A held capture makes no version, and any other write is shared.
     pub mode: Mode,
 }

@@ -24,10 +24,9 @@ impl Model {
 
     /// A tablet is sending these captures.
     pub fn uploading(&mut self, tablet: &str, tags: &BTreeSet<Tag>) {
-        let sent = self.own(tablet, Batch::FIRST).filter(|outcome| outcome.is_sent()).count();
         for outcome in self.own(tablet, Batch::FIRST) {
             if matches!(outcome.upload, Some(Upload::Unsent(tag)) if tags.contains(&tag)) {
-                (outcome.upload, outcome.sent_after) = (Some(Upload::Sent), sent);
+                outcome.upload = Some(Upload::Sent);
             }
         }
         self.release_held(tablet, self.keep_captures);
@@ -36,11 +35,7 @@ impl Model {
     /// Lets a tablet stop searching the held captures that it has sent, all but the `newest`.
     fn release_held(&mut self, tablet: &str, newest: usize) {
         let held = self.own(tablet, Batch::FIRST).filter(|o| o.mode != Mode::Shares && o.is_sent());
-        let mut held = Vec::from_iter(held);
-        held.iter_mut().rev().skip(newest).for_each(|outcome| outcome.release());
-        // One that couldn't be read in its turn reaches the cloud late, and counts as that new.
-        held.sort_by_key(|outcome| outcome.sent_after);
-        held.into_iter().rev().skip(newest).for_each(Outcome::release);
+        held.rev().skip(newest).for_each(Outcome::release);
     }
 
     /// A tablet has left the region, and may let go of the captures that it has sent there.
@@ -134,9 +129,18 @@ impl Model {
 
     /// Whether a tablet has written to `id` after its capture `tag`, on any of its disks.
     pub fn is_replaced_by_tablet(&self, id: &str, tag: Tag) -> bool {
+        self.tablet_writes_after(id, tag).next().is_some()
+    }
+
+    /// Whether one of those writes is an add.
+    pub fn is_added_again(&self, id: &str, tag: Tag) -> bool {
+        self.tablet_writes_after(id, tag).any(|(_, later)| later.is_some())
+    }
+
+    fn tablet_writes_after(&self, id: &str, tag: Tag) -> impl Iterator<Item = &Write> {
         let writes = self.writes.get(id).into_iter().flatten();
-        let mut later = writes.skip_while(|write| write.1 != Some(tag)).skip(1);
-        later.any(|(batch, _)| self.outcomes[batch.0].author.is_some())
+        let later = writes.skip_while(move |write| write.1 != Some(tag)).skip(1);
+        later.filter(|(batch, _)| self.outcomes[batch.0].author.is_some())
     }
 
     /// The part of `seen` whose ids have no write of a tablet's but one of these `captures`, and

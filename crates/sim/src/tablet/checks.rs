@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{Engine, Filter, List, Scope, Search, Status, SyncOptions};
+use cellsync::{Engine, ErrorKind, Filter, List, Scope, Search, Status, SyncOptions};
 
 use super::{FOLDER, LogDamage, Tablet};
 use crate::faults::Fault;
@@ -72,14 +72,6 @@ impl Tablet {
 
     /// A filter, a scope, `list` and `get` must each show their part of what a plain search does.
     pub(super) fn cross_check(&self, engine: &Engine) -> Result<()> {
-        // One of the calls may come upon damage, and from then on the tablet has fewer records.
-        let may_differ = || {
-            self.may_have_index_damage && (self.has_damaged_filters || !engine.status().complete)
-        };
-        self.compare_calls(engine).or_else(|error| if may_differ() { Ok(()) } else { Err(error) })
-    }
-
-    fn compare_calls(&self, engine: &Engine) -> Result<()> {
         let (world, sim) = (&self.world, &self.world.sim);
         let ((contents, _), query) = (self.contents(engine)?, world.query());
         let RandomFilter { json, accepts } = RandomFilter::new(sim);
@@ -94,7 +86,7 @@ impl Tablet {
             .iter()
             .map(|hit| Ok(((hit.region.clone(), hit.id.clone()), tag_in(hit.payload.as_deref())?)));
         ensure!(
-            listed == hits.collect::<Result<_>>()?,
+            listed == hits.collect::<Result<_>>()? || self.has_met_damage(engine),
             "a list of {json} in {scope:?} is {listed:?}"
         );
         self.check_pending_list(engine, &contents)?;
@@ -104,25 +96,42 @@ impl Tablet {
                 accepts(tag) && (scope == Scope::All || id.starts_with(&self.name))
             });
             let seen = tags_of(&found.hits, region)?;
-            ensure!(seen == wanted, "{json} in {scope:?} shows {seen:?}, not {wanted:?}");
+            // Either call may have missed a record.
+            let fits = |(id, &tag): (&String, &Tag)| {
+                accepts(tag) && all.get(id).is_none_or(|_| wanted.get(id) == Some(&tag))
+            };
+            let is_part = || seen.iter().all(fits);
+            let is_right = seen == wanted || (self.has_met_damage(engine) && is_part());
+            ensure!(is_right, "{json} in {scope:?} shows {seen:?}, not {wanted:?}");
         }
 
         let Some(id) = sim.pick(world.model(world.any_region()).ids()).cloned() else {
             return Ok(());
         };
         let record = match engine.get(&id) {
-            Err(_) if self.is_dead() || self.may_be_unreadable(&id) => return Ok(()),
+            Err(_) if self.is_dead() => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::Storage && self.may_be_unreadable(&id) => {
+                return Ok(());
+            }
             record => record?,
         };
         let Some(record) = record else {
-            ensure!(contents.values().all(|all| !all.contains_key(&id)), "get doesn't find {id}");
+            let is_absent = contents.values().all(|all| !all.contains_key(&id));
+            ensure!(is_absent || self.has_met_damage(engine), "get doesn't find {id}");
             return Ok(());
         };
         let tag = tag_in(record.payload.as_deref())?;
         let is_searched = contents[&*record.region].get(&id) == Some(&tag);
         let is_as_given = record.vector.as_ref().is_none_or(|vector| *vector == world.vector(tag));
-        ensure!(is_searched && is_as_given, "get gives {record:?}");
+        let may_be_missed =
+            !contents[&*record.region].contains_key(&id) && self.has_met_damage(engine);
+        ensure!((is_searched || may_be_missed) && is_as_given, "get gives {record:?}");
         Ok(())
+    }
+
+    /// A call may come upon damage to an index, and from then on the tablet has fewer records.
+    fn has_met_damage(&self, engine: &Engine) -> bool {
+        self.may_have_index_damage && !engine.status().complete
     }
 
     /// Pages through a list, in which each record must come once. The result is by region and id.
@@ -158,7 +167,8 @@ impl Tablet {
                 let is_listed = listed.get(&(region.into(), id.into())) == Some(&tag);
                 let is_excused = records.get(id) != Some(&tag)
                     || self.is_near_log_damage(id)
-                    || self.may_miss_log;
+                    || self.may_miss_log
+                    || self.has_met_damage(engine);
                 ensure!(is_listed || is_excused, "{id} isn't listed as pending");
             }
         }

@@ -196,8 +196,6 @@ impl Tablet {
         }
         self.world.sim.record(fault);
         self.may_have_index_damage = true;
-        self.has_damaged_filters |=
-            self.running.is_some() && path.extension() == Some("filters".as_ref());
         self.has_unlinked_file |= fault == Fault::IndexFileRemoved;
         Ok(())
     }

@@ -49,8 +49,6 @@ pub(crate) struct Tablet {
     pub may_have_index_damage: bool,
     /// A file of the open index has lost its name, which a simulated disk's handles don't notice.
     has_unlinked_file: bool,
-    /// A filter's index has been damaged since the open, so perhaps after searches had checked it.
-    has_damaged_filters: bool,
     log_damage: Option<LogDamage>,
     outage: Option<Outage>,
     /// It may not have read its whole log since an outage began.
@@ -121,7 +119,6 @@ impl Tablet {
             acknowledged: BTreeMap::new(),
             may_have_index_damage: false,
             has_unlinked_file: false,
-            has_damaged_filters: false,
             log_damage: None,
             outage: None,
             may_miss_log: false,
@@ -282,7 +279,7 @@ impl Tablet {
     pub fn stop(&mut self) {
         // The disk goes first, so that nothing is saved on the way out.
         self.disk.restart();
-        (self.armed, self.has_unlinked_file, self.has_damaged_filters) = (None, false, false);
+        (self.armed, self.has_unlinked_file) = (None, false);
         self.observer.note_departures();
         self.observer.engine.lock().take();
         if let Some((_, process)) = self.running.take() {

@@ -1,6 +1,7 @@
 //! Files of the capture log that are out of reach for a while, and whose writes must not be lost.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::ErrorKind;
@@ -13,6 +14,9 @@ use crate::faults::Fault;
 use crate::model::Tag;
 use crate::payload::Payload;
 use crate::world::REGIONS;
+
+/// An add waits for an hour behind an unreadable add of its key, which the feed is owed first.
+const WAIT_FOR_EARLIER_ADD: Duration = Duration::from_secs(3601);
 
 pub(super) enum Outage {
     /// The file has another name.
@@ -74,9 +78,9 @@ impl Tablet {
         Ok(())
     }
 
-    /// Whether the app has deleted a capture that has been out of reach.
+    /// Whether the app has deleted a capture that has been out of reach, and has used its key again.
     pub(super) fn is_withdrawn(&self, id: &str, tag: Tag) -> bool {
-        let is_replaced = |region: &&str| self.world.model(region).is_replaced_by_tablet(id, tag);
+        let is_replaced = |region: &&str| self.world.model(region).is_added_again(id, tag);
         self.missed.contains(&tag) && REGIONS.iter().any(is_replaced)
     }
 
@@ -115,7 +119,7 @@ impl Tablet {
         REGIONS.iter().map(|region| self.world.model(region).count_writes(is_hit) as u64).sum()
     }
 
-    /// A sector that stays bad may fail one sync, and holds up no write that lies elsewhere.
+    /// A sector that stays bad may fail one sync, and holds up no write of another key.
     pub async fn sync_past_a_bad_sector(&mut self) -> Result<()> {
         if self.bad_sector().is_none() {
             return Ok(());
@@ -125,15 +129,25 @@ impl Tablet {
             ensure!(error.kind() == ErrorKind::Storage, "{} fails to sync: {error}", self.name);
         }
         self.catch_up().await.context("past a bad sector")?;
-        for region in REGIONS {
-            let unsent = self.world.model(region).unsent_captures(&self.name).count();
-            ensure!(
-                unsent == 0,
-                "a bad sector holds up {unsent} of {}'s other captures",
-                self.name
-            );
+        let unsent = self.unsent_ids();
+        if !unsent.is_empty() && unsent.iter().all(|id| self.may_be_unreadable(id)) {
+            self.finish_upkeep(&engine)?;
+            self.world.sim.rest(WAIT_FOR_EARLIER_ADD).await;
+            self.finish_upkeep(&engine)?;
+            self.catch_up().await.context("an hour past a bad sector")?;
         }
+        let unsent = self.unsent_ids();
+        ensure!(unsent.is_empty(), "a bad sector holds up {unsent:?}");
         self.end_bad_sector()
+    }
+
+    fn unsent_ids(&self) -> Vec<String> {
+        let mut ids = Vec::new();
+        for region in REGIONS {
+            let model = self.world.model(region);
+            ids.extend(model.unsent_captures(&self.name).map(|(id, _)| id.to_owned()));
+        }
+        ids
     }
 
     /// The sector can be read again, and then nothing in it may be lost. Or the drive puts a blank

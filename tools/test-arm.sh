@@ -15,14 +15,14 @@ export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu"
 run() { cargo test --locked --target $triple "$@"; }
 
-# The recall sweeps would take half an hour here. They are left out, since the kernels' tests hold
-# NEON to the scalar reference and the codec's show that codes and scores have the same bits.
+# The recall sweeps and a test of 4,096 dimensions would take half an hour here. They are left out, since
+# the kernels' tests hold NEON to the scalar reference and the codec's show that codes and scores have the same bits.
 # So are the tests that start their own program again, which the host can't run without the emulator,
 # and those of a device's whole process, whose deadlines are for real cores.
 for QEMU_CPU in cortex-a53 cortex-a76; do
     export QEMU_CPU
     run -p cellsync-host -p cellsync-kernels -p cellsync-codec -p cellsync-replica -p cellsync --lib --tests -- \
         --skip encoding:: --skip a_fault_in_another_mapping --skip a_forked_worker --skip a_crash_reporter \
-        --skip process::
+        --skip process:: --skip captures_that_fit_neither
     run -p cellsync-index --test search -- any_k asking_for_everything flipped_bits
 done

@@ -6,9 +6,13 @@ that the status listed no damage.
 **Cause.** When absent writes come back and no destroyed ones are known, all reports of absence are removed. Compaction had dropped the
 destroyed write from the ledger by then.
 
-**Fix.** Giving up a destroyed write marks the standing reports as permanent. Telling reports apart by their age was considered and dropped:
+**Fix.** Giving up a destroyed write marks the standing reports as permanent. Telling reports apart by their age alone was ruled out:
 two can have the same age, and equal texts are listed once.
 
-**Test.** `the_end_of_an_outage_leaves_an_earlier_loss_reported`.
+That missed damage to a write which the ledger had never seen, and so never gave up. Age was needed after all: a report that is older than the
+absence of the returning writes stays too. Such a report is still withdrawn if the tablet's saved clock hasn't moved between the two.
+
+**Test.** `the_end_of_an_outage_leaves_damage_reported_that_the_ledger_never_saw` and
+`the_end_of_an_outage_leaves_an_earlier_loss_reported`.
 
 **Cost.** The report of an outage that overlaps such a loss stays for its week too.

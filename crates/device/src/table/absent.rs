@@ -310,6 +310,9 @@ impl WriteTable {
         };
         let trusted_from = gaps.filter(is_gone).last().map_or(0, |gap| gap.end);
 
+        // Reports from before these writes went missing are of other damage.
+        let returned = runs.iter().filter(|run| !lines_of(run).is_empty());
+        let missed_since = returned.map(|run| run.noted.since_ms).min().unwrap_or(0);
         let (had, mut left) = (self.slots.len(), Vec::new());
         for run in runs.drain(..) {
             let is_trusted = |number| !run.evidence.is_forgotten() || number >= trusted_from;
@@ -397,7 +400,9 @@ impl WriteTable {
             if self.ledger.absence.runs.iter().all(is_no_loss)
                 && found.iter().all(|it| it.segment.fault.is_none())
             {
-                self.ledger.damage.retain(|(_, description)| !Self::tells_of_absence(description));
+                self.ledger
+                    .damage
+                    .retain(|(age, it)| *age < missed_since || !Self::tells_of_absence(it));
             }
         }
         self.tidy_absence();

@@ -95,7 +95,8 @@ impl WriteTable {
     }
 
     fn is_out_of_reach(&self, number: u64) -> bool {
-        self.fault(number) == Some(Fault::Unreadable) || self.has_absent(&(number..number + 1))
+        let is_unreadable = self.fault(number) == Some(Fault::Unreadable);
+        (is_unreadable && self.slot(number).is_some()) || self.has_absent(&(number..number + 1))
     }
 
     /// Whether an add must wait for another of its queue.

@@ -99,6 +99,21 @@ async fn a_version_can_be_rolled_back_to_for_seven_days_whatever_the_calendar() 
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the window ends early")]
+async fn a_restart_with_a_calendar_that_is_ahead_takes_nothing_off_those_seven_days() {
+    let (cluster, mut version) = (cluster(), json!(null));
+    let supersede = async |node: &Member| {
+        version = json!({"version": node.region("north").await.0});
+        node.upsert("north", &["second"]).await;
+    };
+    let node = write_with_error(&cluster, (Spell::AfterARestart, 40), DAY, supersede).await;
+    sleep(7 * DAY - HOUR / 6).await;
+    let (status, _) = node.ask("POST /v1/regions/north/rollback", version).await;
+    assert_ne!(status, 410, "the window ends early");
+    assert_eq!(status, 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deleted_record_is_erased_in_46_days_whatever_the_calendar() {
     for case in cases() {
         let cluster = cluster();

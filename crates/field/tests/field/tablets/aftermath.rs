@@ -1,5 +1,7 @@
 //! What a tablet shows once a part of its capture log has come back, or has proved to be lost.
 
+use std::time::Duration;
+
 use cellsync_host::Disk;
 use serde_json::json;
 
@@ -183,4 +185,59 @@ async fn captures_that_are_sent_late_displace_no_newer_held_one() {
         tablet.sync().await;
     }
     assert!(tablet.found().is_superset(&set(140..145)));
+}
+
+/// The log's last write is destroyed before the ledger has seen it. An outage follows after `pause`.
+async fn check_unseen_loss_stays_reported(pause: Duration) {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..102);
+    let (segment, size) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| disk.flip_bit(&segment, (size - 24) * 8).unwrap());
+    let reports = tablet.engine.status().damage;
+    assert!(!reports.is_empty());
+
+    tokio::time::advance(pause).await;
+    tablet.finish_upkeep();
+    tablet.add([102]);
+    tablet.engine.flush().unwrap();
+    let (segment, _) = files(&tablet.disk, "log").pop().unwrap();
+    let tablet = tablet.restart(|disk, _| Outage::ReadError.begin(disk, &segment));
+    Outage::ReadError.end(&tablet.disk, &segment);
+    assert_eq!(tablet.sync().await.damage, reports, "the report is withdrawn");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_end_of_an_outage_leaves_damage_reported_that_the_ledger_never_saw() {
+    check_unseen_loss_stays_reported(MINUTE).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the report is withdrawn")]
+async fn the_end_of_an_outage_leaves_such_damage_reported_if_it_follows_at_once() {
+    check_unseen_loss_stays_reported(Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_waits_for_no_earlier_add_of_its_key_that_has_been_given_up() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.finish_upkeep();
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    Outage::ReadError.begin(&tablet.disk, &segment);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    tablet.try_add("100", 140).unwrap();
+    sync_past(&tablet).await;
+    let tablet = tablet.restart(|disk, options| {
+        disk.remove_file(&segment.with_extension("sum")).unwrap();
+        options.tuning.retention = MINUTE;
+    });
+    for _ in 0..5 {
+        tokio::time::advance(MINUTE).await;
+        tablet.finish_upkeep();
+    }
+    Outage::ReadError.end(&tablet.disk, &segment);
+    assert_eq!(tablet.try_sync(MINUTE).await.unwrap().pending, 0);
+    assert!(site.feed("r").await.contains(&140));
 }

@@ -85,12 +85,14 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 ### A tablet's own writes
 
 - [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
+- [An add waited for an earlier add that had been given up](add-waited-for-nothing.md)
 - [Other users could read the records in a node's cache](cache-open-to-others.md)
 - [On a full disk a tablet searched only its newest captures](captures-beyond-the-memtable.md)
 - [A capture that the cloud had confirmed was pending again](confirmed-was-pending-again.md)
 - [A torn ledger and one bad sector brought deleted captures back](copies-in-one-sector.md)
 - [One flipped bit undid a delete](damaged-delete.md)
 - [A delete skipped a former region if the new one had the id too](delete-in-two-regions.md)
+- [A destroyed write counted as out of reach again](destroyed-write-awaited-again.md)
 - [An earlier release lost captures in a folder that was recovering](downgrade-lost-captures.md)
 - [An empty Idempotency-Key made separate requests repeats](empty-idempotency-key.md)
 - [The fixed counts in a device's code](fixed-counts.md)
@@ -99,19 +101,24 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A token that invented streams grew its archive of marks as fast as it could upload](invented-streams.md)
 - [An add was dropped because its key had been used in a deleted region](key-of-a-deleted-region.md)
 - [An unreadable add was lost if its key was deleted and added again](key-reused-while-unreadable.md)
+- [A capture that was sent late displaced a newer held one](late-capture-displaced-a-newer.md)
 - [A capture arrived twice if the cloud logged its upload late](late-upload-doubled.md)
 - [Lowering `keep_captures` blocked adds for 25 s](letting-many-captures-go.md)
 - [Payloads that differed in a long number counted as the same](long-numbers.md)
+- [The end of an outage withdrew the report of a real loss](loss-report-withdrawn.md)
 - [A missing segment let its name and its numbers be used again](missing-segments.md)
 - [A new region on a full disk kept a tablet from opening](no-room-for-a-folder.md)
+- [A write that came back after weeks deleted a newer capture](old-delete-ended-a-new-capture.md)
 - [A tablet of 0.1.0 showed one id twice after a rollback](old-tablet-showed-an-id-twice.md)
 - [A read error that passed made a tablet give up intact captures](passing-read-errors.md)
 - [An unreadable capture stopped being pending after a week](pending-for-only-a-week.md)
 - [The list of pending captures left out those that couldn't be read](pending-list-left-out-unreadable.md)
+- [A record stayed hidden behind a capture that was gone](record-stayed-hidden.md)
 - [One file that the system refused kept a tablet from opening](refused-files.md)
 - [A change of working directory took a device from its folder](relative-folder.md)
 - [Writes that came back after an outage were neither synced nor checked for a torn call](returned-writes-not-synced.md)
 - [An add was dropped as a retry of a merely similar capture](similar-capture.md)
+- [A bit that flipped in a filter shard after its check hid matches](small-shard-flipped.md)
 - [Stepping over an unreadable write lost an add or a delete](stepped-over-writes.md)
 - [Wrong calendars expired originals early or never, and stopped the daily check](tablet-clocks.md)
 - [Two keys that read slowly held all of a node's exports](two-keys-held-every-export.md)
@@ -150,6 +157,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A slow moment on the link put off the next failover](slow-moment-put-off-a-failover.md)
 - [A step that the cloud couldn't serve was tried for ever](step-that-the-cloud-cannot-serve.md)
 - [A stray file stopped every wipe, or every download](stray-files-stopped-a-wipe.md)
+- [A sync returned with a readable add still pending](sync-left-a-returned-add.md)
 - [A table from another history was believed](table-of-another-history.md)
 - [Over TLS, a link that was often cut carried nothing](tls-on-a-brief-link.md)
 - [One file of an index that couldn't be opened kept a tablet from opening](unusable-index-files.md)

@@ -247,3 +247,48 @@ async fn pending_captures_are_listed_while_their_originals_cannot_be_read() {
         assert_eq!(listed, Vec::from_iter(103..140), "{outage:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it says that it is complete")]
+async fn a_tablet_that_lacks_an_unreadable_capture_is_still_incomplete_after_a_week() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..140);
+    tablet.finish_upkeep();
+    Outage::ReadError.begin(&tablet.disk, &files(&tablet.disk, "log")[0].0);
+    let tablet = tablet.restart(|disk, _| disk.remove_dir_all("/tablet/index".as_ref()).unwrap());
+    _ = tablet.try_sync(MINUTE).await;
+    rest(&tablet).await;
+    let is_complete = tablet.try_sync(MINUTE).await.unwrap().complete;
+    assert!(!(is_complete && !tablet.found().contains(&100)), "it says that it is complete");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_that_is_deleted_while_it_is_unreadable_reaches_the_feed() {
+    for case in 0..8 {
+        let [is_deleted_first, restarts_before, restarts_after] =
+            [1, 2, 4].map(|bit| case & bit > 0);
+        let site = Site::new("hold").await;
+        let mut tablet = site.tablet().await;
+        tablet.add(100..140);
+        tablet.finish_upkeep();
+        let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
+        if is_deleted_first {
+            tablet.engine.delete(&["t/100"]).unwrap();
+        }
+        Outage::ReadError.begin(&tablet.disk, &segment);
+        if restarts_before {
+            tablet = tablet.restart(|_, _| {});
+        }
+        _ = tablet.try_sync(MINUTE).await;
+        tablet.engine.delete(&["t/100"]).unwrap();
+        _ = tablet.try_sync(MINUTE).await;
+        if restarts_after {
+            tablet = tablet.restart(|_, _| {});
+            _ = tablet.try_sync(MINUTE).await;
+        }
+        Outage::ReadError.end(&tablet.disk, &segment);
+        tablet.sync().await;
+        assert!(site.feed("r").await.contains(&100), "the sync ends without it in case {case}");
+    }
+}

@@ -260,7 +260,7 @@ async fn a_tablet_that_lacks_an_unreadable_capture_is_still_incomplete_after_a_w
     _ = tablet.try_sync(MINUTE).await;
     rest(&tablet).await;
     let is_complete = tablet.try_sync(MINUTE).await.unwrap().complete;
-    assert!(!(is_complete && !tablet.found().contains(&100)), "it says that it is complete");
+    assert!(!is_complete || tablet.found().contains(&100), "it says that it is complete");
 }
 
 #[tokio::test(start_paused = true)]

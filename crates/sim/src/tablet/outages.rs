@@ -130,7 +130,7 @@ impl Tablet {
         }
         self.catch_up().await.context("past a bad sector")?;
         let unsent = self.unsent_ids();
-        if !unsent.is_empty() && unsent.iter().all(|id| self.may_be_unreadable(id)) {
+        if !unsent.is_empty() && unsent.iter().all(|id| self.follows_an_unreadable_add(id)) {
             self.finish_upkeep(&engine)?;
             self.world.sim.rest(WAIT_FOR_EARLIER_ADD).await;
             self.finish_upkeep(&engine)?;
@@ -139,6 +139,14 @@ impl Tablet {
         let unsent = self.unsent_ids();
         ensure!(unsent.is_empty(), "a bad sector holds up {unsent:?}");
         self.end_bad_sector()
+    }
+
+    /// Whether an add of `id` lay around the bad sector, and the app has used its key again since.
+    fn follows_an_unreadable_add(&self, id: &str) -> bool {
+        let mut near = self.log_damage.iter().flat_map(|damage| Payload::tags_in(&damage.around));
+        near.any(|tag| {
+            REGIONS.iter().any(|region| self.world.model(region).is_added_again(id, tag))
+        })
     }
 
     fn unsent_ids(&self) -> Vec<String> {

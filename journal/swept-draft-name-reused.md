@@ -9,4 +9,4 @@ A rival for the same slot then took the free name `NAME#1`. The first writer lin
 
 **Test.** `a_writer_whose_draft_a_wrong_calendar_has_swept_finds_no_rivals_in_its_place`. It fails with numbers that count from 1. It checks the names, and doesn't stage the race.
 
-**Cost.** None.
+**Cost.** A node doesn't try its first writes again, so one whose draft is swept as it starts exits. That is still open.

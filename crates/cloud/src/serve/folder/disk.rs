@@ -160,6 +160,17 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "its write will fail")]
+    fn a_wrong_calendar_sweeps_no_draft_that_is_being_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = Root::new(dir.path().into());
+        let (file, draft) = root.create_draft(&dir.path().join("1")).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_hours(48)).unwrap();
+        root.sweep(dir.path()).unwrap();
+        assert!(draft.exists(), "its write will fail");
+    }
+
+    #[test]
     fn a_writer_whose_draft_a_wrong_calendar_has_swept_finds_no_rivals_in_its_place() {
         let error = Duration::from_hours(48);
         for date in [SystemTime::now() - error, SystemTime::now() + error] {

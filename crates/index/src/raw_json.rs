@@ -16,6 +16,21 @@ const MARK: &str = "$serde_json::private::RawValue";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RawJson<'a>(pub Cow<'a, str>);
 
+impl RawJson<'static> {
+    /// The text `null`.
+    pub const NULL: Self = RawJson(Cow::Borrowed("null"));
+
+    /// The text of a value.
+    pub fn of(value: &(impl Serialize + ?Sized)) -> serde_json::Result<Self> {
+        Ok(RawJson(serde_json::to_string(value)?.into()))
+    }
+
+    /// A copy of `text`, if that is JSON.
+    pub fn parse(text: &str) -> serde_json::Result<Self> {
+        Ok(RawJson(serde_json::from_str::<RawJson<'_>>(text)?.0.into_owned().into()))
+    }
+}
+
 impl Serialize for RawJson<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serde_json::from_str::<IgnoredAny>(&self.0).map_err(ser::Error::custom)?;

@@ -1,10 +1,10 @@
 //! What a piece of text with no stated type means: a CSV cell, a line of ids, a folder's name.
 
 use anyhow::{Context, Result, bail, ensure};
+use cellsync_index::RawJson;
 use cellsync_server::Vector;
 use serde::de::IgnoredAny;
 use serde_json::Value;
-use serde_json::value::{RawValue, to_raw_value};
 
 use super::Origin;
 use super::fields::LEAVE_OUT;
@@ -55,20 +55,20 @@ impl CellType {
     }
 
     /// A cell of a column of this type.
-    pub fn json(self, cell: &str) -> Result<Box<RawValue>> {
+    pub fn json(self, cell: &str) -> Result<RawJson<'static>> {
         let value = cell.trim();
         Ok(match self {
-            _ if value.is_empty() => RawValue::NULL.to_owned(),
+            _ if value.is_empty() => RawJson::NULL,
             // A column of nothing else is likelier to mean the word than Python's None.
-            CellType::Missing if value.eq_ignore_ascii_case("none") => to_raw_value(value)?,
-            CellType::Missing => RawValue::NULL.to_owned(),
-            CellType::Text => to_raw_value(value)?,
-            _ if CellType::of(value) == CellType::Missing => RawValue::NULL.to_owned(),
-            CellType::Boolean => to_raw_value(&value.eq_ignore_ascii_case("true"))?,
+            CellType::Missing if value.eq_ignore_ascii_case("none") => RawJson::of(value)?,
+            CellType::Missing => RawJson::NULL,
+            CellType::Text => RawJson::of(value)?,
+            _ if CellType::of(value) == CellType::Missing => RawJson::NULL,
+            CellType::Boolean => RawJson::of(&value.eq_ignore_ascii_case("true"))?,
             CellType::Number | CellType::Json => {
-                serde_json::from_str(value).ok().or_else(|| from_python(value)).with_context(
-                    || format!("{value:.40} is not JSON: write it with json.dumps, or {LEAVE_OUT}"),
-                )?
+                RawJson::parse(value).ok().or_else(|| from_python(value)).with_context(|| {
+                    format!("{value:.40} is not JSON: write it with json.dumps, or {LEAVE_OUT}")
+                })?
             }
         })
     }
@@ -126,9 +126,9 @@ fn is_json(text: &str) -> bool {
 }
 
 /// pandas writes a list or a dict as Python prints it. Without escapes, only the quotes differ.
-fn from_python(text: &str) -> Option<Box<RawValue>> {
+fn from_python(text: &str) -> Option<RawJson<'static>> {
     let is_plain = !text.contains(['"', '\\']);
-    is_plain.then(|| RawValue::from_string(text.replace('\'', "\"")).ok())?
+    is_plain.then(|| RawJson::parse(&text.replace('\'', "\"")).ok())?
 }
 
 /// The digits of a whole number that was written as a float, such as `101.0` or `1.01e+02`. One

@@ -5,11 +5,11 @@
 use std::io::Read;
 
 use anyhow::{Context, Result, bail, ensure};
+use cellsync_index::RawJson;
 use csv::StringRecord;
-use serde_json::value::{RawValue, to_raw_value};
 
 use super::cells::{CellType, IdTally, Tally, list_len, parse_float, parse_list};
-use super::fields::{UNNAMED_INDEX, as_field, check_distinct, check_rival, numbered_columns};
+use super::fields::{UNNAMED_INDEX, check_distinct, check_rival, numbered_columns};
 use super::parallel::map_ahead;
 use super::quotes::{SEVERAL_ROWS, lines_of};
 use super::{Entry, Fields, Origin, Source, Stream, Text};
@@ -58,10 +58,10 @@ impl Column {
         }
     }
 
-    fn json(&self, row: &StringRecord) -> Result<Box<RawValue>> {
+    fn json(&self, row: &StringRecord) -> Result<RawJson<'static>> {
         let cell = &row[self.position];
         let json = match &self.holds {
-            Holds::Ids(tally) => Ok(to_raw_value(&tally.id(cell)?)?),
+            Holds::Ids(tally) => Ok(RawJson::of(&tally.id(cell)?)?),
             Holds::Text => CellType::Text.json(cell),
             Holds::Values(tally) => tally.kind().json(cell),
         };
@@ -242,7 +242,7 @@ impl Csv {
 
     fn entry(&self, row: &StringRecord) -> Result<Entry> {
         let vector = self.vector_of(row)?;
-        let field = |column: &Column| Ok((column.name.clone(), as_field(column.json(row)?)));
+        let field = |column: &Column| Ok((column.name.clone(), column.json(row)?));
         let fields = self.columns.iter().map(field).collect::<Result<_>>()?;
         let index = self.index.as_ref().map(|index| index.json(row)).transpose()?;
         Ok(Entry { vector, fields, index, origin: None })

@@ -7,7 +7,6 @@ use cellsync_index::RawJson;
 use cellsync_protocol::may_be_object_as_text;
 use cellsync_server::Payload;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 
 use super::IdSource;
 use super::cells::{list_len, whole_number};
@@ -24,11 +23,6 @@ pub const LEAVE_OUT: &str = "leave it out with --payload-fields";
 
 /// A row's fields, each as JSON text.
 pub type Object = BTreeMap<String, RawJson<'static>>;
-
-/// A table's value, as a field of an [`Object`].
-pub fn as_field(value: Box<RawValue>) -> RawJson<'static> {
-    RawJson(Box::<str>::from(value).into_string().into())
-}
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Fields {
@@ -176,7 +170,7 @@ impl Fields {
     pub fn id_and_others(
         &self,
         mut fields: Object,
-        index: Option<Box<RawValue>>,
+        index: Option<RawJson<'static>>,
     ) -> Result<(Option<(String, IdSource)>, Object)> {
         let id_name = self.id(fields.keys().map(String::as_str)).map(String::from);
         if let (Some(name), None) = (&self.id_field, &id_name) {
@@ -186,7 +180,7 @@ impl Fields {
         let source = if is_named { IdSource::Named } else { IdSource::Implied };
         let id = match (&id_name, &index) {
             (Some(name), _) => Some(id_text(&fields[name].0)?),
-            (None, Some(label)) => Some(id_text(label.get()).context(INDEX_GIVES_IDS)?),
+            (None, Some(label)) => Some(id_text(&label.0).context(INDEX_GIVES_IDS)?),
             (None, None) => None,
         };
         match &self.payload_fields {
@@ -254,16 +248,17 @@ pub fn id_text(json: &str) -> Result<String> {
 }
 
 /// Refuses an id that was kept in a float of so many `bytes`, if it is too large to be exact there.
-pub fn check_float_id(id: &RawValue, bytes: usize) -> Result<()> {
+pub fn check_float_id(id: &RawJson, bytes: usize) -> Result<()> {
     let exact_bits = match bytes {
         2 => half::f16::MANTISSA_DIGITS,
         4 => f32::MANTISSA_DIGITS,
         _ => f64::MANTISSA_DIGITS,
     };
     ensure!(
-        !id.get().parse::<f64>().is_ok_and(|id| id.abs() >= f64::from(exact_bits).exp2()),
-        "the id {id} was saved as a float{}, and may have lost digits: save the ids as text or \
+        !id.0.parse::<f64>().is_ok_and(|id| id.abs() >= f64::from(exact_bits).exp2()),
+        "the id {} was saved as a float{}, and may have lost digits: save the ids as text or \
          integers",
+        id.0,
         8 * bytes
     );
     Ok(())

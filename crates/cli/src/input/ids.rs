@@ -48,7 +48,7 @@ impl Ids {
     pub(super) fn read(&self) -> Result<Stream<'_, String>> {
         Ok(match self {
             Ids::Array(array) => {
-                Box::new(array.id_column().context("--ids")?.map(|id| id_text(id?.get())))
+                Box::new(array.id_column().context("--ids")?.map(|id| id_text(&id?.0)))
             }
             Ids::Text { text, layout, tally } => Box::new(
                 layout

@@ -25,9 +25,9 @@ use std::{fmt, iter};
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_codec::Space;
+use cellsync_index::RawJson;
 use cellsync_protocol::{check_id, check_payload};
 use cellsync_server::Payload;
-use serde_json::value::RawValue;
 
 use fields::{Fields, Object};
 use format::Format;
@@ -106,7 +106,7 @@ struct Entry {
     vector: Vec<f32>,
     fields: Object,
     /// The row's label in the data frame that was saved, unless that is just its number.
-    index: Option<Box<RawValue>>,
+    index: Option<RawJson<'static>>,
     origin: Option<Origin>,
 }
 

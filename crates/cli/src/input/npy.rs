@@ -7,9 +7,9 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_codec::DIMS;
+use cellsync_index::RawJson;
 use half::f16;
 use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
-use serde_json::value::{RawValue, to_raw_value};
 
 use super::cells::float32_json;
 use super::fields::check_float_id;
@@ -94,7 +94,7 @@ impl Array {
     }
 
     /// Its values as JSON, if it has one for each row.
-    pub(super) fn column(&self) -> Result<Stream<'_, Box<RawValue>>> {
+    pub(super) fn column(&self) -> Result<Stream<'_, RawJson<'static>>> {
         let shape = self.shape();
         ensure!(matches!(shape, [_] | [_, 1]), "its shape is {shape:?}, not one value a row");
         let element = self.element()?;
@@ -105,7 +105,7 @@ impl Array {
     }
 
     /// The same, for values that are ids.
-    pub(super) fn id_column(&self) -> Result<Stream<'_, Box<RawValue>>> {
+    pub(super) fn id_column(&self) -> Result<Stream<'_, RawJson<'static>>> {
         let Element { kind, bytes, .. } = self.element()?;
         Ok(Box::new(self.column()?.map(move |id| match id? {
             id if kind == TypeChar::Float => check_float_id(&id, bytes).map(|()| id),
@@ -114,20 +114,20 @@ impl Array {
     }
 }
 
-fn json(kind: TypeChar, value: &[u8]) -> Option<Box<RawValue>> {
+fn json(kind: TypeChar, value: &[u8]) -> Option<RawJson<'static>> {
     let integer = |fill: u8| {
         let mut bytes = [fill; 16];
         bytes.get_mut(..value.len())?.copy_from_slice(value);
-        to_raw_value(&i128::from_le_bytes(bytes)).ok()
+        RawJson::of(&i128::from_le_bytes(bytes)).ok()
     };
-    let text = |text: &str| to_raw_value(text.trim_end_matches('\0')).ok();
+    let text = |text: &str| RawJson::of(text.trim_end_matches('\0')).ok();
     match (kind, value.len()) {
-        (TypeChar::Bool, _) => to_raw_value(&(value != [0])).ok(),
+        (TypeChar::Bool, _) => RawJson::of(&(value != [0])).ok(),
         (TypeChar::Int, _) if value.last()? & 0x80 != 0 => integer(0xff),
         (TypeChar::Int | TypeChar::Uint, _) => integer(0),
-        (TypeChar::Float, 8) => to_raw_value(&f64::from_le_bytes(*value.first_chunk()?)).ok(),
+        (TypeChar::Float, 8) => RawJson::of(&f64::from_le_bytes(*value.first_chunk()?)).ok(),
         (TypeChar::Float, bytes @ ..8) => {
-            to_raw_value(&float32_json(decoder(kind, bytes)?(value)[0])).ok()
+            RawJson::of(&float32_json(decoder(kind, bytes)?(value)[0])).ok()
         }
         (TypeChar::ByteStr, _) => text(str::from_utf8(value).ok()?),
         (TypeChar::UnicodeStr, _) => {

@@ -6,7 +6,7 @@ use std::io;
 use anyhow::{Context, Result, bail, ensure};
 use zip::{CompressionMethod, ZipArchive};
 
-use super::fields::{LEAVE_OUT, as_field};
+use super::fields::LEAVE_OUT;
 use super::format::temporary_copy;
 use super::npy::{Array, Npy};
 use super::{Entry, Fields, Source, Stream};
@@ -97,7 +97,7 @@ impl Source for Npz {
             let values = values.with_context(whose)?;
             entries = Box::new(entries.zip(values).map(move |(entry, value)| {
                 let mut entry = entry?;
-                entry.fields.insert(name.clone(), as_field(value.with_context(whose)?));
+                entry.fields.insert(name.clone(), value.with_context(whose)?);
                 Ok(entry)
             }));
         }

@@ -11,7 +11,6 @@ use percent_encoding::percent_decode_str;
 
 use crate::input::Object;
 use crate::input::cells::CellType;
-use crate::input::fields::as_field;
 
 /// A loop of links ends here.
 const MOST_LEVELS: usize = 16;
@@ -41,9 +40,8 @@ pub fn parts(folder: &Path) -> Result<Vec<FolderPart>> {
         .filter(|kind| **kind == CellType::Missing)
         .for_each(|kind| *kind = CellType::Text);
     let part = |name: &PathBuf| {
-        let typed = |(field, value): (String, String)| {
-            Ok((field.clone(), as_field(types[&field].json(&value)?)))
-        };
+        let typed =
+            |(field, value): (String, String)| Ok((field.clone(), types[&field].json(&value)?));
         let partition = partition(name).map(typed).collect::<Result<_>>()?;
         Ok(FolderPart { path: folder.join(name), name: name.to_string_lossy().into(), partition })
     };

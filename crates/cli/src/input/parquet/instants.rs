@@ -7,7 +7,7 @@ use arrow_array::types::{ArrowTimestampType, Int64Type};
 use arrow_array::{Array, make_array};
 use arrow_cast::cast;
 use arrow_schema::{DataType, TimeUnit};
-use serde_json::value::{RawValue, to_raw_value};
+use cellsync_index::RawJson;
 
 use super::values::item_of;
 use crate::input::fields::LEAVE_OUT;
@@ -52,9 +52,9 @@ pub fn json<T: ArrowTimestampType>(
     array: &dyn Array,
     row: usize,
     decimals: u32,
-) -> Result<Box<RawValue>> {
+) -> Result<RawJson<'static>> {
     let time = array.as_primitive::<T>().value_as_datetime(row);
     let time = time.with_context(|| format!("its year is out of range: {LEAVE_OUT}"))?;
     let form = ["%T", "%T%.3f", "%T%.6f", "%T%.9f"][decimals as usize / 3];
-    Ok(to_raw_value(&format!("{}T{}Z", time.date(), time.format(form)))?)
+    Ok(RawJson::of(&format!("{}T{}Z", time.date(), time.format(form)))?)
 }

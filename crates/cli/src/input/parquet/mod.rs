@@ -15,6 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::RecordBatch;
 use arrow_schema::{DataType, Field, FieldRef, Schema, TimeUnit};
+use cellsync_index::RawJson;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
@@ -22,10 +23,9 @@ use parquet::arrow::arrow_reader::{
 use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::schema::types::Type;
 use rayon::prelude::*;
-use serde_json::value::to_raw_value;
 
 use super::fields::{
-    LEAVE_OUT, as_field, check_distinct, check_float_id, check_rival, is_named_like_a_vector,
+    LEAVE_OUT, check_distinct, check_float_id, check_rival, is_named_like_a_vector,
 };
 use super::parallel::{flatten, map_ahead};
 use super::{Entry, Fields, Object, Origin, Source, Stream};
@@ -301,14 +301,14 @@ impl Table {
             };
             json().with_context(|| format!("the column {name:?}"))
         };
-        let label = |range: &pandas::Range| to_raw_value(&range.label(first + row as u64));
+        let label = |range: &pandas::Range| RawJson::of(&range.label(first + row as u64));
         let mut fields = self.partition.clone();
         for column in &self.columns {
             let name = column.name();
-            fields.insert(name.clone(), as_field(value(name, Some(name) == self.id.as_ref())?));
+            fields.insert(name.clone(), value(name, Some(name) == self.id.as_ref())?);
         }
         if let Some((name, range)) = &self.range {
-            fields.entry(name.clone()).or_insert(as_field(label(range)?));
+            fields.entry(name.clone()).or_insert(label(range)?);
         }
         let index = match &self.index {
             Some(Index::Column(name)) => Some(value(name, true)?),

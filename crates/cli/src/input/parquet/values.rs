@@ -16,7 +16,7 @@ use arrow_array::{Array, ArrayRef, Float32Array, downcast_dictionary_array};
 use arrow_cast::cast;
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
-use serde_json::value::{RawValue, to_raw_value};
+use cellsync_index::RawJson;
 use uuid::Uuid;
 
 use super::instants::{self, decimals_of};
@@ -97,40 +97,43 @@ pub fn item_of(data_type: &DataType) -> Option<&FieldRef> {
 }
 
 /// One value of an array that `field` describes. Timestamps in it get so many `decimals`.
-pub fn json(field: &Field, array: &dyn Array, row: usize, decimals: u32) -> Result<Box<RawValue>> {
+pub fn json(
+    field: &Field,
+    array: &dyn Array,
+    row: usize,
+    decimals: u32,
+) -> Result<RawJson<'static>> {
     use DataType::*;
     if array.is_null(row) {
-        return Ok(RawValue::NULL.to_owned());
+        return Ok(RawJson::NULL);
     }
     let json = |field: &Field, array: &dyn Array, row| json(field, array, row, decimals);
     let extension = field.extension_type_name().unwrap_or_default();
     ensure!(extension != "pandas.period", "it holds periods: save them as text, or {LEAVE_OUT}");
     let list = |item: &Field, items: ArrayRef| {
         let items = (0..items.len()).map(|at| json(item, &items, at));
-        anyhow::Ok(to_raw_value(&items.collect::<Result<Vec<_>>>()?)?)
+        anyhow::Ok(RawJson::of(&items.collect::<Result<Vec<_>>>()?)?)
     };
     let bytes = |bytes: &[u8]| {
         let text = str::from_utf8(bytes).ok();
         let text = text.with_context(|| format!("it is not text: {LEAVE_OUT}"))?;
-        anyhow::Ok(to_raw_value(text)?)
+        anyhow::Ok(RawJson::of(text)?)
     };
     Ok(match array.data_type() {
-        Null => RawValue::NULL.to_owned(),
+        Null => RawJson::NULL,
         Float16 => {
-            to_raw_value(&float32_json(array.as_primitive::<Float16Type>().value(row).into()))?
+            RawJson::of(&float32_json(array.as_primitive::<Float16Type>().value(row).into()))?
         }
-        Float32 => to_raw_value(&float32_json(array.as_primitive::<Float32Type>().value(row)))?,
-        Float64 => to_raw_value(&array.as_primitive::<Float64Type>().value(row))?,
+        Float32 => RawJson::of(&float32_json(array.as_primitive::<Float32Type>().value(row)))?,
+        Float64 => RawJson::of(&array.as_primitive::<Float64Type>().value(row))?,
         // A decimal keeps all of its digits.
-        other if other.is_numeric() || *other == Boolean => {
-            RawValue::from_string(text(array, row)?)?
-        }
+        other if other.is_numeric() || *other == Boolean => RawJson::parse(&text(array, row)?)?,
         other if other.is_string() && extension == "arrow.json" => {
-            serde_json::from_str(&text(array, row)?)?
+            RawJson::parse(&text(array, row)?)?
         }
-        Utf8 => to_raw_value(array.as_string::<i32>().value(row))?,
-        LargeUtf8 => to_raw_value(array.as_string::<i64>().value(row))?,
-        Utf8View | Date32 | Time32(_) | Time64(_) => to_raw_value(&text(array, row)?)?,
+        Utf8 => RawJson::of(array.as_string::<i32>().value(row))?,
+        LargeUtf8 => RawJson::of(array.as_string::<i64>().value(row))?,
+        Utf8View | Date32 | Time32(_) | Time64(_) => RawJson::of(&text(array, row)?)?,
         Date64 => json(field, &cast(&array.slice(row, 1), &Date32)?, 0)?,
         Timestamp(TimeUnit::Second, _) => {
             instants::json::<TimestampSecondType>(array, row, decimals)?
@@ -146,11 +149,11 @@ pub fn json(field: &Field, array: &dyn Array, row: usize, decimals: u32) -> Resu
         }
         Duration(unit) => {
             let ticks = cast(&array.slice(row, 1), &Int64)?.as_primitive::<Int64Type>().value(0);
-            to_raw_value(&(ticks as f64 / 10f64.powi(decimals_of(*unit) as i32)))?
+            RawJson::of(&(ticks as f64 / 10f64.powi(decimals_of(*unit) as i32)))?
         }
         FixedSizeBinary(_) if extension == "arrow.uuid" => {
             let uuid = Uuid::from_slice(array.as_fixed_size_binary().value(row));
-            to_raw_value(&uuid.ok().context("a UUID has 16 bytes")?.to_string())?
+            RawJson::of(&uuid.ok().context("a UUID has 16 bytes")?.to_string())?
         }
         FixedSizeBinary(_) => bytes(array.as_fixed_size_binary().value(row))?,
         Binary => bytes(array.as_binary::<i32>().value(row))?,
@@ -173,7 +176,7 @@ pub fn json(field: &Field, array: &dyn Array, row: usize, decimals: u32) -> Resu
             let part = |which: usize, at| json(&entries.fields()[which], entries.column(which), at);
             object((0..entries.len()).map(|at| {
                 let key = part(0, at)?;
-                let name = serde_json::from_str(key.get()).unwrap_or_else(|_| key.get().to_owned());
+                let name = serde_json::from_str(&key.0).unwrap_or_else(|_| key.0.to_string());
                 Ok((name, part(1, at)?))
             }))?
         }
@@ -185,8 +188,10 @@ pub fn json(field: &Field, array: &dyn Array, row: usize, decimals: u32) -> Resu
     })
 }
 
-fn object(entries: impl Iterator<Item = Result<(String, Box<RawValue>)>>) -> Result<Box<RawValue>> {
-    Ok(to_raw_value(&entries.collect::<Result<BTreeMap<_, _>>>()?)?)
+fn object(
+    entries: impl Iterator<Item = Result<(String, RawJson<'static>)>>,
+) -> Result<RawJson<'static>> {
+    Ok(RawJson::of(&entries.collect::<Result<BTreeMap<_, _>>>()?)?)
 }
 
 /// A value as Arrow prints it, which for dates and times is as RFC 3339 has them.

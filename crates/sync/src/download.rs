@@ -232,6 +232,8 @@ impl<T: Tablet> Syncer<T> {
         }
         if !self.is_assigned_to(&assigned) {
             self.reassign(turn, region, assigned).await?;
+        } else {
+            self.tablet.confirm_assignment(region.name(), cursor.confirmed.0);
         }
         let is_in_step = match decision {
             Decision::Step(step) => {

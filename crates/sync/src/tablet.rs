@@ -28,6 +28,9 @@ pub trait Tablet: Send + Sync + 'static {
     /// Takes the cloud's word on which regions are the device's. It keeps the others as former ones.
     fn assign(&self, names: &[String]) -> Result<(), LocalError>;
 
+    /// Notes that its regions were still right after the cloud had `region`'s writes up to `confirmed`.
+    fn confirm_assignment(&self, _region: &str, _confirmed: u64) {}
+
     /// Lets go of former regions' records, if the assigned ones are complete.
     fn leave_former_regions(&self) -> Result<(), LocalError> {
         Ok(())

@@ -3,7 +3,8 @@
 //! `CSD`, format, whole length (u32), postcard body, zeros up to a multiple of 8, xxh3 (u64).
 
 use cellsync_codec::envelope::Envelope;
-use serde::{Deserialize, Deserializer, Serialize};
+pub use cellsync_protocol::appended;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Error, Result};
@@ -72,11 +73,4 @@ pub fn unseal<'a, T: Deserialize<'a>>(bytes: &'a [u8], salt: u64) -> Result<Opti
         1..=NEWEST_FORMAT => Ok(postcard::from_bytes(body).ok().map(|value| (value, bytes.len()))),
         newer => Err(Error::Format(newer.into())),
     }
-}
-
-/// Reads a field that was added at the end of a value, and so is absent from older ones.
-pub fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> std::result::Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }

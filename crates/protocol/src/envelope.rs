@@ -4,7 +4,7 @@
 //! message, so a login page that answers 200 confirms nothing.
 
 use cellsync_codec::envelope::Envelope;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of the protocol.
@@ -34,6 +34,7 @@ pub enum Kind {
     BundleHead = 14,
     WipeOrder = 15,
     Deferred = 16,
+    OvertakenHead = 17,
 }
 
 /// Something that travels in an envelope.
@@ -100,6 +101,13 @@ pub fn unseal(bytes: &[u8]) -> Result<(u8, &[u8]), WireError> {
 
 fn checksum(covered: &[u8]) -> [u8; 8] {
     xxh3_64(covered).to_le_bytes()
+}
+
+/// Reads a field that was added at the end of a value. Earlier releases ignore it, and don't write it.
+pub fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// Decodes the one message that `bytes` hold.

@@ -27,7 +27,7 @@ pub use collection::{
 };
 pub use deferred::Deferred;
 pub use envelope::{
-    FORMAT, HEADER_BYTES, Kind, Message, WireError, open, seal, sealed_len, unseal,
+    FORMAT, HEADER_BYTES, Kind, Message, WireError, appended, open, seal, sealed_len, unseal,
 };
 pub use export::{exported_payload, may_be_object_as_text};
 pub use features::Features;
@@ -43,6 +43,6 @@ pub use poll::{Health, MAX_ERROR_BYTES, Next, Poll, PollReply, Route, Step, Wipe
 pub use receipts::{Receipt, Receipts};
 pub use token::{Token, TokenError};
 pub use upload::{
-    Action, Frame, MAX_FRAME_WRITES, MAX_UPLOAD_BYTES, MAX_UPLOAD_STREAMS, Position, Refusal,
-    StreamId, UploadHead, UploadReply, Write,
+    Action, Frame, MAX_FRAME_WRITES, MAX_UPLOAD_BYTES, MAX_UPLOAD_STREAMS, OvertakenHead, Position,
+    Refusal, StreamId, UploadHead, UploadReply, Write,
 };

@@ -6,8 +6,9 @@
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::message;
+use crate::envelope::{appended, message};
 use crate::{Collection, PackedVectors, WireError};
 
 /// The longest body of an upload.
@@ -16,6 +17,9 @@ pub const MAX_UPLOAD_BYTES: usize = 4 << 20;
 pub const MAX_UPLOAD_STREAMS: usize = 256;
 /// The most writes in a frame.
 pub const MAX_FRAME_WRITES: usize = 64;
+
+/// How the names of [`Position::overtaken`] streams start.
+const OVERTAKEN: [u8; 4] = *b"late";
 
 /// Names the writes that a device makes to one region while it is open. It is random, so a
 /// restored or copied folder can't reuse a number.
@@ -31,6 +35,20 @@ pub struct Position {
     pub seq: u64,
 }
 
+impl Position {
+    /// The name under which this add joins the feed, once uploads have gone past it.
+    pub fn overtaken(self) -> Position {
+        let hash = xxh3_64(&[&self.stream.0[..], &self.seq.to_le_bytes()].concat());
+        let stream = [&OVERTAKEN[..], &hash.to_le_bytes()].concat();
+        Position { stream: StreamId(stream.try_into().expect("it has 12 bytes")), seq: 1 }
+    }
+
+    /// Whether this is such a name.
+    pub fn is_overtaken(self) -> bool {
+        self.stream.0.starts_with(&OVERTAKEN)
+    }
+}
+
 /// The start of an upload.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadHead {
@@ -38,8 +56,18 @@ pub struct UploadHead {
     pub nonce: [u8; 8],
     /// The streams whose marks the reply should give.
     pub streams: Vec<StreamId>,
+    /// The cloud logs no frames from a lower generation than the device's. An upload with no frames
+    /// raises that to its own, so that no earlier request can be logged after its reply.
+    #[serde(deserialize_with = "appended", skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u64>,
 }
 message!(UploadHead);
+
+/// The start of an upload of adds whose ids the device has written again since. They join the feed,
+/// and change no record. Only a cloud whose replies have a generation takes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OvertakenHead(pub UploadHead);
+message!(OvertakenHead);
 
 /// One write to the id `DEVICE/key`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,5 +165,8 @@ pub struct UploadReply {
     /// Where the cloud stopped. The mark stays before it until the device itself steps over it, so
     /// a lost reply can't make it look confirmed.
     pub refused: Option<Refusal>,
+    /// The device's generation, if the upload named one and the cloud keeps them.
+    #[serde(deserialize_with = "appended", skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u64>,
 }
 message!(UploadReply);

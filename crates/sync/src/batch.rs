@@ -1,6 +1,6 @@
 //! The writes that one upload carries. A region numbers its writes from 1, across all its streams.
 
-use cellsync_protocol::{Position, StreamId, UploadHead, UploadReply, seal};
+use cellsync_protocol::{OvertakenHead, Position, StreamId, UploadHead, UploadReply, seal};
 
 /// The most writes that a frame should have. A cut wastes half a frame on average.
 pub const FRAME_WRITES: usize = 8;
@@ -31,6 +31,7 @@ pub struct BatchPlan {
     pub(crate) frame_bytes: usize,
     /// No frame but the first takes it past this length.
     pub(crate) max_bytes: usize,
+    pub(crate) generation: Option<u64>,
 }
 
 impl BatchPlan {
@@ -43,9 +44,25 @@ impl BatchPlan {
     /// last confirmed write's number, with the name that the next write must follow.
     pub fn start(self, streams: Vec<StreamId>, confirmed: (u64, Option<Position>)) -> Batch {
         let (sent, after) = self.after.map_or(confirmed, |(number, name)| (number, Some(name)));
-        let head = UploadHead { nonce: self.nonce, streams };
+        let head = UploadHead { nonce: self.nonce, streams, generation: self.generation };
         let body = seal(&head);
         Batch { plan: self, head, body, confirmed: confirmed.0, sent, after, end: None }
+    }
+
+    /// Gives the upload a [generation](UploadHead::generation).
+    pub fn in_generation(self, generation: u64) -> BatchPlan {
+        BatchPlan { generation: Some(generation), ..self }
+    }
+
+    /// About the bytes of overtaken adds that it may carry instead of the next writes, if any.
+    pub fn room_for_overtaken(&self) -> Option<usize> {
+        self.bytes.filter(|_| self.after.is_none()).map(|bytes| bytes.min(self.frame_bytes))
+    }
+
+    /// Makes the whole of such a batch, from one sealed frame for each of `streams`.
+    pub fn overtaken(self, streams: Vec<StreamId>, frames: &[u8], confirmed: u64) -> Batch {
+        let batch = BatchPlan { bytes: None, ..self }.start(streams, (confirmed, None));
+        Batch { body: [&seal(&OvertakenHead(batch.head.clone())), frames].concat(), ..batch }
     }
 }
 
@@ -66,6 +83,11 @@ impl Batch {
     /// The streams that it asks about.
     pub fn streams(&self) -> &[StreamId] {
         &self.head.streams
+    }
+
+    /// The generation that it names.
+    pub fn generation(&self) -> Option<u64> {
+        self.head.generation
     }
 
     /// The number of the last write that was confirmed when it was made.

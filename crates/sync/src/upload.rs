@@ -239,8 +239,15 @@ impl<T: Tablet> Syncer<T> {
         let left = budget.left().map(|left| left.saturating_sub(MESSAGE_BYTES));
         let max_bytes = left.and_then(|left| left.try_into().ok()).unwrap_or(usize::MAX);
         let frame_bytes = pace.frame_bytes().min(max_bytes / 2);
-        let plan =
-            BatchPlan { nonce: self.host.random(), after, last, bytes, frame_bytes, max_bytes };
+        let plan = BatchPlan {
+            nonce: self.host.random(),
+            after,
+            last,
+            bytes,
+            frame_bytes,
+            max_bytes,
+            generation: None,
+        };
         let mut batch = self.offload(region, move |_, region| region.next_batch(plan)).await?;
         let body = batch.take_body();
         if body.len() > max_bytes {
@@ -276,11 +283,12 @@ fn unconfirm_all(region: &impl Region) -> Result<(), LocalError> {
         bytes: None,
         frame_bytes: 0,
         max_bytes: 0,
+        generation: None,
     };
     loop {
         let batch = region.next_batch(plan)?;
         let marks = vec![0; batch.streams().len()];
-        let reply = UploadReply { nonce: plan.nonce, marks, refused: None };
+        let reply = UploadReply { nonce: plan.nonce, marks, refused: None, generation: None };
         if region.apply_ack(&batch, reply)? || region.backlog().confirmed >= batch.confirmed() {
             return Ok(());
         }

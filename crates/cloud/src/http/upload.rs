@@ -16,7 +16,8 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cellsync_protocol::{
-    MAX_UPLOAD_STREAMS, Refusal, UploadHead, UploadReply, WireError, open, routes, seal,
+    MAX_UPLOAD_STREAMS, OvertakenHead, Refusal, UploadHead, UploadReply, WireError, open, routes,
+    seal,
 };
 use cellsync_server::ApiError;
 use futures::TryFutureExt;
@@ -33,8 +34,8 @@ use crate::node::Cloud;
 use crate::region::{Checked, Upload};
 use crate::store::Format;
 use envelopes::{Envelopes, weight};
-use referral::Referral;
 pub(super) use referral::log_reference;
+use referral::{Referral, Standing};
 
 /// The most uploads that one device may have open on a node. A cut one lingers for a while.
 const MAX_OPEN: usize = 8;
@@ -181,7 +182,10 @@ impl Receiver {
         if !access.enrolment().writes(region) || !access.control().regions.contains(region) {
             return Ok(None);
         }
-        let UploadHead { nonce, streams } = open_head(head)?;
+        let (UploadHead { nonce, streams, generation }, is_overtaken) = self.open_head(head)?;
+        if is_overtaken {
+            return Ok(None);
+        }
         let (checked, refused) = self.check(&access, frames.to_vec()).await?;
         if checked.is_empty() {
             return Ok(None);
@@ -190,15 +194,17 @@ impl Receiver {
         let store = checked.store(&cloud.upload_writer).map_err(ApiError::from);
         let (reference, _) = tokio::try_join!(biased; store, self.authorize())?;
 
-        let referral = Referral { reference, streams };
+        let referral = Referral { reference, streams, generation };
         let Forwarded { answer, in_doubt } = referral.forward(cloud, region, headers).await;
-        let marks = match answer {
+        let standing = match answer {
             None => referral.log(cloud, region).await,
             Some(answer) => relayed(answer)
                 .and_then(|body| postcard::from_bytes(&body).map_err(ApiError::internal)),
         };
-        match marks {
-            Ok(marks) => Ok(Some(UploadReply { nonce, marks, refused })),
+        match standing {
+            Ok(Standing { marks, generation }) => {
+                Ok(Some(UploadReply { nonce, marks, refused, generation }))
+            }
             Err(error) if !error.status.is_client_error() => Err(error),
             Err(_) if in_doubt => Err(unknown_outcome()),
             // The object is fenced off, because this node was paused or its clock is far behind.
@@ -207,15 +213,35 @@ impl Receiver {
     }
 
     async fn log_inline(&self, head: &[u8], frames: Vec<Bytes>) -> Answer<UploadReply> {
-        let UploadHead { nonce, streams } = open_head(head)?;
         let (access, has_frames) = (self.authorize().await?, !frames.is_empty());
-        let (checked, refused) = self.check(&access, frames).await?;
+        let (UploadHead { nonce, streams, generation }, is_overtaken) = self.open_head(head)?;
+        if is_overtaken && generation.is_none() {
+            return Err(ApiError::invalid("overtaken adds need a generation, and store format 3"));
+        }
+        let (mut checked, refused) = self.check(&access, frames).await?;
+        (checked.generation, checked.is_overtaken) = (generation, is_overtaken);
         if has_frames {
             self.cloud.prepare(access.control(), &self.region, None).await?;
         }
-        let marks =
+        let (marks, generation) =
             self.cloud.region(&self.region).upload(Upload::Inline(checked), &streams).await?;
-        Ok(UploadReply { nonce, marks, refused })
+        Ok(UploadReply { nonce, marks, refused, generation })
+    }
+
+    /// It also says whether the upload is of overtaken adds.
+    fn open_head(&self, sealed: &[u8]) -> Answer<(UploadHead, bool)> {
+        let (mut head, is_overtaken) = match open(sealed) {
+            Ok(OvertakenHead(head)) => (head, true),
+            Err(_) => (open(sealed).map_err(ApiError::invalid)?, false),
+        };
+        if head.streams.len() > MAX_UPLOAD_STREAMS {
+            return Err(ApiError::invalid(format!(
+                "it may name {MAX_UPLOAD_STREAMS} streams at most"
+            )));
+        }
+        // A node of an earlier release would log any generation's frames.
+        head.generation.take_if(|_| !self.cloud.has_format(Format::Third));
+        Ok((head, is_overtaken))
     }
 
     async fn authorize(&self) -> Answer<Access> {
@@ -238,14 +264,6 @@ impl Receiver {
         let check = move || Checked::new(&device, frames, &vectors.collection, &vectors.space);
         Ok(if is_short { check() } else { self.cloud.compute(check).await }?)
     }
-}
-
-fn open_head(sealed: &[u8]) -> Answer<UploadHead> {
-    let head: UploadHead = open(sealed).map_err(ApiError::invalid)?;
-    if head.streams.len() > MAX_UPLOAD_STREAMS {
-        return Err(ApiError::invalid(format!("it may name {MAX_UPLOAD_STREAMS} streams at most")));
-    }
-    Ok(head)
 }
 
 fn total_bytes(frames: &[Bytes]) -> usize {

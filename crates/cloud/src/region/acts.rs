@@ -195,7 +195,7 @@ impl Region {
         let (mut version, mut origin) = (slot.entry.version, None);
         for (at, op) in slot.entry.ops.iter().enumerate() {
             version = op.version_after(version);
-            found.is_carried |= matches!(op, Op::Carried(_));
+            found.is_carried |= matches!(op, Op::Carried(Carried::Progress(_)));
             let acts = match whole.as_mut().and_then(Iterator::next) {
                 Some(acts) => acts,
                 // One by one, so that damage costs only the write that it is in.

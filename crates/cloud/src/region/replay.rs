@@ -130,7 +130,11 @@ fn decode(
                 op.sources(false).iter().for_each(|_| _ = body());
                 changes.extend(carried.changes());
             }
-            Op::Settings(_) | Op::Archive { .. } | Op::Pad | Op::Fence { .. } => {}
+            Op::Settings(_)
+            | Op::Archive { .. }
+            | Op::Pad
+            | Op::Fence { .. }
+            | Op::Generation { .. } => {}
         }
         let after = op.version_after(commit.version);
         let version = after.max(commit.version + 1);

@@ -89,6 +89,11 @@ pub(crate) enum Op {
         to: u64,
     },
     Carried(Carried),
+    /// No later slot has frames from a lower generation of this device's uploads.
+    Generation {
+        device: String,
+        generation: u64,
+    },
 }
 
 /// What was new in a device's upload.
@@ -161,7 +166,12 @@ impl Op {
         }
         !matches!(
             self,
-            Op::Epoch(_) | Op::Restore { .. } | Op::Archive { .. } | Op::Pad | Op::Fence { .. }
+            Op::Epoch(_)
+                | Op::Restore { .. }
+                | Op::Archive { .. }
+                | Op::Pad
+                | Op::Fence { .. }
+                | Op::Generation { .. }
         )
     }
 
@@ -179,7 +189,11 @@ impl Op {
             | Op::Rollback { .. } => version + 1,
             Op::Restore { version } => *version,
             Op::Carried(carried) => carried.version_after(version),
-            Op::Settings(_) | Op::Archive { .. } | Op::Pad | Op::Fence { .. } => version,
+            Op::Settings(_)
+            | Op::Archive { .. }
+            | Op::Pad
+            | Op::Fence { .. }
+            | Op::Generation { .. } => version,
         }
     }
 }
@@ -242,12 +256,15 @@ pub(crate) struct RegionState {
     /// How far each lost history has been carried over. It is never forgotten.
     #[serde(deserialize_with = "appended")]
     pub carried: Vec<LogEnd>,
-    /// Whether the log has no op yet.
+    /// Whether nothing has been written to the region yet.
     #[serde(deserialize_with = "appended")]
     pub is_new: bool,
     /// No later slot holds a capture. After an older release's checkpoint, any slot up to that may.
     #[serde(deserialize_with = "appended")]
     pub last_held_slot: Option<u64>,
+    /// The generation of each device that has raised its own.
+    #[serde(deserialize_with = "appended")]
+    generations: OrdMap<String, u64>,
     #[serde(skip)]
     pub verdicts: Verdicts,
 }
@@ -288,6 +305,7 @@ impl Default for RegionState {
             carried: Vec::new(),
             is_new: true,
             last_held_slot: None,
+            generations: OrdMap::new(),
             verdicts: Verdicts::default(),
         }
     }
@@ -296,7 +314,8 @@ impl Default for RegionState {
 impl RegionState {
     /// Takes in one write of the commit in `slot`.
     pub fn apply_op(&mut self, slot: u64, op: &Op) {
-        (self.version, self.is_new) = (op.version_after(self.version), false);
+        self.version = op.version_after(self.version);
+        self.is_new &= matches!(op, Op::Generation { .. });
         self.is_deleted &= !op.revives();
         match op {
             Op::Upload(upload)
@@ -342,6 +361,9 @@ impl RegionState {
             }
             Op::Carried(Carried::Mark { device, upto }) => self.set_mark(device, *upto),
             Op::Carried(Carried::Progress(ends)) => self.carried.clone_from(ends),
+            Op::Generation { device, generation } => {
+                self.generations.insert(device.clone(), *generation);
+            }
             Op::Restore { .. } | Op::Pad | Op::Carried(_) => {}
         }
     }
@@ -357,6 +379,10 @@ impl RegionState {
         let recent = &mut self.devices.entry(device.into()).or_default().recent;
         recent.retain(|&(stream, _)| stream != mark.stream);
         recent.push((mark.stream, mark.seq));
+    }
+
+    pub fn generation(&self, device: &str) -> u64 {
+        self.generations.get(device).copied().unwrap_or(0)
     }
 
     /// Whether a device's write is logged, and its stream is among those that the state keeps.

@@ -13,6 +13,7 @@ use cellsync_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::carried::Carried;
 use super::id_index::Fingerprint;
 use super::marks::Archive;
 use super::state::{LoggedUpload, Op, RegionState, Run};
@@ -48,6 +49,9 @@ pub(crate) struct Checked {
     frames: Vec<(Writes, Bytes)>,
     /// Of the ids of its adds.
     fingerprints: Vec<Fingerprint>,
+    pub generation: Option<u64>,
+    /// Whether they only join the feed.
+    pub is_overtaken: bool,
 }
 
 /// The same once they are in an object of uploads. It is all that the region's writer needs.
@@ -63,7 +67,8 @@ pub(crate) struct Reference {
 pub(crate) enum Upload {
     /// Its frames go into the slot's body.
     Inline(Checked),
-    Stored(Reference),
+    /// With its generation.
+    Stored(Reference, Option<u64>),
 }
 
 impl Checked {
@@ -111,7 +116,11 @@ impl Checked {
                 "an upload has {MAX_UPLOAD_STREAMS} streams at most"
             )));
         }
-        Ok((Checked { device: device.into(), frames, fingerprints }, refusal))
+        let device = device.into();
+        Ok((
+            Checked { device, frames, fingerprints, generation: None, is_overtaken: false },
+            refusal,
+        ))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -142,9 +151,8 @@ impl Checked {
 impl Upload {
     pub fn device(&self) -> &str {
         match self {
-            Upload::Inline(Checked { device, .. }) | Upload::Stored(Reference { device, .. }) => {
-                device
-            }
+            Upload::Inline(Checked { device, .. })
+            | Upload::Stored(Reference { device, .. }, _) => device,
         }
     }
 
@@ -152,8 +160,22 @@ impl Upload {
     pub(super) fn bytes(&self) -> usize {
         match self {
             Upload::Inline(checked) => checked.frames.iter().map(|(_, sealed)| sealed.len()).sum(),
-            Upload::Stored(stored) => stored.pieces.iter().map(|(_, p)| p.len as usize).sum(),
+            Upload::Stored(stored, _) => stored.pieces.iter().map(|(_, p)| p.len as usize).sum(),
         }
+    }
+
+    fn generation(&self) -> Option<u64> {
+        match self {
+            Upload::Inline(Checked { generation, .. }) | Upload::Stored(_, generation) => {
+                *generation
+            }
+        }
+    }
+
+    /// The generation that it raises its device's to, if it does.
+    fn raises(&self, state: &RegionState) -> Option<u64> {
+        self.generation()
+            .filter(|&it| it > state.generation(self.device()) && self.writes().is_empty())
     }
 
     /// The write that must be logged before any of its own.
@@ -164,7 +186,7 @@ impl Upload {
     fn writes(&self) -> Vec<&Writes> {
         match self {
             Upload::Inline(checked) => checked.frames.iter().map(|(writes, _)| writes).collect(),
-            Upload::Stored(stored) => stored.pieces.iter().map(|(writes, _)| writes).collect(),
+            Upload::Stored(stored, _) => stored.pieces.iter().map(|(writes, _)| writes).collect(),
         }
     }
 
@@ -181,6 +203,12 @@ impl Upload {
         archive: &Archive,
         body: &mut Body,
     ) -> Result<Decision> {
+        if let Some(generation) = self.raises(state) {
+            return Ok(Decision::Log(Op::Generation { device: self.device().into(), generation }));
+        }
+        if self.generation().is_some_and(|it| it < state.generation(self.device())) {
+            return Ok(Decision::Done(state.version));
+        }
         let known = |stream| Some((stream, archive.mark(state, self.device(), stream)?));
         let Some(marks) = self.streams().into_iter().map(known).collect() else {
             return Ok(Decision::Stale);
@@ -192,10 +220,10 @@ impl Upload {
                 runs.map(|new| run(new, body.push(new.iter().map(|new| new.bulk.clone()))))
                     .collect()
             }
-            Upload::Stored(stored) if stored.object.period <= state.uploads_fence => {
+            Upload::Stored(stored, _) if stored.object.period <= state.uploads_fence => {
                 return Err(Error::Gone("the upload's object is due to be erased".into()));
             }
-            Upload::Stored(stored) => {
+            Upload::Stored(stored, _) => {
                 let new = unlogged(&stored.pieces, marks);
                 new.chunks(1).map(|new| run(new, *new[0].bulk)).collect()
             }
@@ -206,8 +234,11 @@ impl Upload {
         let shared = state.mode == CaptureMode::Share;
         let upload = LoggedUpload { device: self.device().into(), shared, runs };
         Ok(Decision::Log(match self {
+            Upload::Inline(checked) if checked.is_overtaken => {
+                Op::Carried(Carried::Overtaken(upload))
+            }
             Upload::Inline(_) => Op::Upload(upload),
-            Upload::Stored(Reference { object, fingerprints, .. }) => {
+            Upload::Stored(Reference { object, fingerprints, .. }, _) => {
                 Op::StoredUpload { upload, object: *object, fingerprints: fingerprints.clone() }
             }
         }))
@@ -249,13 +280,13 @@ fn run<T>(consecutive: &[Unlogged<'_, T>], frames: Piece) -> Run {
 }
 
 impl Region {
-    /// Logs what is new in `upload`, and returns the marks of `streams` after that. It is
-    /// [`Error::Gone`] if its object has been fenced off.
+    /// Logs what is new in `upload`, and returns the marks of `streams` after that, with the
+    /// device's generation if the upload has one. It is [`Error::Gone`] if its object has been fenced off.
     pub async fn upload(
         self: &Arc<Self>,
         upload: Upload,
         streams: &[StreamId],
-    ) -> Result<Vec<u64>> {
+    ) -> Result<(Vec<u64>, Option<u64>)> {
         let upload = Arc::new(upload);
         let mut head = self.log_upload(&upload).await?;
         // A device overlaps its uploads, and this one may have overtaken the one before it.
@@ -268,14 +299,19 @@ impl Region {
                 head = self.log_upload(&upload).await?;
             }
         }
-        self.marks(head, upload.device(), streams).await
+        let generation = upload.generation().map(|_| head.state.generation(upload.device()));
+        Ok((self.marks(head, upload.device(), streams).await?, generation))
     }
 
     /// Returns a head that covers all that is logged of `upload`.
     async fn log_upload(self: &Arc<Self>, upload: &Arc<Upload>) -> Result<Head> {
         let streams = Vec::from_iter(upload.streams());
         if streams.is_empty() {
-            return self.head_in_turn().await;
+            let head = self.head_in_turn().await?;
+            if upload.raises(&head.state).is_none() {
+                return Ok(head);
+            }
+            return Ok(self.submit(Write::Upload(upload.clone(), Archive::default())).await?.head);
         }
         let mut head = self.seen().await?;
         for _ in 0..ATTEMPTS {

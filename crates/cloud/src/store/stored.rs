@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use cellsync_codec::envelope::{Envelope, Parts};
 use cellsync_protocol::Digest;
+pub(crate) use cellsync_protocol::appended;
 use object_store::path::Path;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::Format;
 use crate::{Error, Result};
@@ -49,14 +50,6 @@ pub(crate) fn open<'a, T: Deserialize<'a>>(path: &Path, bytes: &'a [u8]) -> Resu
     }
     let value = postcard::from_bytes(body);
     Ok((value.map_err(|_| damaged(path, "doesn't parse"))?, Digest(digest)))
-}
-
-/// Reads a field that was added at the very end of a stored value, and so is absent from older
-/// ones. The checksum has passed by then, so a failure can only be the end of the bytes.
-pub(crate) fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> std::result::Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// Says what is wrong with the object at `path`.

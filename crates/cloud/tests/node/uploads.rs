@@ -2,7 +2,9 @@
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
-use cellsync_protocol::{Action, Poll, Write};
+use cellsync_protocol::{
+    Action, OvertakenHead, Poll, StreamId, UploadHead, UploadReply, Write, open, seal,
+};
 use futures::{StreamExt, stream};
 use serde_json::json;
 
@@ -135,4 +137,50 @@ async fn a_device_writes_only_to_regions_that_are_or_were_its_first() {
         let tablet = Tablet { region: region.into(), ..tablet.clone() };
         assert_eq!(tablet.send(&node, body.clone()).await.status(), status, "{region}");
     }
+}
+
+fn head(stream: u8, generation: u64) -> UploadHead {
+    UploadHead {
+        nonce: [7; 8],
+        streams: vec![StreamId([stream; 12])],
+        generation: Some(generation),
+    }
+}
+
+/// The mark and the generation that an upload is answered with.
+async fn standing(tablet: &Tablet, node: &Member, body: &[&[u8]]) -> (u64, Option<u64>) {
+    let reply: UploadReply = open(tablet.send(node, body.concat()).await.body()).unwrap();
+    (reply.marks[0], reply.generation)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_frames_of_a_lower_generation_are_logged_by_any_node_or_route() {
+    for shared_upload_bytes in [0, usize::MAX] {
+        let cluster = Cluster::new(Tuning { shared_upload_bytes, ..Tuning::tiny() });
+        let nodes = [cluster.start().await, cluster.start().await];
+        let tablet = Tablet::enroll(&nodes[0], "t", "north").await;
+        for (seq, node) in (1..).zip(&nodes) {
+            let frame = Tablet::frame((1, seq), None, &[add(&seq.to_string())]);
+            let [old, new] = [seq - 1, seq].map(|generation| seal(&head(1, generation)));
+            for body in [&[&new[..]][..], &[&old], &[&old, &frame]] {
+                assert_eq!(standing(&tablet, node, body).await, (seq - 1, Some(seq)));
+            }
+            assert_eq!(standing(&tablet, node, &[&new, &frame]).await, (seq, Some(seq)));
+        }
+        // An earlier release names none.
+        tablet.capture(&nodes[0], 3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_add_joins_the_feed_once_and_changes_no_record() {
+    let node = Cluster::lone().await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    let (head, frame) =
+        (seal(&OvertakenHead(head(2, 0))), Tablet::frame((2, 1), None, &[add("a")]));
+    for _ in 0..2 {
+        assert_eq!(standing(&tablet, &node, &[&head, &frame]).await, (1, Some(0)));
+    }
+    assert_eq!(node.captured("north").await, ["t/a"]);
+    assert_eq!(node.region("north").await.1, 0);
 }

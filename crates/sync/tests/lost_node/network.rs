@@ -205,7 +205,12 @@ impl Network {
                 (routes::UPLOAD_TO_HEADER, format!("https://node-{}", u8::from(!is_named))),
             ];
             let headers = headers.map(|(name, value)| (name.to_owned(), value.into_bytes())).into();
-            let body = seal(&UploadReply { nonce, marks: vec![mark.unwrap()], refused: None });
+            let body = seal(&UploadReply {
+                nonce,
+                marks: vec![mark.unwrap()],
+                refused: None,
+                generation: None,
+            });
             Deferred { status: 200, headers, body }
         });
         let (head, body) = match timeout(Deferred::INTERVAL, &mut answering).await {

@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Request};
-use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId};
+use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId, appended};
 use cellsync_server::{ApiError, bearer, read_body};
 use serde::{Deserialize, Serialize};
 
@@ -16,11 +16,21 @@ use crate::node::Cloud;
 use crate::region::{Reference, Upload};
 use crate::store::Format;
 
-/// The request. Its answer is the marks of `streams`.
+/// The request. Its answer is a [`Standing`] with the marks of `streams`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Referral {
     pub reference: Reference,
     pub streams: Vec<StreamId>,
+    #[serde(deserialize_with = "appended")]
+    pub generation: Option<u64>,
+}
+
+/// How far a device has got.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Standing {
+    pub marks: Vec<u64>,
+    #[serde(deserialize_with = "appended")]
+    pub generation: Option<u64>,
 }
 
 impl Referral {
@@ -35,13 +45,15 @@ impl Referral {
         cloud.cluster.forward(region, &request).await
     }
 
-    pub async fn log(self, cloud: &Cloud, region: &str) -> Answer<Vec<u64>> {
+    pub async fn log(self, cloud: &Cloud, region: &str) -> Answer<Standing> {
         // A node that hasn't yet seen the store's new format would log it in the old.
         cloud.require_format(Format::Second).await?;
         if let Some(control) = cloud.control.seen() {
             cloud.prepare(&control.state, region, None).await?;
         }
-        Ok(cloud.region(region).upload(Upload::Stored(self.reference), &self.streams).await?)
+        let upload = Upload::Stored(self.reference, self.generation);
+        let (marks, generation) = cloud.region(region).upload(upload, &self.streams).await?;
+        Ok(Standing { marks, generation })
     }
 }
 
@@ -57,11 +69,11 @@ pub(in crate::http) async fn log_reference(
     let body = read_body(body, 2 * MAX_UPLOAD_BYTES).await?;
     let referral: Referral = postcard::from_bytes(&body).map_err(ApiError::invalid)?;
     let log = referral.log(&cloud, &region);
-    let marks = match bearer(&headers).ok().and_then(|token| token.parse().ok()) {
+    let standing = match bearer(&headers).ok().and_then(|token| token.parse().ok()) {
         Some(token) => Caller::new(cloud.clone(), Credential::Token(token)).asks_for(log).await,
         None => log.await,
     };
-    Ok(encode(&marks?))
+    Ok(encode(&standing?))
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -58,7 +58,7 @@ impl Tablet {
     /// An upload that asks for the marks of `streams`.
     pub fn body(streams: &[u8], frames: &[Vec<u8>]) -> Vec<u8> {
         let streams = streams.iter().map(|&stream| StreamId([stream; 12])).collect();
-        [seal(&UploadHead { nonce: [7; 8], streams }), frames.concat()].concat()
+        [seal(&UploadHead { nonce: [7; 8], streams, generation: None }), frames.concat()].concat()
     }
 
     pub async fn send(&self, node: &Member, body: impl Into<Body>) -> Response<Bytes> {

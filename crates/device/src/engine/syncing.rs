@@ -1,5 +1,7 @@
 //! A sync that a caller waits for, as far as it concerns the capture logs.
 
+use std::sync::Arc;
+
 use cellsync_sync::{SyncOptions, Syncer};
 use tokio::time::Instant;
 
@@ -14,8 +16,10 @@ pub async fn sync(engine: &Engine, syncer: &Syncer<Core>, mut options: SyncOptio
     let goals: Vec<_> = regions.all.iter().map(|region| region.state().table.last()).collect();
     let (started, traffic) = (Instant::now(), syncer.traffic());
     let mut outcome = syncer.sync(&options).await;
-    // The marks may have shown that the cloud lacks writes which were absent.
-    if outcome.is_ok() && engine.offload(recover).await {
+    // The marks may have shown that the cloud lacks writes which were absent, and a new first region
+    // may have been given deletes.
+    let has_moved = !Arc::ptr_eq(&regions.all[0], &engine.core.regions.load().all[0]);
+    if outcome.is_ok() && (engine.offload(recover).await || has_moved) {
         let now = syncer.traffic();
         let used = now.sent + now.received - traffic.sent - traffic.received;
         options.max_bytes = options.max_bytes.map(|bytes| bytes.saturating_sub(used));

@@ -219,16 +219,22 @@ impl Region {
         }
     }
 
+    /// Durably lists keys as if the log had forgotten adds of them.
+    #[allow(dead_code)]
+    pub fn remember_keys(&self, keys: Vec<Key>) -> Result<()> {
+        self.state().table.list_as_forgotten(keys);
+        self.save_ledger()
+    }
+
     /// Those of `keys` that may be of adds which the table doesn't have.
     pub fn may_have_had(&self, keys: Vec<Key>) -> Result<HashSet<Key>> {
         let state = self.state();
         let table = &state.table;
         let is_listed = table.unlisted().is_empty() && !table.has_absent(&(0..u64::MAX));
         let len = table.ledger().forgotten_bytes.filter(|_| is_listed);
-        let has_all = !table.has_forgotten_some();
         drop(state);
         match len {
-            _ if has_all => Ok(HashSet::new()),
+            Some(0) => Ok(HashSet::new()),
             Some(len) => self.log.among_forgotten(len, keys),
             None => Ok(keys.into_iter().collect()),
         }

@@ -115,6 +115,11 @@ impl WriteTable {
         &self.unlisted
     }
 
+    /// Adds to those.
+    pub fn list_as_forgotten(&mut self, keys: Vec<Key>) {
+        self.unlisted.extend(keys);
+    }
+
     /// Notes the list's length with the first `count` of those, or that it is no longer whole.
     pub fn note_listed(&mut self, count: usize, bytes: Option<u64>) {
         self.unlisted = self.unlisted.split_off(count);

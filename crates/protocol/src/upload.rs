@@ -42,10 +42,12 @@ impl Position {
         let stream = [&OVERTAKEN[..], &hash.to_le_bytes()].concat();
         Position { stream: StreamId(stream.try_into().expect("it has 12 bytes")), seq: 1 }
     }
+}
 
-    /// Whether this is such a name.
+impl StreamId {
+    /// Whether it is that of a [`Position::overtaken`].
     pub fn is_overtaken(self) -> bool {
-        self.stream.0.starts_with(&OVERTAKEN)
+        self.0.starts_with(&OVERTAKEN)
     }
 }
 

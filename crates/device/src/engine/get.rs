@@ -25,7 +25,7 @@ fn get_in(core: &Core, region: &Region, id: &str) -> Result<Option<Record>> {
         };
         let vector = region.read_one(slot.number)?.map(|original| original.vector);
         let table = &region.state().table;
-        if vector.is_none() && table.is_awaited_write(slot.number) {
+        if vector.is_none() && table.is_unreadable(slot.number) {
             return Err(Error::Damaged(format!(
                 "the disk doesn't give the vector of {id:?} for now"
             )));

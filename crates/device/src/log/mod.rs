@@ -7,7 +7,7 @@
 
 mod append;
 mod deletes;
-mod forgotten;
+mod lists;
 mod scan;
 
 use std::io;
@@ -18,6 +18,7 @@ use cellsync_codec::Key;
 use cellsync_host::{Advice, Disk, File, is_unreadable};
 use cellsync_protocol::{StreamId, capture_id};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use append::Appender;
 pub use scan::{Contents, Found, Known, Unproven};
@@ -67,6 +68,13 @@ pub struct Original {
     pub key: String,
     pub payload: String,
     pub vector: Vec<f32>,
+}
+
+impl Original {
+    /// A hash of its vector and its payload.
+    pub fn digest(&self) -> u64 {
+        xxh3_64_with_seed(bytemuck::cast_slice(&self.vector), xxh3_64(self.payload.as_bytes()))
+    }
 }
 
 /// Why a write couldn't be read. Neither is final: it is tried again.

@@ -283,8 +283,9 @@ impl Log {
                 // It may be a torn call, and the segment that cut it off has since been trimmed.
                 continue;
             }
+            let kind = if file.has_bad_sectors() { "unreadable" } else { "damaged" };
             contents.damage.push(format!(
-                "the capture log of region {} has {} damaged bytes from write {missing} on",
+                "the capture log of region {} has {} {kind} bytes from write {missing} on",
                 self.region,
                 gap.len()
             ));

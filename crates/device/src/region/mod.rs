@@ -150,7 +150,7 @@ impl Region {
         let lacked =
             self.context.view.load().region(&self.name).is_some_and(|it| it.lacks_captures);
         if let Some(records) = records.as_mut().filter(|_| lacked && !lacks_captures) {
-            // A capture that is no longer awaited stops hiding the record with its id.
+            // A capture that is destroyed stops hiding the record with its id.
             records.uncover(table, &Vec::from_iter(records.hidden.iter().copied()));
         }
         let view = records.as_ref().map(|records| &records.view);

@@ -11,27 +11,29 @@ use super::write::Origin;
 use super::{Content, READ_WRITES, Region, State, Write};
 use crate::Result;
 use crate::log::{Found, Log, Original, Segment};
-use crate::table::{Retry, Slot, WriteState, WriteTable};
+use crate::table::{Event, Finds, Retry, Slot, WriteState, WriteTable};
 
 /// What segments hold, and which of their bytes may not be durable.
-type Sought = (Vec<Found>, Vec<(Segment, Range<u64>)>);
+type Sought = (Finds, Vec<(Segment, Range<u64>)>);
 
 /// What it takes to look for absent writes, so that the table needn't stay locked.
 pub(super) struct Search {
     last: u64,
     sought: Vec<Range<u64>>,
     segments: Vec<(u32, u64)>,
+    missed_bytes: u64,
 }
 
 impl Search {
     pub fn of(table: &WriteTable, retry: Retry) -> Search {
         let segments = table.ledger().segments.clone();
-        Search { last: table.last(), sought: table.to_seek(retry), segments }
+        let missed_bytes = table.missed().listed_bytes();
+        Search { last: table.last(), sought: table.to_seek(retry), segments, missed_bytes }
     }
 
     /// Reads the segments that could hold them.
     pub fn run(self, log: &Log) -> Result<Sought> {
-        let Search { last, sought, segments } = self;
+        let Search { last, sought, segments, missed_bytes } = self;
         let is_sought = |span: &Range<u64>| {
             sought.iter().any(|numbers| numbers.start < span.end && span.start < numbers.end)
         };
@@ -43,16 +45,22 @@ impl Search {
             end.min(span.end).saturating_sub(1)
         };
         if sought.is_empty() {
-            Ok(Default::default())
-        } else {
-            log.seek(&segments, last_durable, is_sought)
+            return Ok(Default::default());
         }
+        let (found, unproven) = log.seek(&segments, last_durable, is_sought)?;
+        let mut lines = found.iter().flat_map(|found| &found.lines);
+        let has_any = lines.any(|line| is_sought(&(line.number..line.number + 1)));
+        let mut finds = Finds::new(found);
+        let take = |events: &[Event]| finds.events.take(events);
+        // They stay absent for as long as it isn't known what they have missed.
+        let is_known = !has_any || log.read_missed(missed_bytes, take)?;
+        Ok(if is_known { (finds, unproven) } else { Default::default() })
     }
 }
 
 /// Notes how the segments were found, before `table` takes its writes back from them.
-pub(super) fn take_segments(segments: &mut Vec<Segment>, found: &[Found], table: &WriteTable) {
-    for Found { segment, lines, .. } in found {
+pub(super) fn take_segments(segments: &mut Vec<Segment>, finds: &Finds, table: &WriteTable) {
+    for Found { segment, lines, .. } in &finds.segments {
         match segments.binary_search_by_key(&segment.name(), Segment::name) {
             Err(place) => segments.insert(place, *segment),
             // Its summary lacks them.
@@ -86,7 +94,7 @@ impl Region {
     pub(super) fn recover_in_upkeep(&self, retry: Retry) -> Result<()> {
         let search = Search::of(&self.state().table, retry);
         let (found, unproven) = search.run(&self.log)?;
-        if !found.is_empty() {
+        if !found.segments.is_empty() {
             self.log.prove(&unproven)?;
             self.change_captures(|state| {
                 take_segments(&mut state.segments, &found, &state.table);
@@ -147,8 +155,7 @@ impl Region {
     pub(super) fn log_owed(&self) -> Result<()> {
         self.log_destroyed_deletes()?;
         let state = self.state();
-        let owed = state.table.to_log_again().map(|slot| state.table.logged_again_with(slot));
-        let owed = BTreeSet::from_iter(owed);
+        let owed = Vec::from_iter(state.table.to_log_again().map(|slot| slot.number));
         let deleted = state.table.lost_deletes();
         drop(state);
         if owed.is_empty() && deleted.is_empty() {
@@ -158,12 +165,7 @@ impl Region {
         self.save_ledger()?;
         let at_once = self.context.tuning.max_tail_records.clamp(1, READ_WRITES);
         deleted.chunks(at_once).try_for_each(|chunk| self.log_again(chunk, true))?;
-        for groups in Vec::from_iter(owed).chunks(at_once) {
-            let mut numbers = groups.concat();
-            numbers.sort_unstable();
-            self.log_again(&numbers, false)?;
-        }
-        Ok(())
+        owed.chunks(at_once).try_for_each(|chunk| self.log_again(chunk, false))
     }
 
     /// Logs anew the destroyed deletes whose keys an earlier write or a record of the region can give.
@@ -207,17 +209,13 @@ impl Region {
             let content = (!is_delete && !as_deletes).then_some(Content { payload, vector });
             batch.push(Write { index, hash, key, content });
         }
-        let read = BTreeSet::from_iter(batch.iter().map(|write| numbers[write.index]));
         self.write_recovered(&batch, |table, write| {
-            // Its queue may have grown meanwhile.
-            let is_whole = |slot| table.logged_again_with(slot).iter().all(|it| read.contains(it));
             let delete = Write { content: None, ..write };
             let is_newest =
                 |slot: &Slot| table.newest(slot.key).is_some_and(|it| it.number == slot.number);
             match table.slot(numbers[write.index]) {
                 Some(slot) if as_deletes => Vec::from_iter(is_newest(slot).then_some(delete)),
-                Some(slot) if table.is_due_again(slot) && is_whole(slot) => match slot.state {
-                    // The feed is owed every add, deleted since or not.
+                Some(slot) if table.is_due_again(slot) => match slot.state {
                     WriteState::Deleted => vec![write, delete],
                     _ if table.follows_unsent_delete(slot) => vec![delete, write],
                     _ => vec![write],

@@ -1,10 +1,11 @@
 //! Upkeep of the capture log: summaries, expiry, compaction and scrubbing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use cellsync_host::Host;
+use parking_lot::MutexGuard;
 use tokio::time::Instant;
 
 use super::{READ_WRITES, Region, State};
@@ -27,6 +28,8 @@ pub(super) struct LogUpkeep {
     last: u64,
     retry_at: Instant,
     retry_pause: Duration,
+    /// Whether the log has a list of what absent writes have missed.
+    has_missed: bool,
 }
 
 impl LogUpkeep {
@@ -38,6 +41,7 @@ impl LogUpkeep {
             last: 0,
             retry_at: now,
             retry_pause: RETRY_PAUSES.0,
+            has_missed: false,
         }
     }
 }
@@ -110,6 +114,7 @@ impl Region {
         self.vouch_for_last_call(&mut upkeep);
         // The ledger must say that writes are forgotten before the log stops holding them.
         self.save_ledger()?;
+        self.list_missed(&mut upkeep);
         let name = self.state().to_compact.pop_front();
         if let Some(name) = name {
             // Compacting an index may make the room that this lacks.
@@ -117,6 +122,32 @@ impl Region {
             self.context.reserve.retry_if_full(|| self.compact(name)).inspect_err(retry)?;
         }
         self.summarize().and(recovered)
+    }
+
+    /// Moves what absent writes have missed out of the ledger. If that fails, it stays there.
+    fn list_missed(&self, upkeep: &mut LogUpkeep) {
+        let state = self.state();
+        let (len, is_saved) = (state.table.missed().listed_bytes(), !state.table.is_unsaved());
+        let events = state.table.missed().to_list().map(<[_]>::to_vec);
+        drop(state);
+        if let Some(events) = events {
+            if let Ok(len) = self.log.note_missed(len, &events) {
+                self.state().table.edit_missed().note_listed(events.len(), len);
+            }
+            upkeep.has_missed = true;
+        } else if is_saved && std::mem::replace(&mut upkeep.has_missed, len > 0) && len == 0 {
+            self.log.remove_missed();
+        }
+    }
+
+    /// Forgets the writes that are spent.
+    fn forget(&self, is_short: bool) {
+        let (numbers, mut digests) = (self.state().table.to_digest(is_short), BTreeMap::new());
+        for numbers in numbers.chunks(READ_WRITES) {
+            let read = numbers.iter().zip(self.read(numbers).unwrap_or_default());
+            digests.extend(read.filter_map(|(&number, add)| Some((number, add?.digest()))));
+        }
+        self.state().table.forget(is_short, &digests);
     }
 
     fn recover_if_due(&self, upkeep: &mut LogUpkeep) -> Result<()> {
@@ -153,10 +184,8 @@ impl Region {
     /// Takes every confirmed capture off the disk. The region must have been left, so none is live.
     pub fn erase_confirmed(&self) -> Result<()> {
         let _upkeep = self.upkeep.lock();
-        let mut state = self.state();
-        state.table.expire_confirmed();
-        state.table.forget(true);
-        drop(state);
+        self.state().table.expire_confirmed();
+        self.forget(true);
         self.save_ledger()?;
         // The index goes first, which makes room to copy the log's other writes.
         self.rebuild_index()?;
@@ -196,7 +225,7 @@ impl Region {
         let context = &self.context;
         let passed = upkeep.stopwatch.lap(&context.host);
         let (calendar_ms, is_short) = (context.host.clock.unix_ms(), context.reserve.is_short());
-        let state = &mut *self.state();
+        let mut state = self.state();
         let has_aged = state.table.tick(calendar_ms, passed, context.tuning.retention);
         if context.is_plain {
             state.table.expire_all();
@@ -210,16 +239,16 @@ impl Region {
         let pressure = is_short.then(|| (state.table.last(), state.table.ledger().confirmed));
         let is_pressed = std::mem::replace(&mut upkeep.pressure, pressure) != pressure;
         if has_aged || is_pressed || state.table.garbage_bytes() > worthwhile {
-            state.table.forget(is_short);
+            MutexGuard::unlocked(&mut state, || self.forget(is_short));
             state.to_compact = state.segments_to_compact(is_short);
         }
-        // Time alone ends the wait for captures that can't be read.
+        // A read may have found that a capture which searches lack is destroyed.
         let view = context.view.load();
         if view
             .region(&self.name)
             .is_some_and(|it| it.lacks_captures != state.table.lacks_captures())
         {
-            self.publish(state);
+            self.publish(&mut state);
         }
     }
 
@@ -316,6 +345,7 @@ impl Region {
             if let Err(error) = self.recover_in_upkeep(Retry::All) {
                 tracing::warn!(%error, "writes that couldn't be read can't be recovered yet");
             }
+            self.state().table.doubt_lack_of_support();
         }
         Ok(is_done)
     }

@@ -11,7 +11,7 @@ use cellsync_sync::{Batch, BatchPlan};
 use super::Region;
 use crate::Result;
 use crate::log::Original;
-use crate::table::Skip;
+use crate::table::{Skip, Successor};
 
 /// A loose contact fails some reads and not others, and a write that is stepped over loses its turn.
 /// So that is done only once this many have failed in a row.
@@ -35,6 +35,10 @@ impl Region {
             // It matters only to seeding, and a disk that stays full or broken must not stop uploads.
             _ = self.save_ledger().or_else(|_| self.save_ledger());
         }
+        let plan = plan.in_generation(self.state().table.generation(plan.has_frames()));
+        if let Some(batch) = self.read_overtaken(plan)? {
+            return Ok(batch);
+        }
         let state = self.state();
         let mut batch = plan.start(state.table.streams_to_ask(), state.table.confirmed());
         drop(state);
@@ -51,26 +55,18 @@ impl Region {
             let originals = self.read_to_send(&numbers[..in_turn])?;
             let Some(more) = originals.len().checked_sub(1) else {
                 let mut state = self.state();
-                if failed_reads < MAX_FAILED_READS && state.table.is_awaited_write(numbers[0]) {
+                if failed_reads < MAX_FAILED_READS && state.table.is_unreadable(numbers[0]) {
                     failed_reads += 1;
                     continue;
                 }
-                state.table.step_over_in_turn(numbers[0]);
+                if !state.table.may_step_over() {
+                    break;
+                }
+                state.table.step_over(numbers[0]);
                 batch.skip(numbers[0]);
                 continue;
             };
-            let values: Vec<f32> =
-                originals.iter().flat_map(|read| &read.vector).copied().collect();
-            let writes = originals.iter().map(|read| Write {
-                key: read.key.clone(),
-                action: if read.is_delete {
-                    Action::Delete
-                } else {
-                    Action::Add { payload: read.payload.clone() }
-                },
-            });
-            let vectors = PackedVectors::pack(&values, self.context.collection.dtype);
-            let frame = seal(&Frame { first, after, writes: writes.collect(), vectors });
+            let frame = self.seal_frame(first, after, &originals);
             batch.push(&frame, numbers[more], Position { seq: first.seq + more as u64, ..first });
             self.state().in_flight.0.extend(numbers.into_iter().zip(originals));
             failed_reads = 0;
@@ -81,6 +77,61 @@ impl Region {
             self.save_ledger_if_room()?;
         }
         Ok(batch)
+    }
+
+    fn seal_frame(
+        &self,
+        first: Position,
+        after: Option<Position>,
+        originals: &[Original],
+    ) -> Vec<u8> {
+        let values: Vec<f32> = originals.iter().flat_map(|read| &read.vector).copied().collect();
+        let writes = originals.iter().map(|read| Write {
+            key: read.key.clone(),
+            action: if read.is_delete {
+                Action::Delete
+            } else {
+                Action::Add { payload: read.payload.clone() }
+            },
+        });
+        let vectors = PackedVectors::pack(&values, self.context.collection.dtype);
+        seal(&Frame { first, after, writes: writes.collect(), vectors })
+    }
+
+    /// An upload of overtaken adds, if any can be sent.
+    fn read_overtaken(&self, plan: BatchPlan) -> Result<Option<Batch>> {
+        let Some(room) = plan.room_for_overtaken() else { return Ok(None) };
+        let state = self.state();
+        let (table, confirmed) = (&state.table, state.table.ledger().confirmed);
+        let adds = table.overtaken().take(MAX_FRAME_WRITES).filter_map(|slot| {
+            Some((slot.number, table.name(slot)?.overtaken(), table.successor(slot.number)))
+        });
+        let adds = Vec::from_iter(adds);
+        drop(state);
+
+        let (mut streams, mut frames) = (Vec::new(), Vec::new());
+        for (number, name, successor) in adds {
+            let Some(add) = self.read_one(number)? else { continue };
+            let later = match successor {
+                Some(Successor::Kept(later)) => match self.read_one(later)? {
+                    None if self.state().table.is_unreadable(later) => continue,
+                    read => read.map(|later| later.digest()),
+                },
+                Some(Successor::Forgotten(digest)) => Some(digest),
+                None => None,
+            };
+            if later == Some(add.digest()) {
+                self.state().table.note_repeated(number);
+                continue;
+            }
+            let frame = self.seal_frame(name, None, &[add]);
+            if !frames.is_empty() && frames.len() + frame.len() > room {
+                break;
+            }
+            streams.push(name.stream);
+            frames.extend(frame);
+        }
+        Ok((!frames.is_empty()).then(|| plan.overtaken(streams, &frames, confirmed)))
     }
 
     /// As many of the first of these writes as the disk or an earlier request can give.
@@ -108,6 +159,7 @@ impl Region {
 
     pub(super) fn take_reply(&self, batch: &Batch, reply: UploadReply) -> Result<bool> {
         let mut state = self.state();
+        state.table.take_generation(batch.generation(), reply.generation);
         let is_known = state.table.take_marks(batch.streams(), &reply.marks, batch.confirmed());
         let confirmed = state.table.ledger().confirmed;
         state.in_flight.forget_upto(confirmed);

@@ -158,10 +158,9 @@ impl Region {
             }
         }
         drop(writes);
-        // Only the ledger can tell damage to such a call from a crash during it, a queued add from one
-        // that is logged again, and that an add has been logged again in a segment that goes missing.
-        let is_queued = self.state().table.queues_any(batch.iter().map(|write| write.hash));
-        if changes.iter().any(Change::may_look_torn) || is_queued || origin == Origin::Recovery {
+        // Only the ledger can tell damage to such a call from a crash during it, and that an add has
+        // been logged again in a segment that goes missing.
+        if changes.iter().any(Change::may_look_torn) || origin == Origin::Recovery {
             self.state().table.limit_lag(0);
             _ = self.save_ledger();
         }
@@ -227,8 +226,8 @@ impl Region {
     fn publish_calls(&self, appender: &Appender, calls: &mut [Call]) {
         let state = &mut *self.state();
         for Call { lines, originals, origin, .. } in calls {
-            if *origin == Origin::App {
-                state.table.queue_behind_owed(lines);
+            if *origin == Origin::Recovery {
+                state.table.note_logged_again(lines);
             }
             lines.iter().for_each(|&line| state.table.push(appender.stream(), line));
             if *origin == Origin::Recovery {

@@ -14,13 +14,12 @@ use cellsync_protocol::{Position, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::faults::{Noted, Retry};
-use super::{Ledger, Skip, Slot, WriteState, WriteTable};
+use super::missed::{Event, Events, Finds, Missed};
+use super::{Ledger, Skip, Slot, Successor, WriteState, WriteTable};
 use crate::log::{Contents, Fault, Found, Segment};
 
 /// The numbers left free after an end that couldn't be read, for the writes that it may have.
 const UNSEEN_WRITES: u64 = 1 << 26;
-/// Writes that are no longer awaited keep no more events than this. Confirmed ones are then given up.
-const MAX_MISSED: usize = 16 << 10;
 /// Ends the reports of damage that no returning write can take back.
 const PERMANENT: &str = "; the damage is permanent";
 
@@ -28,10 +27,7 @@ const PERMANENT: &str = "; the damage is permanent";
 pub(super) struct Absence {
     /// By rising number.
     runs: Vec<Run>,
-    /// The receipts that have been applied meanwhile.
-    receipts: Vec<Receipt>,
-    /// The writes that have been forgotten meanwhile and may have replaced them, with their numbers.
-    forgotten: BTreeMap<Key, u64>,
+    missed: Missed,
     /// The records that were hidden when they went missing, and that no other write hides.
     hidden: BTreeSet<Key>,
 }
@@ -39,11 +35,6 @@ pub(super) struct Absence {
 impl Absence {
     pub(super) fn is_empty(&self) -> bool {
         self.runs.is_empty()
-    }
-
-    /// Whether a later write to this key has been forgotten.
-    fn has_replaced(&self, key: Key, number: u64) -> bool {
-        self.forgotten.get(&key).is_some_and(|&later| later > number)
     }
 }
 
@@ -59,7 +50,7 @@ struct Run {
     /// An older release has uploaded a later write of the stream with this base, so its mark says
     /// nothing of them.
     hidden_after: Option<u64>,
-    /// Receipts had covered the writes up to this one before `receipts[first_missed]`.
+    /// Receipts had covered the writes up to this one before the event `first_missed`.
     covered: u64,
     first_missed: usize,
     noted: Noted,
@@ -99,6 +90,20 @@ impl Run {
 
     fn is_room(&self) -> bool {
         matches!(self.evidence, Evidence::Room | Evidence::EmptyRoom)
+    }
+
+    /// How many writes it has at least.
+    fn count(&self) -> u64 {
+        match self.evidence {
+            Evidence::Room if WriteTable::is_unseen_end(&self.numbers) => 1,
+            Evidence::Ledger | Evidence::Room => self.numbers.end - self.numbers.start,
+            Evidence::EmptyRoom | Evidence::WrittenOff | Evidence::Expired => 0,
+        }
+    }
+
+    /// Whether it has captures that searches should cover, and the disk may yet give.
+    fn is_lacked(&self) -> bool {
+        self.count() > 0 && self.is_searched() && self.noted.fault == Fault::Unreadable
     }
 
     fn is_searched(&self) -> bool {
@@ -175,7 +180,7 @@ impl WriteTable {
 
         let (mut runs, mut lost, ledger) = (Vec::new(), 0, &self.ledger);
         let noted = Noted { fault: Fault::Unreadable, since_ms: ledger.ages.now_ms };
-        let (covered, first_missed) = (ledger.covered, ledger.absence.receipts.len());
+        let (covered, first_missed) = (ledger.covered, ledger.absence.missed.count());
         for (Range { start, end }, state, evidence) in expected {
             let unconfirmed = ledger.confirmed + 1;
             let unsure = match evidence {
@@ -198,7 +203,7 @@ impl WriteTable {
                 let is_confirmed = numbers.start < unsure;
                 let kept = self.within(numbers.clone()).iter().map(|slot| slot.number);
                 let gaps = without(numbers, kept);
-                for (numbers, is_passed) in gaps.flat_map(|gap| self.split_at_unsent(gap, state)) {
+                for (numbers, is_passed) in gaps.flat_map(|gap| self.split_at_unsent(gap)) {
                     let is_confirmed = is_confirmed && !is_passed;
                     lost += (numbers.end - numbers.start) * u64::from(evidence == Evidence::Ledger);
                     let next = self.after(numbers.end - 1).first();
@@ -238,10 +243,11 @@ impl WriteTable {
     }
 
     /// Parts absent writes by whether uploads have gone past them, and they are still to be sent.
-    fn split_at_unsent(&self, numbers: Range<u64>, state: WriteState) -> Vec<(Range<u64>, bool)> {
+    fn split_at_unsent(&self, numbers: Range<u64>) -> Vec<(Range<u64>, bool)> {
         let skipped = self.ledger.skipped.range(numbers.clone());
         let unsent = skipped.filter(|&(&number, skip)| {
-            skip.is_withheld() && state != WriteState::Deleted && !self.is_destroyed(number)
+            (skip.may_be_owed() || matches!(skip, Skip::Refused { .. }))
+                && !self.is_destroyed(number)
         });
         let unsent = Vec::from_iter(unsent.map(|(&number, _)| number));
         let others = without(numbers, unsent.iter().copied()).map(|gap| (gap, false));
@@ -260,39 +266,39 @@ impl WriteTable {
         self.ledger.absence.runs.iter().filter(is_due).map(|run| run.numbers.clone()).collect()
     }
 
-    fn awaited_runs(&self) -> impl Iterator<Item = &Run> {
-        let runs = self.ledger.absence.runs.iter();
-        runs.filter(|run| run.evidence == Evidence::Ledger && self.is_awaited(&run.noted))
-    }
-
     pub(super) fn absent_and_awaited(&self) -> u64 {
-        let awaited = self.awaited_runs().filter(|run| !run.is_confirmed);
-        awaited.map(|run| run.numbers.end - run.numbers.start).sum()
+        let runs = self.ledger.absence.runs.iter();
+        runs.filter(|run| run.is_unsent() && self.is_awaited(&run.noted)).map(Run::count).sum()
     }
 
     pub(super) fn absent_and_pending(&self) -> u64 {
         let pending = self.ledger.absence.runs.iter().filter(|run| {
-            let is_wanted = run.state != WriteState::Deleted || self.is_awaited(&run.noted);
-            run.evidence == Evidence::Ledger && run.is_unsent() && is_wanted
+            run.is_unsent() && (run.state != WriteState::Deleted || self.is_awaited(&run.noted))
         });
-        pending.map(|run| run.numbers.end - run.numbers.start).sum()
+        pending.map(Run::count).sum()
     }
 
     pub(super) fn lacks_absent_captures(&self) -> bool {
-        let may_hold_some =
-            |run: &Run| run.evidence == Evidence::Room && self.is_awaited(&run.noted);
-        self.awaited_runs().any(Run::is_searched)
-            || self.ledger.absence.runs.iter().any(may_hold_some)
+        self.ledger.absence.runs.iter().any(Run::is_lacked)
     }
 
-    /// Whether a write that is awaited may be what hides the record with this key.
+    /// Whether an absent write may be what hides the record with this key.
     pub(super) fn absent_may_override(&self, key: Key) -> bool {
-        self.ledger.absence.hidden.contains(&key) && self.awaited_runs().any(Run::is_searched)
+        self.ledger.absence.hidden.contains(&key) && self.lacks_absent_captures()
     }
 
-    /// Takes back the absent writes among those `found`, and says whether there were any. With
+    pub fn missed(&self) -> &Missed {
+        &self.ledger.absence.missed
+    }
+
+    pub fn edit_missed(&mut self) -> &mut Missed {
+        &mut self.edit_ledger().absence.missed
+    }
+
+    /// Takes back the absent writes among `finds`, and says whether there were any. With
     /// `has_cloud`, each that uploads may have gone past is in doubt.
-    pub fn take_back(&mut self, found: &[Found], has_cloud: bool) -> bool {
+    pub fn take_back(&mut self, finds: &Finds, has_cloud: bool) -> bool {
+        let (found, events) = (&finds.segments, finds.events.and_newest(self.missed()));
         let lines = Vec::from_iter(found.iter().flat_map(|found| &found.lines));
         let lines_of = |run: &Run| {
             let [start, end] = [run.numbers.start, run.numbers.end]
@@ -318,10 +324,9 @@ impl WriteTable {
             let is_trusted = |number| !run.evidence.is_forgotten() || number >= trusted_from;
             let back = lines_of(&run).iter().filter(|line| is_trusted(line.number));
             for &&line in back.clone() {
+                let later = events.forgotten_after(line.key, line.number);
                 // Sending it would undo the later write.
-                if (line.is_delete || !run.is_confirmed)
-                    && self.ledger.absence.has_replaced(line.key, line.number)
-                {
+                if line.is_delete && later.is_some() {
                     self.edit_ledger().skipped.remove(&line.number);
                     continue;
                 }
@@ -329,7 +334,13 @@ impl WriteTable {
                 let stream = streams.filter(|it| it.base < line.number).max_by_key(|it| it.base);
                 let Some(&stream) = stream else { continue };
                 let name = Position { stream: stream.id, seq: line.number - stream.base };
-                let (slot, is_covered) = self.catch_up(line.into(), name, &run);
+                let (mut slot, is_covered) = self.catch_up(line.into(), name, &run, &events);
+                if let Some((_, digest)) = later {
+                    slot.state = WriteState::Deleted;
+                    self.ledger.replaced_adds.insert(slot.number);
+                    let successor = digest.map(|it| (slot.number, Successor::Forgotten(it)));
+                    self.ledger.successors.extend(successor);
+                }
                 self.slots.push(slot);
                 if is_covered {
                     // Its receipt came while the table didn't know its stream.
@@ -340,8 +351,13 @@ impl WriteTable {
                 if self.streams.last() != Some(&stream) {
                     self.streams.push(stream);
                 }
-                let is_passed =
-                    run.is_passed || (!run.is_confirmed && line.number <= self.ledger.confirmed);
+                // If its key has a later add, that may be the app's retry, which goes in its place.
+                let is_retried = !line.is_delete
+                    && !run.is_confirmed
+                    && self.capture(line.key).is_some_and(|it| it.number > line.number);
+                let is_passed = run.is_passed
+                    || (!run.is_confirmed && line.number <= self.ledger.confirmed)
+                    || (is_retried && !is_covered);
                 if has_cloud && is_passed {
                     let skip = if run.is_confirmed { Skip::Unchecked } else { Skip::InDoubt };
                     self.ledger.skipped.entry(line.number).or_insert(skip);
@@ -361,7 +377,8 @@ impl WriteTable {
                 let was_sought = holders.clone().next().is_some();
                 // A compaction leaves such a hole for a write that it finds destroyed.
                 let has_later = |found: &Found| {
-                    found.lines.last().is_some_and(|it| it.number >= rest.numbers.end)
+                    found.segment.size == 0
+                        || found.lines.last().is_some_and(|it| it.number >= rest.numbers.end)
                 };
                 let is_hole = run.evidence == Evidence::Ledger
                     && holders
@@ -411,97 +428,66 @@ impl WriteTable {
 
     /// Gives a write that has turned up the state that it would have had, and says whether a receipt
     /// has covered it.
-    fn catch_up(&self, mut slot: Slot, name: Position, run: &Run) -> (Slot, bool) {
+    fn catch_up(&self, mut slot: Slot, name: Position, run: &Run, events: &Events) -> (Slot, bool) {
         if slot.state == WriteState::Delete {
             return (slot, false);
         }
-        let receipts = &self.ledger.absence.receipts;
         slot.state = if run.is_searched() { WriteState::Live } else { run.state };
-        let mut is_covered = run.is_confirmed && slot.number <= run.covered;
-        let missed = if self.is_withheld(&slot) { &[] } else { &receipts[run.first_missed..] };
-        for receipt in missed {
-            match *receipt {
-                Receipt::Logged { upto, shared } if !is_covered => {
-                    is_covered = upto.stream == name.stream && upto.seq >= name.seq;
-                    if is_covered
-                        && shared
-                        && matches!(slot.state, WriteState::Live | WriteState::Evicted)
-                    {
-                        slot.state = WriteState::Shared;
-                    }
-                }
-                Receipt::Touched(key) if is_covered && key == slot.key => {
-                    slot.state = WriteState::EndedByCloud;
-                }
-                _ => {}
+        let was_covered = run.is_confirmed && slot.number <= run.covered;
+        if self.is_withheld(&slot) {
+            return (slot, was_covered);
+        }
+        let covering = match was_covered {
+            true => Some((run.first_missed, false)),
+            false => events.covering(name, run.first_missed),
+        };
+        match covering {
+            Some((at, _)) if events.is_touched(slot.key, at) => {
+                slot.state = WriteState::EndedByCloud
             }
+            Some((_, true)) if matches!(slot.state, WriteState::Live | WriteState::Evicted) => {
+                slot.state = WriteState::Shared;
+            }
+            _ => {}
         }
-        if self.ledger.absence.has_replaced(slot.key, slot.number) {
-            slot.state = WriteState::EndedByCloud;
-        }
-        (slot, is_covered)
+        (slot, covering.is_some())
     }
 
     /// Keeps receipts for the absent writes. With `restart` they replace all earlier ones.
-    pub(super) fn miss_receipts(&mut self, missed: &[Receipt], restart: bool) {
-        let Absence { runs, receipts, .. } = &mut self.ledger.absence;
-        if restart {
-            receipts.clear();
-            for run in runs.iter_mut() {
-                (run.covered, run.first_missed) = (0, 0);
-                if matches!(run.state, WriteState::Shared | WriteState::EndedByCloud) {
-                    run.state = WriteState::Live;
-                }
+    pub(super) fn miss_receipts(&mut self, receipts: &[Receipt], restart: bool) {
+        let Absence { runs, missed, .. } = &mut self.ledger.absence;
+        for run in runs.iter_mut().filter(|_| restart) {
+            (run.covered, run.first_missed) = (0, missed.count());
+            if matches!(run.state, WriteState::Shared | WriteState::EndedByCloud) {
+                run.state = WriteState::Live;
             }
         }
         let Some(settled) = runs.iter().map(|run| run.first_missed).max() else { return };
-        for &receipt in missed {
-            if let Receipt::Logged { upto: later, shared } = receipt
-                && let Some(&Receipt::Logged { upto, shared: was_shared }) =
-                    receipts[settled..].last()
-                && (upto.stream, was_shared) == (later.stream, shared)
-            {
-                receipts.pop();
-            }
-            receipts.push(receipt);
-        }
-        self.tidy_absence();
+        receipts.iter().for_each(|&receipt| missed.push(Event::Receipt(receipt), settled));
     }
 
     /// Keeps what is left to know of the `forgotten` writes, and lets absent ones expire.
-    pub(super) fn forget_absent(&mut self, forgotten: &[Slot]) {
+    pub(super) fn forget_absent(&mut self, forgotten: &[Slot], digests: &BTreeMap<u64, u64>) {
         let expired = self.ledger.ages.expired;
         self.give_up(|run| {
             !run.is_searched() && run.is_confirmed && run.numbers.end <= expired + 1
         });
-        // An unsent write that turns up is sent, unless something shows that its key has a later add.
-        let mut runs = self.ledger.absence.runs.iter();
-        let has_unsent = runs.any(|run| run.is_unsent() && run.evidence != Evidence::EmptyRoom);
-        let replaces = |slot: &&Slot| match slot.state {
-            WriteState::Delete => true,
-            WriteState::Deleted => false,
-            _ => has_unsent && !self.is_withheld(slot),
+        let Some(first) = self.ledger.absence.runs.first().map(|run| run.numbers.start) else {
+            return;
         };
-        let later = Vec::from_iter(forgotten.iter().filter(replaces).map(|it| (it.key, it.number)));
-        self.ledger.absence.forgotten.extend(later);
-        self.tidy_absence();
+        for slot in forgotten.iter().filter(|slot| slot.number > first) {
+            // An add that never reached the cloud has replaced nothing there.
+            if slot.state == WriteState::Delete || !self.is_withheld(slot) {
+                let (Slot { key, number, .. }, digest) =
+                    (*slot, digests.get(&slot.number).copied());
+                self.ledger.absence.missed.push(Event::Forgotten { key, number, digest }, 0);
+            }
+        }
     }
 
     fn tidy_absence(&mut self) {
-        let Absence { runs, receipts, forgotten, .. } = &self.ledger.absence;
-        let is_hopeless = receipts.len() + forgotten.len() > MAX_MISSED
-            && !runs.iter().any(|run| self.is_awaited(&run.noted));
-        if is_hopeless {
-            self.give_up(|run| !run.is_unsent());
-            // Without their receipts they can't be searched as they are, but they can be sent.
-            for run in &mut self.ledger.absence.runs {
-                run.state = if run.is_searched() { WriteState::Evicted } else { run.state };
-                run.first_missed = 0;
-            }
-        }
-        let Absence { runs, receipts, forgotten, hidden } = &mut self.ledger.absence;
-        if runs.is_empty() || is_hopeless {
-            (*receipts, *forgotten, *hidden) = Default::default();
+        if self.ledger.absence.is_empty() {
+            self.ledger.absence = Absence::default();
         }
     }
 
@@ -517,16 +503,17 @@ impl WriteTable {
             // Their keys can't be listed.
             forgotten_bytes.take_if(|_| run.is_confirmed && run.state != WriteState::Deleted);
         }
+        self.tidy_absence();
     }
 
-    /// The first absent write that may yet have to be sent. No later delete may be forgotten.
-    pub(super) fn first_unsent_absent(&self) -> u64 {
+    /// The first absent write that may yet have to be sent.
+    pub(super) fn first_unsent_absent(&self) -> Option<u64> {
         let mut runs = self.ledger.absence.runs.iter();
-        runs.find(|run| run.is_unsent()).map_or(u64::MAX, |run| run.numbers.start)
+        runs.find(|run| run.is_unsent()).map(|run| run.numbers.start)
     }
 
     fn tells_of_absence(description: &str) -> bool {
-        [" has lost ", " damaged bytes "].iter().any(|words| description.contains(words))
+        [" has lost ", " unreadable bytes "].iter().any(|words| description.contains(words))
             && !description.ends_with(PERMANENT)
     }
 
@@ -538,13 +525,12 @@ impl WriteTable {
                 && run.numbers.end <= span.end
         };
         self.give_up(is_gone);
-        self.tidy_absence();
     }
 
-    /// Lets go of the absent captures that the cloud has.
-    pub(super) fn evict_absent(&mut self) {
+    /// Lets go of the absent captures up to `held` that the cloud has.
+    pub(super) fn evict_absent(&mut self, held: u64) {
         for run in &mut self.ledger.absence.runs {
-            if run.is_confirmed && run.is_searched() {
+            if run.is_confirmed && run.is_searched() && run.numbers.end <= held + 1 {
                 (run.state, self.ledger_changed) = (WriteState::Evicted, true);
             }
         }
@@ -578,6 +564,7 @@ impl WriteTable {
         let earlier = self.within(0..last.map_or(0, |run| run.numbers.end)).iter();
         let is_last_word = |slot: &&Slot| {
             slot.state == WriteState::Deleted
+                && !self.ledger.replaced_adds.contains(&slot.number)
                 && self.newest(slot.key).is_some_and(|newest| newest.number == slot.number)
         };
         earlier.filter(is_last_word).map(|slot| slot.number).collect()

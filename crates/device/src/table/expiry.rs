@@ -1,11 +1,12 @@
 //! When an original is no longer needed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellsync_codec::Key;
 use serde::{Deserialize, Serialize};
 
-use super::{Retry, Slot, WriteState, WriteTable};
+use super::{Retry, Skip, Slot, Successor, WriteState, WriteTable};
 use crate::log::Fault;
 
 /// The time between two opens counts for at most this share of the retention, which is padded by as
@@ -131,14 +132,18 @@ impl WriteTable {
         self.garbage_bytes
     }
 
-    /// Drops the writes that have expired and are no longer searched. With `short_of_space`, a
+    /// The writes that have expired and are no longer searched. With `short_of_space`, a
     /// capture that this device deleted goes as soon as it is confirmed. One that the cloud ended
     /// stays, since it may have been promoted or replaced, and a restore would need it. A delete stays
     /// for as long as it may have to hide a record, also in a region that was left and may come back
-    /// from an old bundle, or an unsent capture that is absent.
-    pub fn forget(&mut self, short_of_space: bool) {
-        let (ledger, first_unsent_absent) = (&self.ledger, self.first_unsent_absent());
-        let is_spent = |slot: &Slot| match slot.state {
+    /// from an old bundle.
+    fn spent(&self, short_of_space: bool) -> impl Iterator<Item = &Slot> {
+        let ledger = &self.ledger;
+        let may_be_resent = |slot: &Slot| match ledger.skipped.get(&slot.number) {
+            Some(&Skip::InFeed { after }) => after > ledger.ages.expired,
+            skip => matches!(skip, Some(Skip::Unchecked)),
+        };
+        self.slots.iter().filter(move |slot| match slot.state {
             WriteState::Live => false,
             _ if self.fault(slot.number) == Some(Fault::Destroyed)
                 && slot.state != WriteState::Delete =>
@@ -147,25 +152,43 @@ impl WriteTable {
             }
             WriteState::Unreadable => false,
             _ if self.is_owed(slot) => false,
-            _ if self.is_unchecked(slot) && !short_of_space => false,
+            _ if may_be_resent(slot) && !short_of_space => false,
             WriteState::Deleted if short_of_space => slot.number <= ledger.confirmed,
-            WriteState::Delete if slot.number > ledger.covered.min(first_unsent_absent) => false,
+            WriteState::Delete if slot.number > ledger.covered => false,
             WriteState::Delete if self.is_refused(slot) && self.overrides(slot.key) => false,
             _ => slot.number <= ledger.ages.expired,
-        };
-        let spent: Vec<Slot> = self.slots.iter().copied().filter(is_spent).collect();
+        })
+    }
+
+    /// The adds among those that may be the same capture as one that is still to be sent.
+    pub fn to_digest(&self, short_of_space: bool) -> Vec<u64> {
+        let first = self.ledger.successors.keys().copied().chain(self.first_unsent_absent()).min();
+        let Some(first) = first else { return Vec::new() };
+        let later = self.spent(short_of_space).filter(|slot| slot.number > first);
+        later.filter(|it| it.state != WriteState::Delete).map(|slot| slot.number).collect()
+    }
+
+    /// Drops the spent writes, given the `digests` of those.
+    pub fn forget(&mut self, short_of_space: bool, digests: &BTreeMap<u64, u64>) {
+        let spent = Vec::from_iter(self.spent(short_of_space).copied());
         self.garbage_bytes = 0;
-        self.forget_absent(&spent);
+        self.forget_absent(&spent, digests);
         if spent.is_empty() {
             return;
         }
+        self.note_replaced_adds();
         for slot in &spent {
             self.ledger.lacks_shared |= slot.state == WriteState::Shared;
             self.ledger.skipped.remove(&slot.number);
             self.ledger.faults.remove(&slot.number);
             self.ledger.replaced_adds.remove(&slot.number);
-            if self.queue(slot.key).last() == Some(&slot.number) {
-                self.ledger.queues.remove(&slot.key);
+            self.ledger.successors.remove(&slot.number);
+            self.ledger.out_of_turn.remove(&slot.number);
+        }
+        for successor in self.ledger.successors.values_mut() {
+            if let Successor::Kept(number) = *successor {
+                *successor =
+                    digests.get(&number).map_or(*successor, |&it| Successor::Forgotten(it));
             }
         }
         // The back office may yet undo what it did to an add, but not what the device did.

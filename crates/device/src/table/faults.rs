@@ -1,7 +1,7 @@
 //! Kept writes that couldn't be read. That holds up no other write, and is never final.
 //!
 //! Uploads step over such a write, and then the cloud takes nothing under its name. So once it can
-//! be read, it is *owed*, and is logged again as a new write.
+//! be read, it is *owed*. It is logged again as a new write, unless it has been [overtaken](super::overtaken).
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use super::{Skip, Slot, WriteState, WriteTable};
 use crate::log::Fault;
 
 /// How long a write that the disk doesn't give is *awaited*: it is tried often, and a sync fails for
-/// it. After that it is tried at each open and each daily check, and is still pending if it was.
+/// it. After that it is tried at each open and each daily check. Nothing else changes.
 pub(super) const PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Why a write couldn't be read, and the age of the table when that began.
@@ -39,9 +39,9 @@ impl WriteTable {
         self.ledger.faults.get(&number).map(|noted| noted.fault)
     }
 
-    /// Whether a write couldn't be read, and may well be intact.
-    pub fn is_awaited_write(&self, number: u64) -> bool {
-        self.ledger.faults.get(&number).is_some_and(|noted| self.is_awaited(noted))
+    /// Whether the disk refused the last read of a write, however long ago that began.
+    pub fn is_unreadable(&self, number: u64) -> bool {
+        self.fault(number) == Some(Fault::Unreadable)
     }
 
     pub(super) fn is_destroyed(&self, number: u64) -> bool {
@@ -49,7 +49,7 @@ impl WriteTable {
     }
 
     fn is_overdue(&self, number: u64) -> bool {
-        self.fault(number).is_some() && !self.is_awaited_write(number)
+        self.ledger.faults.get(&number).is_some_and(|noted| !self.is_awaited(noted))
     }
 
     /// Notes a failed read, and says whether that is news.
@@ -109,37 +109,12 @@ impl WriteTable {
         due.map(|(&number, _)| number).collect()
     }
 
-    /// Whether uploads have gone past this write, which the cloud may lack and nothing has replaced.
+    /// Whether uploads have gone past this write, which the cloud may lack. The feed is owed every
+    /// add, but a delete only matters as the last write to its key.
     pub fn is_owed(&self, slot: &Slot) -> bool {
-        let stands = |newest: &Slot| match slot.state {
-            WriteState::EndedByCloud => false,
-            WriteState::Deleted if self.is_queued(slot) => true,
-            WriteState::Deleted => newest.state == WriteState::Delete && !self.is_replaced(slot),
-            _ => newest.number == slot.number,
-        };
-        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Damaged | Skip::InDoubt))
-            && self.newest(slot.key).is_some_and(stands)
-    }
-
-    fn is_replaced(&self, add: &Slot) -> bool {
-        self.ledger.replaced_adds.contains(&add.number)
-            || self.replaced_deletes.get(&add.key).is_some_and(|&delete| delete > add.number)
-    }
-
-    pub(super) fn note_replaced_adds(&mut self) {
-        let skipped = self.ledger.skipped.keys().filter_map(|&number| self.slot(number));
-        let replaced = skipped.filter(|it| it.state == WriteState::Deleted && self.is_replaced(it));
-        let replaced = Vec::from_iter(replaced.map(|slot| slot.number));
-        self.ledger.replaced_adds.extend(replaced);
-    }
-
-    pub(super) fn note_out_of_turn(&mut self) {
-        let skipped = self.ledger.skipped.iter().filter(|(_, skip)| matches!(skip, Skip::Damaged));
-        let later = skipped.filter_map(|(&number, _)| {
-            self.newest(self.slot(number)?.key).map(|it| it.number).filter(|&it| it > number)
-        });
-        let numbers = self.ledger.out_of_turn.iter().copied().chain(later);
-        self.ledger.out_of_turn = numbers.filter(|&number| self.slot(number).is_some()).collect();
+        self.ledger.skipped.get(&slot.number).is_some_and(Skip::may_be_owed)
+            && (slot.has_ended()
+                || self.newest(slot.key).is_some_and(|it| it.number == slot.number))
     }
 
     /// Whether this is an add whose key has an earlier delete that uploads have stepped over. It
@@ -156,7 +131,7 @@ impl WriteTable {
         skipped.filter(|slot| self.is_owed(slot))
     }
 
-    /// The owed writes that can be read, and that the cloud is known to lack.
+    /// The owed writes that are to be logged again now.
     pub fn to_log_again(&self) -> impl Iterator<Item = &Slot> {
         self.owed().filter(|slot| self.is_due_again(slot))
     }
@@ -164,9 +139,13 @@ impl WriteTable {
     /// Whether this is one of those.
     pub fn is_due_again(&self, slot: &Slot) -> bool {
         self.is_owed(slot)
-            && self.fault(slot.number).is_none()
-            && !self.is_in_doubt(slot)
-            && !self.waits_in_queue(slot)
+            && self.is_ready(slot)
+            && (!slot.has_ended() || (self.fence.is_unsupported() && self.is_last_add(slot)))
+    }
+
+    /// Whether an owed write can be read, and the cloud is known to lack it.
+    pub(super) fn is_ready(&self, slot: &Slot) -> bool {
+        self.fault(slot.number).is_none() && !self.is_in_doubt(slot)
     }
 
     /// The owed deletes of which only the hash of the key is left.
@@ -192,9 +171,9 @@ impl WriteTable {
     /// How many pending writes uploads have to go on without. Deleting a capture that never comes
     /// back is how a person ends that.
     pub(super) fn left_behind(&self) -> u64 {
-        let is_pending = |slot: &&Slot| match slot.state {
-            WriteState::Deleted => !self.is_overdue(slot.number),
-            _ => !self.is_destroyed(slot.number),
+        let is_pending = |slot: &&Slot| match slot.has_ended() {
+            true => !self.is_overdue(slot.number),
+            false => !self.is_destroyed(slot.number),
         };
         self.owed().filter(is_pending).count() as u64 + self.absent_and_pending()
     }
@@ -202,7 +181,7 @@ impl WriteTable {
     /// Whether searches lack captures that may well be intact.
     pub fn lacks_captures(&self) -> bool {
         let is_lacking = |(&number, noted): (&u64, &Noted)| {
-            self.is_awaited(noted)
+            noted.fault == Fault::Unreadable
                 && self.slot(number).is_some_and(|slot| slot.state == WriteState::Unreadable)
         };
         self.ledger.faults.iter().any(is_lacking) || self.lacks_absent_captures()

@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::absent::Absence;
 use super::expiry::RetentionClock;
 use super::faults::Noted;
-use super::queues::Queue;
-use super::{WriteState, WriteTable};
+use super::{Successor, WriteState, WriteTable};
 use crate::log::Segment;
 use crate::sealed::{Format, appended};
 
@@ -70,13 +69,13 @@ pub struct Ledger {
     /// The last manifest that was to be installed with its receipts. It outlives the replica.
     #[serde(deserialize_with = "appended")]
     pub installed: Option<Held>,
-    /// The skipped adds that another add has replaced, as when they were logged again. The log shows
-    /// that only while the other can be read.
+    /// The unsent adds whose keys have a later add or a forgotten write. The log shows that only while
+    /// it has the other.
     #[serde(deserialize_with = "appended")]
     pub(super) replaced_adds: BTreeSet<u64>,
     #[serde(deserialize_with = "appended")]
-    pub(super) queues: BTreeMap<Key, Queue>,
-    /// The adds that may have been logged again, and so be older than their numbers say.
+    pub(super) successors: BTreeMap<u64, Successor>,
+    /// The adds that have been logged again, and so are older than their numbers say.
     #[serde(deserialize_with = "appended")]
     pub(super) out_of_turn: BTreeSet<u64>,
 }
@@ -96,7 +95,7 @@ pub enum Skip {
         id: String,
         reason: String,
     },
-    /// The cloud lacks it, and it couldn't be read. Once it can, it is logged again as a new write.
+    /// The cloud lacks it, and it couldn't be read. Once it can, it is sent under another name.
     Damaged,
     /// The cloud had confirmed it before its copy here was damaged.
     DamagedAfterConfirmation,
@@ -105,10 +104,21 @@ pub enum Skip {
     /// The cloud had confirmed it, but may have gone back while uploads went on without it. Its own
     /// stream's mark will tell, and it isn't pending meanwhile.
     Unchecked,
+    /// The cloud lacks it, and a later add is the same capture.
+    Repeated,
+    /// The cloud has it as an overtaken add, since the write `after` was the last.
+    InFeed {
+        after: u64,
+    },
 }
 
 impl Skip {
-    /// Whether the cloud may lack the write, even once later ones are confirmed.
+    /// Whether the write is still to be sent, unless a later one makes that needless.
+    pub(super) fn may_be_owed(&self) -> bool {
+        matches!(self, Skip::Damaged | Skip::InDoubt)
+    }
+
+    /// Whether the cloud may lack the write under its own name, even once later ones are confirmed.
     pub(super) fn is_withheld(&self) -> bool {
         !matches!(self, Skip::DamagedAfterConfirmation | Skip::Unchecked)
     }
@@ -206,7 +216,6 @@ impl WriteTable {
             self.ledger.states.clear();
         }
         self.note_replaced_adds();
-        self.note_out_of_turn();
         let mut written = self.ledger.written();
         for slot in &self.slots[self.position_after(written)..] {
             self.ledger.push_states(slot.number - written - 1, None);

@@ -7,8 +7,10 @@
 mod absent;
 mod expiry;
 mod faults;
+mod fence;
 mod ledger;
-mod queues;
+mod missed;
+mod overtaken;
 mod receipts;
 mod uploads;
 mod written_off;
@@ -22,6 +24,8 @@ use serde::{Deserialize, Serialize};
 
 pub use faults::Retry;
 pub use ledger::{HiddenKeys, Ledger, Skip, Staged};
+pub use missed::{Event, Finds};
+pub use overtaken::Successor;
 
 use crate::log::{Contents, Line, Location, Stream};
 
@@ -106,6 +110,9 @@ pub struct WriteTable {
     unlisted: Vec<Key>,
     /// Writes that an older release dropped, until [`WriteTable::settle_written_off`].
     written_off: Vec<u64>,
+    fence: fence::Fence,
+    /// Whether the last marks showed that the cloud has gone back, and not how far.
+    is_looking_back: bool,
 }
 
 impl WriteTable {
@@ -131,6 +138,7 @@ impl WriteTable {
         table.index_keys();
         table.drop_unused_streams();
         table.upgrade();
+        table.note_unseen_successors();
         table.ended.clear();
         let is_garbage = |slot: &&Slot| slot.state != WriteState::Live;
         table.garbage_bytes =
@@ -160,9 +168,6 @@ impl WriteTable {
         let entry = self.newest.entry(key.0, |at| key_at(at) == key, |at| key_at(at).0);
         let before = std::mem::replace(entry.or_insert(position as u32).get_mut(), position as u32);
         let is_add = self.slots[position].state != WriteState::Delete;
-        if is_add {
-            self.end_queue_before(self.slots[position]);
-        }
         match self.slots[before as usize] {
             _ if before as usize == position => {}
             Slot { state: WriteState::Delete, number, .. } => {
@@ -170,8 +175,14 @@ impl WriteTable {
                     self.replaced_deletes.insert(key, number);
                 }
             }
-            Slot { number, .. } => {
-                if is_add && self.ledger.skipped.contains_key(&number) {
+            earlier @ Slot { number, .. } => {
+                let skip = self.ledger.skipped.get(&number);
+                if is_add && skip.map_or(number > self.ledger.confirmed, Skip::may_be_owed) {
+                    // If it has ended already, a delete that is forgotten lay between them.
+                    let later = Successor::Kept(self.slots[position].number);
+                    self.ledger
+                        .successors
+                        .extend((!earlier.has_ended()).then_some((number, later)));
                     self.ledger.replaced_adds.insert(number);
                 }
                 self.set_state(before as usize, WriteState::Deleted);
@@ -323,7 +334,7 @@ impl WriteTable {
         let Some(slot) = self.newest(key) else { return self.absent_may_override(key) };
         match slot.state {
             WriteState::Live => true,
-            WriteState::Unreadable if self.is_awaited_write(slot.number) => true,
+            WriteState::Unreadable if self.is_unreadable(slot.number) => true,
             WriteState::Delete => slot.number > self.ledger.covered || self.is_withheld(slot),
             // A capture that was lost or let go may have come after a delete, which must still hold.
             WriteState::Evicted | WriteState::Unreadable => {

@@ -18,6 +18,7 @@ impl WriteTable {
         let mut revived = Vec::new();
         if staged.restart {
             (self.ledger.covered, self.ledger.receipts_through) = (0, 0);
+            self.unconfirm_overtaken();
             revived.extend((0..self.slots.len()).filter(|&position| {
                 matches!(self.slots[position].state, WriteState::Shared | WriteState::EndedByCloud)
             }));
@@ -68,7 +69,7 @@ impl WriteTable {
     /// that this one lacks, or ones that are logged out of turn.
     pub fn shows_other_copy(&self, receipts: &[Receipt]) -> bool {
         receipts.iter().any(|receipt| match *receipt {
-            Receipt::Logged { upto, shared: true } => {
+            Receipt::Logged { upto, shared: true } if !upto.stream.is_overtaken() => {
                 let stream = self.streams.iter().rposition(|s| s.id == upto.stream);
                 stream.is_none_or(|i| {
                     let number = self.number_in(i, upto.seq);
@@ -90,22 +91,23 @@ impl WriteTable {
 
     /// Keeps only the newest `keep` live captures among those up to `held`.
     pub fn evict(&mut self, held: u64, keep: u64) {
+        let held = held.min(self.ledger.confirmed);
         if keep == 0 {
-            self.evict_unread(held.min(self.ledger.confirmed));
+            self.evict_unread(held);
         }
-        if self.live() as u64 <= keep {
+        if self.live() as u64 + u64::from(self.lacks_captures()) <= keep {
             return;
         }
         // A capture that was logged again mustn't displace one that was added after it.
         let late = self.ledger.out_of_turn.iter().filter(|&&it| keep > 0 && self.is_live(it));
         let keep = keep.saturating_add(late.count() as u64);
-        let mut excess = (self.evictable(held) as u64).saturating_sub(keep);
+        let Some(mut excess) = (self.evictable(held) as u64).checked_sub(keep) else { return };
         for position in 0..self.slots.len() {
-            if excess == 0 {
-                break;
-            }
             let slot = &self.slots[position];
             if slot.state == WriteState::Live && !self.is_withheld(slot) {
+                if excess == 0 {
+                    return self.evict_unread(held.min(slot.number));
+                }
                 self.set_state(position, WriteState::Evicted);
                 excess -= 1;
             }
@@ -114,7 +116,7 @@ impl WriteTable {
 
     /// Lets go of the captures up to `held` that aren't searched only because they can't be read.
     fn evict_unread(&mut self, held: u64) {
-        self.evict_absent();
+        self.evict_absent(held);
         let faulty =
             self.ledger.faults.range(..=held).filter_map(|(&number, _)| self.position(number));
         for position in Vec::from_iter(faulty) {

@@ -21,11 +21,7 @@ impl WriteTable {
         matches!(self.ledger.skipped.get(&slot.number), Some(Skip::InDoubt))
     }
 
-    pub(super) fn is_unchecked(&self, slot: &Slot) -> bool {
-        matches!(self.ledger.skipped.get(&slot.number), Some(Skip::Unchecked))
-    }
-
-    fn in_doubt(&self) -> impl Iterator<Item = &Slot> {
+    pub(super) fn in_doubt(&self) -> impl Iterator<Item = &Slot> {
         let skipped = self.ledger.skipped.iter();
         let skipped = skipped.filter(|(_, skip)| matches!(skip, Skip::InDoubt | Skip::Unchecked));
         skipped.filter_map(|(&number, _)| self.slot(number))
@@ -51,7 +47,7 @@ impl WriteTable {
 
     /// The writes to ask about, and then those to upload.
     pub fn unsent(&self) -> impl Iterator<Item = &Slot> {
-        self.in_doubt().chain(self.sendable_after(self.ledger.confirmed))
+        self.in_doubt().chain(self.overtaken()).chain(self.sendable_after(self.ledger.confirmed))
     }
 
     /// The writes above `number` that uploads don't step over.
@@ -149,6 +145,12 @@ impl WriteTable {
         let mut asked = BTreeSet::from_iter(self.in_doubt().filter_map(stream_of));
         asked = asked.into_iter().take(MAX_UPLOAD_STREAMS / 2).collect();
         asked.extend(self.last_logged().and_then(stream_of));
+        if self.is_looking_back {
+            let before =
+                |&stream: &usize| stream_of(self.last_sendable(self.streams[stream].base)?);
+            let earlier = successors(self.last_confirmed().and_then(stream_of), before);
+            asked.extend(earlier.take(MAX_UPLOAD_STREAMS / 4));
+        }
         let first =
             self.last_confirmed().or_else(|| self.sendable_after(self.ledger.confirmed).next());
         let next = |&stream: &usize| {
@@ -163,6 +165,11 @@ impl WriteTable {
     /// the newest mark speaks for all. If the cloud has none of these streams, and there are
     /// earlier writes, it returns false: they must be asked about next. So must any left in doubt.
     pub fn take_marks(&mut self, asked: &[StreamId], marks: &[u64], confirmed_then: u64) -> bool {
+        if asked.first().is_some_and(|stream| stream.is_overtaken()) {
+            let logged = asked.iter().zip(marks).filter(|(_, mark)| **mark > 0);
+            self.confirm_overtaken(&Vec::from_iter(logged.map(|(stream, _)| *stream)));
+            return false;
+        }
         self.settle_doubts(asked, marks);
         let find = |id: &StreamId| self.streams.iter().rposition(|stream| stream.id == *id);
         let mut logged = asked.iter().zip(marks).filter(|(_, mark)| **mark > 0);
@@ -170,7 +177,7 @@ impl WriteTable {
             logged.next_back().and_then(|(id, &mark)| Some(self.number_in(find(id)?, mark)));
         let Some(mut confirmed) = newest.or_else(|| Some(self.streams[find(asked.first()?)?].base))
         else {
-            return asked.is_empty();
+            return asked.is_empty() && !self.needs_fence();
         };
         // After a restore, another copy of this folder may have sent only the writes that it still
         // had. The next upload follows the last write that is kept here, so that one must be logged.
@@ -184,6 +191,9 @@ impl WriteTable {
         if confirmed > self.ledger.confirmed
             || (confirmed < self.ledger.confirmed && confirmed_then == self.ledger.confirmed)
         {
+            if confirmed < self.ledger.confirmed {
+                self.unconfirm_overtaken();
+            }
             let ledger = self.edit_ledger();
             ledger.confirmed = confirmed;
             ledger.ages.unconfirm_after(confirmed);
@@ -195,7 +205,8 @@ impl WriteTable {
             self.show_confirmed(0);
             self.settle_doubts(asked, marks);
         }
-        let is_known = newest.is_some() || self.last_logged().is_none();
+        self.is_looking_back = newest.is_none() && self.last_logged().is_some();
+        let is_known = !self.is_looking_back && !self.needs_fence();
         if is_known {
             self.step_over_absent();
         }
@@ -204,6 +215,9 @@ impl WriteTable {
     }
 
     fn settle_doubts(&mut self, asked: &[StreamId], marks: &[u64]) {
+        if self.needs_fence() {
+            return;
+        }
         let verdict = |slot: &Slot| {
             let name = self.name(slot)?;
             let (_, &mark) = asked.iter().zip(marks).find(|(id, _)| **id == name.stream)?;

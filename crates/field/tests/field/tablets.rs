@@ -331,11 +331,13 @@ async fn a_bad_sector_that_starts_with_an_expired_write_and_takes_unsent_ones_is
 
     tablet.add([103]);
     let tablet = tablet.restart(|disk, _| disk.lose_power());
-    let status = tablet.try_sync(MINUTE).await.unwrap();
-    assert_eq!((status.damage.len(), status.pending, status.complete), (1, 0, false));
-    assert_eq!(site.feed("r").await, [100, 103]);
-    rest(&tablet).await;
-    tablet.sync().await;
+    assert_eq!(tablet.try_sync(MINUTE).await.unwrap_err().kind(), ErrorKind::Storage);
+    for _ in 0..2 {
+        let status = tablet.try_sync(MINUTE).await.unwrap();
+        assert_eq!((status.damage.len(), status.pending, status.complete), (1, 1, false));
+        assert_eq!(site.feed("r").await, [100, 103]);
+        rest(&tablet).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,8 +22,8 @@ fn upgraded(mut ledger: Ledger, lines: Vec<Line>) -> WriteTable {
     (contents.segments, contents.streams) = (vec![segment], vec![FIRST, SECOND]);
     let slots = lines.iter().map(|&line| line.into()).collect();
     let (mut table, _) = WriteTable::new(slots, &contents, ledger);
-    table
-        .take_back(&[Found { segment, span: 1..u64::MAX, streams: contents.streams, lines }], true);
+    let found = Found { segment, span: 1..u64::MAX, streams: contents.streams, lines };
+    table.take_back(&Finds::new(vec![found]), true);
     table
 }
 
@@ -95,7 +95,7 @@ fn long_after_dropping(count: u64) -> WriteTable {
     ledger.ages.expired = 5;
     let mut table = upgraded(ledger, (1..=5).map(add).collect());
     table.settle_written_off(|_| false);
-    table.forget(false);
+    table.forget(false, &BTreeMap::new());
     table
 }
 
@@ -105,7 +105,7 @@ fn adds_that_were_dropped_before_the_retention_are_logged_again_only_if_the_clou
         let mut table = long_after_dropping(4);
         assert_eq!((table.pending(), table.to_seek(Retry::All)), (0, Vec::new()));
         table.take_marks(&table.streams_to_ask(), &[mark, 1], 5);
-        table.forget(false);
+        table.forget(false, &BTreeMap::new());
         assert_eq!(to_log_again(&table), Vec::from_iter(mark + 1..=4));
         assert_eq!(table.after(0).len() as u64, 5 - mark);
     }
@@ -141,7 +141,7 @@ fn giving_up_absent_adds_voids_the_list_of_forgotten_keys() {
     let mut table = upgraded(ledger, vec![add(5)]);
     assert_eq!(table.ledger_to_save().forgotten_bytes, Some(0));
     table.expire_confirmed();
-    table.forget(false);
+    table.forget(false, &BTreeMap::new());
     assert!(!table.has_absent(&(1..5)));
     assert_eq!(table.ledger_to_save().forgotten_bytes, None);
 }

@@ -10,7 +10,7 @@ use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
 use crate::site::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_capture_that_is_no_longer_awaited_stops_hiding_the_record_with_its_id() {
+async fn a_capture_hides_the_record_with_its_id_until_it_is_destroyed() {
     for is_blanked in [true, false] {
         let site = Site::new("hold").await;
         site.upsert("r", [("t/k".into(), 100)]).await;
@@ -27,6 +27,10 @@ async fn a_capture_that_is_no_longer_awaited_stops_hiding_the_record_with_its_id
             tablet.disk.open(&segment).unwrap().write_at(0, &vec![0; size as usize]).unwrap();
         } else {
             rest(&tablet).await;
+            assert_eq!((sync_past(&tablet).await.complete, tablet.found()), (false, set(0..50)));
+            // As a person gives up a file that will never come back.
+            tablet.disk.remove_file(&segment).and_then(|()| tablet.disk.create(&segment)).unwrap();
+            while !tablet.engine.scrub(1 << 20).unwrap() {}
         }
         assert!(sync_past(&tablet).await.complete, "{is_blanked}");
         assert_eq!(tablet.found(), set((0..50).chain([100])), "{is_blanked}");
@@ -102,13 +106,22 @@ async fn outlives_a_returning_delete(others: u64) -> bool {
     numbers.chunks(4096).for_each(|numbers| tablet.add(numbers.iter().copied()));
     sync_past(&tablet).await;
     rest(&tablet).await;
+    tablet.finish_upkeep();
+    assert!(
+        tablet.disk.open("/tablet/captures/r/ledger.a".as_ref()).unwrap().size().unwrap()
+            < 32 << 10
+    );
 
-    let tablet =
-        tablet.restart(|disk, _| paths.iter().for_each(|it| Outage::ReadError.end(disk, it)));
+    let tablet = tablet.restart(|disk, _| {
+        paths.iter().for_each(|it| Outage::ReadError.end(disk, it));
+        // What they have missed has a second copy.
+        _ = disk.flip_bit("/tablet/captures/r/missed.a".as_ref(), 999);
+    });
     for _ in 0..2 {
         tablet.sync().await;
     }
     assert!(tablet.engine.get("t/101").unwrap().is_some());
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter((100..103).chain(numbers)));
     tablet.engine.get("t/100").unwrap().is_some()
 }
 
@@ -118,7 +131,6 @@ async fn a_delete_that_comes_back_after_weeks_leaves_a_later_capture_of_its_key(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later capture is deleted")]
 async fn a_delete_that_comes_back_after_very_many_writes_leaves_a_later_capture_of_its_key() {
     assert!(outlives_a_returning_delete(16 << 10).await, "the later capture is deleted");
 }
@@ -213,13 +225,12 @@ async fn the_end_of_an_outage_leaves_damage_reported_that_the_ledger_never_saw()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the report is withdrawn")]
 async fn the_end_of_an_outage_leaves_such_damage_reported_if_it_follows_at_once() {
     check_unseen_loss_stays_reported(Duration::ZERO).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_add_waits_for_no_earlier_add_of_its_key_that_has_been_given_up() {
+async fn an_add_waits_for_no_earlier_add_of_its_key_that_is_absent() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add(100..140);
@@ -240,4 +251,24 @@ async fn an_add_waits_for_no_earlier_add_of_its_key_that_has_been_given_up() {
     Outage::ReadError.end(&tablet.disk, &segment);
     assert_eq!(tablet.try_sync(MINUTE).await.unwrap().pending, 0);
     assert!(site.feed("r").await.contains(&140));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_capture_that_is_unreadable_for_longer_than_its_delete_is_kept_reaches_the_feed()
+{
+    for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
+        let site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..140);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        tablet.finish_upkeep();
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        outage.begin(&tablet.disk, &segment);
+        sync_past(&tablet).await;
+        rest(&tablet).await;
+        let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
+        tablet.sync().await;
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140), "{mode}, {outage:?}");
+        assert_eq!(tablet.found(), set((0..50).chain(101..140)));
+    }
 }

@@ -2,12 +2,15 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use cellsync::Capture;
 use cellsync_host::Disk;
 use cellsync_protocol::{MAX_FRAME_WRITES, MAX_UPLOAD_STREAMS};
 
 use super::rest;
+use crate::link::{Delivery, carries_writes};
 use crate::site::*;
 
 const STREAMS: u64 = MAX_UPLOAD_STREAMS as u64;
@@ -97,6 +100,29 @@ async fn unsent_captures_that_are_away_through_any_number_of_deletes_and_receipt
 
     let tablet = tablet.restart(|disk, _| disk.rename(&away, &segment).unwrap());
     tablet.sync().await;
-    assert_eq!(site.feed("r").await, [103, 100, 101, 102]);
+    assert_eq!(site.feed("r").await, [103, 102, 100, 101]);
     assert_eq!(tablet.found(), set((0..50).chain([100, 101, 103])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cloud_that_goes_back_past_many_streams_is_not_asked_about_each_in_turn() {
+    let (mut site, numbers) = (Site::new("hold").await, 1000..1002 + 2 * STREAMS);
+    let tablet = roomy_tablet(&site).await;
+    tablet.add([1000]);
+    tablet.sync().await;
+    let backup = site.store.fork();
+    let tablet = add_in_own_streams(tablet, 1001..numbers.end);
+    tablet.sync().await;
+    site.go_back_to(backup).await;
+    tablet.add([numbers.end]);
+    let questions = Arc::new(AtomicU64::new(0));
+    let counted = questions.clone();
+    tablet.link.intercept(move |request| {
+        let is_question = request.uri().path().ends_with("upload") && !carries_writes(request);
+        counted.fetch_add(is_question.into(), Relaxed);
+        Delivery::Passes
+    });
+    tokio::time::timeout(10 * MINUTE, tablet.engine.upload_forever()).await.unwrap_err();
+    assert_eq!(site.feed("r").await, Vec::from_iter(numbers.start..=numbers.end));
+    assert!(questions.load(Relaxed) < 20, "it asked {questions:?} times");
 }

@@ -105,8 +105,8 @@ async fn writes_that_uploads_have_passed_stay_pending_through_an_open_and_a_wipe
     assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..140));
 }
 
-/// An upload is held up on its way, its writes become unreadable, and then the cloud logs it.
-async fn feed_after_a_late_upload(restarts: bool) -> Vec<u64> {
+/// An upload is held up on its way, its writes become unreadable, and then it reaches the cloud.
+async fn feed_after_a_late_upload(restarts: bool, outage: Outage, at: usize) -> Vec<u64> {
     let site = Site::new("hold").await;
     let mut tablet = site.tablet().await;
     tablet.add(100..140);
@@ -121,8 +121,8 @@ async fn feed_after_a_late_upload(restarts: bool) -> Vec<u64> {
         Delivery::RequestCut(0)
     });
     tablet.try_sync(MINUTE).await.unwrap_err();
-    let (segment, _) = files(&tablet.disk, "log").swap_remove(0);
-    Outage::ReadError.begin(&tablet.disk, &segment);
+    let (segment, _) = files(&tablet.disk, "log").swap_remove(at);
+    outage.begin(&tablet.disk, &segment);
     if restarts {
         tablet = tablet.restart(|_, _| {});
     }
@@ -131,24 +131,27 @@ async fn feed_after_a_late_upload(restarts: bool) -> Vec<u64> {
     let (node, request) = (tablet.link.node.lock().clone(), late.lock().take().unwrap());
     let Ok(reply) = node.oneshot(request.map(axum::body::Body::from)).await;
     axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap();
-    assert!(site.feed("r").await.contains(&100));
+    assert!(restarts || site.feed("r").await.contains(&100));
     tablet.link.intercept(|_| Delivery::Passes);
-    Outage::ReadError.end(&tablet.disk, &segment);
+    outage.end(&tablet.disk, &segment);
     tablet.sync().await;
     sorted_feed(&site).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_that_is_logged_late_doubles_no_write_that_has_become_unreadable() {
-    assert_eq!(feed_after_a_late_upload(false).await, Vec::from_iter(100..140));
+    assert_eq!(
+        feed_after_a_late_upload(false, Outage::ReadError, 0).await,
+        Vec::from_iter(100..140)
+    );
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "captures arrive twice")]
 async fn an_upload_that_is_logged_after_a_restart_doubles_no_write_that_has_become_unreadable() {
-    let feed = feed_after_a_late_upload(true).await;
-    assert!(feed.len() <= 40, "captures arrive twice");
-    assert_eq!(feed, Vec::from_iter(100..140));
+    for (outage, at) in OUTAGES.into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let feed = feed_after_a_late_upload(true, outage, at).await;
+        assert_eq!(feed, Vec::from_iter(100..140), "{outage:?}, {at}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -215,7 +218,6 @@ async fn a_few_failed_reads_cost_no_write_its_turn() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "they aren't counted")]
 async fn unreadable_adds_that_the_ledger_never_saw_are_pending() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -249,7 +251,6 @@ async fn pending_captures_are_listed_while_their_originals_cannot_be_read() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it says that it is complete")]
 async fn a_tablet_that_lacks_an_unreadable_capture_is_still_incomplete_after_a_week() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -290,5 +291,29 @@ async fn a_capture_that_is_deleted_while_it_is_unreadable_reaches_the_feed() {
         Outage::ReadError.end(&tablet.disk, &segment);
         tablet.sync().await;
         assert!(site.feed("r").await.contains(&100), "the sync ends without it in case {case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_held_capture_is_no_longer_missed_once_enough_newer_ones_are_confirmed() {
+    for has_summary in [true, false] {
+        let site = Site::new("hold").await;
+        site.call("PUT", "regions/r", json!({"keep_captures": 40})).await;
+        let tablet = site.tablet().await;
+        tablet.add(100..140);
+        tablet.sync().await;
+        tablet.finish_upkeep();
+        let (segment, _) = files(&tablet.disk, "log").remove(0);
+        let tablet = tablet.restart(|disk, _| {
+            Outage::Away.begin(disk, &segment);
+            disk.remove_dir_all("/tablet/index/r/own".as_ref()).unwrap();
+            if !has_summary {
+                disk.remove_file(&segment.with_extension("sum")).unwrap();
+            }
+        });
+        rest(&tablet).await;
+        assert!(!sync_past(&tablet).await.complete);
+        tablet.add(140..180);
+        assert!(sync_past(&tablet).await.complete);
     }
 }

@@ -3,9 +3,12 @@
 use std::path::PathBuf;
 
 use cellsync_host::{Disk, Fault, MemoryDisk};
+use cellsync_protocol::{UploadHead, open, seal, sealed_len};
 use serde_json::json;
 
+use super::rest;
 use super::unreadable::{OUTAGES, Outage, files, sorted_feed, sync_past};
+use crate::link::Delivery;
 use crate::site::*;
 
 fn replace(tablet: &Tablet, number: u64) {
@@ -103,34 +106,110 @@ async fn an_add_that_was_logged_again_is_not_sent_once_more_while_that_segment_i
     assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..160));
 }
 
-/// The first capture under a key stays unreadable for two hours after the second is added.
-async fn outlast_the_wait(site: &Site) -> (Tablet, PathBuf) {
-    let (tablet, segment) = with_backlog(site).await;
+#[tokio::test(start_paused = true)]
+async fn an_add_reaches_the_feed_though_a_later_one_of_its_key_has_overtaken_it() {
+    for (mode, outage) in ["share", "hold"].into_iter().flat_map(|m| OUTAGES.map(|o| (m, o))) {
+        for case in 0..16 {
+            let [is_absent, is_deleted, rests, is_alike] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+            if !is_deleted && !is_absent {
+                continue;
+            }
+            let (site, story) = (Site::new(mode).await, format!("{mode}, {outage:?}, {case}"));
+            let (mut tablet, segment) = with_backlog(&site).await;
+            outage.begin(&tablet.disk, &segment);
+            if is_absent {
+                let summary = segment.with_extension("sum");
+                tablet = tablet.restart(|disk, _| disk.remove_file(&summary).unwrap());
+            }
+            if is_deleted {
+                tablet.engine.delete(&["t/100"]).unwrap();
+            }
+            let later = if is_alike { 100 } else { 140 };
+            tablet.try_add("100", later).unwrap();
+            sync_past(&tablet).await;
+            assert!(site.feed("r").await.contains(&later), "{story}");
+            if rests {
+                rest(&tablet).await;
+            }
+
+            let tablet = tablet.restart(|disk, _| outage.end(disk, &segment));
+            tablet.sync().await;
+            site.call("POST", "regions/r/promote", json!({"ids": ["t/100"]})).await;
+            let tablet = tablet.restart(|_, _| {});
+            tablet.sync().await;
+            // With no delete between, the same capture again is the app's retry.
+            let mut expected =
+                Vec::from_iter((100..140).chain((is_deleted || !is_alike).then_some(later)));
+            expected.sort_unstable();
+            assert_eq!(sorted_feed(&site).await, expected, "{story}");
+            assert_eq!(tablet.found(), set((0..50).chain(101..140).chain([later])), "{story}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_add_that_is_retried_while_it_is_absent_arrives_once_if_it_returns_before_any_sync() {
+    let site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add(100..103);
+    let (segment, _) = files(&tablet.disk, "log").remove(0);
+    let tablet = tablet.restart(|disk, _| Outage::Away.begin(disk, &segment));
+    tablet.add([101]);
+    Outage::Away.end(&tablet.disk, &segment);
+    tablet.sync().await;
+    assert_eq!(sorted_feed(&site).await, [100, 101, 102]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_add_is_in_the_feed_once_after_a_restore() {
+    for has_lost_store in [true, false] {
+        let mut site = Site::new("share").await;
+        let (tablet, segment) = with_backlog(&site).await;
+        replace(&tablet, 140);
+        Outage::ReadError.begin(&tablet.disk, &segment);
+        sync_past(&tablet).await;
+        let backup = site.store.fork();
+        Outage::ReadError.end(&tablet.disk, &segment);
+        tablet.sync().await;
+
+        let lost = site.store.clone();
+        site.go_back_to(backup).await;
+        match has_lost_store {
+            true => site.restore_after(lost).await,
+            false => drop(site.call("POST", "restore", json!({"accept_loss": true})).await),
+        }
+        for _ in 0..2 {
+            tablet.sync().await;
+        }
+        assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..141), "{has_lost_store}");
+        assert_eq!(tablet.found(), set((0..50).chain(101..141)), "{has_lost_store}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_add_stays_pending_until_the_cloud_is_upgraded() {
+    let site = Site::new("share").await;
+    let (tablet, segment) = with_backlog(&site).await;
+    // An earlier release ignores the generation.
+    tablet.link.intercept(|request| {
+        if request.uri().path().ends_with("/upload") {
+            let (head, frames) = request.body().split_at(sealed_len(request.body()).unwrap());
+            let head = seal(&UploadHead { generation: None, ..open(head).unwrap() });
+            *request.body_mut() = [&head, frames].concat().into();
+        }
+        Delivery::Passes
+    });
     replace(&tablet, 140);
+    tablet.engine.delete(&["t/101"]).unwrap();
     Outage::ReadError.begin(&tablet.disk, &segment);
     sync_past(&tablet).await;
-    tokio::time::advance(120 * MINUTE).await;
-    tablet.finish_upkeep();
-    sync_past(&tablet).await;
-    (tablet, segment)
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_sector_that_stays_bad_holds_up_a_later_add_of_its_key_only_for_a_while() {
-    let site = Site::new("share").await;
-    let (tablet, segment) = outlast_the_wait(&site).await;
-    assert!(site.feed("r").await.contains(&140));
     Outage::ReadError.end(&tablet.disk, &segment);
-    tablet.sync().await;
-    assert_eq!(tablet.found(), set((0..50).chain(101..141)));
-}
+    assert_eq!(sync_past(&tablet).await.pending, 1);
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(101..141));
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the first capture never arrives")]
-async fn an_add_reaches_the_feed_though_a_later_one_of_its_key_has_overtaken_it() {
-    let site = Site::new("hold").await;
-    let (tablet, segment) = outlast_the_wait(&site).await;
-    Outage::ReadError.end(&tablet.disk, &segment);
+    tablet.link.heal();
+    tablet.add([141]);
     tablet.sync().await;
-    assert!(site.feed("r").await.contains(&100), "the first capture never arrives");
+    assert_eq!(sorted_feed(&site).await, Vec::from_iter(100..142));
+    assert_eq!(tablet.found(), set((0..50).chain(102..142)));
 }

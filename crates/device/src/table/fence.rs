@@ -1,0 +1,78 @@
+//! Making sure that the cloud will never log a write which it lacks now.
+//!
+//! A request may arrive however late, also one of an earlier open. So before the marks are taken to
+//! say that the cloud lacks a write, the device raises its *generation*, which voids those requests.
+
+use super::WriteTable;
+
+/// What this open knows of the device's generation.
+#[derive(Debug, Default)]
+pub(super) struct Fence {
+    /// As of the last reply.
+    generation: u64,
+    support: Support,
+    /// Whether this open has raised it to that.
+    is_raised: bool,
+    /// Whether an upload has met a write that it must step over.
+    is_wanted: bool,
+}
+
+/// Whether the cloud keeps generations and takes overtaken adds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Support {
+    #[default]
+    Unknown,
+    Lacking,
+    Present,
+}
+
+impl Fence {
+    /// Whether the cloud has shown that it is of an earlier release, or has such a store.
+    pub fn is_unsupported(&self) -> bool {
+        self.support == Support::Lacking
+    }
+
+    /// Whether the marks are as final as this cloud can make them.
+    fn stands(&self) -> bool {
+        self.is_raised || self.support != Support::Present
+    }
+}
+
+impl WriteTable {
+    /// Whether the marks must wait for a raise, since they would decide on a write that uploads leave out.
+    pub(super) fn needs_fence(&self) -> bool {
+        !self.fence.stands()
+            && (self.fence.is_wanted
+                || self.in_doubt().next().is_some()
+                || self.has_absent(&(self.ledger.confirmed + 1..u64::MAX)))
+    }
+
+    /// Whether an upload may step over a write. If not, the next request for the marks sees to that.
+    pub fn may_step_over(&mut self) -> bool {
+        self.fence.is_wanted = true;
+        self.fence.stands()
+    }
+
+    /// The generation of the next upload.
+    pub fn generation(&self, has_frames: bool) -> u64 {
+        self.fence.generation.saturating_add((!has_frames && self.needs_fence()).into())
+    }
+
+    /// Has the cloud asked again if an overtaken add is waiting for it to be upgraded.
+    pub fn doubt_lack_of_support(&mut self) {
+        if self.fence.is_unsupported() {
+            self.fence.support = Support::Unknown;
+        }
+    }
+
+    /// Takes the generation that an upload in `asked` was answered with.
+    pub fn take_generation(&mut self, asked: Option<u64>, answered: Option<u64>) {
+        let fence = &mut self.fence;
+        fence.support = if answered.is_some() { Support::Present } else { Support::Lacking };
+        let generation = answered.unwrap_or(0);
+        if generation != fence.generation || generation == u64::MAX {
+            fence.is_raised = asked == answered && generation >= fence.generation;
+            fence.generation = generation;
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Adds that the cloud lacks, and whose keys have been written again since.
+//!
+//! The feed is owed every add, but logging such a one again would undo the later write. So it is sent
+//! as *overtaken*, to the feed alone. Its name there follows from its own, so it arrives once.
+
+use std::collections::BTreeMap;
+
+use cellsync_protocol::StreamId;
+use serde::{Deserialize, Serialize};
+
+use super::{Skip, Slot, WriteState, WriteTable};
+use crate::log::{Fault, Line};
+
+/// A later add of a key that may be the same capture: the app's retry while the first was absent, or
+/// the first logged again just before a crash.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Successor {
+    Kept(u64),
+    /// With its [digest](crate::log::Original::digest).
+    Forgotten(u64),
+}
+
+impl Slot {
+    /// Whether it is an add that a later write to its id has ended.
+    pub(super) fn has_ended(&self) -> bool {
+        matches!(self.state, WriteState::Deleted | WriteState::EndedByCloud)
+    }
+}
+
+impl WriteTable {
+    /// The overtaken adds that can be sent now.
+    pub fn overtaken(&self) -> impl Iterator<Item = &Slot> {
+        let can_compare = |slot: &Slot| match self.successor(slot.number) {
+            Some(Successor::Kept(later)) => {
+                self.fault(later) != Some(Fault::Unreadable)
+                    && !self.has_absent(&(later..later + 1))
+            }
+            _ => true,
+        };
+        self.owed().filter(move |slot| {
+            slot.has_ended()
+                && self.is_ready(slot)
+                && !self.fence.is_unsupported()
+                && can_compare(slot)
+        })
+    }
+
+    /// Whether this add can be logged again with its delete, for a cloud that takes no overtaken adds.
+    pub(super) fn is_last_add(&self, slot: &Slot) -> bool {
+        self.newest(slot.key).is_some_and(|newest| newest.state == WriteState::Delete)
+            && slot.state == WriteState::Deleted
+            && !self.is_replaced(slot)
+    }
+
+    fn is_replaced(&self, add: &Slot) -> bool {
+        self.ledger.replaced_adds.contains(&add.number)
+            || self.replaced_deletes.get(&add.key).is_some_and(|&delete| delete > add.number)
+    }
+
+    pub(super) fn note_replaced_adds(&mut self) {
+        let replaced = self.owed().filter(|it| it.has_ended() && self.is_replaced(it));
+        let replaced = Vec::from_iter(replaced.map(|slot| slot.number));
+        self.ledger.replaced_adds.extend(replaced);
+    }
+
+    pub fn successor(&self, number: u64) -> Option<Successor> {
+        self.ledger.successors.get(&number).copied()
+    }
+
+    /// The last owed add of each key.
+    fn owed_adds(&self) -> BTreeMap<cellsync_codec::Key, u64> {
+        let adds = self.owed().filter(|slot| slot.state != WriteState::Delete);
+        adds.map(|slot| (slot.key, slot.number)).collect()
+    }
+
+    /// Notes the adds that the ledger hasn't seen, and that may be owed ones logged again.
+    pub(super) fn note_unseen_successors(&mut self) {
+        let mut owed = self.owed_adds();
+        let unseen = self.after(self.saved).iter().filter(|it| it.state != WriteState::Delete);
+        let pairs = unseen.filter_map(|it| Some((owed.remove(&it.key)?, it.number)));
+        for (first, later) in Vec::from_iter(pairs.filter(|(first, later)| first < later)) {
+            self.ledger.successors.entry(first).or_insert(Successor::Kept(later));
+        }
+    }
+
+    /// Takes in a call that logs owed writes again, before its `lines` are pushed.
+    pub fn note_logged_again(&mut self, lines: &[Line]) {
+        let owed = self.owed_adds();
+        for line in lines.iter().filter(|line| !line.is_delete) {
+            let ledger = self.edit_ledger();
+            ledger.skipped.extend(owed.get(&line.key).map(|&first| (first, Skip::Repeated)));
+            ledger.out_of_turn.insert(line.number);
+        }
+    }
+
+    /// Notes that an add's successor is the same capture.
+    pub fn note_repeated(&mut self, number: u64) {
+        if let Some(Successor::Kept(later)) = self.successor(number) {
+            self.ledger.out_of_turn.insert(later);
+        }
+        self.edit_ledger().skipped.insert(number, Skip::Repeated);
+    }
+
+    /// Takes in that the cloud has these streams of overtaken adds.
+    pub(super) fn confirm_overtaken(&mut self, streams: &[StreamId]) {
+        let is_among = |slot: &&Slot| {
+            self.name(slot).is_some_and(|it| streams.contains(&it.overtaken().stream))
+        };
+        let after = self.last;
+        for number in Vec::from_iter(self.owed().filter(is_among).map(|slot| slot.number)) {
+            self.edit_ledger().skipped.insert(number, Skip::InFeed { after });
+        }
+    }
+
+    /// Has overtaken adds sent again, since the cloud has gone back.
+    pub(super) fn unconfirm_overtaken(&mut self) {
+        for skip in self.edit_ledger().skipped.values_mut() {
+            if let Skip::InFeed { .. } = skip {
+                *skip = Skip::Damaged;
+            }
+        }
+    }
+}

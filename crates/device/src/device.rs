@@ -5,7 +5,6 @@
     reason = "this is the driver that gives an engine its threads"
 )]
 
-use std::error::Error as _;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,9 +13,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use cellsync_host::{Advice, Host, RealDisk, WholeFile, block_sigpipe, lower_priority};
+use cellsync_host::{Host, RealDisk, WholeFile, block_sigpipe, lower_priority};
 use cellsync_protocol::Collection;
-use cellsync_replica::{Bundle, BundleHead};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -73,7 +71,7 @@ impl Device {
         let engine =
             Engine::open_with(Host::real(), transport, dir.as_ref(), &options, Some(pool(cores)?))?;
         if let Some(path) = &options.seed {
-            engine.tolerate_seed(seed(&engine, path, options.seed_watcher.as_ref()))?;
+            engine.seed_from(&RealDisk, path, options.seed_watcher.as_ref())?;
         }
 
         if options.token.is_some() {
@@ -261,25 +259,4 @@ async fn trim_heap_forever(engine: &Engine) {
             engine.offload(|_| cellsync_host::trim_heap()).await;
         }
     }
-}
-
-fn seed(engine: &Engine, path: &Path, watcher: Option<&Watcher>) -> Result<()> {
-    let unusable = |error: &dyn std::error::Error| {
-        Error::Invalid(format!("the bundle {} is unusable: {error}", path.display()))
-    };
-    let file = RealDisk::open_read_only(path).map_err(|error| unusable(&error))?;
-    let bytes = file.size().and_then(|size| file.map(0..size)).map_err(|error| unusable(&error))?;
-    let unsound = |error: cellsync_replica::Error| unusable(error.source().unwrap_or(&error));
-    // Checking a whole bundle takes seconds, which an app that always names one would pay each time.
-    let BundleHead { collection, region, manifest } = BundleHead::of(&bytes).map_err(unsound)?;
-    let held = engine.status().versions.get(&region).copied();
-    if collection == *engine.collection() && held >= Some(manifest.version) {
-        return Ok(());
-    }
-    let size = bytes.len() as u64;
-    block_on(engine.seed_watched(&Bundle::open(bytes).map_err(unsound)?, watcher))?;
-    drop(file);
-    // Now that nothing maps it, its pages can make way for the index's.
-    RealDisk::open_read_only(path)?.advise(0..size, Advice::Passed);
-    Ok(())
 }

@@ -22,8 +22,6 @@ use crate::model::Backup;
 use crate::payload::Payload;
 use crate::world::{ADMIN_KEY, REGIONS, World};
 
-const NEVER: Duration = Duration::from_secs(3650 * 24 * 3600);
-
 pub(crate) struct Cluster {
     world: Arc<World>,
     objects: Arc<InMemory>,
@@ -54,7 +52,7 @@ impl Cluster {
         };
         let machines = world.urls.iter().map(machine).collect();
         let tuning = Tuning {
-            retention: if world.short_retention { world.sim.millis(500..10_000) } else { NEVER },
+            retention: world.retention,
             collect_interval: world.sim.millis(2000..15_000),
             // A long one lets a paused node's write go ahead when it wakes.
             store_timeout: world.sim.millis(3000..30_000),

@@ -52,6 +52,7 @@ faults! {
     LogOutOfReach: "a tablet opens while a part of its capture log is away or can't be read",
     IndexFileRemoved: "a file of an open index is removed",
     BundleGone: "the bundle that an app names is gone",
+    BundleDamaged: "the bundle that an app names is cut short, or has a flipped bit",
     TabletDiskOld: "a tablet comes back with an old disk",
     TabletDiskEmpty: "a tablet comes back with an empty disk",
     ClockJumped: "a machine's calendar jumps by up to a month",
@@ -94,6 +95,17 @@ faults! {
     CloudRestored: "the store goes back to a backup",
     LostStoreCarriedOver: "a restore carries over the revocations and deletes of the lost store",
     OperationsMixed: "restores, rollbacks, promotions, imports and deleted regions follow each other",
+}
+
+/// Which kinds of fault a run has, where its seed isn't to decide.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Mix {
+    /// Leave these kinds of fault out, to see whether a failure needs them
+    #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
+    pub without: Vec<Fault>,
+    /// Have these kinds in every run, and at five times their usual rate
+    #[arg(long, value_delimiter = ',', value_name = "FAULTS", hide_possible_values = true)]
+    pub often: Vec<Fault>,
 }
 
 /// How often each fault struck.

@@ -21,7 +21,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-pub use faults::{Fault, Tally};
+pub use faults::{Fault, Mix, Tally};
 use run::Run;
 use world::World;
 
@@ -46,8 +46,8 @@ thread_local! {
     static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
-/// Plays one seed on this thread, with every kind of fault but the `excluded`. Its events go to `tracing`.
-pub fn simulate(seed: u64, excluded: &[Fault]) -> Report {
+/// Plays one seed on this thread. Its events go to `tracing`.
+pub fn simulate(seed: u64, mix: &Mix) -> Report {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let report = std::panic::take_hook();
@@ -57,10 +57,10 @@ pub fn simulate(seed: u64, excluded: &[Fault]) -> Report {
         }));
     });
 
-    let mut report = play(|| World::new(seed, excluded), async |run| run.play().await);
-    let mixes = seed.is_multiple_of(MIXING_SEEDS) && !excluded.contains(&Fault::OperationsMixed);
+    let mut report = play(|| World::new(seed, mix), async |run| run.play().await);
+    let mixes = seed.is_multiple_of(MIXING_SEEDS) && !mix.without.contains(&Fault::OperationsMixed);
     if mixes && report.verdict.is_ok() {
-        let world = || World::with_long_memory(!seed, excluded);
+        let world = || World::with_long_memory(!seed, mix);
         let Report { verdict, tally, trace } = play(world, async |run| run.mix_operations().await);
         tally.into_iter().for_each(|(fault, n)| *report.tally.entry(fault).or_default() += n);
         (report.verdict, report.trace) = (verdict, report.trace ^ trace);

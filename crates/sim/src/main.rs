@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
-use cellsync_sim::{Fault, Tally, simulate};
+use cellsync_sim::{Fault, Mix, Tally, simulate};
 use clap::Parser;
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
@@ -33,14 +33,13 @@ struct Args {
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 20)]
     failures: u64,
-    /// Leave these kinds of fault out, to see whether a failure needs them
-    #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
-    without: Vec<Fault>,
+    #[command(flatten)]
+    mix: Mix,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
-    let expects_every_fault = args.count >= SEEDS_FOR_EVERY_FAULT && args.without.is_empty();
+    let expects_every_fault = args.count >= SEEDS_FOR_EVERY_FAULT && args.mix.without.is_empty();
     if args.count == 1 {
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
         let trace = tracing_subscriber::fmt().with_env_filter(filter);
@@ -59,7 +58,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let _pool = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
         while let Some(seed) = next() {
             playing.lock().insert(seed, Instant::now());
-            let report = simulate(seed, &args.without);
+            let report = simulate(seed, &args.mix);
             playing.lock().remove(&seed);
             for (fault, count) in report.tally {
                 *tally.lock().entry(fault).or_default() += count;

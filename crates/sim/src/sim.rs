@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
 
-use crate::faults::{Fault, Tally};
+use crate::faults::{Fault, Mix, Tally};
 
 /// Shared by everything in one run.
 #[derive(Clone, Debug)]
@@ -26,8 +26,7 @@ struct State {
     rested: Duration,
     /// Scales each fault's odds. Runs that lack some faults reach states that the rest would hide.
     weights: BTreeMap<Fault, f64>,
-    /// The kinds that the caller has ruled out.
-    excluded: Vec<Fault>,
+    mix: Mix,
     tally: Tally,
     trace: DefaultHasher,
     /// The first broken promise that a link or a node's socket saw.
@@ -35,7 +34,7 @@ struct State {
 }
 
 impl Sim {
-    pub fn new(seed: u64, excluded: &[Fault]) -> Sim {
+    pub fn new(seed: u64, mix: &Mix) -> Sim {
         let (start, trace) = (Instant::now(), DefaultHasher::new());
         let rng = ChaCha8Rng::seed_from_u64(seed);
         let state = State {
@@ -43,7 +42,7 @@ impl Sim {
             start,
             rested: Duration::ZERO,
             weights: BTreeMap::new(),
-            excluded: excluded.into(),
+            mix: mix.clone(),
             tally: Tally::new(),
             trace,
             failure: None,
@@ -53,7 +52,10 @@ impl Sim {
 
     /// Lets faults strike, each kind at this run's own rate.
     pub fn enable_faults(&self) {
-        let weigh = |&fault| (fault, self.pick([0., 0., 0.3, 1., 1., 3.]).unwrap_or_default());
+        let weigh = |&fault| {
+            let weight = self.pick([0., 0., 0.3, 1., 1., 3.]).unwrap_or_default();
+            (fault, if self.favours(fault) { 5. } else { weight })
+        };
         let weights = Fault::ALL.iter().map(weigh).collect();
         self.0.lock().weights = weights;
     }
@@ -64,7 +66,11 @@ impl Sim {
     }
 
     pub fn allows(&self, fault: Fault) -> bool {
-        !self.0.lock().excluded.contains(&fault)
+        !self.0.lock().mix.without.contains(&fault)
+    }
+
+    pub fn favours(&self, fault: Fault) -> bool {
+        self.0.lock().mix.often.contains(&fault)
     }
 
     /// Whether to set `fault` up now. Call [`Sim::record`] once it has hit something.

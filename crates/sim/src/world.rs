@@ -18,7 +18,7 @@ use tokio::sync::RwLock;
 use crate::admin::Answered;
 use crate::env::balancer::Balancer;
 use crate::env::network::Network;
-use crate::faults::Fault;
+use crate::faults::{Fault, Mix};
 use crate::model::{Mode, Model, Tag};
 use crate::payload::tag_in;
 use crate::sim::Sim;
@@ -27,6 +27,7 @@ pub(crate) const REGIONS: [&str; 2] = ["east", "west"];
 pub(crate) const ADMIN_KEY: &str = "the-admin-key-of-a-simulation";
 /// More than a region ever has, so one search shows all that a view holds.
 pub(crate) const EVERYTHING: usize = cellsync::MAX_K;
+const NEVER: Duration = Duration::from_hours(3650 * 24);
 
 pub(crate) struct World {
     pub sim: Sim,
@@ -41,6 +42,8 @@ pub(crate) struct World {
     pub metric: Metric,
     /// Whether the cloud and the tablets forget captures within seconds, or never.
     pub short_retention: bool,
+    /// For how long the cloud keeps its logs.
+    pub retention: Duration,
     /// For how long a region can be rolled back to a version.
     pub rollback_window: Duration,
     /// How many requests a log's state remembers. Late copies outlast the smaller memories.
@@ -58,14 +61,15 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, excluded: &[Fault]) -> World {
-        let sim = Sim::new(seed, excluded);
+    pub fn new(seed: u64, mix: &Mix) -> World {
+        let sim = Sim::new(seed, mix);
         let keep_captures = if sim.chance(0.2) { 6 } else { 200_000 };
         let modes = [Mode::Shares, Mode::Shares, Mode::Holds, Mode::Holds, Mode::Switches];
         let model = || Model::new(sim.pick(modes).unwrap_or_default(), keep_captures);
         let models = REGIONS.map(|region| (region, model()));
         let network = Network::new(&sim);
         let urls: Vec<_> = (0..sim.range(1..4)).map(|node| format!("https://n{node}")).collect();
+        let short_retention = sim.chance(0.5);
         World {
             balancer: sim.chance(0.3).then(|| Balancer::start(&sim, &network, &urls)),
             nodes_without_features: urls
@@ -77,7 +81,8 @@ impl World {
             urls,
             dim: sim.range(2..20) as usize,
             metric: sim.pick([Metric::Cosine, Metric::L2, Metric::Dot]).unwrap_or_default(),
-            short_retention: sim.chance(0.5),
+            short_retention,
+            retention: if short_retention { sim.millis(500..10_000) } else { NEVER },
             rollback_window: sim.millis(3000..30_000),
             recent_requests: sim.pick([4, 16, 1024]).unwrap_or_default(),
             admin_writes: RwLock::default(),
@@ -91,14 +96,15 @@ impl World {
     }
 
     /// One in which nothing expires, except from the logs' memory of requests.
-    pub fn with_long_memory(seed: u64, excluded: &[Fault]) -> World {
+    pub fn with_long_memory(seed: u64, mix: &Mix) -> World {
         let models = REGIONS.map(|region| (region, Model::new(Mode::Shares, 200_000)));
         World {
             short_retention: false,
+            retention: NEVER,
             rollback_window: Duration::from_hours(1),
             recent_requests: 2,
             models: Mutex::new(models.into()),
-            ..World::new(seed, excluded)
+            ..World::new(seed, mix)
         }
     }
 
@@ -111,6 +117,11 @@ impl World {
     /// The writes that the cloud is known to have replaced, in any region.
     pub fn replaced(&self) -> BTreeSet<Tag> {
         self.models.lock().values().flat_map(Model::replaced).collect()
+    }
+
+    /// Whether what the cloud logged at `logged` may be gone at `now`.
+    pub fn has_expired(&self, logged: Duration, now: Duration) -> bool {
+        now >= logged + self.retention
     }
 
     pub fn any_region(&self) -> &'static str {

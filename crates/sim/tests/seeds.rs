@@ -1,11 +1,11 @@
 //! A few seeds for every test run. CI plays many more with the `cellsync-sim` binary.
 
-use cellsync_sim::simulate;
+use cellsync_sim::{Mix, simulate};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
     for seed in 0..40 {
-        if let Err(error) = simulate(seed, &[]).verdict {
+        if let Err(error) = simulate(seed, &Mix::default()).verdict {
             panic!("seed {seed}: {error:#}");
         }
     }
@@ -14,7 +14,7 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn a_seed_plays_the_same_way_twice() {
     for seed in 100..106 {
-        let (first, second) = (simulate(seed, &[]), simulate(seed, &[]));
+        let (first, second) = (simulate(seed, &Mix::default()), simulate(seed, &Mix::default()));
         assert_eq!((first.trace, first.tally), (second.trace, second.tally), "seed {seed}");
     }
 }

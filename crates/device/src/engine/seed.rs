@@ -1,15 +1,52 @@
 //! A first download from a file.
 
+use std::error::Error as _;
+use std::path::Path;
 use std::sync::Arc;
 
-use cellsync_replica::{Bundle, Provenance};
+use cellsync_host::{Advice, Disk};
+use cellsync_replica::{Bundle, BundleHead, Provenance};
+use pollster::block_on;
 
-use super::{Core, status};
+use super::{Core, Engine, status};
 use crate::region::Region;
 use crate::saved_state::Access;
 use crate::table::Ledger;
 use crate::view::RegionView;
 use crate::{Error, Result, Watcher};
+
+impl Engine {
+    /// Seeds from a file, as [`crate::Device::open`] does with [`crate::Options::seed`]. A failure
+    /// stands only if the folder has never been used, and otherwise shows in `last_error`.
+    pub fn seed_from(&self, disk: &dyn Disk, path: &Path, watcher: Option<&Watcher>) -> Result<()> {
+        self.tolerate_seed(self.install_file(disk, path, watcher))
+    }
+
+    fn install_file(&self, disk: &dyn Disk, path: &Path, watcher: Option<&Watcher>) -> Result<()> {
+        let unusable = |error: &dyn std::error::Error| {
+            Error::Invalid(format!("the bundle {} is unusable: {error}", path.display()))
+        };
+        let file = disk.open_to_read(path).map_err(|error| unusable(&error))?;
+        let bytes =
+            file.size().and_then(|size| file.map(0..size)).map_err(|error| unusable(&error))?;
+        let unsound = |error: cellsync_replica::Error| unusable(error.source().unwrap_or(&error));
+        // Checking a whole bundle takes seconds, which an app that always names one would pay each time.
+        let BundleHead { collection, region, manifest } =
+            BundleHead::of(&bytes).map_err(unsound)?;
+        let held = self.status().versions.get(&region).copied();
+        if collection == *self.collection() && held >= Some(manifest.version) {
+            return Ok(());
+        }
+        let size = bytes.len() as u64;
+        block_on(self.seed_watched(&Bundle::open(bytes).map_err(unsound)?, watcher))?;
+        drop(file);
+        // Now that nothing maps it, its pages can make way for the index's. The stick may be out by now.
+        if let Ok(file) = disk.open_to_read(path) {
+            file.advise(0..size, Advice::Passed);
+        }
+        Ok(())
+    }
+}
 
 /// Installs a bundle.
 ///

@@ -1,6 +1,7 @@
 //! Following a region's captures feed.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use http::StatusCode;
@@ -22,8 +23,10 @@ struct Page {
 #[derive(Default)]
 pub(crate) struct Feed {
     cursor: Option<String>,
-    /// Captures passed their retention before they were read.
-    pub has_gaps: bool,
+    /// All that the cloud had logged by then lies before the cursor.
+    read_upto: Duration,
+    /// When it last started again, as captures had passed their retention before they were read.
+    pub last_gap: Option<Duration>,
 }
 
 impl Admin {
@@ -48,11 +51,15 @@ impl Admin {
         }
         let path = format!("regions/{region}/captures/ack");
         match self.call("POST", &path, json!({"cursor": cursor})).await {
-            Reply::Refused(StatusCode::GONE, _) if self.0.short_retention => {
+            Reply::Refused(StatusCode::GONE, _) if self.may_have_expired(feed) => {
                 Reply::Done(Value::Null)
             }
             reply => reply,
         }
+    }
+
+    fn may_have_expired(&self, feed: &Feed) -> bool {
+        self.0.has_expired(feed.read_upto, self.0.sim.elapsed())
     }
 
     /// Pages through the whole feed, as someone who is only curious does. That releases nothing.
@@ -68,14 +75,21 @@ impl Admin {
 
     /// Reads one page of the feed into the model, and says whether it was the end.
     pub async fn follow(&self, region: &str, feed: &mut Feed) -> Result<bool> {
-        let page = match self.page(region, feed.cursor.as_deref(), self.0.sim.range(1..40)).await {
-            Reply::Refused(StatusCode::GONE, _) if self.0.short_retention => {
-                *feed = Feed { cursor: None, has_gaps: true };
+        let (sim, asked) = (&self.0.sim, self.0.sim.elapsed());
+        let page = match self.page(region, feed.cursor.as_deref(), sim.range(1..40)).await {
+            Reply::Refused(StatusCode::GONE, _) if self.may_have_expired(feed) => {
+                (feed.cursor, feed.last_gap) = (None, Some(sim.elapsed()));
                 None
             }
             reply => reply.or_none()?,
         };
         let Some(page) = page else { return Ok(false) };
+        if feed.cursor.is_none() && feed.last_gap.is_some() {
+            feed.last_gap = Some(sim.elapsed());
+        }
+        if page.captures.is_empty() {
+            feed.read_upto = asked;
+        }
         for capture in &page.captures {
             self.check_vector(capture)?;
             self.0.model(region).saw_in_feed(&capture.id, capture.payload.tag)?;
@@ -87,7 +101,7 @@ impl Admin {
     /// A place after every capture, which the model hears nothing of.
     pub async fn end_of_feed(&self, region: &str) -> Result<Feed> {
         let page = self.page(region, None, 1000).await.required()?;
-        Ok(Feed { cursor: Some(page.next), has_gaps: false })
+        Ok(Feed { cursor: Some(page.next), ..Feed::default() })
     }
 
     /// Reads a whole feed anew, and checks that nothing is in it twice.

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use cellsync::Found;
 use cellsync_cloud::api::{RegionInfo, Verified};
-use cellsync_replica::Bundle;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -77,9 +77,9 @@ impl Admin {
     }
 
     /// A bundle of the region, unless faults kept it from arriving.
-    pub async fn bundle(&self, region: &str) -> Result<Option<Bundle>> {
+    pub async fn bundle(&self, region: &str) -> Result<Option<Bytes>> {
         let reply = self.send("GET", &format!("regions/{region}/bundle"), Vec::new()).await;
-        Ok(reply.or_none()?.map(Bundle::open).transpose()?)
+        reply.or_none()
     }
 
     pub async fn verify(&self) -> Result<()> {

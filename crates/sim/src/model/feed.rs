@@ -1,6 +1,6 @@
 //! Checks that the feed shows each capture exactly once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
 
@@ -25,7 +25,7 @@ impl Model {
     }
 
     /// The captures that were confirmed, or that a tablet had, and that the feed hasn't shown.
-    pub fn missing_from_feed(&self) -> BTreeMap<String, Tag> {
+    pub fn missing_from_feed(&self) -> BTreeSet<(String, Tag)> {
         let writes = self.writes.iter().flat_map(|(id, all)| all.iter().map(move |one| (id, one)));
         let owed = writes.filter_map(|(id, &(batch, tag))| {
             let outcome = &self.outcomes[batch.0];

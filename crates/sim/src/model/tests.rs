@@ -34,7 +34,7 @@ fn a_held_capture_shows_on_its_tablet_alone_until_its_delete() {
     let capture = hits(&[("t/a", 1)]);
     assert!(model.saw_all(Some("t"), 0, &hits(&[]), &NONE).is_err());
     assert!(model.saw_all(Some("u"), 0, &capture, &NONE).is_err());
-    assert_eq!(model.missing_from_feed(), hits(&[("t/a", 1)]));
+    assert_eq!(model.missing_from_feed(), [("t/a".into(), 1)].into());
     model.saw_in_feed("t/a", 1).unwrap();
     assert!(model.saw_in_feed("t/a", 1).is_err());
 

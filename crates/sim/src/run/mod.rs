@@ -131,9 +131,13 @@ impl Run {
             while !self.admin.follow(region, feed).await? {}
             self.admin.acknowledge(region, feed).await.required()?;
             // Only an acknowledgement lets a held capture expire.
-            if !feed.has_gaps || self.world.model(region).mode == Mode::Holds {
-                lost.extend(self.world.model(region).missing_from_feed());
-            }
+            let gap = feed.last_gap.filter(|_| self.world.model(region).mode != Mode::Holds);
+            let may_have_expired = |tag| {
+                let mut sent = self.tablets.iter().filter_map(|tablet| tablet.first_sent(tag));
+                gap.is_some_and(|gap| sent.any(|sent| self.world.has_expired(sent, gap)))
+            };
+            let missing = self.world.model(region).missing_from_feed();
+            lost.extend(missing.into_iter().filter(|&(_, tag)| !may_have_expired(tag)));
             if !self.world.short_retention {
                 let again = self.admin.whole_feed(region).await?;
                 ensure!(again == self.world.model(region).feed(), "{region}'s feed has changed");

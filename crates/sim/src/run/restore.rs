@@ -271,8 +271,7 @@ impl Tablet {
     /// its later writes again. That was confirmed before the fork, and had then outlived the
     /// retention, or been replaced by the tablet itself and dropped from a full disk.
     fn had_let_go(&self, tag: Tag, fork: &Fork, is_replaced: bool) -> bool {
-        let sent_at = self.observer.uploads.lock().get(&tag).copied();
-        sent_at.zip(self.rolled_back_at).is_some_and(|(sent_at, rolled_back_at)| {
+        self.first_sent(tag).zip(self.rolled_back_at).is_some_and(|(sent_at, rolled_back_at)| {
             let has_expired = sent_at + self.retention() < rolled_back_at;
             sent_at < fork.time && (has_expired || (is_replaced && self.has_been_full))
         })
@@ -280,7 +279,6 @@ impl Tablet {
 
     /// A wipe erases the confirmed captures, so an operator who does without the lost store loses them.
     fn may_have_wiped(&self, tag: Tag, fork: &Fork) -> bool {
-        self.may_be_wiped()
-            && self.observer.uploads.lock().get(&tag).is_some_and(|&sent_at| sent_at < fork.time)
+        self.may_be_wiped() && self.first_sent(tag).is_some_and(|sent_at| sent_at < fork.time)
     }
 }

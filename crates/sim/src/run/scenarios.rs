@@ -40,6 +40,8 @@ impl Run {
         let number = sim.range(0..self.tablets.len() as u64) as usize;
         let tablet = &mut self.tablets[number];
         let scenario = sim.pick(SCENARIOS).filter(|&fault| sim.chance(0.8) && sim.allows(fault));
+        let favoured = Vec::from_iter(SCENARIOS.into_iter().filter(|&it| sim.favours(it)));
+        let scenario = sim.pick(favoured).or(scenario);
         let Some(scenario) = scenario else { return Ok(()) };
         sim.trace(format_args!("scenario: {}", scenario.meaning()));
         let played = match scenario {
@@ -125,8 +127,9 @@ impl Run {
             }
         }
         // Damage to a tablet's log may have destroyed a capture before its upload.
-        let has_arrived = |id: &String| !self.tablets.iter().any(|t| t.is_near_log_damage(id));
-        let has_unread = self.world.model(region).missing_from_feed().keys().any(has_arrived);
+        let has_arrived =
+            |(id, _): &(String, _)| !self.tablets.iter().any(|t| t.is_near_log_damage(id));
+        let has_unread = self.world.model(region).missing_from_feed().iter().any(has_arrived);
         if has_unread && self.world.model(region).mode == Mode::Holds {
             ensure!(
                 !admin.delete_region(region).await?,

@@ -1,5 +1,6 @@
 //! A tablet: its disk, and the device that runs on it.
 
+mod bundles;
 mod checks;
 mod faults;
 mod link;
@@ -15,11 +16,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{Engine, Error, ErrorKind, Options, Tuning};
+use bytes::Bytes;
+use cellsync::{Engine, ErrorKind, Options, Tuning};
 use cellsync_host::{Host, MemoryDisk};
-use cellsync_replica::Bundle;
 pub(crate) use checks::SYNC_TIME;
-use futures::executor::block_on;
+use tracing::{Instrument, info_span};
 pub(crate) use workload::add_one;
 
 use crate::env::balancer::BALANCER_URL;
@@ -68,7 +69,7 @@ pub(crate) struct Tablet {
     /// Its disk has been short of space, so it may have dropped the originals of ended captures.
     pub has_been_full: bool,
     /// It is offered at every start, as by an app that leaves its options alone.
-    pub bundle: Option<Bundle>,
+    pub bundle: Option<Bytes>,
     disk: Arc<MemoryDisk>,
     has_small_disk: bool,
     /// Its full disk refuses new folders and empty files too.
@@ -208,53 +209,16 @@ impl Tablet {
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
         self.may_miss_log = self.outage.is_some();
-        self.seed(&engine)?;
+        self.seed(&engine).unwrap_or_else(|error| sim.fail(error));
         if self.has_default_pace || sim.chance(0.8) {
             let engine = engine.clone();
-            process.spawn(async move {
+            let loops = async move {
                 tokio::join!(biased; engine.upload_forever(), engine.download_forever(), engine.maintain_forever());
-            });
+            };
+            process.spawn(loops.instrument(info_span!("", tablet = self.name)));
         }
         *self.observer.engine.lock() = Some(engine.clone());
         Ok((engine, process))
-    }
-
-    /// Installs its bundle as `Device::open` does, and fails only where that would with no reason.
-    fn seed(&mut self, engine: &Engine) -> cellsync::Result<()> {
-        let Some(bundle) = &self.bundle else { return Ok(()) };
-        let (sim, region, before) = (&self.world.sim, bundle.region(), engine.status());
-        let (is_gone, faults) = (sim.injects(Fault::BundleGone, 0.1), self.disk.counters().faults);
-        let outcome = if is_gone {
-            Err(Error::Invalid("the bundle is gone".into()))
-        } else {
-            self.seeded.insert((region.into(), bundle.step().target.version));
-            self.world.model(region).given_old_replica(&self.name);
-            block_on(engine.seed(bundle))
-        };
-        let Err(error) = outcome else {
-            if engine.status().versions != before.versions {
-                sim.record(Fault::Seeded);
-            }
-            return Ok(());
-        };
-        let has_reason = match error {
-            Error::Mismatch(_) => {
-                !before.regions.iter().any(|own| own == region)
-                    || sim.has_injected(Fault::CloudRestored)
-            }
-            Error::DiskFull => self.has_small_disk,
-            _ => is_gone || self.disk.counters().faults > faults,
-        };
-        if !has_reason {
-            return Err(error);
-        }
-        let is_unused =
-            before.pending == 0 && self.acknowledged.values().all(|&version| version == 0);
-        match engine.tolerate_seed(Err(error)) {
-            // Nothing is at stake, and the app does without the bundle.
-            Err(_) if is_unused => Ok(()),
-            outcome => outcome,
-        }
     }
 
     /// How long it keeps a confirmed write.
@@ -274,6 +238,11 @@ impl Tablet {
     /// The captures that it has ever sent.
     pub fn uploads(&self) -> BTreeSet<Tag> {
         self.observer.uploads.lock().keys().copied().collect()
+    }
+
+    /// The cloud can't have confirmed a capture before this.
+    pub fn first_sent(&self, tag: Tag) -> Option<Duration> {
+        self.observer.uploads.lock().get(&tag).copied()
     }
 
     pub fn stop(&mut self) {

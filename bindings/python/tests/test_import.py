@@ -260,6 +260,50 @@ def test_a_folder_of_parquet_parts(tmp_path: Path, vectors: Floats) -> None:
         imported(folder)
 
 
+def test_a_folder_gives_what_one_file_would(tmp_path: Path, vectors: Floats) -> None:
+    times = pd.to_datetime(["2024-03-05 14:07:09", "2024-03-05 15:00:00.25"], format="ISO8601")
+    columns = {
+        "source": ["pump.pdf", "breaker.md"],
+        "asset": ["12", "7"],
+        "note": [str(time) for time in times],
+        "at": times,
+        "local": times.tz_localize("Europe/Paris"),
+    }
+    frame = pd.DataFrame(columns).iloc[[0, 1] * 100].assign(id=range(200), vector=list(vectors))
+    frame.to_parquet(whole := tmp_path / "whole.parquet", index=False)
+    for name in columns:
+        frame.to_parquet(folder := tmp_path / name, partition_cols=[name], index=False)
+        (folder / "README.md").write_text("Notes")
+        assert imported(folder) == imported(whole), name
+
+    frame = frame.drop(columns="id").set_axis(pd.RangeIndex(1000, 1200))
+    frame.to_parquet(folder := tmp_path / "lost", partition_cols=["source"])
+    with pytest.raises(ValueError, match="index=True"):
+        imported(folder)
+    frame.assign(took=times[1] - times[0]).to_parquet(tmp_path / "took", partition_cols=["took"])
+    with pytest.raises(ValueError, match="lose their unit"):
+        imported(tmp_path / "took")
+
+
+def test_float_ids_among_integers(tmp_path: Path) -> None:
+    def ids_of(*ids: str) -> set[str]:
+        pd.DataFrame({"id": ids, "vector": [[1] * 16] * len(ids)}).to_csv(path, index=False)
+        return set(imported(path))
+
+    path = tmp_path / "ids.csv"
+    assert ids_of("1.0", "2.0", "12") == {"1", "2", "12"}
+    assert ids_of("1.0", "1.5", "2") == {"1.0", "1.5", "2"}
+    with pytest.raises(ValueError, match="lost digits"):
+        ids_of("1.0", "9007199254740992.0")
+
+
+def test_a_second_header_of_numbers_is_refused(tmp_path: Path, vectors: Floats) -> None:
+    columns = pd.MultiIndex.from_arrays([[f"v{n}" for n in range(16)], range(16)])
+    pd.DataFrame(vectors, columns=columns).to_csv(path := tmp_path / "two.csv", index=False)
+    with pytest.raises(ValueError, match="second line numbers the columns"):
+        imported(path)
+
+
 def test_npz(tmp_path: Path, vectors: Floats) -> None:
     ids, depths = [f"é{n}" for n in range(200)], np.arange(-100, 100, dtype=">i2")
     expected = labelled(vectors, ids, [{"depth": int(depth)} for depth in depths])

@@ -143,21 +143,28 @@ pub fn whole_number(text: &str) -> Option<String> {
 /// What a column's ids have been.
 #[derive(Clone, Copy, Default)]
 pub struct IdTally {
-    has_floats: bool,
     has_numbers: bool,
+    /// With one such as `2.5`, `2.0` is a name too.
+    has_fractions: bool,
     has_text: bool,
+}
+
+/// Whether a cell is how a float column saves a whole number.
+fn is_whole_float(cell: &str) -> bool {
+    let is_padded = matches!(cell.as_bytes(), [b'0', b'0'..=b'9', ..]);
+    cell.contains('.') && !is_padded && cell.parse::<f64>().is_ok_and(|value| value.fract() == 0.0)
 }
 
 impl IdTally {
     pub fn add(&mut self, cell: &str) {
         let cell = cell.trim();
-        let is_padded = matches!(cell.as_bytes(), [b'0', b'0'..=b'9', ..]);
         match CellType::of(cell) {
             CellType::Missing => {}
-            _ if cell.contains('.') && !is_padded && whole_number(cell).is_some() => {
-                self.has_floats = true
+            _ if is_whole_float(cell) => self.has_numbers = true,
+            CellType::Number => {
+                self.has_numbers = true;
+                self.has_fractions |= cell.contains('.');
             }
-            CellType::Number => self.has_numbers = true,
             _ => self.has_text = true,
         }
     }
@@ -165,7 +172,7 @@ impl IdTally {
     /// One of those ids, as its author meant it.
     pub fn id(self, cell: &str) -> Result<String> {
         let cell = cell.trim();
-        let are_numbers = (self.has_floats || self.has_numbers) && !self.has_text;
+        let are_numbers = self.has_numbers && !self.has_text;
         ensure!(
             !(are_numbers && CellType::of(cell) == CellType::Missing),
             "the id is missing: among numbers, it is {cell:?}"
@@ -174,7 +181,7 @@ impl IdTally {
         let is_scientific = cell.contains(['e', 'E'])
             && (cell.contains('+') || cell.contains('.') && cell.contains('-'))
             && cell.replace(',', ".").parse::<f64>().is_ok();
-        if are_numbers && !self.has_numbers || is_scientific {
+        if are_numbers && !self.has_fractions && is_whole_float(cell) || is_scientific {
             return whole_number(cell).with_context(|| {
                 format!(
                     "the id {cell:.40} was saved as a float, and is not whole or may have lost \

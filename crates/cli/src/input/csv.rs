@@ -162,6 +162,7 @@ impl Csv {
     /// Reads every row, to count them and to find each column's type.
     fn survey(&mut self, first: &StringRecord) -> Result<()> {
         let (mut is_index_counted, mut has_fractions) = (true, false);
+        let mut starts_counted = false;
         let mut ends = [0, *self.vector.last().unwrap_or(&0)].map(IdLikeness::of_column);
         for row in self.rows()? {
             let (origin, row) = row.with_context(|| format!("row {}", self.rows))?;
@@ -177,20 +178,18 @@ impl Csv {
             is_index_counted &=
                 is_plain && number(&row[0]) == Some(self.rows as f64) || row[0].is_empty();
             ends.iter_mut().for_each(|end| end.add(&row));
-            has_fractions = has_fractions
-                || !self.has_header && row.iter().filter_map(number).any(|x| x.fract() != 0.0);
+            let mut values = self.vector.iter().filter_map(|&at| number(&row[at]));
+            has_fractions = has_fractions || values.any(|x| x.fract() != 0.0);
+            starts_counted |= self.rows == 0 && self.numbers_columns(&row);
             self.rows += 1;
         }
-        if has_fractions {
-            let is_counted =
-                first.iter().zip(1..).all(|(cell, at)| number(cell) == Some(at.into()));
+        if has_fractions && self.has_header {
+            ensure!(!starts_counted, "its second line numbers the columns: keep one header line");
+        } else if has_fractions {
             let doubts = [
                 (ends[0].is_alike, "its first column looks like ids"),
                 (ends[1].is_alike && self.rows >= TELLING_RUN, "its last column looks like ids"),
-                (
-                    is_counted && self.width as u64 >= TELLING_RUN,
-                    "its first line numbers the columns",
-                ),
+                (starts_counted, "its first line numbers the columns"),
             ];
             if let Some((_, doubt)) = doubts.iter().find(|(is_raised, _)| *is_raised) {
                 bail!("it has no header, and {doubt}: {NAME_COLUMNS}");
@@ -204,6 +203,14 @@ impl Csv {
         self.columns.retain(|column| !column.name.is_empty());
         self.index.take_if(|_| is_index_counted);
         Ok(())
+    }
+
+    /// Whether a row's vector counts from 0 or 1, as a header would.
+    fn numbers_columns(&self, row: &StringRecord) -> bool {
+        let counts_from = |start: u32| {
+            self.vector.iter().zip(start..).all(|(&at, next)| number(&row[at]) == Some(next.into()))
+        };
+        self.vector.len() as u64 >= TELLING_RUN && (counts_from(0) || counts_from(1))
     }
 
     /// Refuses a row that is the `first` line's header again, or has other rows inside a quote.

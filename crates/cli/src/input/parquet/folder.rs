@@ -1,14 +1,17 @@
 //! A folder of Parquet parts, as Spark, DuckDB and pandas write one. A subfolder named
 //! `FIELD=VALUE` gives that field to the rows in it.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use cellsync_index::RawJson;
 use percent_encoding::percent_decode_str;
 
+use super::pandas::SavedType;
+use super::{instants, load_metadata, unless_panic};
 use crate::input::Object;
 use crate::input::cells::CellType;
 
@@ -29,23 +32,43 @@ pub fn parts(folder: &Path) -> Result<Vec<FolderPart>> {
     find(folder, Path::new(""), &mut names)?;
     ensure!(!names.is_empty(), "it is a folder with no Parquet file in it");
     names.sort_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
-    let mut types = BTreeMap::<_, CellType>::new();
+    let mut values = BTreeMap::<_, BTreeSet<_>>::new();
     for (field, value) in names.iter().flat_map(|name| partition(name)) {
-        let kind = types.entry(field).or_default();
-        *kind = kind.widened(&value);
+        values.entry(field).or_default().insert(value);
     }
-    // A folder's null has a name of its own, so `country=NA` alone is text.
-    types
-        .values_mut()
-        .filter(|kind| **kind == CellType::Missing)
-        .for_each(|kind| *kind = CellType::Text);
+    // A part that can't be read is named when it is opened.
+    let first = File::open(folder.join(&names[0])).ok();
+    let first = first.and_then(|file| unless_panic(|| load_metadata(&file)).ok());
+    let mut typed = BTreeMap::new();
+    for (field, values) in &values {
+        let saved = first.as_ref().and_then(|first| SavedType::of(first.schema(), field));
+        let json = json_of(values, saved).with_context(|| format!("the folders of {field:?}"))?;
+        typed.insert(field, BTreeMap::from_iter(values.iter().zip(json)));
+    }
     let part = |name: &PathBuf| {
-        let typed =
-            |(field, value): (String, String)| Ok((field.clone(), types[&field].json(&value)?));
-        let partition = partition(name).map(typed).collect::<Result<_>>()?;
-        Ok(FolderPart { path: folder.join(name), name: name.to_string_lossy().into(), partition })
+        let field = |(field, value): (String, String)| {
+            let json = typed[&field][&value].clone();
+            (field, json)
+        };
+        let partition = partition(name).map(field).collect();
+        FolderPart { path: folder.join(name), name: name.to_string_lossy().into(), partition }
     };
-    names.iter().map(part).collect()
+    Ok(names.iter().map(part).collect())
+}
+
+/// A field's `values`, as they would be read from a column.
+fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<RawJson<'static>>> {
+    let kind = match saved {
+        Some(SavedType::Duration) => bail!("durations lose their unit there: save them as numbers"),
+        Some(SavedType::Text) => CellType::Text,
+        None => match instants::in_names(values.iter().map(String::as_str))? {
+            Some(instants) => return Ok(instants),
+            None => values.iter().fold(CellType::Missing, |kind, value| kind.widened(value)),
+        },
+    };
+    // A folder's null has a name of its own, so `country=NA` alone is text.
+    let kind = if kind == CellType::Missing { CellType::Text } else { kind };
+    values.iter().map(|value| kind.json(value)).collect()
 }
 
 fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
@@ -61,8 +84,8 @@ fn find(folder: &Path, within: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
             "_temporary" => bail!("the job that writes it has not finished: it has _temporary"),
             // Marks of success, checksums and descriptions.
             other if other.starts_with(['.', '_']) && !other.contains('=') => {}
-            other if other.ends_with(".md") => {}
             _ if entry.path().is_dir() => find(folder, &name, found)?,
+            other if other.ends_with(".md") => {}
             _ => found.push(name),
         }
     }

@@ -3,9 +3,10 @@
 
 use anyhow::{Context, Result};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{ArrowTimestampType, Int64Type};
-use arrow_array::{Array, make_array};
+use arrow_array::types::{ArrowTimestampType, Int64Type, TimestampNanosecondType};
+use arrow_array::{Array, TimestampNanosecondArray, make_array};
 use arrow_cast::cast;
+use arrow_cast::parse::string_to_timestamp_nanos;
 use arrow_schema::{DataType, TimeUnit};
 use cellsync_index::RawJson;
 
@@ -57,4 +58,23 @@ pub fn json<T: ArrowTimestampType>(
     let time = time.with_context(|| format!("its year is out of range: {LEAVE_OUT}"))?;
     let form = ["%T", "%T%.3f", "%T%.6f", "%T%.9f"][decimals as usize / 3];
     Ok(RawJson::of(&format!("{}T{}Z", time.date(), time.format(form)))?)
+}
+
+/// The timestamps that folders are named by, if all the `names` are such, or empty for a null.
+/// Arrow, Spark and DuckDB put a space between the date and the time.
+pub fn in_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<Option<Vec<RawJson<'static>>>> {
+    let parse = |name: &str| match name.as_bytes().get(10) {
+        None if name.is_empty() => Some(None),
+        Some(b' ') => string_to_timestamp_nanos(name).ok().map(Some),
+        _ => None,
+    };
+    let Some(all) = names.map(parse).collect::<Option<TimestampNanosecondArray>>() else {
+        return Ok(None);
+    };
+    let decimals = decimals_needed(&all)?;
+    let one = |row| match all.is_null(row) {
+        true => Ok(RawJson::NULL),
+        false => json::<TimestampNanosecondType>(&all, row, decimals),
+    };
+    (0..all.len()).map(one).collect::<Result<_>>().map(Some)
 }

@@ -1,8 +1,9 @@
-//! A data frame's index, which pandas describes in a file's metadata.
+//! A data frame's index and types, which pandas describes in a file's metadata.
 
 use anyhow::{Context, Result, bail};
 use arrow_schema::{Field, Schema};
 use serde::Deserialize;
+use serde_json::Value;
 
 use crate::input::fields::{Fields, UNNAMED_INDEX};
 
@@ -12,9 +13,9 @@ pub enum Index {
     Column(String),
     /// Evenly spaced integers have no column.
     Range(Range),
-    /// The name of a range that describes other rows than the file's: the frame was cut up later.
+    /// A range that describes other rows than the file's: the frame was cut up later.
     #[serde(skip)]
-    Lost(String),
+    Lost(Range),
 }
 
 #[derive(Clone, Deserialize)]
@@ -48,7 +49,10 @@ impl Index {
         let Frame { mut index_columns } =
             serde_json::from_str(json).context("its pandas metadata can't be read")?;
         Ok(match index_columns.pop().filter(|_| index_columns.is_empty()) {
-            Some(Index::Range(range)) if !range.has_length(rows) => range.name.map(Index::Lost),
+            Some(Index::Range(range)) if !range.has_length(rows) => {
+                let is_default = range.name.is_none() && (range.start, range.step) == (0, 1);
+                (!is_default).then_some(Index::Lost(range))
+            }
             Some(Index::Column(name)) if schema.index_of(&name).is_err() => None,
             index => index,
         })
@@ -56,8 +60,8 @@ impl Index {
 
     pub fn name(&self) -> Option<&str> {
         match self {
-            Index::Column(name) | Index::Lost(name) => Some(name),
-            Index::Range(range) => range.name.as_deref(),
+            Index::Column(name) => Some(name),
+            Index::Range(range) | Index::Lost(range) => range.name.as_deref(),
         }
     }
 
@@ -74,16 +78,39 @@ impl Index {
     /// A range that stands in for a column, with that column's name.
     pub fn as_field(&self, fields: &Fields, gives_ids: bool) -> Result<Option<(String, Range)>> {
         Ok(match self {
-            Index::Lost(name) if gives_ids || fields.may_be_id(name) => bail!(
-                "pandas saved the index {name:?} as one range for the whole frame, so this part's \
-                 ids are lost: save it again with to_parquet(..., index=True)"
-            ),
+            Index::Lost(_)
+                if gives_ids || fields.may_be_id(self.name().unwrap_or(UNNAMED_INDEX)) =>
+            {
+                bail!(
+                    "pandas saved the index as one range for the whole frame, so this part's ids are \
+                 lost: save it again with to_parquet(..., index=True)"
+                )
+            }
             Index::Range(range) => {
                 let unnamed = fields.is_id(UNNAMED_INDEX).then(|| UNNAMED_INDEX.to_owned());
                 range.name.clone().or(unnamed).map(|name| (name, range.clone()))
             }
             Index::Column(_) | Index::Lost(_) => None,
         })
+    }
+}
+
+/// A column's type, where its values alone would be mistaken for another's.
+#[derive(Clone, Copy)]
+pub enum SavedType {
+    Text,
+    Duration,
+}
+
+impl SavedType {
+    /// The metadata has the columns that became folders too.
+    pub fn of(schema: &Schema, name: &str) -> Option<SavedType> {
+        let frame: Value = serde_json::from_str(schema.metadata().get("pandas")?).ok()?;
+        let column = frame["columns"].as_array()?.iter().find(|it| it["field_name"] == name)?;
+        match (column["pandas_type"].as_str()?, column["numpy_type"].as_str()?) {
+            ("unicode", _) | (_, "str" | "string") => Some(SavedType::Text),
+            (_, numpy) => numpy.starts_with("timedelta").then_some(SavedType::Duration),
+        }
     }
 }
 

@@ -42,7 +42,7 @@ def as_column(given: Iterable[Any] | None, name: str, rows: int) -> list[Any]:
     if given is None:
         return [None] * rows
     # These can be iterated, but give letters, column names, or an order of their own.
-    if isinstance(given, str | bytes | Mapping | set | frozenset) or hasattr(given, "columns"):
+    if isinstance(given, str | bytes | Mapping | set | frozenset) or _is_table(given):
         kind = type(given).__name__
         raise InvalidError(f"{name} must be a list with one item for each vector, not {kind}")
     items = list(islice(given, rows + 1))
@@ -51,10 +51,27 @@ def as_column(given: Iterable[Any] | None, name: str, rows: int) -> list[Any]:
     return items
 
 
+def as_names(one_or_many: str | Iterable[str]) -> list[str]:
+    """Ids, regions or URLs."""
+    if _is_table(one_or_many):
+        raise InvalidError("a table would give the names of its columns: pass one column")
+    return [one_or_many] if isinstance(one_or_many, str) else list(one_or_many)
+
+
+def _is_table(given: object) -> bool:
+    # A series has an attribute for each of its labels.
+    return hasattr(type(given), "columns")
+
+
 def _plain(value: object) -> object:
     # As in an import, a float32 of 0.1 is 0.1. No filter would ask for 0.10000000149011612.
     if isinstance(value, np.floating):
-        return float(np.format_float_scientific(value))
+        # A large one is a whole number, and keeps all of its digits.
+        is_large = abs(float(value)) >= 2 ** (np.finfo(value.dtype).nmant + 1)
+        return float(value if is_large else np.format_float_scientific(value))
+    # In nanoseconds, their `item()` is a bare integer.
+    if isinstance(value, np.datetime64 | np.timedelta64):
+        raise TypeError(f"it holds a {type(value).__name__}: give it as text or as a number")
     if isinstance(value, np.ndarray):
         return list(value) if value.ndim else value[()]
     if isinstance(value, np.generic):

@@ -71,5 +71,5 @@ pub fn strings(given: &Bound<'_, PyAny>) -> PyResult<Vec<String>> {
     if given.is_instance_of::<PyString>() {
         return Ok(vec![given.extract()?]);
     }
-    given.try_iter()?.map(|item| item?.extract()).collect()
+    in_python!(given.py(), as_names(given,)).extract()
 }

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 from numpy.typing import NDArray
 
@@ -131,3 +132,16 @@ def test_threads_share_a_device(device: cellsync.Device, vectors: Floats) -> Non
 
     with ThreadPoolExecutor(4) as pool:
         assert all(pool.map(finds_its_own, vectors))
+
+
+def test_numpy_values_keep_their_meaning_or_are_refused(
+    device: cellsync.Device, vectors: Floats
+) -> None:
+    (first,) = device.add(vectors[0], [{"n": np.float32(2**31), "m": np.float16(4100)}])
+    record = device.get(first)
+    assert record is not None and record.payload == {"n": 2**31, "m": 4100}
+    for time in (np.datetime64("2025-03-15T08:00", "ns"), np.timedelta64(5, "ns")):
+        with pytest.raises(cellsync.InvalidError, match="as text or as a number"):
+            device.add(vectors[0], [{"at": time}])
+    with pytest.raises(cellsync.InvalidError, match="one column"):
+        device.delete(pd.DataFrame({first: [1]}))

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const MARK: &str = "$serde_json::private::RawValue";
 
-/// The text of one JSON value. It works with `serde_json` alone.
+/// The text of one JSON value. Only `serde_json` can write it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RawJson<'a>(pub Cow<'a, str>);
 
@@ -58,6 +58,14 @@ impl<'de> Visitor<'de> for Marked {
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("any JSON value")
+    }
+
+    /// Another format has no text to give, so its value is written out.
+    fn visit_newtype_struct<D: Deserializer<'de>>(
+        self,
+        other: D,
+    ) -> Result<RawJson<'de>, D::Error> {
+        Ok(RawJson(serde_json::Value::deserialize(other)?.to_string().into()))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut marked: A) -> Result<RawJson<'de>, A::Error> {

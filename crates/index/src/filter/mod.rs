@@ -7,9 +7,11 @@ mod selection;
 mod time;
 
 use cellsync_codec::Record;
-use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value;
 
+use crate::RawJson;
 use crate::records::Records;
 use crate::records::field_index::Payload;
 use condition::Condition;
@@ -31,11 +33,11 @@ pub(crate) use selection::Selection;
 /// A value is a string, a number, a boolean or null, and numbers are compared by value, so `1`
 /// equals `1.0`. So are the decimals of UTC times. A field that holds a list passes a test if one
 /// of its items does. A payload that lacks the field passes none, not even for null.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
-#[serde(try_from = "Value", into = "Value")]
+#[derive(Clone, Debug, Default)]
 pub struct Filter {
     expression: Expression,
-    source: Map<String, Value>,
+    /// Its JSON, unless that is an empty object. A [`Value`] would round long integers.
+    source: Option<String>,
     owner: Option<String>,
 }
 
@@ -78,18 +80,45 @@ impl TryFrom<Value> for Filter {
     type Error = FilterError;
 
     fn try_from(json: Value) -> Result<Filter, FilterError> {
-        let Value::Object(source) = json else { return Err(FilterError::NotAnObject) };
-        Ok(Filter { expression: parse::parse(&source)?, source, owner: None })
+        Filter::parse(&json.to_string())
+    }
+}
+
+impl<'de> Deserialize<'de> for Filter {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Filter, D::Error> {
+        let RawJson(json) = RawJson::deserialize(deserializer)?;
+        Filter::parse(&json).map_err(|error| match serde_json::from_str::<Value>(&json) {
+            // Such as a number that no float holds.
+            Err(cause) => D::Error::custom(format_args!("{error}: {cause}")),
+            Ok(_) => D::Error::custom(error),
+        })
+    }
+}
+
+impl Serialize for Filter {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let value = Value::from(self.clone());
+        // Only `serde_json` takes raw text, so that is kept for where a value would differ.
+        match self.source.as_deref().filter(|json| parse::has_long_integer(json)) {
+            Some(json) => RawJson(json.into()).serialize(serializer),
+            None => value.serialize(serializer),
+        }
     }
 }
 
 impl From<Filter> for Value {
     fn from(filter: Filter) -> Value {
-        Value::Object(filter.source)
+        serde_json::from_str(filter.source.as_deref().unwrap_or("{}")).unwrap_or_default()
     }
 }
 
 impl Filter {
+    fn parse(json: &str) -> Result<Filter, FilterError> {
+        let expression = parse::parse(json)?;
+        let is_empty = matches!(&expression, Expression::All(parts) if parts.is_empty());
+        Ok(Filter { expression, source: (!is_empty).then(|| json.to_owned()), owner: None })
+    }
+
     /// Also asks for ids of the form `OWNER/KEY`, as a device's captures have. That is no part of
     /// the JSON form. An owner has no slash.
     pub fn owned_by(self, owner: &str) -> Filter {
@@ -98,12 +127,12 @@ impl Filter {
 
     /// Whether it has no condition, and so matches every record.
     pub fn is_empty(&self) -> bool {
-        self.source.is_empty() && self.owner.is_none()
+        self.source.is_none() && self.owner.is_none()
     }
 
     /// Whether a payload, as JSON text or empty for none, meets every condition on payloads.
     pub fn matches(&self, payload: &str) -> bool {
-        self.source.is_empty() || self.expression.accepts(&Payload::parse(payload))
+        self.source.is_none() || self.expression.accepts(&Payload::parse(payload))
     }
 
     /// Whether a record meets every condition.

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::once;
 use std::ops::Range;
 
-use serde_json::{Map, Value as Json};
-
 use super::Expression;
 use super::condition::{Condition, Test};
 use super::time::Time;
+use crate::RawJson;
 use crate::records::field_index::{Circle, Kind, Place, Value, for_each_value};
 
 /// The most fields in one object of a filter.
@@ -72,8 +71,24 @@ pub enum FilterError {
 
 type Result<T> = std::result::Result<T, FilterError>;
 
-pub(super) fn parse(filter: &Map<String, Json>) -> Result<Expression> {
-    Parser { conditions: 0 }.object(filter, 0)
+/// One level of the JSON. Its values stay text, so that numbers keep all their digits.
+type Object<'a> = BTreeMap<String, RawJson<'a>>;
+
+fn as_object(json: &str) -> Option<Object<'_>> {
+    serde_json::from_str(json).ok()
+}
+
+fn as_list(json: &str) -> Option<Vec<RawJson<'_>>> {
+    serde_json::from_str(json).ok()
+}
+
+pub(super) fn parse(json: &str) -> Result<Expression> {
+    Parser { conditions: 0 }.object(&as_object(json).ok_or(FilterError::NotAnObject)?, 0)
+}
+
+/// Whether there may be an integer of over 64 bits.
+pub(super) fn has_long_integer(json: &str) -> bool {
+    json.split(|c: char| !c.is_ascii_digit()).any(|digits| digits.len() > 18)
 }
 
 struct Parser {
@@ -81,18 +96,18 @@ struct Parser {
 }
 
 impl Parser {
-    fn object(&mut self, filter: &Map<String, Json>, depth: usize) -> Result<Expression> {
+    fn object(&mut self, filter: &Object<'_>, depth: usize) -> Result<Expression> {
         match filter.len() {
             _ if depth > MAX_FILTER_DEPTH => return Err(FilterError::TooDeep),
             fields if fields > MAX_FILTER_FIELDS => return Err(FilterError::TooManyFields(fields)),
             0 => self.count_condition()?,
             _ => {}
         }
-        let parts = filter.iter().map(|(name, json)| self.field(name, json, depth));
+        let parts = filter.iter().map(|(name, json)| self.field(name, &json.0, depth));
         Ok(Expression::All(parts.collect::<Result<_>>()?))
     }
 
-    fn field(&mut self, name: &str, json: &Json, depth: usize) -> Result<Expression> {
+    fn field(&mut self, name: &str, json: &str, depth: usize) -> Result<Expression> {
         Ok(match name {
             "$or" => Expression::Any(self.operands(json, depth)?),
             "$and" => Expression::All(self.operands(json, depth)?),
@@ -110,16 +125,16 @@ impl Parser {
         })
     }
 
-    fn operand(&mut self, json: &Json, depth: usize) -> Result<Expression> {
-        self.object(json.as_object().ok_or(FilterError::BadOperand)?, depth + 1)
+    fn operand(&mut self, json: &str, depth: usize) -> Result<Expression> {
+        self.object(&as_object(json).ok_or(FilterError::BadOperand)?, depth + 1)
     }
 
-    fn operands(&mut self, json: &Json, depth: usize) -> Result<Vec<Expression>> {
-        let list = json.as_array().ok_or(FilterError::BadOperand)?;
+    fn operands(&mut self, json: &str, depth: usize) -> Result<Vec<Expression>> {
+        let list = as_list(json).ok_or(FilterError::BadOperand)?;
         if list.is_empty() {
             self.count_condition()?;
         }
-        list.iter().map(|json| self.operand(json, depth)).collect()
+        list.iter().map(|json| self.operand(&json.0, depth)).collect()
     }
 
     fn count_condition(&mut self) -> Result<()> {
@@ -130,20 +145,19 @@ impl Parser {
     }
 }
 
-fn parse_test(field: &str, json: &Json) -> Result<Test> {
-    let values = match json {
-        Json::Object(object) if object.contains_key("near") || object.contains_key("km") => {
-            return parse_circle(object).ok_or_else(|| FilterError::BadPlace(field.to_owned()));
+fn parse_test(field: &str, json: &str) -> Result<Test> {
+    let values = match as_object(json) {
+        Some(object) if object.contains_key("near") || object.contains_key("km") => {
+            return parse_circle(&object).ok_or_else(|| FilterError::BadPlace(field.to_owned()));
         }
-        Json::Object(limits) => return parse_range(field, limits),
-        Json::Array(values) if values.len() > MAX_FILTER_VALUES => {
-            return Err(FilterError::TooManyValues(field.to_owned()));
-        }
-        Json::Array(values) => values,
-        value => std::slice::from_ref(value),
+        Some(limits) => return parse_range(field, &limits),
+        None => as_list(json).unwrap_or_else(|| vec![RawJson(json.into())]),
     };
+    if values.len() > MAX_FILTER_VALUES {
+        return Err(FilterError::TooManyValues(field.to_owned()));
+    }
     let mut keys = BTreeMap::<_, BTreeSet<_>>::new();
-    for value in values {
+    for value in &values {
         let (kind, key) =
             key_of(value).ok_or_else(|| FilterError::NestedValue(field.to_owned()))?;
         let keys = keys.entry(kind).or_default();
@@ -154,10 +168,10 @@ fn parse_test(field: &str, json: &Json) -> Result<Test> {
 }
 
 /// The key of anything but a list or an object. It is made as a payload's is, so the two agree.
-fn key_of(json: &Json) -> Option<(Kind, Vec<u8>)> {
+fn key_of(RawJson(json): &RawJson<'_>) -> Option<(Kind, Vec<u8>)> {
     let mut found = None;
-    if !json.is_array() && !json.is_object() {
-        for_each_value(&json.to_string(), |value| {
+    if !json.starts_with(['[', '{']) {
+        for_each_value(json, |value| {
             if let Value::Key(kind, key) = value {
                 found = Some((kind, key.to_vec()));
             }
@@ -166,7 +180,7 @@ fn key_of(json: &Json) -> Option<(Kind, Vec<u8>)> {
     found
 }
 
-fn parse_range(field: &str, limits: &Map<String, Json>) -> Result<Test> {
+fn parse_range(field: &str, limits: &Object<'_>) -> Result<Test> {
     let bad_range = || FilterError::BadRange(field.to_owned());
     let (mut ranges, mut kinds) =
         (ranges_between([Vec::new(), ABOVE_ALL.to_vec()]), BTreeSet::new());
@@ -215,9 +229,10 @@ fn intersect(these: &[Range<Vec<u8>>], those: &[Range<Vec<u8>>]) -> Vec<Range<Ve
     shared.filter(|keys| !keys.is_empty()).collect()
 }
 
-fn parse_circle(object: &Map<String, Json>) -> Option<Test> {
-    let (near, km) = (object.get("near")?.as_object()?, object.get("km")?.as_f64()?);
-    let (lat, lon) = (near.get("lat")?.as_f64()?, near.get("lon")?.as_f64()?);
+fn parse_circle(object: &Object<'_>) -> Option<Test> {
+    let number = |object: &Object<'_>, name| serde_json::from_str(&object.get(name)?.0).ok();
+    let (near, km) = (as_object(&object.get("near")?.0)?, number(object, "km")?);
+    let (lat, lon): (f64, f64) = (number(&near, "lat")?, number(&near, "lon")?);
     let has_no_more = object.len() == 2 && near.len() == 2;
     let is_valid = has_no_more && lat.abs() <= 90.0 && lon.abs() <= 180.0 && km >= 0.0;
     is_valid.then(|| Test::Near(Circle::new(Place { lat, lon }, km)))

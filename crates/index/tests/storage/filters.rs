@@ -370,6 +370,34 @@ fn times_are_compared_by_value_whatever_their_decimals() {
 }
 
 #[test]
+fn integers_of_over_64_bits_are_compared_exactly() {
+    let starts = [1 << 63, 1 << 64, 89_014_103_211_118_510_720, 1 << 100, 10i128.pow(30)];
+    let near = |start: i128| (-3..3).chain([-9000, 9000]).map(move |step| start + step);
+    let numbers = Vec::from_iter(starts.into_iter().flat_map(near).flat_map(|n| [n, -n]));
+    let mut index = open(&MemoryDisk::new(0));
+    let mut change = index.begin();
+    POOL.anchors.iter().for_each(|(id, anchor)| change.add_anchor(*id, anchor).unwrap());
+    for (row, number) in numbers.iter().cycle().take(25 * numbers.len()).enumerate() {
+        let (id, payload) = (&row.to_string(), &format!(r#"{{"n": {number}}}"#));
+        change.insert(0, Record { id, payload, code: &POOL.codes[0] }).unwrap();
+    }
+    change.commit(b"").unwrap();
+    settle(&mut index).unwrap();
+    let count = |test: String| {
+        let filter: Filter = serde_json::from_str(&format!(r#"{{"n": {test}}}"#)).unwrap();
+        let filter = serde_json::from_str(&serde_json::to_string(&filter).unwrap()).unwrap();
+        index.snapshot().count_matches(&filter) / 25
+    };
+    for number in &numbers {
+        let below = numbers.iter().filter(|other| *other < number).count();
+        assert_eq!(count(number.to_string()), 1, "{number}");
+        assert_eq!(count(format!(r#"{{"lt": {number}}}"#)), below, "{number}");
+        assert_eq!(count(format!(r#"{{"gt": {number}}}"#)), numbers.len() - below - 1, "{number}");
+    }
+    assert_eq!(count(format!("{:e}", 100f64.exp2())), 1);
+}
+
+#[test]
 fn rows_with_no_readable_shard_are_filtered_rightly_until_upkeep_indexes_them() {
     let (rng, disk, model) = (&mut rng(3), MemoryDisk::new(0), &mut Payloads::new());
     let mut index = open(&disk);

@@ -20,7 +20,8 @@ use super::value::{Kind, Payload, Value, for_each_value};
 use crate::records::Row;
 
 /// Shards of any other layout fail their header's checksum, and so are made again. 0.1.0's was 1.
-/// Layout 2 has the same form as this, but left out payloads that `serde_json`'s `RawValue` refuses.
+/// Layout 2 has the same form as this, but left out payloads that `serde_json`'s `RawValue` refuses,
+/// and rounded integers of over 64 bits.
 const LAYOUT: u64 = 3;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;

@@ -77,7 +77,14 @@ fn visit_one(json: &str, visit: &mut impl FnMut(Value<'_>)) -> Option<()> {
         }
         constant @ (b"null" | b"false" | b"true") => visit(Value::Key(Kind::Constant, constant)),
         _ => {
-            let key = number_key(&serde_json::from_str(json).ok()?)?;
+            let number: serde_json::Number = serde_json::from_str(json).ok()?;
+            if number.is_f64()
+                && let Some(key) = long_integer_key(json)
+            {
+                visit(Value::Key(Kind::Number, &key));
+                return Some(());
+            }
+            let key = number_key(&number)?;
             let len = key.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
             visit(Value::Key(Kind::Number, &key[..len]));
         }
@@ -93,7 +100,24 @@ fn number_key(number: &serde_json::Number) -> Option<[u8; 10]> {
         float = if float as i128 > exact { float.next_down() } else { float };
         rest = exact - float as i128;
     }
+    (u128::from(ordered(float)) << 16 | rest as u128).to_be_bytes().last_chunk().copied()
+}
+
+/// The key of an integer of over 64 bits that no float equals: the float below it, and its digits.
+fn long_integer_key(json: &str) -> Option<Vec<u8>> {
+    let digits = json.trim_start_matches('-');
+    let nearest: f64 =
+        digits.bytes().all(|byte| byte.is_ascii_digit()).then(|| digits.parse().ok())??;
+    let rounded = format!("{nearest:.0}");
+    let order =
+        Some((digits.len(), digits).cmp(&(rounded.len(), &rounded))).filter(|it| it.is_ne())?;
+    let smaller = if order.is_lt() { nearest.next_down() } else { nearest };
+    let (below, flip) = if digits == json { (smaller, 0) } else { (-smaller.next_up(), 0xff) };
+    let rest = (digits.len() as u16).to_be_bytes().into_iter().chain(digits.bytes());
+    Some(ordered(below).to_be_bytes().into_iter().chain(rest.map(|byte| byte ^ flip)).collect())
+}
+
+fn ordered(float: f64) -> u64 {
     let (zero, size) = (1u64 << 63, float.abs().to_bits());
-    let ordered = if float < 0.0 { zero - size } else { zero + size };
-    (u128::from(ordered) << 16 | rest as u128).to_be_bytes().last_chunk().copied()
+    if float < 0.0 { zero - size } else { zero + size }
 }

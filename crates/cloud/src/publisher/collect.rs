@@ -17,18 +17,22 @@ use super::storage::{BlobId, BlobWriter, decode};
 use super::{Publication, receipts};
 use crate::{Error, Result};
 
+/// The most that one collection commits to get past stray blobs. The next goes on from there.
+const MOST_EMPTY_SNAPSHOTS: u64 = 4096;
+
 impl Publication {
     /// Compacts, erases and deletes what is due.
     pub async fn collect(&self) -> Result<()> {
-        let newest = self.refresh().await?;
-        if newest.number == 0 && self.blobs.list().await?.is_empty() {
+        let (blobs, newest) = (self.blobs.list().await?, self.refresh().await?);
+        if newest.number == 0 && blobs.is_empty() {
             return Ok(());
         }
         let oldest = self.oldest_to_keep(&newest).await?;
+        self.overtake(&blobs, &oldest, &newest).await?;
         if oldest.number > 0 {
             self.chain.collect(oldest.number).await?;
         }
-        let has_waiting_parts = self.sweep_blobs(&oldest).await?;
+        let has_waiting_parts = self.sweep_blobs(blobs, &oldest).await?;
         self.sweep_packs().await?;
         self.expire_packs_and_parts(&oldest, has_waiting_parts).await?;
         self.erase(&oldest).await
@@ -67,16 +71,38 @@ impl Publication {
         })
     }
 
+    /// Commits empty snapshots up to the highest number that a blob has, so that it can age. A backup
+    /// has the blobs of snapshots that it lacks, and a quiet region may never get that far.
+    async fn overtake(&self, blobs: &[BlobId], oldest: &Snapshot, newest: &Snapshot) -> Result<()> {
+        let numbers = blobs.iter().map(|&blob| match blob {
+            BlobId::Snapshot { number, .. } => number,
+            BlobId::Part(part) => Parts::staged_at(part),
+        });
+        let highest = numbers.max().unwrap_or(0).min(newest.number + MOST_EMPTY_SNAPSHOTS);
+        // The next number is usually that of a draft under way.
+        let has_been_quiet = oldest.number > 0 && oldest.number == newest.number;
+        if highest <= newest.number + u64::from(!has_been_quiet) {
+            return Ok(());
+        }
+        for _ in newest.number..highest {
+            let _alone = self.drafting.lock().await;
+            let parent = self.refresh().await?;
+            let _turn = self.shared.context.jobs.small_publishes.acquire().await;
+            self.commit(&parent, Draft::new(self, &parent, parent.manifest.version).await?).await?;
+        }
+        Ok(())
+    }
+
     /// Deletes the blobs that no snapshot from `oldest` on can need, and says whether any parts are
     /// left that it would delete if they had expired.
-    async fn sweep_blobs(&self, oldest: &Snapshot) -> Result<bool> {
+    async fn sweep_blobs(&self, blobs: Vec<BlobId>, oldest: &Snapshot) -> Result<bool> {
         let mut needed: BTreeSet<BlobId> =
             oldest.centroids.iter().map(|extent| extent.blob).collect();
         for run in Vec::from_iter(oldest.every_tree().into_values().flat_map(|tree| tree.runs())) {
             run.blobs(&self.blobs, &mut needed).await?;
         }
         let (mut unneeded, mut indexes, mut has_waiting_parts) = (Vec::new(), Vec::new(), false);
-        for blob in self.blobs.list().await?.into_iter().filter(|blob| !needed.contains(blob)) {
+        for blob in blobs.into_iter().filter(|blob| !needed.contains(blob)) {
             match blob {
                 BlobId::Snapshot { number, .. } if number > oldest.number => {}
                 BlobId::Snapshot { .. } => unneeded.push(self.blobs.path(blob)),

@@ -217,6 +217,38 @@ async fn a_deleted_record_is_erased_within_the_stated_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_blobs_of_snapshots_that_a_backup_lacks_are_erased_in_that_time_too() {
+    for later_snapshots in [1, 2, 40] {
+        let (mut world, node, _) = started(small(), 500).await;
+        let backup = InMemory::new();
+        let copy = async |from: &dyn ObjectStore, part: &str| {
+            for ObjectMeta { location, .. } in
+                from.list(None).try_collect::<Vec<_>>().await.unwrap()
+            {
+                if location.as_ref().contains(part) {
+                    let bytes = from.get(&location).await.unwrap().bytes().await.unwrap();
+                    backup.put(&location, bytes.into()).await.unwrap();
+                }
+            }
+        };
+        copy(&*world.objects, "").await;
+        for _ in 0..later_snapshots {
+            let secret = RawRecord { payload: "\"top secret\"".into(), ..world.record("x".into()) };
+            world.log([Change::Upsert(secret)]);
+            world.publish(&node).await;
+        }
+        copy(&*world.objects, "/blobs/").await;
+
+        world.objects = Arc::new(backup);
+        let node = world.node();
+        assert!(world.stores("top secret").await);
+        world.age(&node, 46).await;
+        assert!(!world.stores("top secret").await, "{later_snapshots}");
+        assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletes_are_published_during_an_erasure_and_erased_by_a_later_one() {
     let (mut world, node, mut tablet) = started(small(), 500).await;
     let secret = RawRecord { payload: "\"top secret\"".into(), ..world.record("secret".into()) };

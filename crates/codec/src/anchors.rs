@@ -97,12 +97,6 @@ impl Anchors {
         self.needed_by(code).last().is_none_or(complete).then_some(()).ok_or(CodeError)
     }
 
-    /// Whether `code` has the fingerprint of exactly this point. One in 65,536 other points shares it.
-    pub fn has_fingerprint_of(&self, code: &[u8], point: &[f32]) -> bool {
-        let fingerprint = crate::encode::fingerprint(point);
-        Code::parse(&self.space, code).is_ok_and(|code| code.fingerprint == fingerprint)
-    }
-
     /// Whether the anchors that `code` needs still hold the bytes that were inserted.
     pub fn are_intact_for(&self, code: &[u8]) -> bool {
         let is_intact = |id: AnchorId| {

@@ -22,7 +22,7 @@ pub(crate) const MAX_STRETCH: f32 = 0.5;
 pub(crate) struct Code<'a> {
     /// What the residual is measured from, if not the origin.
     pub anchor: Option<AnchorId>,
-    /// A hash of the original point, which tells an exact copy from a near one.
+    /// A hash of the original, which tells an exact copy from a near one.
     pub fingerprint: u16,
     /// The share by which anchor plus residual is lengthened, to leave no error along the
     /// original. It is zero in an anchor, and under l2.
@@ -80,6 +80,21 @@ pub(crate) fn anchor_of(bytes: &[u8]) -> Option<AnchorId> {
 /// Makes a well-formed code name another anchor.
 pub(crate) fn set_anchor(bytes: &mut [u8], anchor: AnchorId) {
     bytes[..4].copy_from_slice(&anchor.to_le_bytes());
+}
+
+/// A short hash by which exact copies are known. One in 65,536 other vectors or points shares it.
+pub fn fingerprint(values: &[f32]) -> u16 {
+    crate::encode::fingerprint(values)
+}
+
+/// The [`fingerprint`] that `bytes` have, without a look at the rest.
+pub fn fingerprint_in(bytes: &[u8]) -> Option<u16> {
+    bytes.first_chunk::<CODE_HEADER_BYTES>().map(|&[.., f0, f1]| u16::from_le_bytes([f0, f1]))
+}
+
+/// Gives a well-formed code another [`fingerprint`].
+pub fn set_fingerprint(bytes: &mut [u8], fingerprint: u16) {
+    bytes[CODE_HEADER_BYTES - 2..CODE_HEADER_BYTES].copy_from_slice(&fingerprint.to_le_bytes());
 }
 
 /// `scale`, rounded up to the 16 bits that a code keeps.

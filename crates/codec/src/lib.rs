@@ -17,7 +17,7 @@ mod score;
 mod space;
 
 pub use anchors::{AnchorId, Anchors, CodeError};
-pub use code::CODE_HEADER_BYTES;
+pub use code::{CODE_HEADER_BYTES, fingerprint, fingerprint_in, set_fingerprint};
 pub use encode::{Budget, Encoded, encode_group, encode_group_within};
 pub use probes::probes;
 pub use recall_sample::RecallSample;

@@ -27,6 +27,14 @@ pub enum Receipt {
     Touched(Key),
 }
 
+impl Receipt {
+    /// What [`Receipt::Touched`] names when the region is deleted, which ends every capture that an
+    /// earlier receipt covered. It is the key of no id, so earlier releases ignore it.
+    pub fn whole_region() -> Key {
+        Key::of("")
+    }
+}
+
 /// A device's receipts for a span of versions, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipts(pub Vec<Receipt>);

@@ -105,6 +105,17 @@ impl NewReceipts {
         }
     }
 
+    /// Tells every device that has logged writes that the region was deleted.
+    pub async fn cleared(&mut self, blobs: &Blobs, tree: &Tree, version: u64) -> Result<()> {
+        let mut devices = BTreeSet::from_iter(with_entries(blobs, tree, KNOWN..=KNOWN).await?);
+        devices.extend(&self.writers);
+        for device in devices {
+            let receipts = self.receipts.entry((device, version)).or_default();
+            receipts.push(Receipt::Touched(Receipt::whole_region()));
+        }
+        Ok(())
+    }
+
     /// Adds them to `edits`, but only for devices that have logged writes.
     pub async fn post(self, blobs: &Blobs, tree: &Tree, edits: &mut Edits) -> Result<()> {
         let entries = |&(device, version)| [entry(device, KNOWN), entry(device, version)];

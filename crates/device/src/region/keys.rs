@@ -1,6 +1,7 @@
 //! Telling a retried add from another capture with the same key. Where the device can't, it says
 //! that they differ: the app can mend a conflict, but not a capture that was dropped.
 
+use cellsync_codec::{fingerprint, fingerprint_in};
 use cellsync_protocol::{PackedVectors, capture_id};
 
 use super::{Content, Region, Write};
@@ -86,14 +87,15 @@ impl Region {
         else {
             return Ok(KeyMatch::Nothing);
         };
-        // The cloud has coded the vector as it was uploaded, and the device as it was given.
         let dtype = self.context.collection.dtype;
         let uploaded = PackedVectors::pack(add.vector, dtype).unpack(add.vector.len(), dtype);
         let uploaded = uploaded.map_err(|error| Error::Invalid(error.to_string()))?;
-        let [given, uploaded] = [add.vector, &uploaded].map(|vector| self.project(key, "", vector));
-        let (point, uploaded) = (given?.point, uploaded?.point);
-        let is_copy =
-            [&point, &uploaded].iter().any(|point| anchors.has_fingerprint_of(record.code, point));
+        let point = self.project(key, "", add.vector)?.point;
+        // The cloud's fingerprint is of the vector as it was uploaded, and in earlier releases of
+        // that one's point. The device's is of the point as it was given.
+        let is_copy = [&uploaded, &self.project(key, "", &uploaded)?.point, &point]
+            .iter()
+            .any(|values| fingerprint_in(record.code) == Some(fingerprint(values)));
 
         let mut held = vec![0.0; point.len()];
         let is_alike = payload::are_same(add.payload, &record.payload)

@@ -53,11 +53,18 @@ impl State {
 impl Region {
     /// The captures that searches have to read from the log.
     pub(super) fn unloaded(&self, state: &State) -> Option<Unloaded> {
-        let State { table, captures, .. } = state;
-        if !captures.is_behind && captures.missing.is_empty() {
+        let State { table, captures, records, .. } = state;
+        let hidden = records.as_ref().map(|it| &it.hidden).filter(|hidden| !hidden.is_empty());
+        if !captures.is_behind && captures.missing.is_empty() && hidden.is_none() {
             return None;
         }
-        let newer = table.live_after(captures.flushed).filter(|_| captures.is_behind);
+        // A large add isn't searched until it is indexed, but it can't leave a gap where it hides a record.
+        let hides = |number| {
+            hidden.zip(table.slot(number)).is_some_and(|(hidden, slot)| hidden.contains(&slot.key))
+        };
+        let newer = table
+            .live_after(captures.flushed)
+            .filter(|&number| captures.is_behind || hides(number));
         let mut numbers = Vec::from_iter(captures.missing.iter().copied().chain(newer));
         numbers.sort_unstable();
         numbers.dedup();
@@ -74,7 +81,12 @@ impl Region {
                 _ => segments.push((*segment, vec![slot.line()])),
             }
         }
-        Some(Unloaded { log: self.log.clone(), space: self.context.space.clone(), segments })
+        let unloaded = |segments| Unloaded {
+            log: self.log.clone(),
+            space: self.context.space.clone(),
+            segments,
+        };
+        Some(segments).filter(|segments| !segments.is_empty()).map(unloaded)
     }
 
     /// Puts the newest captures that the index lacks in the memtable. If that takes it past its limit,

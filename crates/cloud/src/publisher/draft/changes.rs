@@ -1,6 +1,6 @@
 //! Taking a region's logged changes into a draft.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cellsync_codec::Record;
@@ -50,13 +50,31 @@ impl<'a> NetChanges<'a> {
         };
         self.0.insert(id, net);
     }
+
+    /// Whether `id` is a record after these changes, given those that were `before` them.
+    fn has_record(&self, id: &str, before: &BTreeSet<IdHash>) -> bool {
+        let id = IdHash::of(id);
+        match self.0.get(&id) {
+            Some(NetChange::Put(_) | NetChange::PutPacked(..)) => true,
+            Some(NetChange::Delete) => false,
+            Some(NetChange::Patch(_)) | None => before.contains(&id),
+        }
+    }
+}
+
+fn shared_id(change: &Change) -> Option<&str> {
+    change.id().filter(|_| matches!(change, Change::Share(_) | Change::PackedShare(_)))
 }
 
 impl Draft<'_> {
     /// Takes in `commits` of `history`, which end at its version.
     pub async fn apply(&mut self, commits: &[Commit], history: &dyn History) -> Result<()> {
-        let mut net = NetChanges::default();
+        let (mut net, published) = (NetChanges::default(), self.published_shares(commits).await?);
         for (version, change) in commits.iter().flat_map(|commit| &commit.changes) {
+            // The record may be the capture of another copy of the device, which has to hear of it.
+            if let Some(id) = shared_id(change).filter(|id| net.has_record(id, &published)) {
+                self.receipts.touched(id, self.version);
+            }
             net.add(change);
             match change {
                 Change::Share(_) | Change::PackedShare(_) => {}
@@ -76,7 +94,11 @@ impl Draft<'_> {
                 Change::LateRollback { to, until } => {
                     self.roll_back_until(*to, *until, history).await?
                 }
-                Change::Clear => self.clear().await?,
+                Change::Clear => {
+                    let tree = &self.snapshot.trees.receipts;
+                    self.receipts.cleared(&self.blobs, tree, self.version).await?;
+                    self.clear().await?
+                }
                 Change::Restore => self.snapshot.restored_at = self.version,
             }
         }
@@ -87,6 +109,15 @@ impl Draft<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// Those of the ids that `commits` share which the region has already.
+    async fn published_shares(&self, commits: &[Commit]) -> Result<BTreeSet<IdHash>> {
+        let changes = commits.iter().flat_map(|commit| &commit.changes);
+        let ids = changes.filter_map(|(_, change)| Some(IdHash::of(shared_id(change)?).0));
+        let ids = Vec::from_iter(BTreeSet::from_iter(ids));
+        let entries = self.snapshot.trees.catalog.get_many(&self.blobs, &ids).await?;
+        Ok(entries.into_iter().map(|(id, _)| IdHash(id)).collect())
     }
 
     /// Makes `changes` to what the trees hold. Packed captures are unpacked a batch at a time.

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
+use super::fingerprints::Fingerprints;
 use super::route::Arrivals;
 use crate::publisher::metadata::{Router, points, project};
 use crate::publisher::publish::SWOLLEN;
@@ -224,9 +225,17 @@ impl Group {
         let space = anchors.space();
         let fresh =
             points(space.width(), &self.fresh, |one, point| project(space, &one.original, point))?;
-        let codes = self.settled.iter().map(|(_, coded)| Ok(decode::<Coded>(coded)?.record.code));
-        let settled: Vec<&[u8]> = codes.collect::<Result<_>>()?;
-        self.encoded = Some(encode_group_within(anchors, first_free, &settled, &fresh, budget));
+        let originals = self.fresh.iter().map(|one| decode(&one.original));
+        let originals: Vec<Original> = originals.collect::<Result<_>>()?;
+        let fingerprints =
+            Fingerprints::new(originals.into_iter().zip(fresh.chunks(space.width())));
+        let records = self.settled.iter().map(|(_, coded)| decode::<Coded>(coded));
+        let codes = records.map(|coded| Ok(fingerprints.for_encoder(coded?.record)));
+        let codes: Vec<_> = codes.collect::<Result<_>>()?;
+        let settled = Vec::from_iter(codes.iter().map(AsRef::as_ref));
+        let mut encoded = encode_group_within(anchors, first_free, &settled, &fresh, budget);
+        fingerprints.publish(&mut encoded.codes);
+        self.encoded = Some(encoded);
         Ok(())
     }
 }

@@ -5,6 +5,7 @@
 
 mod changes;
 mod encode;
+mod fingerprints;
 mod ground_truth;
 mod import;
 mod pack;

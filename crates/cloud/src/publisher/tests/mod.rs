@@ -70,12 +70,20 @@ impl Model {
                     self.touch(&given.id, version);
                     self.records.insert(given.id.clone(), given);
                 }
-                Change::Share(given) => drop(self.records.insert(given.id.clone(), given)),
+                Change::Share(given) => {
+                    if let Some(replaced) = self.records.insert(given.id.clone(), given) {
+                        self.touch(&replaced.id, version);
+                    }
+                }
                 Change::Patch { id, payload } => {
                     self.records.entry(id).and_modify(|record| record.payload = payload);
                 }
                 Change::Rollback { to } => self.roll_back(to),
-                Change::Clear => self.records.clear(),
+                Change::Clear => {
+                    let cleared = (version, Receipt::Touched(Receipt::whole_region()));
+                    self.receipts.values_mut().for_each(|receipts| receipts.push(cleared));
+                    self.records.clear();
+                }
                 Change::Delete(id) | Change::DeviceDelete(id) => {
                     self.touch(&id, version);
                     self.records.remove(&id);

@@ -1,6 +1,6 @@
 //! Keys that are used again, when the tablet no longer has their first captures.
 
-use cellsync::{Capture, ErrorKind};
+use cellsync::{Capture, ErrorKind, Search};
 use cellsync_host::MemoryDisk;
 use serde_json::{Value, json};
 
@@ -69,7 +69,6 @@ async fn a_delete_reaches_each_region_that_may_have_the_id() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is taken for a retry")]
 async fn a_multiple_of_the_shared_record_is_a_conflict_under_cosine() {
     let site = Site::with_dim("share", 64).await;
     let first = site.tablet().await;
@@ -77,9 +76,20 @@ async fn a_multiple_of_the_shared_record_is_a_conflict_under_cosine() {
     first.sync().await;
     let reimaged = Tablet::on(MemoryDisk::new(2), first.link.clone(), first.options.clone());
     reimaged.sync().await;
-    let double = Vec::from_iter(vector(100, 64).iter().map(|value| 2.0 * value));
-    let added = reimaged.engine.add(&[Capture::new(&double).key("100").payload("100")]);
-    assert!(added.is_err(), "it is taken for a retry");
+    let original = vector(100, 64);
+    let multiples = [2.0, 0.5, 1024.0].map(|by| Vec::from_iter(original.iter().map(|x| by * x)));
+    // Rounding makes the same point of some of these too.
+    let nudged = (0..64).map(|at| {
+        let mut nudged = original.clone();
+        nudged[at] = nudged[at].next_up();
+        nudged
+    });
+    for other in nudged.chain(multiples) {
+        let added = reimaged.engine.add(&[Capture::new(&other).key("100").payload("100")]);
+        assert_eq!(added.unwrap_err().kind(), ErrorKind::Conflict);
+    }
+    reimaged.add([100]);
+    assert_eq!(reimaged.engine.status().pending, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -151,4 +161,61 @@ async fn a_delete_reaches_every_former_region_also_while_its_log_is_out_of_reach
             assert_eq!(described["count"], count, "{region}, {outage:?}, {rests}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_beside_its_exact_copies_has_none_of_them_sent_again() {
+    let site = Site::with_dim("share", 256).await;
+    let (tablet, reader) = (site.tablet().await, site.token("reader", &["r"]).await);
+    let options = cellsync::Options::synced("https://node", reader);
+    let reader = Tablet::on(MemoryDisk::new(2), tablet.link.clone(), options);
+    let mut received = Vec::new();
+    for keys in [0..300, 300..301, 301..302] {
+        keys.for_each(|key| _ = tablet.try_add(&key.to_string(), 100).unwrap());
+        tablet.sync().await;
+        received.push(reader.sync().await.received_bytes);
+    }
+    assert!(received[2] - received[0] < 4000, "{received:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capture_ends_when_another_copy_of_its_tablet_shares_its_key() {
+    let site = Site::new("share").await;
+    let first = site.tablet().await;
+    first.add([100]);
+    first.sync().await;
+    let spare = Tablet::on(MemoryDisk::new(2), first.link.clone(), first.options.clone());
+    spare.try_add("100", 101).unwrap();
+    spare.sync().await;
+    first.sync().await;
+    let vector_on = |tablet: &Tablet| tablet.engine.get("t/100").unwrap().unwrap().vector;
+    assert_eq!((vector_on(&first), vector_on(&spare)), (None, Some(vector(101, 8))));
+
+    first.add([100]);
+    first.sync().await;
+    assert_eq!(site.feed("r").await, [100, 101, 100]);
+}
+
+#[tokio::test(start_paused = true)]
+#[expect(clippy::disallowed_methods, reason = "only another thread sees an add under way")]
+async fn a_large_add_over_promoted_captures_leaves_no_search_without_them() {
+    let site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    let keys = Vec::from_iter((100..400).map(|number| number.to_string()));
+    tablet.add(100..400);
+    tablet.sync().await;
+    let ids = Vec::from_iter(keys.iter().map(|key| format!("t/{key}")));
+    site.call("POST", "regions/r/promote", json!({"ids": ids})).await;
+    tablet.sync().await;
+
+    let vectors = Vec::from_iter((400..700).map(|number| vector(number, 8)));
+    let captures = keys.iter().zip(&vectors).map(|(key, vector)| Capture::new(vector).key(key));
+    let (captures, engine) = (Vec::from_iter(captures), &tablet.engine);
+    std::thread::scope(|scope| {
+        let adding = scope.spawn(|| engine.add(&captures).unwrap());
+        while !adding.is_finished() {
+            let found = engine.search(Search::new(&vectors[0], 1000)).unwrap();
+            assert_eq!((found.hits.len(), found.complete), (350, true));
+        }
+    });
 }

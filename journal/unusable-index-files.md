@@ -12,5 +12,4 @@ and needs that file to be removable. A lack of memory or of descriptors still fa
 
 **Test.** `no_file_of_an_index_that_cannot_be_opened_keeps_a_tablet_from_opening` and `a_file_of_an_index_that_cannot_even_be_removed_costs_no_capture`.
 
-**Cost.** Records are downloaded again where a change of owner would have brought their file back. An index's *folder* that can't be made or listed still fails the open:
-`a_file_in_the_place_of_an_indexs_folder_lets_a_tablet_open` is expected to fail.
+**Cost.** Records are downloaded again where a change of owner would have brought their file back. [Folders](unusable-index-folders.md) needed a fix of their own.

@@ -24,6 +24,7 @@ mod engine;
 mod error;
 mod files;
 mod identity;
+mod index_folders;
 mod log;
 mod options;
 mod payload;

@@ -1,6 +1,6 @@
 //! What a device remembers across restarts, beside its identity and its regions' data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -30,6 +30,19 @@ pub struct SavedState {
     /// How long the device has been open since the last daily check, which no calendar can undo.
     #[serde(deserialize_with = "crate::sealed::appended")]
     pub unchecked_ms: u64,
+    #[serde(deserialize_with = "crate::sealed::appended")]
+    pub first_region: FirstRegion,
+}
+
+/// The region that has been handed the device's deletes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FirstRegion {
+    /// Empty if that is not known.
+    pub name: String,
+    /// Its writes up to this one were made while it was the first for the cloud too.
+    pub confirmed: u64,
+    /// The regions that were the first before it. The cloud takes the device's writes there too.
+    pub earlier: BTreeSet<String>,
 }
 
 /// What the cloud last said of the token.
@@ -105,6 +118,7 @@ impl StateFile {
                     .is_some_and(|then| then.abs_diff(*now) < MAX_SYNC_LAG_MS)
             };
             (saved.access, saved.scrub) == (current.access, current.scrub)
+                && saved.first_region.name == current.first_region.name
                 && saved.unchecked_ms.abs_diff(current.unchecked_ms) < MAX_UNCHECKED_LAG_MS
                 && current.in_step_ms.iter().all(is_near)
         };

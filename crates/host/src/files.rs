@@ -19,14 +19,17 @@ pub fn open_or_create(disk: &dyn Disk, path: &Path) -> io::Result<Arc<dyn File>>
     if_found(disk.open(path))?.map_or_else(|| disk.create(path), Ok)
 }
 
-/// Turns into `None` an error that lies with one file: it is damaged, closed to this user, or no
-/// file at all. A lack of memory or of descriptors says nothing of the file, and stays an error.
+/// Whether an error lies with one name: what has it is damaged, closed to this user, or of another
+/// kind. A lack of memory or of descriptors says nothing of it.
+pub fn is_unusable(error: &io::Error) -> bool {
+    use ErrorKind::{IsADirectory, NotADirectory, PermissionDenied};
+    is_unreadable(error)
+        || matches!(error.kind(), IsADirectory | NotADirectory | PermissionDenied)
+        || matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO))
+}
+
+/// Turns such an error into `None`.
 pub fn if_usable<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    let is_unusable = |error: &io::Error| {
-        is_unreadable(error)
-            || matches!(error.kind(), ErrorKind::IsADirectory | ErrorKind::PermissionDenied)
-            || matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO))
-    };
     match outcome {
         Err(error) if is_unusable(&error) => Ok(None),
         outcome => outcome.map(Some),
@@ -43,7 +46,11 @@ pub fn open_or_replace(disk: &dyn Disk, path: &Path) -> io::Result<Arc<dyn File>
 pub fn remove(disk: &dyn Disk, path: &Path) -> io::Result<()> {
     match disk.list(path) {
         Ok(_) => disk.remove_dir_all(path),
-        Err(_) => if_found(disk.remove_file(path)).map(drop),
+        Err(_) => match disk.remove_file(path) {
+            // A folder that can't be listed.
+            Err(error) if error.kind() == ErrorKind::IsADirectory => disk.remove_dir_all(path),
+            outcome => if_found(outcome).map(drop),
+        },
     }
 }
 

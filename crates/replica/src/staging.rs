@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_host::files::{self, open_or_replace};
+use cellsync_host::files::{self, if_usable, open_or_replace};
 use cellsync_host::{Disk, File};
 use cellsync_protocol::{
     Digest, HEADER_BYTES, Resource, Route, Step, WireError, sealed_len, unseal,
@@ -35,12 +35,14 @@ impl Staging {
         let staging = Staging { disk, dir: parent.join(&own), pack_bytes, spares };
         staging.disk.create_dir_all(&staging.dir)?;
         let is_kept = |name: &String| *name == own || (compares && name == SPARE_DIR);
-        for name in staging.disk.list(&parent)?.into_iter().filter(|name| !is_kept(name)) {
+        let names = if_usable(staging.disk.list(&parent))?.unwrap_or_default();
+        for name in names.into_iter().filter(|name| !is_kept(name)) {
             if compares {
                 // What can't be kept is fetched again.
                 let _ = staging.set_aside(&parent.join(&name));
             }
-            files::remove(&*staging.disk, &parent.join(name))?;
+            // What won't go only takes space.
+            let _ = files::remove(&*staging.disk, &parent.join(name));
         }
         Ok(staging)
     }
@@ -104,7 +106,7 @@ impl Staging {
 
     /// Frees the space of all that has been downloaded.
     pub fn clear(&self) -> Result<()> {
-        for name in self.disk.list(&self.dir)? {
+        for name in if_usable(self.disk.list(&self.dir))?.unwrap_or_default() {
             files::remove(&*self.disk, &self.dir.join(name))?;
         }
         Ok(())

@@ -1,12 +1,14 @@
 //! A storage cleaner takes files from under a tablet, or something else takes their place.
 
-use std::fs;
-use std::os::unix::fs::symlink;
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use serde_json::{Value, json};
 
-use crate::harness::{Site, npy, vectors};
+use crate::harness::{KEY, Site, eventually, npy, request, vectors};
 
 fn files_in(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
@@ -104,22 +106,101 @@ fn a_stray_file_among_the_indexes_stops_neither_a_sync_nor_a_wipe() {
     assert_eq!(tablet.get("/v1/status")["wiped"], true);
 }
 
-mod known_issues {
-    use super::*;
+type Obstacle<'a> = dyn Fn(&Path) -> io::Result<()> + 'a;
 
-    #[test]
-    #[should_panic(expected = "the folder doesn't open")]
-    fn a_file_in_the_place_of_an_indexs_folder_lets_a_tablet_open() {
-        let site = Site::with_cloud();
-        site.write("rows.npy", npy(&vectors(10, 1)));
-        site.run("import --region north rows.npy");
-        let token = site.run("enroll t --region north");
-        let tablet = site.tablet("t", &token, "");
-        tablet.sync();
-        tablet.terminate();
-        fs::remove_dir_all(site.path("t/index/north/replica")).unwrap();
-        site.write("t/index/north/replica", "stray");
-        let options = cellsync::Options::synced(&site.cloud().url, token);
-        cellsync::Device::open(site.path("t"), options).expect("the folder doesn't open");
+/// Puts each kind of obstacle in the place of each folder of the indexes.
+fn obstruct_each_folder(is_running: bool) {
+    // Otherwise root's programs may read and write any folder.
+    for capability in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
+        _ = remove_capability_from_bounding_set(capability);
     }
+    let (site, rows) = (Site::with_cloud(), vectors(400, 1));
+    site.write("rows.npy", npy(&rows[..100]));
+    site.run("import --region north rows.npy");
+    site.run("region north --captures hold");
+    let token = site.run("enroll t --region north");
+    let mut tablet = site.tablet("t", &token, "");
+    let captures = Vec::from_iter(rows[100..].iter().map(|row| json!({"vector": row})));
+    let added = tablet.call("POST /v1/add", json!({"records": captures}));
+    let mut count = tablet.sync()["count"].as_u64().unwrap();
+    let move_away = |path: &Path| {
+        let trash = tempfile::tempdir_in(site.path(""))?.keep();
+        fs::rename(path, trash)
+    };
+    let set_mode = |path: &Path, mode| fs::set_permissions(path, Permissions::from_mode(mode));
+    let obstacles: [&Obstacle<'_>; _] = [
+        &|path| move_away(path).and_then(|()| fs::write(path, "stray")),
+        &|path| move_away(path).and_then(|()| symlink(path, path)),
+        &|path| set_mode(path, 0o000),
+        &|path| set_mode(path, 0o500),
+        &|path| set_mode(path, 0o300),
+    ];
+    let below = ["", "/north", "/north/own", "/north/replica", "/north/replica/index"];
+    for below in below.into_iter().chain(["/north/replica/staging"]) {
+        for (kind, obstacle) in obstacles.iter().enumerate() {
+            let folder = site.path(format!("t/index{below}"));
+            fs::create_dir_all(&folder).unwrap();
+            if is_running {
+                // Upkeep may make the folder again first.
+                _ = obstacle(&folder);
+            } else {
+                tablet.terminate();
+                obstacle(&folder).unwrap();
+                tablet = site.tablet("t", &token, "");
+            }
+            assert_eq!(tablet.nearest(&rows[399])["id"], added["ids"][299], "{below}, {kind}");
+            let record = json!({"id": format!("new{count}"), "vector": rows[0]});
+            site.cloud().call("POST /v1/regions/north/changes", json!({"upsert": [record]}));
+            count += 1;
+            // A commit fails if its folder is replaced under it, and the next sync makes it again.
+            eventually(|| {
+                request(&tablet.url, "POST /v1/sync", KEY, "{}".into()).unwrap().0 == 200
+            });
+            if is_running {
+                assert_eq!(tablet.get("/v1/status")["count"], count, "{below}, {kind}");
+                tablet.terminate();
+                tablet = site.tablet("t", &token, "");
+            }
+            let status = tablet.sync();
+            let shown = (&status["count"], &status["complete"]);
+            assert_eq!(shown, (&json!(count), &json!(true)), "{below}, {kind}");
+        }
+    }
+}
+
+#[test]
+fn no_folder_of_an_index_that_cannot_be_used_keeps_a_tablet_from_opening() {
+    obstruct_each_folder(false);
+}
+
+#[test]
+fn nor_does_one_keep_a_running_tablet_from_syncing() {
+    obstruct_each_folder(true);
+}
+
+#[test]
+fn a_wipe_erases_a_folder_that_was_given_up() {
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(10, 1)));
+    site.run("import --region north rows.npy");
+    let tablet = site.tablet("t", &site.run("enroll t --region north"), "");
+    tablet.sync();
+    let left = ["t/.discarded-0", "t/index/north/.discarded-3"].map(|name| site.path(name));
+    for folder in &left {
+        fs::create_dir_all(folder.join("index")).unwrap();
+    }
+    site.cloud().call("DELETE /v1/devices/t?wipe=true", Value::Null);
+    tablet.refuses("POST /v1/sync", "{}", 502, &["wiped"]);
+    assert!(!left.iter().any(|folder| folder.exists()));
+}
+
+#[test]
+fn a_stray_file_among_the_logs_lets_a_tablet_open() {
+    let site = Site::with_cloud();
+    site.write("rows.npy", npy(&vectors(10, 1)));
+    site.run("import --region north rows.npy");
+    let token = site.run("enroll t --region north");
+    site.tablet("t", &token, "").terminate();
+    site.write("t/captures/Thumbs.db", "stray");
+    assert_eq!(site.tablet("t", &token, "").sync()["count"], 10);
 }

@@ -7,10 +7,10 @@ use arc_swap::ArcSwap;
 use cellsync_host::Lock;
 use cellsync_protocol::Health;
 use cellsync_sync::{Contact, LocalError, Progress, Regions, Tablet};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::{status, upkeep, wipe};
+use super::{handover, status, upkeep, wipe};
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
 use crate::identity::Identity;
@@ -24,6 +24,8 @@ pub struct Core {
     pub regions: ArcSwap<Regions<Region>>,
     pub identity: Mutex<(DoubleWriteFile, Identity)>,
     pub saved: StateFile,
+    /// Held to read from choosing a write's regions until it is logged, and to write in a handover.
+    pub writing: RwLock<()>,
     /// Why the bundle that the options name wasn't installed, until a sync makes that moot.
     pub seed_error: Mutex<Option<String>>,
     /// What is going wrong with each region's upkeep.
@@ -102,10 +104,15 @@ impl Tablet for Core {
         let rank = |region: &Arc<Region>| names.iter().position(|name| **name == *region.name);
         all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
         regions.store(Arc::new(Regions::new(all, names.len())));
-        Ok(())
+        Ok(handover::hand_over(self)?)
+    }
+
+    fn confirm_assignment(&self, region: &str, confirmed: u64) {
+        handover::confirm(self, region, confirmed);
     }
 
     fn leave_former_regions(&self) -> Result<(), LocalError> {
+        handover::hand_over(self)?;
         let (regions, versions) = (self.regions(), self.context.view.load().versions.clone());
         if regions.assigned().iter().all(|region| versions.contains_key(&*region.name)) {
             regions

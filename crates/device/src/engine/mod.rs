@@ -3,6 +3,7 @@
 mod closed;
 mod core;
 mod get;
+mod handover;
 mod list;
 mod open;
 mod seed;

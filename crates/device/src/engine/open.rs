@@ -9,14 +9,15 @@ use cellsync_codec::Space;
 use cellsync_host::{Host, Lock};
 use cellsync_protocol::{Collection, Token, check_name};
 use cellsync_sync::Regions;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
 
-use super::{Core, wipe};
+use super::{Core, handover, wipe};
 use crate::context::{Context, Folder};
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_found;
 use crate::identity::Identity;
+use crate::index_folders::{ReplacingDisk, remove_discarded};
 use crate::postponed::PostponingDisk;
 use crate::region::Region;
 use crate::reserve::DiskReserve;
@@ -40,7 +41,11 @@ pub fn space_of(collection: &Collection) -> Result<Space> {
 /// The regions that have a log.
 pub fn logged_regions(host: &Host, folder: &Folder) -> Result<Vec<String>> {
     let names = if_found(host.disk.list(&folder.logs()))?.unwrap_or_default();
-    Ok(names.into_iter().filter(|name| check_name(name).is_ok()).collect())
+    let is_file = |name: &str| {
+        let listed = host.disk.list(&folder.logs().join(name));
+        listed.is_err_and(|error| error.kind() == ErrorKind::NotADirectory)
+    };
+    Ok(names.into_iter().filter(|name| check_name(name).is_ok() && !is_file(name)).collect())
 }
 
 /// Opens a device's folder, or creates it.
@@ -68,6 +73,11 @@ pub fn open(
     let (space, identity) = resolve(stored.clone())?;
     let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
     let saved = StateFile::open(&host, dir)?;
+    if saved.lock().first_region.name.is_empty() {
+        saved.lock().first_region.name = stored.as_ref().unwrap_or(&identity).regions[0].clone();
+        // Upkeep tries again.
+        _ = saved.save_if_due();
+    }
     let has_new_token = stored.as_ref().is_some_and(|stored| stored.token != identity.token);
     if has_new_token {
         saved.note_new_token(&reserve)?;
@@ -88,9 +98,12 @@ pub fn open(
     if !can_flush {
         tracing::warn!("the disk is mounted without flushes, so a power loss may undo saved adds");
     }
+    // A wipe insists on this. Here it only frees space.
+    _ = remove_discarded(&*host.disk, &folder.all_indexes());
+    let disk = Arc::new(ReplacingDisk::new(host.disk.clone(), folder.all_indexes()));
     let context = Arc::new(Context {
         can_flush,
-        host: Host { disk: Arc::new(PostponingDisk::new(host.disk.clone())), ..host },
+        host: Host { disk: Arc::new(PostponingDisk::new(disk)), ..host },
         folder,
         tuning: options.tuning.clone(),
         collection: identity.collection.clone(),
@@ -116,11 +129,15 @@ pub fn open(
         regions: ArcSwap::from_pointee(Regions::new(all, assigned)),
         identity: Mutex::new((file, identity)),
         saved,
+        writing: RwLock::default(),
         seed_error: Mutex::default(),
         upkeep_errors: Mutex::default(),
         has_wiped: Mutex::default(),
         _lock,
     };
+    if let Err(error) = handover::hand_over(&core) {
+        tracing::warn!(%error, "recent deletes can't be made in the new region until a sync");
+    }
     match wipe::resume(&core) {
         // Searches already find nothing that it erases, and upkeep tries again.
         Err(error) => tracing::warn!(%error, "the wipe can't be finished yet"),

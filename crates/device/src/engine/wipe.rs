@@ -5,7 +5,7 @@ use cellsync_protocol::check_name;
 use super::Core;
 use crate::Result;
 use crate::context::Context;
-use crate::files::if_found;
+use crate::index_folders::remove_discarded;
 use crate::saved_state::Access;
 
 /// The order is made durable first, and an open that finds it goes on with it. So a crash at any
@@ -38,6 +38,7 @@ pub fn wipe(core: &Core) -> Result<()> {
     // Each starts again empty, for the day that the tablet gets a new token.
     regions.assigned().iter().try_for_each(|region| region.join())?;
     core.context.view.free_replaced();
+    remove_discarded(&*core.context.host.disk, &core.context.folder.all_indexes())?;
     set_access(Access::Wiped).inspect(|()| *has_wiped = true)
 }
 
@@ -45,7 +46,8 @@ pub fn wipe(core: &Core) -> Result<()> {
 fn remove_stray_indexes(core: &Core) -> Result<()> {
     let (Context { host, folder, .. }, regions) = (&*core.context, core.regions.load_full());
     let parent = folder.all_indexes();
-    for name in if_found(host.disk.list(&parent))?.unwrap_or_default() {
+    host.disk.create_dir_all(&parent)?;
+    for name in host.disk.list(&parent)? {
         if check_name(&name).is_ok() && regions.all.iter().all(|region| *region.name != name) {
             cellsync_host::files::remove(&*host.disk, &folder.indexes(&name))?;
             host.disk.sync_dir(&parent)?;

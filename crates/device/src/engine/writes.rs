@@ -48,6 +48,7 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
         return Err(Error::Invalid("an add may take 16 GiB at most: split it".into()));
     }
 
+    let writing = core.writing.read();
     let regions = core.regions.load_full();
     let (first, others) = regions.all.split_first().expect("a device has a region");
     let mut fresh = Vec::with_capacity(batch.len());
@@ -63,6 +64,7 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
         fresh.push(add);
     }
     first.write(&fresh)?;
+    drop(writing);
     first.make_adds_searchable()?;
     Ok(ids)
 }
@@ -70,6 +72,7 @@ pub fn add(core: &Core, captures: &[Capture<'_>]) -> Result<Vec<String>> {
 pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     let checked = ids.iter().enumerate().map(|(index, id)| delete_of(core, index, id.as_ref()));
     let batch = distinct(core, checked.collect::<Result<_>>()?)?;
+    let _writing = core.writing.read();
     let (regions, view) = (core.regions.load_full(), core.context.view.load());
     let id = |delete: &Write<'_>| ids[delete.index].as_ref();
     let may_have = |region: &Region, delete: &Write<'_>| {
@@ -80,13 +83,25 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
             .is_some_and(|slot| slot.state != WriteState::Delete)
             || view.region(&region.name).is_some_and(|view| view.get(id(delete)).is_some())
     };
-    let mut plan = vec![(&regions.all[0], batch.clone())];
+    let (mut plan, mut read_only) = (vec![(&regions.all[0], batch.clone())], Vec::new());
     for region in &regions.all[1..] {
         // An id may be of a capture that was sent here long ago, whatever other regions have.
         let had = region.may_have_had(batch.iter().map(|delete| delete.hash).collect())?;
         let mut deletes = batch.clone();
         deletes.retain(|delete| had.contains(&delete.hash) || may_have(region, delete));
-        if let Some(delete) = deletes.first().filter(|_| region.state().table.last() == 0) {
+        let was_first = core.saved.lock().first_region.earlier.contains(&*region.name);
+        let is_writable = was_first || !had.is_empty() || region.state().table.last() > 0;
+        if is_writable { &mut plan } else { &mut read_only }.push((region, deletes));
+    }
+    // The back office's copy in such a region stays. That is refused only if nothing else would go.
+    for (region, deletes) in read_only {
+        let is_known = |delete: &&Write<'_>| {
+            plan.iter().any(|(other, _)| {
+                let has_write = other.state().table.newest(delete.hash).is_some();
+                has_write || may_have(other, delete)
+            })
+        };
+        if let Some(delete) = deletes.iter().find(|delete| !is_known(delete)) {
             return Err(Error::Invalid(format!(
                 "record {}: {:?} is in region {}, which this device doesn't write to",
                 delete.index,
@@ -94,7 +109,6 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
                 region.name
             )));
         }
-        plan.push((region, deletes));
     }
     for (region, deletes) in plan {
         core.context

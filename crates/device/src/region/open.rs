@@ -201,7 +201,8 @@ impl Region {
         if table.ledger().has_left {
             remove_replica(&context, name)?;
         }
-        let has_replica = index_names(host, folder, name)?.iter().any(|name| name == REPLICA);
+        let has_replica =
+            !context.is_plain && if_found(host.disk.list(&folder.replica(name))).ok() != Some(None);
         let open_replica =
             || Ok(Replica::open(host.disk.clone(), &folder.replica(name), space.clone())?);
         let replica = (has_replica || (is_assigned && !context.is_plain))

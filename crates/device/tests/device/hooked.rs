@@ -15,6 +15,7 @@ use crate::fixture::{FOLDER, Offline};
 pub enum Call {
     Open,
     Write,
+    List,
     /// Removing a file, or renaming another over it.
     Remove,
 }
@@ -66,6 +67,7 @@ impl Disk for Hooked<MemoryDisk> {
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        (self.hook)(Call::List, dir.to_str().unwrap())?;
         self.inner.list(dir)
     }
 

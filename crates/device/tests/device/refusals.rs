@@ -66,6 +66,35 @@ fn a_file_of_an_index_that_cannot_even_be_removed_costs_no_capture() {
 }
 
 #[test]
+fn an_index_whose_folder_cannot_be_listed_keeps_its_files_and_takes_more() {
+    let disk = MemoryDisk::new(1);
+    let engine = open(&disk, &enrolled(tiny())).unwrap();
+    add(&engine, 0..30).unwrap();
+    finish_upkeep(&engine).and_then(|()| engine.flush()).unwrap();
+    drop(engine);
+    let kept = files(&disk, ".records");
+    // What a crash in a commit may leave, under the numbers that come next.
+    for number in 1..60 {
+        let name = format!("/tablet/index/r/own/{number:08}.");
+        if files(&disk, &name).is_empty() && number > 20 {
+            disk.create((name + "filters").as_ref()).unwrap();
+        }
+    }
+    let refuse = |call, path: &str| match call == Call::List && path.contains("/index") {
+        true => Err(cellsync_host::unreadable()),
+        false => Ok(()),
+    };
+    let engine = open_hooked(&disk, &enrolled(tiny()), refuse).unwrap();
+    assert_eq!((found(&engine), files(&disk, ".records")), (set(0..30), kept));
+    for call in 3..30 {
+        add(&engine, 10 * call..10 * call + 10).and_then(|_| finish_upkeep(&engine)).unwrap();
+    }
+    drop(engine);
+    assert_eq!(verify(&disk), [""; 0]);
+    assert_eq!(found(&open(&disk, &enrolled(tiny())).unwrap()), set(0..300));
+}
+
+#[test]
 fn a_full_disk_that_cannot_even_overwrite_lets_a_killed_device_open() {
     let (disk, is_full) = (MemoryDisk::new(1), Arc::new(AtomicBool::new(true)));
     let engine = open(&disk, &enrolled(Tuning::default())).unwrap();

@@ -2,6 +2,7 @@
 
 mod bundles;
 mod failover;
+mod handover;
 mod histories;
 mod idle;
 mod link;

@@ -18,8 +18,9 @@ impl Folder {
         Folder { disk, dir: dir.to_owned() }
     }
 
-    pub fn list(&self) -> io::Result<Vec<String>> {
-        self.disk.list(&self.dir)
+    /// `None` if the disk won't say. Its files may still open.
+    pub fn list(&self) -> io::Result<Option<Vec<String>>> {
+        if_usable(self.disk.list(&self.dir))
     }
 
     /// A file that is unusable is as good as missing: all that it held can be made again.

@@ -1,6 +1,6 @@
 //! The append-only files that blobs lie in. A blob's bytes are never overwritten.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -20,6 +20,11 @@ const MOST_LIMIT_BYTES: u64 = 16 << 20;
 
 fn file_name(number: u32, stream: Stream) -> String {
     format!("{number:08}.{}", stream.extension())
+}
+
+/// Every name that a file of this number could have.
+fn file_names(number: u32) -> impl Iterator<Item = String> {
+    Stream::ALL.into_iter().map(move |stream| file_name(number, stream))
 }
 
 fn parse_file_name(name: &str) -> Option<(u32, Stream)> {
@@ -63,6 +68,8 @@ pub(super) struct SegmentFiles {
     on_heap: BTreeMap<u32, Bytes>,
     /// The names of the files that couldn't be opened. Their blobs are missing.
     unusable: Vec<String>,
+    /// Whether the folder couldn't be listed, so that a new number may already have a file.
+    may_have_strays: bool,
     next_number: u32,
     largest_blob: u64,
     are_names_synced: bool,
@@ -72,11 +79,17 @@ impl SegmentFiles {
     /// Opens every segment file in the folder, given the places that are in use.
     pub fn open<'a>(
         folder: Folder,
-        used: impl Iterator<Item = &'a Location>,
+        used: impl Iterator<Item = &'a Location> + Clone,
     ) -> io::Result<SegmentFiles> {
         let (mut all, mut current) = (BTreeMap::new(), [None; Stream::ALL.len()]);
         let (mut unusable, mut next_number) = (Vec::new(), 1);
-        for (number, stream) in folder.list()?.iter().filter_map(|name| parse_file_name(name)) {
+        let listed = folder.list()?;
+        let may_have_strays = listed.is_none();
+        let names = listed.unwrap_or_else(|| {
+            let numbers = BTreeSet::from_iter(used.clone().map(|location| location.segment));
+            numbers.into_iter().flat_map(file_names).collect()
+        });
+        for (number, stream) in names.iter().filter_map(|name| parse_file_name(name)) {
             next_number = next_number.max(number + 1);
             let Some(file) = folder.open(&file_name(number, stream))? else {
                 unusable.push(file_name(number, stream));
@@ -96,6 +109,7 @@ impl SegmentFiles {
             current,
             on_heap: BTreeMap::new(),
             unusable,
+            may_have_strays,
             next_number,
             largest_blob: 0,
             are_names_synced: true,
@@ -276,6 +290,9 @@ impl SegmentFiles {
         let number = self.next_number;
         self.next_number += 1;
         self.are_names_synced = false;
+        if self.may_have_strays {
+            file_names(number).try_for_each(|name| self.folder.remove(&name))?;
+        }
         let file = self.folder.create(&file_name(number, stream))?;
         let limit = self.limit_bytes(stream);
         file.expect_size(capacity_bytes(limit).max(ALIGNMENT + len));

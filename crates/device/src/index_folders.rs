@@ -1,0 +1,170 @@
+//! Folders of indexes that can't be used: a file has the name, or they are damaged or another user's.
+//!
+//! All that they hold can be fetched or computed again, so an empty folder takes the place of one.
+//! Its index then carries on as if its files had been removed.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cellsync_host::files::{self, is_unusable};
+use cellsync_host::{Disk, File, Lock, is_unreadable};
+use parking_lot::Mutex;
+
+/// Begins the name of whatever waits to be removed.
+const DISCARDED: &str = ".discarded-";
+/// How far below the root a folder may lie: a region, its replica, the downloads and one step's.
+const DEPTH: usize = 4;
+
+/// A disk that replaces such folders at or under `root`.
+#[derive(Debug)]
+pub struct ReplacingDisk {
+    disk: Arc<dyn Disk>,
+    root: PathBuf,
+    replacing: Mutex<()>,
+}
+
+/// Removes what was set aside in and beside `root`, which may hold records.
+pub fn remove_discarded(disk: &dyn Disk, root: &Path) -> io::Result<()> {
+    let mut folders = Vec::from_iter(root.parent().map(Path::to_owned));
+    let mut outcome = Ok(());
+    for _ in 0..=DEPTH {
+        for folder in std::mem::take(&mut folders) {
+            for name in disk.list(&folder).unwrap_or_default() {
+                let path = folder.join(&name);
+                if name.starts_with(DISCARDED) {
+                    let removed = files::remove(disk, &path).and_then(|()| disk.sync_dir(&folder));
+                    outcome = outcome.and(removed);
+                } else if path.starts_with(root) {
+                    folders.push(path);
+                }
+            }
+        }
+    }
+    outcome
+}
+
+fn is_in_the_way(error: &io::Error) -> bool {
+    is_unusable(error) || error.kind() == ErrorKind::AlreadyExists
+}
+
+impl ReplacingDisk {
+    pub fn new(disk: Arc<dyn Disk>, root: PathBuf) -> ReplacingDisk {
+        ReplacingDisk { disk, root, replacing: Mutex::default() }
+    }
+
+    /// Makes `call` once more if it fails because of `dir`, and that can be replaced.
+    fn retry_in<T>(&self, dir: &Path, call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        match call() {
+            Err(error) if is_in_the_way(&error) && self.replace(dir) => call(),
+            outcome => outcome,
+        }
+    }
+
+    /// Replaces `dir`, or as few of the folders above it as will do. Says whether it has.
+    fn replace(&self, dir: &Path) -> bool {
+        let _replacing = self.replacing.lock();
+        let is_broken = || self.try_out(dir).is_err_and(|error| is_in_the_way(&error));
+        let mut folders = dir.ancestors().take_while(|folder| folder.starts_with(&self.root));
+        // A disk that fails everywhere, or only for a moment, is no reason to give records up.
+        folders.any(|folder| {
+            is_broken()
+                && self.has_working_neighbour(folder)
+                && is_broken()
+                && self.discard(folder).is_ok()
+                && self.disk.create_dir_all(dir).is_ok()
+        })
+    }
+
+    fn try_out(&self, dir: &Path) -> io::Result<()> {
+        let trial = dir.join(format!("{DISCARDED}trial"));
+        self.disk.create_dir_all(dir)?;
+        files::open_or_create(&*self.disk, &trial)?;
+        self.disk.remove_file(&trial)?;
+        self.disk.list(dir).map(drop)
+    }
+
+    fn has_working_neighbour(&self, folder: &Path) -> bool {
+        let neighbour = folder.with_file_name(format!("{DISCARDED}neighbour"));
+        let works = self.try_out(&neighbour).is_ok();
+        _ = self.disk.remove_dir_all(&neighbour);
+        works
+    }
+
+    /// Frees a name, even of a folder that can't be emptied.
+    fn discard(&self, path: &Path) -> io::Result<()> {
+        let parent = path.parent().unwrap_or(path);
+        let taken = self.disk.list(parent)?;
+        let mut names = (0..=taken.len()).map(|number| format!("{DISCARDED}{number}"));
+        let aside = parent.join(names.find(|name| !taken.contains(name)).unwrap_or_default());
+        self.disk.rename(path, &aside)?;
+        tracing::warn!(?path, "a folder of the index can't be used, and is given up");
+        _ = files::remove(&*self.disk, &aside);
+        self.disk.sync_dir(parent)
+    }
+}
+
+impl Disk for ReplacingDisk {
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.disk.open(path)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.retry_in(path.parent().unwrap_or(path), || self.disk.create(path))
+    }
+
+    fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
+        self.retry_in(dir, || {
+            self.disk.create_dir_all(dir)?;
+            match dir.starts_with(&self.root).then(|| self.disk.list(dir)) {
+                // After a read error, an index still finds its files by their names.
+                Some(Err(error)) if is_unusable(&error) && !is_unreadable(&error) => Err(error),
+                _ => Ok(()),
+            }
+        })
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        self.disk.list(dir)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.retry_in(path.parent().unwrap_or(path), || self.disk.remove_file(path))
+    }
+
+    fn remove_dir_all(&self, dir: &Path) -> io::Result<()> {
+        let is_discarded =
+            || dir.file_name().is_some_and(|name| name.to_string_lossy().starts_with(DISCARDED));
+        self.retry_in(dir.parent().unwrap_or(dir), || match self.disk.remove_dir_all(dir) {
+            Err(error) if is_unusable(&error) && dir.starts_with(&self.root) && !is_discarded() => {
+                self.discard(dir).map_err(|_| error)
+            }
+            outcome => outcome,
+        })
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        // It fails even if the folder is replaced, since what it should have saved is gone.
+        self.disk.sync_dir(dir).inspect_err(|error| _ = is_unusable(error) && self.replace(dir))
+    }
+
+    fn free_bytes(&self, dir: &Path) -> io::Result<u64> {
+        self.retry_in(dir, || self.disk.free_bytes(dir))
+    }
+
+    fn cache_bytes(&self) -> u64 {
+        self.disk.cache_bytes()
+    }
+
+    fn can_flush(&self, dir: &Path) -> bool {
+        self.disk.can_flush(dir)
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<Lock> {
+        self.disk.lock(dir)
+    }
+}

@@ -1,0 +1,12 @@
+# A stray file in `captures/` kept a tablet from opening
+
+**How it showed.** After a `Thumbs.db` or an export was saved in `captures/`, every open and the rescue export failed with "File exists". An independent
+tester of the clients found it, and so did reading the code, within the same hour.
+
+**Cause.** Any name there that a region could have was taken for a former region's log.
+
+**Fix.** What is not a folder is passed over.
+
+**Test.** `a_stray_file_among_the_logs_lets_a_tablet_open`.
+
+**Cost.** One listing for each region at an open.

@@ -139,7 +139,8 @@ def test_numpy_values_keep_their_meaning_or_are_refused(
 ) -> None:
     (first,) = device.add(vectors[0], [{"n": np.float32(2**31), "m": np.float16(4100)}])
     record = device.get(first)
-    assert record is not None and record.payload == {"n": 2**31, "m": 4100}
+    assert record is not None
+    assert record.payload == {"n": 2**31, "m": 4100}
     for time in (np.datetime64("2025-03-15T08:00", "ns"), np.timedelta64(5, "ns")):
         with pytest.raises(cellsync.InvalidError, match="as text or as a number"):
             device.add(vectors[0], [{"at": time}])

@@ -1,13 +1,8 @@
 //! Switching a store to a later [`Format`], which shuts out the releases that can't read it.
 
-use std::time::Duration;
-
 use crate::node::Cloud;
 use crate::store::Format;
 use crate::{Error, Result};
-
-/// An upgrade can be taken back until the older release has been gone for this long.
-const SWITCH_AFTER: Duration = Duration::from_hours(24);
 
 impl Cloud {
     /// Whether the store is known to be in `format` or a later one.
@@ -36,7 +31,8 @@ impl Cloud {
     }
 
     pub(super) async fn switch_format_when_due(&self) -> Result<()> {
-        let is_due = |&format: &Format| self.cluster.time_shared(format) >= SWITCH_AFTER;
+        let delay = self.context.tuning.format_switch_delay;
+        let is_due = |&format: &Format| self.cluster.time_shared(format) >= delay;
         match Format::ALL.into_iter().rfind(is_due) {
             Some(format) => self.require_format(format).await,
             None => Ok(()),

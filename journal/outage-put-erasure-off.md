@@ -11,18 +11,20 @@ It counts the shorter of the two spans, so no one clock can lengthen an outage. 
 - **The first node decides,** by creating `outages/N`. Without that, a slow starter with a right calendar expired a new capture that a node with a wrong one had taken.
 - **A restore leaves a mark.** Otherwise the age of a snapshot would count as an outage, and age the captures that were carried over.
 
-A bucket at a loopback address shares the node's calendar, and so is not asked.
+A bucket at a loopback address shares the node's calendar, and so is not asked. There and on a folder, the second clock is the time since the machine's boot, from `/proc`, if the mark is from the same boot.
+Tools that fake a calendar often shift `clock_gettime`'s boot clock too, so that is not used.
 
 **What can't be fixed.** A folder's dates come from the node's own calendar. A machine that was off for 40 days, and one that restarts with its calendar 40 days ahead, then show the node the very same bytes and
-dates. It must erase in the first case and keep in the second, so one of the two has to be wrong, and keeping can be put right later. The time since boot would tell them apart only if the machine stayed on, and is not used.
+dates. It must erase in the first case and keep in the second, so one of the two has to be wrong, and keeping can be put right later.
 The same holds for a bucket when an outage and a wrong clock come together, as nothing says which of the two clocks is right.
 
 **A wrong guess.** The first test wanted the record gone a day after a long outage. But a region is first written anew, and the snapshot that this replaces is kept for eight days, for rollbacks
-and paused readers. No node can take that step while none runs, so erasure can take until nine days after the restart.
+and paused readers. No node can take that step while none runs, so erasure can take until nine days after the restart. Dropping that snapshot early helps only an idle region: after the first
+upload, its version is one that a rollback may ask for during seven days, and it shares its blobs with the deleted record. Holding every region's sync until it is rewritten would turn a late erasure into a longer outage.
 
-**Not attempted.** A backup and an earlier release's store have no mark, so the time since their last write still counts as an hour. So does a time in which every node's machine was suspended.
+**Not attempted.** A backup and an earlier release's store have no mark, so the time since their last write doesn't count. Nor does a time in which every node's machine was suspended.
 
 **Tests.** `storage::outages` in `cellsync-cloud`, on a mock with a clock of its own: no real bucket was tried. `an_outage_of_the_whole_cloud_puts_no_erasure_off` failed without the fix, and
-`a_node_that_was_slow_to_start_after_an_outage_ages_nothing_that_another_has_taken` without `outages/N`. Two more are expected to fail: on a folder, and for the nine days. `a_restore_marks_the_stores_time` is among the command line's tests.
+`a_node_that_was_slow_to_start_after_an_outage_ages_nothing_that_another_has_taken` without `outages/N`. `nor_does_it_on_a_folder_whose_machine_has_stayed_on` covers the boot clock. Two more are expected to fail: on a folder after a new boot, and for the nine days. `a_restore_marks_the_stores_time` is among the command line's tests.
 
 **Cost.** Two more reads as a node starts on a bucket, and one small object for each outage of over an hour, which stays. Shared captures that pass their 30 days during an outage leave the feed at the first sweep, as in earlier releases.

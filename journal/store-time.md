@@ -35,8 +35,14 @@ goes with the next one that expires.
 `storage::calendars` in `cellsync-cloud` plays errors of 40 and 365 days each way, from the start, for one write and after a restart. Four of its
 five tests failed before. The fifth, of a node that restarts 800 times, guards the new mechanism.
 
+## The hour that was believed
+
+The promise check found that this hour came off the seven days for a rollback, once for each start with a calendar further ahead. A gap of over an hour is now not believed at all. A shorter one is, and the mark
+counts it as unproven, so that the window and the feed last that much longer. A fixed hour of slack was tried first, and failed the test that a node which never restarted refuses a rollback after exactly seven days.
+`a_restart_with_a_calendar_that_is_ahead_takes_nothing_off_those_seven_days` failed before. A calendar that creeps ahead in steps of under an hour, with a restart of the node at each, can still gain more than the slack.
+
 ## Cost
 
-Time in which no node runs counts for an hour at most, unless [a bucket's clock agrees](outage-put-erasure-off.md). So an outage of a cloud on a folder, or the age of a restored backup, puts erasure off by that long. One
+Time in which no node runs counts only if it is under an hour, or [a second clock agrees](outage-put-erasure-off.md). So an outage of a cloud on a folder, or the age of a restored backup, puts erasure off by that long. One
 machine can't tell such a gap from a wrong calendar, and keeping is the safe side. A slot is 7 bytes longer, which earlier releases ignore. Each node makes one more read and
 write each half hour. The first start on a store without a mark reads the end of every region's log. A node of an earlier release still sweeps by its own calendar.

@@ -9,4 +9,7 @@ A rival for the same slot then took the free name `NAME#1`. The first writer lin
 
 **Test.** `a_writer_whose_draft_a_wrong_calendar_has_swept_finds_no_rivals_in_its_place`. It fails with numbers that count from 1. It checks the names, and doesn't stage the race.
 
-**Cost.** A node doesn't try its first writes again, so one whose draft is swept as it starts exits. That is still open.
+**A node then exited as it started.** The promise check started a node beside one whose calendar was 400 days ahead. That swept its draft, and a node doesn't try its first writes again. A writer now holds a lock on its draft,
+which a sweep must take first. The system drops the lock of a killed writer. `a_wrong_calendar_sweeps_no_draft_that_is_being_written` failed before.
+
+**Cost.** Two more system calls for each write to a folder store.

@@ -33,6 +33,10 @@ pub trait Clock: Debug + Send + Sync {
     fn uptime(&self) -> Option<std::time::Duration> {
         None
     }
+    /// A name for this boot of the machine and the time since, the same for all its processes.
+    fn boot(&self) -> Option<(String, std::time::Duration)> {
+        None
+    }
 }
 
 /// A source of unguessable bytes.

@@ -7,9 +7,13 @@
 
 use std::time::Duration;
 
+use cellsync_host::Clock;
+use cellsync_protocol::Digest;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+
+use crate::store::stored::appended;
 
 /// The store's time at some moment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -20,6 +24,31 @@ pub(crate) struct Mark {
     pub latest_unix_ms: u64,
     /// The date by the calendar of the node that left it.
     pub unix_ms: u64,
+    /// How much of the store's time rests on one calendar's word, and so may never have passed.
+    #[serde(deserialize_with = "appended")]
+    pub unproven_ms: u64,
+    /// The boot of that node's machine.
+    #[serde(deserialize_with = "appended")]
+    pub boot: Option<BootTime>,
+}
+
+/// A time by a clock that runs from a machine's boot, and that nobody can set.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BootTime {
+    boot: Digest,
+    uptime_ms: u64,
+}
+
+impl BootTime {
+    pub fn now(clock: &dyn Clock) -> Option<BootTime> {
+        let (name, uptime) = clock.boot()?;
+        Some(BootTime { boot: Digest::of(name.as_bytes()), uptime_ms: uptime.as_millis() as u64 })
+    }
+
+    /// There is none if the two are of different boots.
+    pub fn ms_since(self, earlier: BootTime) -> Option<u64> {
+        (self.boot == earlier.boot).then(|| self.uptime_ms.saturating_sub(earlier.uptime_ms))
+    }
 }
 
 /// When something happened. Of two, the later is the greater, whatever their calendars said.
@@ -50,6 +79,8 @@ pub(crate) struct StoreClock(Mutex<Reading>);
 struct Reading {
     at: Instant,
     store_ms: u64,
+    /// As in a [`Mark`].
+    unproven_ms: u64,
     /// Until it is, it runs on from the calendar.
     is_set: bool,
 }
@@ -62,18 +93,39 @@ impl Reading {
 
 impl StoreClock {
     pub fn new(unix_ms: u64) -> StoreClock {
-        StoreClock(Mutex::new(Reading { at: Instant::now(), store_ms: unix_ms, is_set: false }))
+        StoreClock(Mutex::new(Reading {
+            at: Instant::now(),
+            store_ms: unix_ms,
+            unproven_ms: 0,
+            is_set: false,
+        }))
     }
 
     pub fn now_ms(&self) -> u64 {
         self.0.lock().now_ms()
     }
 
-    /// Goes on from `mark`. The calendar says how long ago that was, and is believed for `most`.
+    /// Goes on from `mark`. The calendar says how long ago that was, and is believed if that is
+    /// `most` at most. So the store's time gains no more than that from a calendar that is wrong.
     pub fn set(&self, mark: Mark, unix_ms: u64, most: Duration) {
-        let since_ms = unix_ms.saturating_sub(mark.latest_unix_ms).min(most.as_millis() as u64);
-        let store_ms = mark.store_ms + since_ms;
-        *self.0.lock() = Reading { at: Instant::now(), store_ms, is_set: true };
+        let since_ms = unix_ms.saturating_sub(mark.latest_unix_ms);
+        let most_ms = most.as_millis() as u64;
+        let believed_ms = if since_ms <= most_ms { since_ms } else { 0 };
+        let (store_ms, unproven_ms) =
+            (mark.store_ms + believed_ms, most_ms.min(mark.unproven_ms + believed_ms));
+        *self.0.lock() = Reading { at: Instant::now(), store_ms, unproven_ms, is_set: true };
+    }
+
+    /// How far it may have run ahead. What is promised for a time is kept that much longer.
+    pub fn unproven(&self) -> Duration {
+        Duration::from_millis(self.0.lock().unproven_ms)
+    }
+
+    /// Catches up with a `mark` that another node may have left.
+    pub fn follow(&self, mark: Mark) {
+        self.reach(mark.store_ms);
+        let mut reading = self.0.lock();
+        reading.unproven_ms = reading.unproven_ms.max(mark.unproven_ms);
     }
 
     /// Notes that some node's copy has shown `store_ms`.

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::{JobLimits, RateLimiter};
 use crate::store::{Format, Store};
 use crate::{Error, Result};
-pub(crate) use clock::{Mark, Moment, StoreClock};
+pub(crate) use clock::{BootTime, Mark, Moment, StoreClock};
 pub(crate) use metrics::Metrics;
 pub use tuning::Tuning;
 
@@ -92,7 +92,8 @@ impl Context {
 
     /// What was logged before this time has passed its retention.
     pub fn expired_before_ms(&self) -> u64 {
-        self.steady_unix_ms().saturating_sub(self.tuning.retention.as_millis() as u64)
+        let retention = self.tuning.retention + self.clock.unproven();
+        self.steady_unix_ms().saturating_sub(retention.as_millis() as u64)
     }
 
     /// Starts a task that ends, at the latest, when the node is killed.

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use object_store::path::Path;
 
 use super::Cloud;
-use crate::context::Mark;
+use crate::context::{BootTime, Mark};
 use crate::log::Written;
 use crate::region::Region;
 use crate::store::numbered;
@@ -29,19 +29,23 @@ impl Cloud {
         Ok(())
     }
 
-    /// Counts the time since the last mark, as far as both this node's calendar and the store's own
-    /// clock, which shows `store_now_ms`, have seen it pass.
+    /// Counts the time since the last mark, as far as both this node's calendar and a second
+    /// clock have seen it pass. That is the store's own, if it has one and shows `store_now_ms`, and
+    /// else the time since this machine's boot, if the mark was left here since then.
     ///
     /// It must come before the node's first write, which it would otherwise age.
-    pub(super) async fn count_outage(&self, store_now_ms: u64) -> Result<()> {
+    pub(super) async fn count_outage(&self, store_now_ms: Option<u64>) -> Result<()> {
         let (context, store) = (&self.context, &self.context.store);
         let Some(mark) = self.stored_mark().await? else { return Ok(()) };
-        let Some(marked_ms) = store.written_ms(&MARK.into()).await? else { return Ok(()) };
-        let by_store_ms = store_now_ms.saturating_sub(marked_ms);
-        if by_store_ms <= self.longest_restart().as_millis() as u64 {
-            return Ok(());
-        }
-        let own_ms = by_store_ms.min(context.host.clock.unix_ms().saturating_sub(mark.unix_ms));
+        let seen_ms = match (store_now_ms, BootTime::now(&*context.host.clock)) {
+            (Some(now_ms), _) => {
+                store.written_ms(&MARK.into()).await?.map(|then_ms| now_ms.saturating_sub(then_ms))
+            }
+            (None, now) => now.zip(mark.boot).and_then(|(now, then)| now.ms_since(then)),
+        };
+        let restart_ms = self.longest_restart().as_millis() as u64;
+        let Some(seen_ms) = seen_ms.filter(|&seen_ms| seen_ms > restart_ms) else { return Ok(()) };
+        let own_ms = seen_ms.min(context.host.clock.unix_ms().saturating_sub(mark.unix_ms));
         // The first node decides. A later one that counted more would age what that has taken.
         let outage = numbered(&OUTAGES.into(), mark.store_ms);
         let decided = store.get_or_create(&outage, || Ok(own_ms)).await;
@@ -59,11 +63,19 @@ impl Cloud {
         let context = &self.context;
         let mut latest_unix_ms = 0;
         if let Some(mark) = self.stored_mark().await? {
-            context.clock.reach(mark.store_ms);
+            context.clock.follow(mark);
             latest_unix_ms = mark.latest_unix_ms;
         }
         let (store_ms, unix_ms) = (context.clock.now_ms(), context.host.clock.unix_ms());
-        let mark = Mark { store_ms, latest_unix_ms: latest_unix_ms.max(unix_ms), unix_ms };
+        let boot = BootTime::now(&*context.host.clock);
+        let unproven_ms = context.clock.unproven().as_millis() as u64;
+        let mark = Mark {
+            store_ms,
+            latest_unix_ms: latest_unix_ms.max(unix_ms),
+            unix_ms,
+            unproven_ms,
+            boot,
+        };
         context.store.put_value(&Path::from(MARK), &mark).await
     }
 
@@ -91,7 +103,7 @@ impl Cloud {
         let latest = |time: fn(&Written) -> Option<u64>| newest.iter().filter_map(time).max();
         let latest_unix_ms = latest(|written| Some(written.unix_ms)).unwrap_or(unix_ms);
         let store_ms = latest(|written| written.store_ms).unwrap_or(latest_unix_ms.min(unix_ms));
-        Ok(Mark { store_ms, latest_unix_ms, unix_ms: latest_unix_ms })
+        Ok(Mark { store_ms, latest_unix_ms, unix_ms: latest_unix_ms, unproven_ms: 0, boot: None })
     }
 }
 

@@ -74,9 +74,7 @@ impl Node {
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
         cloud.context.store.bind(cloud.context.host.random()).await?;
         cloud.read_clock().await?;
-        if let Some(store_now_ms) = store_now_ms {
-            cloud.count_outage(store_now_ms).await?;
-        }
+        cloud.count_outage(store_now_ms).await?;
         cloud.save_clock().await?;
         cloud.control.refresh().await?;
         cloud.cluster.beat().await?;

@@ -16,8 +16,9 @@ impl Publication {
             return Ok(());
         }
         let window = self.shared.tuning.rollback_window;
+        let with_slack = window + self.shared.context.clock.unproven();
         match self.rollback_base(&newest, version, history).await {
-            Ok((_, superseded_ms)) if !self.has_lasted(superseded_ms, window) => Ok(()),
+            Ok((_, superseded_ms)) if !self.has_lasted(superseded_ms, with_slack) => Ok(()),
             Ok(_) | Err(Error::Gone(_)) => Err(Error::Gone(format!(
                 "version {version} is no longer kept: a region can be rolled back by {} days at most",
                 window.as_secs() / 86_400

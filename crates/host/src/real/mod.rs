@@ -45,6 +45,12 @@ impl Clock for SystemClock {
         let clock = rustix::time::ClockId::Monotonic;
         rustix::time::clock_gettime(clock).try_into().ok()
     }
+
+    fn boot(&self) -> Option<(String, std::time::Duration)> {
+        let read = |path| std::fs::read_to_string(path).ok();
+        let seconds = read("/proc/uptime")?.split('.').next()?.parse().ok()?;
+        Some((read("/proc/sys/kernel/random/boot_id")?, std::time::Duration::from_secs(seconds)))
+    }
 }
 
 #[derive(Debug)]

@@ -1,9 +1,9 @@
 //! The folder store's calls of the file system. They all block.
 
 use std::collections::HashSet;
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -119,13 +119,20 @@ impl Root {
 
     /// A new file `NAME#N`, which no listing of the store shows.
     ///
-    /// No other draft ever has its name. If this one is swept while its writer is paused, or by a
-    /// wrong calendar, that writer fails, and doesn't link a rival's bytes as its own.
+    /// It is locked while it is open, which keeps it from being swept. An earlier release sweeps it
+    /// all the same, so no other draft ever has its name: its writer then fails, and doesn't link a
+    /// rival's bytes as its own.
     fn create_draft(&self, path: &Path) -> io::Result<(File, PathBuf)> {
         let mode = self.mode_in(path.parent().unwrap_or(&self.path), 0o666);
-        let mut draft = path.as_os_str().to_owned();
-        draft.push(format!("#{}", u64::from_le_bytes(Host::real().random())));
-        Ok((File::options().write(true).create_new(true).mode(mode).open(&draft)?, draft.into()))
+        loop {
+            let mut draft = path.as_os_str().to_owned();
+            draft.push(format!("#{}", u64::from_le_bytes(Host::real().random())));
+            let file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+            // A sweep may have come between the two.
+            if !is_locked_by_another(&file) && file.metadata()?.nlink() > 0 {
+                return Ok((file, draft.into()));
+            }
+        }
     }
 
     fn mode_in(&self, folder: &Path, usual: u32) -> u32 {
@@ -145,12 +152,29 @@ impl Root {
                 Some(age.unwrap_or_else(|ahead| ahead.duration()))
             };
             if is_draft && age().is_some_and(|age| age > ABANDONED_AFTER) {
-                (self.sync)(folder)?;
-                fs::remove_file(entry.path())?;
+                match self.remove_if_abandoned(&entry.path()) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    removed => removed?,
+                }
             }
         }
         Ok(())
     }
+
+    /// A date alone proves nothing, as this node's calendar may be wrong.
+    fn remove_if_abandoned(&self, draft: &Path) -> io::Result<()> {
+        let file = File::open(draft)?;
+        if is_locked_by_another(&file) {
+            return Ok(());
+        }
+        (self.sync)(draft.parent().unwrap_or(&self.path))?;
+        fs::remove_file(draft)
+    }
+}
+
+/// Otherwise `file` holds the lock until it is closed, if its file system has locks.
+fn is_locked_by_another(file: &File) -> bool {
+    matches!(file.try_lock(), Err(TryLockError::WouldBlock))
 }
 
 #[cfg(test)]
@@ -160,7 +184,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "its write will fail")]
     fn a_wrong_calendar_sweeps_no_draft_that_is_being_written() {
         let dir = tempfile::tempdir().unwrap();
         let root = Root::new(dir.path().into());
@@ -178,6 +201,7 @@ mod tests {
             let (root, slot) = (Root::new(dir.path().into()), dir.path().join("1"));
             let (file, own) = root.create_draft(&slot).unwrap();
             file.set_modified(date).unwrap();
+            file.unlock().unwrap();
             root.sweep(dir.path()).unwrap();
             root.create_draft(&slot).unwrap();
             assert!(!own.exists());

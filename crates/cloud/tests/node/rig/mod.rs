@@ -47,6 +47,8 @@ pub struct Cluster {
     /// What its machines' calendars count from.
     began: Instant,
     dates: Option<Arc<Dates>>,
+    /// Whether all its nodes start on one machine that stays on. Otherwise each has just booted.
+    pub stays_booted: bool,
 }
 
 #[derive(Default)]
@@ -86,7 +88,15 @@ impl Peers for Network {
 impl Cluster {
     pub fn new(tuning: Tuning) -> Cluster {
         let (objects, network, started) = Default::default();
-        Cluster { objects, tuning, network, started, began: Instant::now(), dates: None }
+        Cluster {
+            objects,
+            tuning,
+            network,
+            started,
+            began: Instant::now(),
+            dates: None,
+            stays_booted: false,
+        }
     }
 
     /// Has the store date its objects by a clock of its own, as a bucket does.
@@ -124,8 +134,15 @@ impl Cluster {
 
     /// The same, with a calendar that is this many days ahead.
     pub async fn start_misdated(&self, error_days: i64) -> Member {
-        let link = self.link();
-        let member = self.start_with(link, error_days).await.unwrap();
+        self.start_with_upkeep(error_days * calendar::DAY_MS).await
+    }
+
+    pub async fn start_ahead(&self, error: Duration) -> Member {
+        self.start_with_upkeep(error.as_millis() as i64).await
+    }
+
+    async fn start_with_upkeep(&self, error_ms: i64) -> Member {
+        let member = self.start_with(self.link(), error_ms).await.unwrap();
         tokio::spawn(member.node.background());
         wait(1).await;
         member
@@ -141,10 +158,12 @@ impl Cluster {
         self.start_with(link, 0).await
     }
 
-    async fn start_with(&self, link: Link, error_days: i64) -> cellsync_cloud::Result<Member> {
-        let calendar = Arc::new(Calendar::new(self.began, error_days));
+    async fn start_with(&self, link: Link, error_ms: i64) -> cellsync_cloud::Result<Member> {
         *self.started.lock() += 1;
         let (seed, link) = (*self.started.lock(), Arc::new(link));
+        let mut calendar = Calendar::new(self.began, error_ms);
+        calendar.boot = if self.stays_booted { 0 } else { seed };
+        let calendar = Arc::new(calendar);
         let url = format!("http://node-{seed}");
         let parts = NodeParts {
             store: link.clone(),
@@ -263,6 +282,12 @@ impl Member {
     pub async fn captured(&self, region: &str) -> Vec<String> {
         let page = self.get(&format!("/v1/regions/{region}/captures?limit=10000")).await;
         ids(&page["captures"])
+    }
+
+    /// Promotes the newest capture of each of `ids` in the region `north`, if that is live.
+    pub async fn promote_newest(&self, ids: impl serde::Serialize) -> Value {
+        let end = self.get("/v1/regions/north/captures?skip=1000000").await["next"].take();
+        self.ok("POST /v1/regions/north/promote", json!({"ids": ids, "cursor": end})).await
     }
 
     /// The value of a metric, with its labels if it has any.

@@ -99,18 +99,35 @@ async fn a_version_can_be_rolled_back_to_for_seven_days_whatever_the_calendar() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the window ends early")]
 async fn a_restart_with_a_calendar_that_is_ahead_takes_nothing_off_those_seven_days() {
     let (cluster, mut version) = (cluster(), json!(null));
     let supersede = async |node: &Member| {
         version = json!({"version": node.region("north").await.0});
         node.upsert("north", &["second"]).await;
     };
-    let node = write_with_error(&cluster, (Spell::AfterARestart, 40), DAY, supersede).await;
+    let mut node = write_with_error(&cluster, (Spell::AfterARestart, 40), DAY, supersede).await;
+    for days in 41..45 {
+        cluster.kill(&node);
+        node = cluster.start_misdated(days).await;
+    }
     sleep(7 * DAY - HOUR / 6).await;
     let (status, _) = node.ask("POST /v1/regions/north/rollback", version).await;
     assert_ne!(status, 410, "the window ends early");
     assert_eq!(status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_is_so_little_ahead_that_it_is_believed() {
+    let cluster = cluster();
+    let node = cluster.start().await;
+    let version = json!({"version": node.upsert("north", &["first"]).await});
+    node.region("north").await;
+    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    node.region("north").await;
+    cluster.kill(&node);
+    let node = cluster.start_ahead(HOUR - HOUR / 12).await;
+    sleep(7 * DAY - HOUR / 6).await;
+    node.ok("POST /v1/regions/north/rollback", version).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -47,7 +47,32 @@ async fn an_outage_of_the_whole_cloud_puts_no_erasure_off() {
     }
 }
 
-/// A known bug: one calendar can't tell such an outage from its own error.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_on_a_folder_whose_machine_has_stayed_on() {
+    for days in [5, 20, 40] {
+        let mut cluster = cluster();
+        cluster.stays_booted = true;
+        assert_erased_despite_outage(cluster, days, LAST_STEP_DAYS).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_calendar_lengthens_no_outage_on_such_a_machine() {
+    for (before, after) in [(-40, 0), (0, 40)] {
+        let mut cluster = cluster();
+        cluster.stays_booted = true;
+        let node = cluster.start_misdated(before).await;
+        Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+        cluster.kill(&node);
+        sleep(28 * DAY).await;
+        let node = cluster.start_misdated(after).await;
+        sleep(DAY).await;
+        assert_eq!(node.captured("north").await, ["t/1"]);
+        cluster.kill(&node);
+    }
+}
+
+/// A known bug: after a new boot, one calendar can't tell such an outage from its own error.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "kept past its date")]
 async fn nor_does_it_on_a_store_that_shares_its_nodes_calendar() {
